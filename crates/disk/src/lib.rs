@@ -1,0 +1,32 @@
+//! What a replica needs from a disk, so that the same storage code runs on a real folder and on a
+//! simulated one that loses power.
+
+use std::io;
+use std::sync::Arc;
+
+/// A flat folder of files.
+pub trait Disk: Send + Sync {
+    /// The names of all files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Opens a file, creating it empty if need be. Its name is durable once this returns.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Removes a file, durably. Handles that are still open keep working.
+    fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+/// A power cut may keep, drop or tear anything written since the last [`File::sync`].
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fills all of `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, or fails.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+}
