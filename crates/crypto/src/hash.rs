@@ -1,12 +1,12 @@
-use std::fmt;
+use sha2::{Digest, Sha256};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use crate::newtype::bytes_newtype;
 
-/// A BLAKE3 digest.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+bytes_newtype! {
+    /// A BLAKE3 digest.
+    #[derive(Default)]
+    Hash, 32
+}
 
 impl Hash {
     pub fn of(bytes: &[u8]) -> Self {
@@ -14,14 +14,18 @@ impl Hash {
     }
 }
 
-impl fmt::Display for Hash {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(self.0))
-    }
+/// For formats that others define, such as drand's. Our own use [`Hash`](struct@Hash).
+pub fn sha256(bytes: &[u8]) -> [u8; 32] {
+    Sha256::digest(bytes).into()
 }
 
-impl fmt::Debug for Hash {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(&self.0[..4]))
-    }
+/// Hashes a list of byte strings so that no two lists collide.
+pub(crate) fn hash_parts<'a>(purpose: &str, parts: impl IntoIterator<Item = &'a [u8]>) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new();
+    let mut absorb = |part: &[u8]| {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+    };
+    absorb(purpose.as_bytes());
+    parts.into_iter().for_each(absorb);
+    hasher
 }

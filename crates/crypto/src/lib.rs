@@ -1,5 +1,15 @@
 //! Hashes, signatures and threshold keys. Nothing here knows what is being signed.
+//!
+//! Every function is deterministic. Where a check needs unpredictable coefficients, they come from
+//! a hash of everything being checked, so replicas always reach the same verdict.
 
+mod batch;
+mod ed25519;
 mod hash;
+pub mod memo;
+mod newtype;
+pub mod threshold;
 
-pub use hash::Hash;
+pub use batch::SignatureBatch;
+pub use ed25519::{PublicKey, SecretKey, Signature};
+pub use hash::{Hash, sha256};

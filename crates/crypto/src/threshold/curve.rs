@@ -1,0 +1,183 @@
+//! A safe face on blst's arithmetic, whose own safe API has no scalars or precomputed lines.
+//!
+//! Every `unsafe` block here is one call into blst, and is sound for the same reason: pointers come
+//! from live references to the exact types, or to arrays of the exact length, that the function
+//! asks for, and blst keeps none of them. blst allows an output to be one of the inputs.
+#![allow(unsafe_code)]
+
+use std::ops::{Add, Mul, Sub};
+use std::ptr;
+use std::sync::LazyLock;
+
+use blst::*;
+use zeroize::Zeroize;
+
+const HASH_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+
+/// An integer modulo the order of the groups.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Scalar(blst_fr);
+
+impl Scalar {
+    /// Reduces a little-endian integer of any length.
+    pub(super) fn from_bytes(bytes: &[u8]) -> Self {
+        let (mut reduced, mut out) = (blst_scalar::default(), blst_fr::default());
+        unsafe { blst_scalar_from_le_bytes(&mut reduced, bytes.as_ptr(), bytes.len()) };
+        unsafe { blst_fr_from_scalar(&mut out, &reduced) };
+        Self(out)
+    }
+
+    pub(super) fn from_integer(integer: u128) -> Self {
+        Self::from_bytes(&integer.to_le_bytes())
+    }
+
+    pub(super) fn to_bytes(self) -> [u8; 32] {
+        self.plain().b
+    }
+
+    pub(super) fn inverse(mut self) -> Self {
+        unsafe { blst_fr_inverse(&raw mut self.0, &raw const self.0) };
+        self
+    }
+
+    /// This multiple of G2's generator, compressed.
+    pub(super) fn public_key(self) -> [u8; 96] {
+        let (mut point, mut bytes) = (blst_p2::default(), [0; 96]);
+        unsafe { blst_sk_to_pk_in_g2(&mut point, &self.plain()) };
+        unsafe { blst_p2_compress(bytes.as_mut_ptr(), &point) };
+        bytes
+    }
+
+    fn plain(self) -> blst_scalar {
+        let mut out = blst_scalar::default();
+        unsafe { blst_scalar_from_fr(&mut out, &self.0) };
+        out
+    }
+}
+
+impl Zeroize for Scalar {
+    fn zeroize(&mut self) {
+        self.0.l.zeroize();
+    }
+}
+
+macro_rules! scalar_operator {
+    ($operator:ident, $method:ident, $function:ident) => {
+        impl $operator for Scalar {
+            type Output = Self;
+
+            fn $method(mut self, other: Self) -> Self {
+                unsafe { $function(&raw mut self.0, &raw const self.0, &other.0) };
+                self
+            }
+        }
+    };
+}
+
+scalar_operator!(Add, add, blst_fr_add);
+scalar_operator!(Sub, sub, blst_fr_sub);
+scalar_operator!(Mul, mul, blst_fr_mul);
+
+/// A point of the curve that holds G1, though not always of G1 itself.
+#[derive(Clone, Copy)]
+pub(super) struct Point(blst_p1_affine);
+
+impl Point {
+    pub(super) fn hash(message: &[u8]) -> Self {
+        let mut out = blst_p1::default();
+        let (domain, domain_len) = (HASH_DOMAIN.as_ptr(), HASH_DOMAIN.len());
+        unsafe {
+            blst_hash_to_g1(&mut out, message.as_ptr(), message.len(), domain, domain_len, ptr::null(), 0)
+        };
+        Self::affine(&out)
+    }
+
+    /// Leaves the subgroup check, which costs more than this does, to [`Self::is_in_g1`].
+    pub(super) fn decompress(bytes: &[u8; 48]) -> Option<Self> {
+        let mut out = blst_p1_affine::default();
+        let status = unsafe { blst_p1_uncompress(&mut out, bytes.as_ptr()) };
+        Some(Self(out)).filter(|point| status == BLST_ERROR::BLST_SUCCESS && !point.is_infinity())
+    }
+
+    pub(super) fn compress(&self) -> [u8; 48] {
+        let mut bytes = [0; 48];
+        unsafe { blst_p1_affine_compress(bytes.as_mut_ptr(), &self.0) };
+        bytes
+    }
+
+    pub(super) fn is_in_g1(&self) -> bool {
+        unsafe { blst_p1_affine_in_g1(&self.0) }
+    }
+
+    pub(super) fn negated_if(mut self, negate: bool) -> Self {
+        unsafe { blst_fp_cneg(&raw mut self.0.y, &raw const self.0.y, negate) };
+        self
+    }
+
+    /// Takes the same time whatever the scalar is, so that may be a secret.
+    pub(super) fn times(&self, scalar: Scalar) -> Self {
+        let mut point = blst_p1::default();
+        unsafe { blst_p1_from_affine(&mut point, &self.0) };
+        unsafe { blst_sign_pk_in_g2(&raw mut point, &raw const point, &scalar.plain()) };
+        Self::affine(&point)
+    }
+
+    /// The sum of one or more points, each times its public little-endian weight. The time taken
+    /// follows the length of the longest weight.
+    pub(super) fn weighted_sum<const N: usize>(terms: &[(Self, [u8; N])]) -> Self {
+        let length_of =
+            |weight: &[u8; N]| weight.iter().rposition(|&byte| byte != 0).map_or(1, |last| last + 1);
+        let length = terms.iter().map(|(_, weight)| length_of(weight)).max().unwrap_or(1);
+        let points: Vec<_> = terms.iter().map(|(point, _)| point.0).collect();
+        let weights: Vec<u8> = terms.iter().flat_map(|(_, weight)| &weight[..length]).copied().collect();
+        Self::affine(&points.mult(&weights, 8 * length))
+    }
+
+    fn is_infinity(&self) -> bool {
+        unsafe { blst_p1_affine_is_inf(&self.0) }
+    }
+
+    fn affine(point: &blst_p1) -> Self {
+        let mut out = blst_p1_affine::default();
+        unsafe { blst_p1_to_affine(&mut out, point) };
+        Self(out)
+    }
+}
+
+/// A point of G2 with its half of every pairing done in advance: 19 KiB.
+pub(super) struct Lines([blst_fp6; 68]);
+
+impl Lines {
+    pub(super) fn of_key(bytes: &[u8; 96]) -> Option<Self> {
+        let mut point = blst_p2_affine::default();
+        let valid = unsafe { blst_p2_uncompress(&mut point, bytes.as_ptr()) } == BLST_ERROR::BLST_SUCCESS
+            && !unsafe { blst_p2_affine_is_inf(&point) }
+            && unsafe { blst_p2_affine_in_g2(&point) };
+        valid.then(|| Self::of_point(&point))
+    }
+
+    pub(super) fn of_generator() -> &'static Self {
+        // The pointer is to one of blst's constants.
+        static LINES: LazyLock<Lines> =
+            LazyLock::new(|| Lines::of_point(unsafe { &*blst_p2_affine_generator() }));
+        &LINES
+    }
+
+    fn of_point(point: &blst_p2_affine) -> Self {
+        let mut lines = [blst_fp6::default(); 68];
+        unsafe { blst_precompute_lines(lines.as_mut_ptr(), point) };
+        Self(lines)
+    }
+}
+
+/// Whether the product of these pairings is one.
+pub(super) fn pairings_cancel<'a>(pairs: impl IntoIterator<Item = (Point, &'a Lines)>) -> bool {
+    let mut product = blst_fp12::default();
+    // Pairing with infinity gives one, which blst's loop over lines does not know.
+    for (point, lines) in pairs.into_iter().filter(|(point, _)| !point.is_infinity()) {
+        let mut factor = blst_fp12::default();
+        unsafe { blst_miller_loop_lines(&mut factor, lines.0.as_ptr(), &point.0) };
+        product *= factor;
+    }
+    unsafe { blst_fp12_is_one(&product.final_exp()) }
+}
