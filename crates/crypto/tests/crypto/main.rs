@@ -1,0 +1,5 @@
+mod batch;
+mod encoding;
+mod memo;
+mod threshold;
+mod zip215;

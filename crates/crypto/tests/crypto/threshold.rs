@@ -1,0 +1,146 @@
+use drand_verify::{G2PubkeyRfc, Pubkey};
+use tess_crypto::sha256;
+use tess_crypto::threshold::*;
+
+pub(crate) struct Committee {
+    pub(crate) combiner: Combiner,
+    group: Group,
+    secrets: Vec<SecretShare>,
+}
+
+impl Committee {
+    pub(crate) fn new(threshold: usize, members: usize) -> Self {
+        let (group, secrets) = deal([9; 32], members, threshold);
+        Self { combiner: Combiner::new(&group).unwrap(), group, secrets }
+    }
+
+    /// The liars sign something else, which gives shares that look as good as any.
+    pub(crate) fn sign(
+        &mut self,
+        message: &[u8],
+        honest: impl IntoIterator<Item = usize>,
+        liars: &[usize],
+    ) -> Option<Signature> {
+        let mut shares = Shares::default();
+        for &liar in liars {
+            shares.add(liar, self.secrets[liar].sign(b"a lie"));
+        }
+        for member in honest {
+            shares.add(member, self.secrets[member].sign(message));
+        }
+        self.combiner.combine(message, &mut shares)
+    }
+
+    pub(crate) fn suspects(&self) -> Vec<usize> {
+        self.combiner.suspects().collect()
+    }
+}
+
+#[test]
+fn a_stock_drand_verifier_accepts_our_beacon() {
+    let mut beacon = Committee::new(5, 13);
+    let signature = beacon.sign(&sha256(&1234u64.to_be_bytes()), 3..8, &[]).unwrap();
+
+    let drand = G2PubkeyRfc::from_fixed(beacon.group.key.0).unwrap();
+    assert!(drand.verify(1234, b"", &signature.0).unwrap());
+    assert!(!drand.verify(1235, b"", &signature.0).unwrap());
+}
+
+#[test]
+fn every_quorum_gives_the_same_signature() {
+    let mut committee = Committee::new(9, 13);
+    let expected = committee.sign(b"root", 0..13, &[]).unwrap();
+    for quorum in (0u16..1 << 13).filter(|members| members.count_ones() == 9) {
+        assert_eq!(committee.sign(b"root", (0..13).filter(|i| quorum >> i & 1 == 1), &[]), Some(expected));
+    }
+}
+
+#[test]
+fn groups_of_any_size_need_exactly_their_threshold() {
+    for (threshold, members) in [(1, 1), (1, 4), (2, 4), (3, 4), (13, 13), (22, 64), (43, 64), (64, 64)] {
+        let mut committee = Committee::new(threshold, members);
+        let signature = committee.sign(b"root", 0..threshold, &[]).unwrap();
+        assert_eq!(committee.sign(b"root", members - threshold..members, &[]), Some(signature));
+        assert_eq!(committee.sign(b"root", 1..threshold, &[]), None);
+    }
+}
+
+#[test]
+fn too_few_members_cannot_sign_by_pretending_the_threshold_is_lower() {
+    let mut committee = Committee::new(9, 13);
+    committee.combiner = Combiner::new(&Group { threshold: 8, ..committee.group.clone() }).unwrap();
+    assert_eq!(committee.sign(b"root", 0..8, &[]), None);
+}
+
+#[test]
+fn four_liars_delay_nothing_and_are_remembered() {
+    let mut committee = Committee::new(9, 13);
+    assert_eq!(committee.sign(b"first", 4..12, &[0, 1, 2, 3]), None);
+    assert_eq!(committee.suspects(), [0, 1, 2, 3]);
+
+    let signature = committee.sign(b"second", 4..13, &[0, 1, 2, 3]).unwrap();
+    assert!(committee.combiner.verifier().verify(b"second", &signature));
+}
+
+#[test]
+fn a_repaired_liar_is_used_when_needed_and_in_time_trusted() {
+    let mut committee = Committee::new(3, 4);
+    committee.sign(b"root", 1..4, &[0]).unwrap();
+    for round in 0..64 {
+        assert_eq!(committee.suspects(), [0]);
+        committee.sign(&[round], 0..3, &[]).unwrap();
+    }
+    assert_eq!(committee.suspects(), [0; 0]);
+}
+
+#[test]
+fn shares_that_are_junk_repeated_or_from_strangers_are_ignored() {
+    let infinity = std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 });
+    // Small x coordinates: some are not on the curve, and the rest are outside G1.
+    let off_group = (0..8)
+        .map(|x| std::array::from_fn(|i| [(0, 0x80), (47, x)].iter().find(|b| b.0 == i).map_or(0, |b| b.1)));
+    for junk in [[0; 48], [0xff; 48], infinity].into_iter().chain(off_group) {
+        let Committee { mut combiner, secrets, .. } = Committee::new(3, 4);
+        let mut shares = Shares::default();
+        for member in [0, 4, 63, 64, usize::MAX] {
+            shares.add(member, Share(junk));
+        }
+        for member in [1, 2, 2] {
+            shares.add(member, secrets[member].sign(b"root"));
+        }
+        assert_eq!(combiner.combine(b"root", &mut shares), None);
+        assert!(!combiner.verifier().verify(b"root", &Signature(junk)));
+
+        assert!(!shares.add(0, secrets[0].sign(b"root")));
+        assert!(shares.add(3, secrets[3].sign(b"root")));
+        assert!(combiner.combine(b"root", &mut shares).is_some());
+    }
+}
+
+#[test]
+fn impossible_keys_and_groups_are_errors() {
+    let infinity = GroupKey(std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 }));
+    for key in [infinity, GroupKey([0; 96]), GroupKey([0xff; 96])] {
+        assert_eq!(Verifier::new(&key).unwrap_err(), Error::InvalidKey(key));
+    }
+    for threshold in [0, 5] {
+        let group = Group { threshold, ..deal([0; 32], 4, 3).0 };
+        assert_eq!(Combiner::new(&group).unwrap_err(), Error::InvalidSize { threshold, members: 4 });
+    }
+}
+
+#[test]
+fn verifying_together_holds_each_signature_to_its_own_message() {
+    let (mut ours, mut theirs) = (Committee::new(1, 1), Committee::new(2, 2));
+    let [a, b] = [b"a", b"b"].map(|message| ours.sign(message, [0], &[]).unwrap());
+    let c = theirs.sign(b"c", 0..2, &[]).unwrap();
+    let (ours, theirs) = (ours.combiner.verifier(), theirs.combiner.verifier());
+
+    assert!(verify_all(&[]));
+    assert!(verify_all(&[(ours, b"a", &a), (theirs, b"c", &c), (ours, b"b", &b), (ours, b"a", &a)]));
+    // Swapped signatures have the right sum, and would pass a plain aggregate check.
+    assert!(!verify_all(&[(ours, b"a", &b), (ours, b"b", &a)]));
+    assert!(!verify_all(&[(ours, b"a", &c), (theirs, b"c", &a)]));
+    assert!(!verify_all(&[(ours, b"a", &a), (ours, b"c", &c)]));
+    assert!(!verify_all(&[(ours, b"a", &a), (theirs, b"c", &Signature([0; 48]))]));
+}
