@@ -1,8 +1,12 @@
 //! What a replica needs from a disk, so that the same storage code runs on a real folder and on a
 //! simulated one that loses power.
 
+mod memory;
+
 use std::io;
 use std::sync::Arc;
+
+pub use memory::MemoryDisk;
 
 /// A flat folder of files.
 pub trait Disk: Send + Sync {
