@@ -1,0 +1,44 @@
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+
+use crate::{Batch, BatchId, BlockHash, Height, NodeIndex, Time, encode};
+
+/// What a block asks the subnet to do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payload {
+    pub batches: Vec<BatchId>,
+    /// How much execution may spend on this block. A maker whose execution lags asks for less.
+    pub gas: u64,
+}
+
+impl Payload {
+    /// An empty payload costs nothing to hold or to execute.
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty() && self.gas == 0
+    }
+}
+
+/// The default block is the genesis of every subnet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub height: Height,
+    pub parent: BlockHash,
+    pub maker: NodeIndex,
+    pub time: Time,
+    pub payload: Payload,
+}
+
+impl Block {
+    pub fn hash(&self) -> BlockHash {
+        BlockHash(Hash::of(&encode(&(b"tess/block", self))))
+    }
+}
+
+/// A block whose place in the chain is final, with the batches that it names, in that order.
+#[derive(Clone, Debug)]
+pub struct FinalizedBlock {
+    pub block: Block,
+    pub batches: Vec<Arc<Batch>>,
+}

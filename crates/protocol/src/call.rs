@@ -1,0 +1,147 @@
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tess_crypto::{Hash, PublicKey, SecretKey, Signature};
+
+use crate::limits::{ARGS_BYTES_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX};
+use crate::{CallId, CellId, Malformed, NetworkId, Nonce, SubnetId, TenantId, encode};
+
+/// Who sent a message to a cell. The platform has verified it either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Caller {
+    Client(PublicKey),
+    Cell(CellId),
+}
+
+/// What a client asks of a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call<'a> {
+    pub network: NetworkId,
+    pub cell: CellId,
+    pub nonce: Nonce,
+    pub method: &'a str,
+    pub args: &'a [u8],
+}
+
+impl Call<'_> {
+    /// Fails only if the method or the arguments are too long.
+    pub fn sign(&self, key: &SecretKey) -> Result<SignedCall, Malformed> {
+        check_lengths(self.cell, self.method.len(), self.args.len())?;
+        let head = (key.public(), self.network, self.cell, self.nonce, self.method.len() as u8);
+        let mut bytes = [&[0; SENDER][..], &encode(&head), self.method.as_bytes(), self.args].concat();
+        let id = CallId(Hash::of(&bytes[SENDER..]));
+        bytes[..SENDER].copy_from_slice(&key.sign(SignedCall::NAMESPACE, &id.0.0).0);
+        Ok(SignedCall { id, bytes: bytes.into() })
+    }
+}
+
+// Where each field starts. The signature comes first and the arguments take what is left.
+const SENDER: usize = 64;
+const NETWORK: usize = SENDER + 32;
+const CELL: usize = NETWORK + 8;
+const NONCE: usize = CELL + 8;
+const METHOD_LEN: usize = NONCE + 8;
+const METHOD: usize = METHOD_LEN + 1;
+
+/// A well-formed call as its client sent it. The signature may still be wrong.
+///
+/// Every replica handles every call, so this is a view of the bytes that arrived, not a copy of their fields.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SignedCall {
+    id: CallId,
+    bytes: Bytes,
+}
+
+impl SignedCall {
+    /// A client signs its call's id under this namespace.
+    pub const NAMESPACE: &[u8] = b"tess/call";
+
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        let too_short = || Malformed("the call is cut short".into());
+        let method_len = usize::from(*bytes.get(METHOD_LEN).ok_or_else(too_short)?);
+        let (method, args) = bytes[METHOD..].split_at_checked(method_len).ok_or_else(too_short)?;
+        str::from_utf8(method).map_err(|_| Malformed("the method is not UTF-8".into()))?;
+        let args_len = args.len();
+        let call = Self { id: CallId(Hash::of(&bytes[SENDER..])), bytes };
+        check_lengths(call.cell(), method_len, args_len)?;
+        Ok(call)
+    }
+
+    pub fn id(&self) -> CallId {
+        self.id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn signature(&self) -> Signature {
+        Signature(self.array(0))
+    }
+
+    pub fn sender(&self) -> PublicKey {
+        PublicKey(self.array(SENDER))
+    }
+
+    pub fn network(&self) -> NetworkId {
+        NetworkId(self.array(NETWORK))
+    }
+
+    pub fn cell(&self) -> CellId {
+        CellId {
+            subnet: SubnetId(u16::from_le_bytes(self.array(CELL))),
+            tenant: TenantId(u16::from_le_bytes(self.array(CELL + 2))),
+            number: u32::from_le_bytes(self.array(CELL + 4)),
+        }
+    }
+
+    pub fn nonce(&self) -> Nonce {
+        Nonce(u64::from_le_bytes(self.array(NONCE)))
+    }
+
+    pub fn method(&self) -> &str {
+        str::from_utf8(&self.bytes[METHOD..self.args_start()]).expect("checked by parse")
+    }
+
+    pub fn args(&self) -> &[u8] {
+        &self.bytes[self.args_start()..]
+    }
+
+    fn args_start(&self) -> usize {
+        METHOD + usize::from(self.bytes[METHOD_LEN])
+    }
+
+    fn array<const N: usize>(&self, start: usize) -> [u8; N] {
+        *self.bytes[start..].first_chunk().expect("checked by parse")
+    }
+}
+
+fn check_lengths(cell: CellId, method_len: usize, args_len: usize) -> Result<(), Malformed> {
+    let args_max = if cell.is_manager() { MODULE_BYTES_MAX } else { ARGS_BYTES_MAX };
+    if method_len > NAME_BYTES_MAX {
+        Err(Malformed(format!("the method's name has {method_len} bytes; {NAME_BYTES_MAX} is the most")))
+    } else if args_len > args_max {
+        Err(Malformed(format!("the arguments have {args_len} bytes; {args_max} is the most")))
+    } else {
+        Ok(())
+    }
+}
+
+impl BorshSerialize for SignedCall {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.bytes.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SignedCall {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self::parse(Vec::<u8>::deserialize_reader(reader)?.into())?)
+    }
+}
+
+impl fmt::Debug for SignedCall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "call {:?}: {} #{} on {}", self.id, self.method(), self.nonce(), self.cell())
+    }
+}

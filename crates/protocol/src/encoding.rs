@@ -1,0 +1,21 @@
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Bytes that are not the canonical encoding of what was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed bytes: {0}")]
+pub struct Malformed(pub String);
+
+impl From<Malformed> for std::io::Error {
+    fn from(error: Malformed) -> Self {
+        Self::new(std::io::ErrorKind::InvalidData, error.0)
+    }
+}
+
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// Decodes all of `bytes`: anything left over is an error.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
+    borsh::from_slice(bytes).map_err(|error| Malformed(error.to_string()))
+}

@@ -1,0 +1,120 @@
+//! Where things are in a subnet's state trie. Numbers in keys are big-endian, so that keys sort as they do.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::{Hash, PublicKey};
+
+use crate::{CellId, Height, SubnetId, TenantId};
+
+const CHAIN: u8 = 0;
+const TENANTS: u8 = 1;
+const CELLS: u8 = 2;
+const STREAMS: u8 = 3;
+const OUTCOMES: u8 = 4;
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyRange {
+    pub start: Vec<u8>,
+    pub end: Vec<u8>,
+}
+
+impl KeyRange {
+    pub fn only(key: Vec<u8>) -> Self {
+        Self { end: [&key[..], &[0]].concat(), start: key }
+    }
+
+    /// Every key that starts with `prefix`, which must itself start with one of this module's tags.
+    pub fn under(prefix: Vec<u8>) -> Self {
+        let last = prefix.iter().rposition(|byte| *byte < u8::MAX).expect("no tag is 0xff");
+        let mut end = prefix[..=last].to_vec();
+        end[last] += 1;
+        Self { start: prefix, end }
+    }
+
+    pub fn bounds(&self) -> (&[u8], &[u8]) {
+        (&self.start, &self.end)
+    }
+}
+
+/// The block that this state is the result of.
+pub fn last_block() -> Vec<u8> {
+    vec![CHAIN, 0]
+}
+
+/// A [`crate::manager::Tenant`].
+pub fn tenant(tenant: TenantId) -> Vec<u8> {
+    [&tenants()[..], &tenant.0.to_be_bytes()].concat()
+}
+
+pub fn tenants() -> Vec<u8> {
+    vec![TENANTS, 0]
+}
+
+/// A module's WebAssembly.
+pub fn module(tenant: TenantId, module: &Hash) -> Vec<u8> {
+    [&[TENANTS, 1][..], &tenant.0.to_be_bytes(), &module.0].concat()
+}
+
+/// The number (a Borsh `u32`) of the tenant's cell with this name.
+pub fn cell_name(tenant: TenantId, name: &str) -> Vec<u8> {
+    [&[TENANTS, 2][..], &tenant.0.to_be_bytes(), name.as_bytes()].concat()
+}
+
+fn in_cell(cell: CellId, part: u8, rest: &[u8]) -> Vec<u8> {
+    [&[CELLS][..], &cell.tenant.0.to_be_bytes(), &cell.number.to_be_bytes(), &[part], rest].concat()
+}
+
+/// Present exactly if the cell exists. The value starts with a [`CellSummary`].
+pub fn cell(cell: CellId) -> Vec<u8> {
+    in_cell(cell, 0, &[])
+}
+
+/// An entry of the cell's own store.
+pub fn cell_data(cell: CellId, key: &[u8]) -> Vec<u8> {
+    in_cell(cell, 1, key)
+}
+
+/// The client's next [`crate::Nonce`] for this cell; absent means 0.
+pub fn nonce(cell: CellId, client: &PublicKey) -> Vec<u8> {
+    in_cell(cell, 2, &client.0)
+}
+
+/// The cell's newest [`LogLine`]s are under this prefix, oldest first.
+pub fn cell_logs(cell: CellId) -> Vec<u8> {
+    in_cell(cell, 3, &[])
+}
+
+/// All that concerns the stream to `peer` is under this prefix.
+pub fn stream(peer: SubnetId) -> Vec<u8> {
+    [&[STREAMS][..], &peer.0.to_be_bytes()].concat()
+}
+
+/// An [`crate::OutcomeChunk`].
+pub fn outcome_chunk(height: Height, chunk: u32) -> Vec<u8> {
+    [&outcomes()[..], &height.0.to_be_bytes(), &chunk.to_be_bytes()].concat()
+}
+
+pub fn outcomes() -> Vec<u8> {
+    vec![OUTCOMES]
+}
+
+/// The inverse of [`outcome_chunk`].
+pub fn parse_outcome_chunk(key: &[u8]) -> Option<(Height, u32)> {
+    let (height, chunk) = key.strip_prefix(&[OUTCOMES])?.split_first_chunk()?;
+    Some((Height(u64::from_be_bytes(*height)), u32::from_be_bytes(chunk.try_into().ok()?)))
+}
+
+/// The public start of a cell's row. What follows it is the replicas' own business.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CellSummary {
+    /// How many messages the cell has run, whatever came of them. Its `init` is not counted.
+    pub seq: u64,
+    pub module: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogLine {
+    pub height: Height,
+    pub seq: u64,
+    pub text: String,
+}

@@ -1,0 +1,28 @@
+//! The words that every layer shares, and their one canonical encoding (Borsh). There is no behaviour here.
+
+pub mod api;
+mod batch;
+mod block;
+mod call;
+mod certificate;
+mod encoding;
+mod ids;
+pub mod keys;
+pub mod limits;
+pub mod manager;
+mod network;
+mod outcome;
+mod time;
+
+pub use batch::{Batch, Draw, Parcel};
+pub use block::{Block, FinalizedBlock, Payload};
+pub use call::{Call, Caller, SignedCall};
+pub use certificate::{Certificate, Header, Proof};
+pub use encoding::{Malformed, decode, encode};
+pub use ids::{
+    BatchId, BlockHash, CallId, CellId, Height, NetworkId, NodeId, NodeIndex, NodeSet, Nonce, Rank, SubnetId,
+    TenantId,
+};
+pub use network::{Addresses, Identity, Member, Network, Subnet};
+pub use outcome::{Failure, Outcome, OutcomeChunk, Verdict};
+pub use time::Time;

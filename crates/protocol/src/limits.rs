@@ -1,0 +1,47 @@
+//! Every bound that replicas and clients must agree on. Bounds on one node's own queues sit beside them.
+
+use std::time::Duration;
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+/// Raised whenever bytes on a wire change meaning.
+pub const WIRE_VERSION: u16 = 1;
+
+pub const SUBNET_NODES_MAX: usize = 64;
+/// One frame between nodes, or between a node and a client.
+pub const FRAME_BYTES_MAX: usize = 4 * MIB;
+
+/// The name of a handler, a cell or a tenant.
+pub const NAME_BYTES_MAX: usize = 64;
+/// The arguments of a call to an ordinary cell, and any reply.
+pub const ARGS_BYTES_MAX: usize = 16 * KIB;
+pub const INIT_ARGS_BYTES_MAX: usize = 256 * KIB;
+/// What a cell may save for its answer handler.
+pub const CONTEXT_BYTES_MAX: usize = KIB;
+pub const MODULE_BYTES_MAX: usize = 768 * KIB;
+pub const CELL_KEY_BYTES_MAX: usize = 256;
+pub const CELL_VALUE_BYTES_MAX: usize = 64 * KIB;
+
+pub const BATCH_BYTES_MAX: usize = MIB;
+/// The sum of a block's batches.
+pub const BLOCK_BYTES_MAX: usize = 2 * MIB;
+pub const BLOCK_BATCHES_MAX: usize = 256;
+
+/// One unit of gas stands for about a nanosecond.
+pub const MESSAGE_GAS_MAX: u64 = 20_000_000;
+pub const BLOCK_GAS_MAX: u64 = 150_000_000;
+
+/// How far ahead of a cell's next nonce a call may arrive and still wait for its turn.
+pub const NONCES_AHEAD_MAX: u64 = 256;
+
+/// An outcome chunk is closed once it passes this size, so a reply carries little that is not its own.
+pub const OUTCOME_CHUNK_BYTES: usize = KIB;
+/// Counted only while the subnet makes blocks, so that an outage does not eat into it.
+pub const OUTCOME_LIFETIME: Duration = Duration::from_secs(90);
+
+pub const READ_RANGES_MAX: usize = 8;
+pub const READ_BYTES_MAX: usize = 128 * KIB;
+
+pub const SLICE_BYTES_MAX: usize = 128 * KIB;
+pub const PARCEL_BYTES_MAX: usize = 256 * KIB;

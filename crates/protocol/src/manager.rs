@@ -1,0 +1,75 @@
+//! The methods of the built-in manager cells, and their arguments.
+//!
+//! Each tenant has one manager on each subnet ([`crate::CellId::manager`]), which takes calls from the tenant's
+//! owner alone. The operator's manager admits the other tenants.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tess_crypto::{Hash, PublicKey};
+
+use crate::TenantId;
+
+/// Takes an [`Admit`]. Admitting a tenant again changes its owner and quotas.
+pub const ADMIT: &str = "admit";
+/// Takes a module's bytes as they are, and replies with their hash.
+pub const DEPLOY: &str = "deploy";
+/// Takes a [`Create`].
+pub const CREATE: &str = "create";
+/// Takes an [`Upgrade`].
+pub const UPGRADE: &str = "upgrade";
+/// For the tenant's cells, not its owner. Takes nothing, and replies with 32 random bytes.
+pub const RANDOM: &str = "random";
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Admit {
+    pub id: TenantId,
+    pub tenant: Tenant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Tenant {
+    pub name: String,
+    pub owner: PublicKey,
+    pub quotas: Quotas,
+}
+
+/// What one tenant may use of one subnet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Quotas {
+    pub cells: u32,
+    /// Everything stored for the tenant: modules, its cells' entries, nonces and timers.
+    pub storage_bytes: u64,
+    /// Unanswered calls from one of its cells to one subnet.
+    pub cell_calls_in_flight: u32,
+    /// Unanswered calls from all of its cells to one subnet.
+    pub calls_in_flight: u32,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            cells: 100_000,
+            storage_bytes: 32 << 30,
+            cell_calls_in_flight: 24_000,
+            calls_in_flight: 48_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Create {
+    /// Any but 0 that the tenant has not used on this subnet.
+    pub number: u32,
+    pub name: Option<String>,
+    pub module: Hash,
+    /// For the module's `init`.
+    pub args: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Upgrade {
+    pub number: u32,
+    pub module: Hash,
+    /// For the new module's `upgrade`, if it has one.
+    pub args: Vec<u8>,
+}

@@ -1,0 +1,146 @@
+use serde::{Deserialize, Serialize};
+use tess_crypto::threshold::{self, Group, SecretShare};
+use tess_crypto::{Hash, PublicKey, SecretKey};
+
+use crate::limits::SUBNET_NODES_MAX;
+use crate::{Malformed, NetworkId, NodeId, NodeIndex, NodeSet, SubnetId, encode};
+
+/// The network file: all that a client or a node has to trust.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Network {
+    pub id: NetworkId,
+    /// The owner of tenant 0, who admits the others.
+    pub operator: PublicKey,
+    pub subnets: Vec<Subnet>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subnet {
+    /// Signs the random beacon. Takes f + 1 shares.
+    pub beacon: Group,
+    /// Signs headers. Takes n - f shares.
+    pub certifying: Group,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Signs blocks and votes.
+    pub voting: PublicKey,
+    /// Proves who is at the end of a TLS link.
+    pub link: PublicKey,
+    #[serde(flatten)]
+    pub addresses: Addresses,
+}
+
+/// Each is `host:port`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    pub peer: String,
+    pub api: String,
+}
+
+/// One node's secrets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub network: NetworkId,
+    pub node: NodeId,
+    pub voting: SecretKey,
+    pub link: SecretKey,
+    pub beacon: SecretShare,
+    pub certifying: SecretShare,
+}
+
+impl Network {
+    /// Makes every key of a network from one seed. Whoever knows it can sign for every subnet, so this is for
+    /// local networks and tests.
+    pub fn deal(
+        seed: [u8; 32],
+        operator: PublicKey,
+        subnets: u16,
+        nodes: u8,
+        addresses: impl Fn(NodeId) -> Addresses,
+    ) -> (Self, Vec<Identity>) {
+        let derive =
+            |purpose: &str, subnet: u16, index: u8| Hash::of(&encode(&(seed, purpose, subnet, index))).0;
+        let id = NetworkId(*derive("network", 0, 0).first_chunk().expect("a hash is longer than an id"));
+        let (mut network, mut identities) = (Self { id, operator, subnets: Vec::new() }, Vec::new());
+        let (n, f) = (usize::from(nodes), faults_tolerated(nodes.into()));
+
+        for subnet in 0..subnets {
+            let (beacon, beacon_shares) = threshold::deal(derive("beacon", subnet, 0), n, f + 1);
+            let (certifying, certifying_shares) = threshold::deal(derive("certifying", subnet, 0), n, n - f);
+            let mut members = Vec::new();
+            for ((index, beacon), certifying) in (0..nodes).zip(beacon_shares).zip(certifying_shares) {
+                let node = NodeId { subnet: SubnetId(subnet), index: NodeIndex(index) };
+                let voting = SecretKey::from_seed(derive("voting", subnet, index));
+                let link = SecretKey::from_seed(derive("link", subnet, index));
+                members.push(Member {
+                    voting: voting.public(),
+                    link: link.public(),
+                    addresses: addresses(node),
+                });
+                identities.push(Identity { network: id, node, voting, link, beacon, certifying });
+            }
+            network.subnets.push(Subnet { beacon, certifying, members });
+        }
+        (network, identities)
+    }
+
+    /// Checks what the file's syntax cannot: that each subnet's sizes and thresholds fit together.
+    pub fn validate(&self) -> Result<(), Malformed> {
+        for (id, subnet) in self.subnets.iter().enumerate() {
+            let n = subnet.members.len();
+            if n % 3 != 1 || n > SUBNET_NODES_MAX {
+                let sizes = format!("1, 4, 7, 10, 13 and so on, up to {SUBNET_NODES_MAX}");
+                return Err(Malformed(format!("subnet {id} has {n} nodes; a subnet has {sizes}")));
+            }
+            let fits = |group: &Group, threshold| group.members.len() == n && group.threshold == threshold;
+            if !fits(&subnet.beacon, subnet.faults() + 1) || !fits(&subnet.certifying, subnet.quorum()) {
+                return Err(Malformed(format!("the threshold keys of subnet {id} do not fit its {n} nodes")));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn subnet(&self, id: SubnetId) -> Option<&Subnet> {
+        self.subnets.get(usize::from(id.0))
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.subnet(node.subnet)?.member(node.index)
+    }
+
+    pub fn subnet_ids(&self) -> impl Iterator<Item = SubnetId> + use<> {
+        (0..self.subnets.len() as u16).map(SubnetId)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let subnets = self.subnet_ids().zip(&self.subnets);
+        subnets.flat_map(|(subnet, of)| of.everyone().iter().map(move |index| NodeId { subnet, index }))
+    }
+}
+
+impl Subnet {
+    /// f: how many nodes may crash or lie.
+    pub fn faults(&self) -> usize {
+        faults_tolerated(self.members.len())
+    }
+
+    /// n - f: any two sets of this size share an honest node.
+    pub fn quorum(&self) -> usize {
+        self.members.len() - self.faults()
+    }
+
+    pub fn member(&self, index: NodeIndex) -> Option<&Member> {
+        self.members.get(usize::from(index.0))
+    }
+
+    pub fn everyone(&self) -> NodeSet {
+        (0..self.members.len() as u8).map(NodeIndex).collect()
+    }
+}
+
+fn faults_tolerated(nodes: usize) -> usize {
+    nodes.saturating_sub(1) / 3
+}
