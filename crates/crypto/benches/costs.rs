@@ -30,7 +30,7 @@ fn ed25519() {
         batch
     };
     report("sign", 1, || keys[0].sign(b"call", &message));
-    for size in [1, 2, 3, 4, 8, 16, 64, 256, 1024] {
+    for size in [1, 6, 8, 16, 64, 256, 1024] {
         report(&format!("batch of {size}, each"), size, || batch(size, &|_| false).verify());
     }
     for gap in [1024, 64, 1] {

@@ -12,7 +12,7 @@ use crate::ed25519::decode;
 use crate::{PublicKey, Signature, memo};
 
 /// Below this many signatures, the equation's fixed cost is more than it saves.
-const EQUATION_ENTRIES_MIN: usize = 3;
+const EQUATION_ENTRIES_MIN: usize = 6;
 
 /// How many signatures of a failed batch are tried together.
 const SEARCH_ENTRIES: usize = 32;
