@@ -1,11 +1,14 @@
 //! What a replica needs from a disk, so that the same storage code runs on a real folder and on a
 //! simulated one that loses power.
 
+mod log;
 mod memory;
+mod segment;
 
 use std::io;
 use std::sync::Arc;
 
+pub use log::{Log, OpenError, RECORD_BYTES_MAX, Recovered};
 pub use memory::MemoryDisk;
 
 /// A flat folder of files.

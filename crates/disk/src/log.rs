@@ -1,0 +1,219 @@
+//! The write-ahead log: opaque records, in order, in files that are only ever appended to.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::segment::{self, Encoder, Frame, VERSION};
+use crate::{Disk, File};
+
+/// The longest record that [`Log::append`] takes.
+pub const RECORD_BYTES_MAX: usize = 4 << 20;
+
+const SEGMENT_BYTES: u64 = 8 << 20;
+const NAME_PREFIX: &str = "log-";
+
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    segment_bytes: u64,
+    /// For each segment, the greatest height of its records.
+    heights: BTreeMap<u64, u64>,
+    /// What the next sync will write, and where.
+    pending: Encoder,
+    /// The segment being written; a new one has no file until its first sync.
+    file: Option<Arc<dyn File>>,
+    /// After a failed sync nobody knows what the file holds, and a second try can succeed falsely.
+    failure: Option<(io::ErrorKind, String)>,
+}
+
+/// What a log held when it was opened. All of it is durable by now.
+#[derive(Debug, Default)]
+pub struct Recovered {
+    /// In the order appended: all that was synced and not pruned, then perhaps the first few records
+    /// that were not. They share their segment's buffer, so copy any that will be kept for long.
+    pub records: Vec<Bytes>,
+    /// Synced bytes no longer check, so records may be missing from anywhere. This is reported at
+    /// every opening until the segment concerned is pruned.
+    pub damaged: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot open the log: {0}")]
+    Io(#[from] io::Error),
+    #[error(
+        "{name} is in log format {version}, but this release reads format {VERSION}. Nothing was changed. Run the release that wrote it"
+    )]
+    UnknownVersion { name: String, version: u32 },
+}
+
+impl Log {
+    /// Reads the log, or starts an empty one, and cuts off any write that a power cut tore.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), OpenError> {
+        let mut segments: Vec<u64> = disk.list()?.iter().filter_map(|name| segment_named(name)).collect();
+        segments.sort_unstable();
+        let mut log = Self {
+            disk,
+            segment_bytes: SEGMENT_BYTES,
+            heights: BTreeMap::new(),
+            pending: Encoder::at(0, 0),
+            file: None,
+            failure: None,
+        };
+        let mut recovered = Recovered::default();
+        for &segment in &segments {
+            log.recover(segment, Some(&segment) == segments.last(), &mut recovered)?;
+        }
+        Ok((log, recovered))
+    }
+
+    /// Closes segments at this size rather than 8 MiB, so that a small simulation gets to prune.
+    #[must_use]
+    pub fn with_segment_bytes(self, segment_bytes: u64) -> Self {
+        Self { segment_bytes, ..self }
+    }
+
+    /// Buffers a record, which matters until the log is pruned past `height`. One longer than
+    /// [`RECORD_BYTES_MAX`] fails the log.
+    pub fn append(&mut self, height: u64, record: &[u8]) {
+        if record.len() > RECORD_BYTES_MAX {
+            let reason = format!("a record of {} bytes is too long", record.len());
+            self.failure.get_or_insert((io::ErrorKind::InvalidInput, reason));
+        }
+        if self.failure.is_none() {
+            self.note_height(self.pending.segment, height);
+            self.pending.record(height, record);
+        }
+    }
+
+    /// Makes everything appended durable. Once this has failed, it always does.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.check_health()?;
+        if self.pending.bytes.is_empty() {
+            return Ok(());
+        }
+        self.commit().inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
+    }
+
+    /// Removes the closed segments whose records are all below this height.
+    pub fn prune(&mut self, below: u64) -> io::Result<()> {
+        self.check_health()?;
+        let closed = self.heights.range(..self.pending.segment);
+        let spent: Vec<u64> =
+            closed.filter(|&(_, &height)| height < below).map(|(&segment, _)| segment).collect();
+        for segment in spent {
+            self.disk.remove(&name_of(segment))?;
+            self.heights.remove(&segment);
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self) -> io::Result<()> {
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => self.disk.open(&name_of(self.pending.segment))?,
+        };
+        let full = self.pending.end() >= self.segment_bytes;
+        if full {
+            self.pending.close();
+        }
+        self.write_pending(&*file)?;
+        file.sync()?;
+        // Nobody waits for the seal to be durable: it is evidence, not data.
+        self.pending.seal();
+        self.write_pending(&*file)?;
+        self.continue_after(file, full);
+        Ok(())
+    }
+
+    fn write_pending(&mut self, file: &dyn File) -> io::Result<()> {
+        file.write_at(self.pending.offset, &self.pending.bytes)?;
+        self.pending.offset = self.pending.end();
+        self.pending.bytes.clear();
+        Ok(())
+    }
+
+    fn continue_after(&mut self, file: Arc<dyn File>, closed: bool) {
+        if closed {
+            self.pending = Encoder::at(self.pending.segment + 1, 0);
+        } else {
+            self.file = Some(file);
+        }
+    }
+
+    fn recover(&mut self, segment: u64, is_last: bool, recovered: &mut Recovered) -> Result<(), OpenError> {
+        let name = name_of(segment);
+        let file = self.disk.open(&name)?;
+        let bytes = read_all(&*file)?;
+        if let Some(version) = segment::version(&bytes).filter(|&version| version != VERSION) {
+            return Err(OpenError::UnknownVersion { name, version });
+        }
+        let mut frames = segment::decode(segment, &bytes);
+
+        // A segment is synced up to its last seal, or up to its close if it has a successor. A gap
+        // after that is a torn write, and what follows the gap was never promised to anyone.
+        let proof = if is_last { Frame::Seal } else { Frame::Close };
+        let synced = frames.iter().rposition(|(_, frame)| *frame == proof);
+        let synced = synced.unwrap_or(if is_last { 0 } else { frames.len() });
+        let tear = (synced..frames.len()).find(|&index| frames[index].1 == Frame::Gap);
+        let end = tear.map_or(bytes.len(), |index| frames[index].0) as u64;
+        frames.truncate(tear.unwrap_or(frames.len()));
+
+        let holds = |wanted| frames.iter().any(|(_, frame)| *frame == wanted);
+        let closed = holds(Frame::Close);
+        recovered.damaged |= holds(Frame::Gap) || !(closed || is_last);
+
+        if is_last {
+            // If only the process died, the tail is readable but may not be durable yet.
+            file.truncate(end)?;
+            file.sync()?;
+            self.pending = Encoder::at(segment, end);
+            if frames.last().is_some_and(|(_, frame)| *frame != Frame::Seal) {
+                self.pending.seal();
+                self.write_pending(&*file)?;
+            }
+            self.continue_after(file, closed);
+        }
+
+        self.note_height(segment, 0);
+        for (_, frame) in frames {
+            if let Frame::Record { height, body } = frame {
+                self.note_height(segment, height);
+                recovered.records.push(body);
+            }
+        }
+        Ok(())
+    }
+
+    fn note_height(&mut self, segment: u64, height: u64) {
+        let greatest = self.heights.entry(segment).or_default();
+        *greatest = height.max(*greatest);
+    }
+
+    fn check_health(&self) -> io::Result<()> {
+        match &self.failure {
+            None => Ok(()),
+            Some((kind, reason)) => Err(io::Error::new(*kind, format!("the log has failed: {reason}"))),
+        }
+    }
+}
+
+fn name_of(segment: u64) -> String {
+    format!("{NAME_PREFIX}{segment:012}")
+}
+
+fn segment_named(name: &str) -> Option<u64> {
+    let segment = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
+    (name == name_of(segment)).then_some(segment)
+}
+
+fn read_all(file: &dyn File) -> io::Result<Bytes> {
+    let size = usize::try_from(file.size()?).map_err(io::Error::other)?;
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(size)?;
+    bytes.resize(size, 0);
+    file.read_at(0, &mut bytes)?;
+    Ok(bytes.into())
+}
