@@ -1,5 +1,4 @@
 //! What each operation costs, in microseconds: `cargo bench -p tess-crypto`.
-#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a benchmark reads the clock")]
 
 use std::hint::black_box;
 use std::time::Instant;

@@ -3,6 +3,8 @@
 //! Every function is deterministic. Where a check needs unpredictable coefficients, they come from
 //! a hash of everything being checked, so replicas always reach the same verdict.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod batch;
 mod ed25519;
 mod hash;

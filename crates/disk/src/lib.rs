@@ -1,6 +1,8 @@
 //! What a replica needs from a disk, so that the same storage code runs on a real folder and on a
 //! simulated one that loses power.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod log;
 mod memory;
 mod segment;

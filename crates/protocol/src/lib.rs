@@ -1,5 +1,7 @@
 //! The words that every layer shares, and their one canonical encoding (Borsh). There is no behaviour here.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod api;
 mod batch;
 mod block;

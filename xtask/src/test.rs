@@ -1,0 +1,19 @@
+//! `cargo xtask test`: all that a change must pass, quickest first.
+
+use anyhow::Result;
+
+use crate::cargo;
+
+pub(crate) fn run() -> Result<()> {
+    let step = |words| cargo::run(&mut cargo::command(words));
+    step("fmt --all --check")?;
+    step("clippy --workspace --all-targets -- --deny warnings")?;
+
+    if cargo::command("nextest --version").output().is_ok_and(|output| output.status.success()) {
+        step("nextest run --workspace --no-fail-fast")?;
+        // Nextest leaves out the examples in documentation.
+        step("test --workspace --doc --quiet")
+    } else {
+        step("test --workspace --no-fail-fast")
+    }
+}
