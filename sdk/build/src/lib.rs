@@ -1,0 +1,82 @@
+//! Compiles a cell's crate to WebAssembly, first finding a compiler that can.
+
+mod debian;
+mod toolchain;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+use crate::toolchain::Toolchain;
+
+/// Set from here, so that a cell's manifest needs nothing but its dependencies.
+const PROFILE: [&str; 8] = [
+    "inherits='release'",
+    "opt-level=3",
+    "lto='fat'",
+    "codegen-units=1",
+    "panic='abort'",
+    "debug=false",
+    "strip=true",
+    // A balance that wraps is worse than a call that fails.
+    "overflow-checks=true",
+];
+
+/// The stack comes first so that overflowing it traps. With the heap, a typical cell has 128 KiB.
+const LINKER_ARGS: [&str; 4] =
+    ["-zstack-size=32768", "--stack-first", "--initial-heap=65536", "--export=__heap_base"];
+
+/// Builds the crate in that folder as a cell's module. Any number of threads and processes may ask at once.
+pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
+    let crate_dir = crate_dir.as_ref();
+    ensure!(crate_dir.join("Cargo.toml").is_file(), "there is no Cargo.toml in {}", crate_dir.display());
+    let toolchain = Toolchain::find()?;
+    let target_dir = target_dir(&toolchain, crate_dir)?.join("cells");
+
+    let mut cargo = toolchain.cargo_rustc();
+    cargo.current_dir(crate_dir).arg("--target-dir").arg(&target_dir);
+    cargo.args(["--lib", "--crate-type=cdylib", "--profile=cell", "--quiet"]);
+    cargo.arg("--message-format=json-render-diagnostics");
+    cargo.args(PROFILE.map(|setting| format!("--config=profile.cell.{setting}")));
+    cargo.env("TESS_MODULE", "1");
+    cargo.arg("--").args(LINKER_ARGS.map(|arg| format!("-Clink-arg={arg}")));
+
+    // Cargo's own lock ends before we have read what it made.
+    let _lock = lock(&target_dir)?;
+    let messages = run(&mut cargo).with_context(|| format!("could not build {}", crate_dir.display()))?;
+    let module = messages.lines().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
+    fs::read(&module).with_context(|| format!("could not read {}", module.display()))
+}
+
+fn target_dir(toolchain: &Toolchain, crate_dir: &Path) -> Result<PathBuf> {
+    let mut cargo = toolchain.cargo();
+    cargo.current_dir(crate_dir).args(["metadata", "--no-deps", "--format-version=1"]);
+    let metadata: Value = serde_json::from_str(&run(&mut cargo)?)?;
+    Ok(metadata["target_directory"].as_str().context("cargo named no target folder")?.into())
+}
+
+fn module_in(message: &str) -> Option<PathBuf> {
+    let message: Value = serde_json::from_str(message).ok()?;
+    let files = message["filenames"].as_array()?;
+    files.iter().filter_map(Value::as_str).find(|file| file.ends_with(".wasm")).map(PathBuf::from)
+}
+
+/// Holds a folder against other threads and processes until the file is dropped.
+fn lock(folder: &Path) -> Result<File> {
+    fs::create_dir_all(folder).with_context(|| format!("could not create {}", folder.display()))?;
+    let file = File::create(folder.join("tess-build.lock"))?;
+    file.lock()?;
+    Ok(file)
+}
+
+/// The command's output; if it fails, an error with what it said.
+fn run(command: &mut Command) -> Result<String> {
+    let program = command.get_program().display().to_string();
+    let output =
+        command.stdin(Stdio::null()).output().with_context(|| format!("could not start {program}"))?;
+    ensure!(output.status.success(), "{program} failed:\n{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}

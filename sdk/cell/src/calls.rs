@@ -1,0 +1,99 @@
+//! Calls to other cells, and their answers.
+
+use alloc::vec::Vec;
+use core::marker::PhantomData;
+
+use borsh::BorshSerialize;
+use tess_macros::data;
+
+use crate::ending::tag;
+use crate::{CellId, Ends, Forward, Never, Step, Stop, cell, encode, host};
+
+/// A call not yet sent, to a handler that replies with an `R` or refuses with an `E`.
+///
+/// For every `#[call] fn name`, `name::call(to, &args..)` makes one with its types checked.
+#[must_use = "a call does nothing until it is sent or forwarded"]
+pub struct Call<'a, R, E = Never> {
+    to: CellId,
+    method: &'a str,
+    args: Vec<u8>,
+    answer: PhantomData<(R, E)>,
+}
+
+impl<'a, R, E> Call<'a, R, E> {
+    /// For a handler whose source is not at hand. Several arguments make a tuple.
+    pub fn new(to: CellId, method: &'a str, args: &impl BorshSerialize) -> Self {
+        Self { to, method, args: encode(args), answer: PhantomData }
+    }
+
+    /// Sends it when this handler commits, and ignores the answer.
+    pub fn send(self) -> Result<(), Busy> {
+        self.send_encoded("", &[])
+    }
+
+    /// Sends it when this handler commits. Nobody hears how `then` ends.
+    pub fn send_then<O>(self, then: Then<Answer<R, E>, O>) -> Result<(), Busy> {
+        self.send_encoded(then.handler, &then.context)
+    }
+
+    /// Ends this handler, committing it. However `then` ends is the answer that our own caller gets, which
+    /// is why the two must have the same reply and refusal.
+    pub fn forward<O: Ends>(self, then: Then<Answer<R, E>, O>) -> Step<O::Reply, O::Refusal> {
+        let call = (self.to, self.method, self.args, then.handler, then.context);
+        Err(Stop::Forward(Forward(encode(&(tag::FORWARD, call)))))
+    }
+
+    fn send_encoded(self, handler: &str, context: &[u8]) -> Result<(), Busy> {
+        let call = encode(&(self.to, self.method, self.args, handler, context));
+        if host::send(&call) { Ok(()) } else { Err(Busy) }
+    }
+}
+
+/// A handler that takes the answer `A` and returns `O`, with the context saved for it.
+///
+/// For every `#[answer] fn name`, `name::with(&context..)` makes one with its types checked.
+pub struct Then<A, O> {
+    handler: &'static str,
+    context: Vec<u8>,
+    types: PhantomData<(A, O)>,
+}
+
+impl<A, O> Then<A, O> {
+    pub fn new(handler: &'static str, context: &impl BorshSerialize) -> Self {
+        Self { handler, context: encode(context), types: PhantomData }
+    }
+}
+
+/// This cell has no room for another call to that subnet. Nothing was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Busy;
+
+/// Every call gets exactly one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer<R, E = Never> {
+    Reply(R),
+    Refused(E),
+    Failed(Failure),
+}
+
+/// Why a call got neither a reply nor a refusal.
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    Busy,
+    UnknownCell,
+    UnknownMethod,
+    OutOfGas,
+    /// It panicked, trapped, or could not read its arguments.
+    Trapped,
+    OverQuota,
+    /// A manager would not do what it was asked.
+    Invalid,
+    /// It did answer, and may have committed, but not with the type that the answer handler takes.
+    Unreadable,
+}
+
+/// Asks for 32 bytes that nobody could know when the asking call was finalized.
+pub fn random() -> Call<'static, [u8; 32]> {
+    Call::new(CellId { number: 0, ..cell::id() }, "random", &())
+}

@@ -1,0 +1,198 @@
+//! The guest's half of the ABI in `docs/cells.md`, and the little run time that a cell needs.
+
+#![allow(unsafe_code, reason = "the host is reached through raw pointers, and an allocator deals in them")]
+
+use alloc::vec::Vec;
+use core::alloc::{GlobalAlloc, Layout};
+use core::arch::wasm32;
+use core::cell::Cell;
+use core::fmt::{self, Write};
+use core::{ptr, slice};
+
+use crate::entry::Header;
+
+const PAGE_BYTES: usize = 1 << 16;
+
+mod import {
+    #[link(wasm_import_module = "tess")]
+    unsafe extern "C" {
+        pub(super) fn get(key: *const u8, key_len: usize, out: *mut u8, room: usize) -> i32;
+        pub(super) fn next(from: *const u8, from_len: usize, out: *mut u8, room: usize) -> i64;
+        pub(super) fn put(key: *const u8, key_len: usize, value: *const u8, value_len: usize);
+        pub(super) fn delete(key: *const u8, key_len: usize);
+        pub(super) fn send(call: *const u8, len: usize) -> i32;
+        pub(super) safe fn has_room(subnet: u32) -> i32;
+        pub(super) fn set_timer(timer: *const u8, len: usize);
+        pub(super) fn log_text(text: *const u8, len: usize);
+        pub(super) fn panic(text: *const u8, len: usize) -> !;
+    }
+}
+
+unsafe extern "C" {
+    /// Where the linker's data ends. The host writes the invocation here.
+    static __heap_base: Header;
+}
+
+pub(crate) fn header() -> &'static Header {
+    // SAFETY: written before the handler starts, aligned to 16 by the linker, and never written again.
+    unsafe { &__heap_base }
+}
+
+pub(crate) fn body(len: usize) -> &'static [u8] {
+    // SAFETY: the body follows the header, and the heap starts after it.
+    unsafe { slice::from_raw_parts(body_start() as *const u8, len) }
+}
+
+fn body_start() -> usize {
+    &raw const __heap_base as usize + size_of::<Header>()
+}
+
+pub(crate) fn get(key: &[u8]) -> Option<Vec<u8>> {
+    // SAFETY: the host reads the key, and writes the value only if it fits in `room`.
+    HEAP.receive(|out, room| unsafe { import::get(key.as_ptr(), key.len(), out, room) }.try_into().ok())
+}
+
+pub(crate) fn next(from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let mut value_len = 0;
+    let mut value = HEAP.receive(|out, room| {
+        // SAFETY: as in `get`.
+        let lens = u64::try_from(unsafe { import::next(from.as_ptr(), from.len(), out, room) }).ok()?;
+        value_len = lens as u32 as usize;
+        Some(value_len + (lens >> 32) as usize)
+    })?;
+    Some((value.split_off(value_len), value))
+}
+
+pub(crate) fn put(key: &[u8], value: &[u8]) {
+    // SAFETY: the host only reads these slices. The same holds for the rest of the imports.
+    unsafe { import::put(key.as_ptr(), key.len(), value.as_ptr(), value.len()) }
+}
+
+pub(crate) fn delete(key: &[u8]) {
+    unsafe { import::delete(key.as_ptr(), key.len()) }
+}
+
+pub(crate) fn send(call: &[u8]) -> bool {
+    unsafe { import::send(call.as_ptr(), call.len()) != 0 }
+}
+
+pub(crate) fn has_room(subnet: u16) -> bool {
+    import::has_room(subnet.into()) != 0
+}
+
+pub(crate) fn set_timer(timer: &[u8]) {
+    unsafe { import::set_timer(timer.as_ptr(), timer.len()) }
+}
+
+pub(crate) fn log(text: &str) {
+    unsafe { import::log_text(text.as_ptr(), text.len()) }
+}
+
+/// A bump allocator. Memory is reset after every message, so only the newest block is worth taking back.
+struct Heap {
+    /// Zero until the first allocation.
+    top: Cell<usize>,
+}
+
+// SAFETY: a cell has one thread.
+unsafe impl Sync for Heap {}
+
+#[global_allocator]
+static HEAP: Heap = Heap { top: Cell::new(0) };
+
+impl Heap {
+    fn top(&self) -> usize {
+        match self.top.get() {
+            0 => body_start() + header().body_len(),
+            top => top,
+        }
+    }
+
+    fn end() -> usize {
+        wasm32::memory_size(0) * PAGE_BYTES
+    }
+
+    /// Makes `start..start + len` the newest block. Null if memory cannot grow that far.
+    fn claim(&self, start: usize, len: usize) -> *mut u8 {
+        // No overflow: a `Layout` is under 2 GiB, and so is memory.
+        let top = start + len;
+        if top > Self::end() && wasm32::memory_grow(0, (top - Self::end()).div_ceil(PAGE_BYTES)) == usize::MAX
+        {
+            return ptr::null_mut();
+        }
+        self.top.set(top);
+        start as *mut u8
+    }
+
+    fn is_newest(&self, block: *mut u8, layout: Layout) -> bool {
+        block as usize + layout.size() == self.top.get()
+    }
+
+    /// Offers `fill` all the free memory, so that a value of unknown size takes one host call, not two.
+    /// `fill` returns the size of the value, having written it if it fits, and must not allocate.
+    fn receive(&self, mut fill: impl FnMut(*mut u8, usize) -> Option<usize>) -> Option<Vec<u8>> {
+        let start = self.top();
+        let room = Self::end() - start;
+        let len = fill(start as *mut u8, room)?;
+        let block = self.claim(start, len);
+        assert!(!block.is_null(), "out of memory");
+        if len > room {
+            fill(block, len);
+        }
+        // SAFETY: the block was just claimed from the global allocator, and the host has filled it.
+        Some(unsafe { Vec::from_raw_parts(block, len, len) })
+    }
+}
+
+// SAFETY: blocks are cut from above `top`, which drops only when the block just under it is freed.
+unsafe impl GlobalAlloc for Heap {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let mask = layout.align() - 1;
+        self.claim((self.top() + mask) & !mask, layout.size())
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if self.is_newest(block, layout) {
+            self.top.set(block as usize);
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if self.is_newest(block, layout) {
+            return self.claim(block as usize, size);
+        }
+        unsafe {
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                ptr::copy_nonoverlapping(block, moved, layout.size().min(size));
+            }
+            moved
+        }
+    }
+}
+
+/// On the stack, since the panic may be that the heap is full.
+struct PanicText {
+    bytes: [u8; 256],
+    len: usize,
+}
+
+impl Write for PanicText {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        for (slot, byte) in self.bytes.iter_mut().skip(self.len).zip(text.bytes()) {
+            *slot = byte;
+            self.len += 1;
+        }
+        Ok(())
+    }
+}
+
+#[panic_handler]
+fn panic(panic: &core::panic::PanicInfo) -> ! {
+    let mut text = PanicText { bytes: [0; 256], len: 0 };
+    if let Some(place) = panic.location() {
+        let _ = write!(text, "{}:{}: ", place.file(), place.line());
+    }
+    let _ = write!(text, "{}", panic.message());
+    unsafe { import::panic(text.bytes.as_ptr(), text.len) }
+}

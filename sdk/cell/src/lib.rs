@@ -1,0 +1,92 @@
+//! What a tenant imports to write a cell. `docs/cells.md` is the guide.
+//!
+//! A cell is a set of handlers and an ordered key-value store. A handler is atomic, and memory is reset
+//! after each, so all that a cell remembers is in its store. There is no await: the answer to a call goes
+//! to a named handler, along with whatever context the sender saved.
+//!
+//! ```
+//! use tess_cell::prelude::*;
+//!
+//! #[stored]
+//! const FUNDS: Map<PublicKey, u64> = Map::new("funds");
+//!
+//! #[data]
+//! enum Refusal { Funds, SoldOut }
+//!
+//! /// In the shop. An `Err` undoes the handler.
+//! #[call]
+//! fn sell(buyer: PublicKey) -> Result<u32, Refusal> {
+//!     Err(Refusal::SoldOut)
+//! }
+//!
+//! /// In the bank. Takes the money, then leaves it to `sold` to answer the buyer.
+//! #[call]
+//! fn buy(shop: CellId, price: u64) -> Step<u32, Refusal> {
+//!     let buyer = cell::caller().client().expect("only clients buy");
+//!     let left = FUNDS.get(&buyer).and_then(|funds| funds.checked_sub(price)).ok_or(Refusal::Funds)?;
+//!     FUNDS.insert(&buyer, &left);
+//!     sell::call(shop, &buyer).forward(sold::with(&buyer, &price))
+//! }
+//!
+//! #[answer]
+//! fn sold(buyer: PublicKey, price: u64, answer: Answer<u32, Refusal>) -> Step<u32, Refusal> {
+//!     if let Answer::Reply(ticket) = answer {
+//!         return Ok(ticket);
+//!     }
+//!     FUNDS.insert(&buyer, &(FUNDS.get(&buyer).unwrap_or(0) + price));
+//!     Err(Stop::CommitThenRefuse(Refusal::SoldOut))
+//! }
+//! # fn main() {}
+//! ```
+
+#![no_std]
+
+pub extern crate alloc;
+// So that the macros' paths hold in here too.
+extern crate self as tess_cell;
+
+mod calls;
+pub mod cell;
+mod data;
+mod describe;
+mod ending;
+mod entry;
+mod ids;
+mod key;
+pub mod store;
+mod stored;
+
+#[cfg_attr(target_arch = "wasm32", path = "host/wasm.rs")]
+#[cfg_attr(not(target_arch = "wasm32"), path = "host/native.rs")]
+mod host;
+
+pub use borsh;
+pub use calls::{Answer, Busy, Call, Failure, Then, random};
+pub use data::{Data, Raw, decode, encode};
+pub use describe::{Describe, Type};
+pub use ending::{Ends, Forward, Never, Step, Stop};
+pub use ids::{Caller, CellId, PublicKey};
+pub use key::Key;
+pub use stored::{Map, Value};
+pub use tess_macros::{answer, call, data, init, stored, timer, upgrade};
+
+/// All that most cells need, including what `no_std` takes away.
+pub mod prelude {
+    pub use alloc::string::{String, ToString};
+    pub use alloc::vec::Vec;
+    pub use alloc::{format, vec};
+
+    pub use tess_macros::{answer, call, data, init, stored, timer, upgrade};
+
+    pub use crate::{
+        Answer, Busy, Call, Caller, CellId, Failure, Map, Never, PublicKey, Raw, Step, Stop, Value, cell,
+        store,
+    };
+}
+
+/// What the macros expand to.
+#[doc(hidden)]
+pub mod expansion {
+    pub use crate::describe::{Item, Stored};
+    pub use crate::entry::{run, run_answer};
+}

@@ -1,0 +1,158 @@
+//! The attributes on handlers. Each adds an export, a line in the interface, and a typed way to reach it.
+
+use proc_macro2::TokenStream as Tokens;
+use quote::{format_ident, quote};
+use syn::ext::IdentExt;
+use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
+
+use crate::{describe, in_the_module, type_of};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Init,
+    Upgrade,
+    Call,
+    Answer,
+    Timer,
+}
+
+impl Kind {
+    fn word(self) -> &'static str {
+        match self {
+            Self::Init => "init",
+            Self::Upgrade => "upgrade",
+            Self::Call => "call",
+            Self::Answer => "answer",
+            Self::Timer => "timer",
+        }
+    }
+}
+
+struct Handler<'a> {
+    kind: Kind,
+    function: &'a ItemFn,
+    name: String,
+    /// The arguments; for an answer handler, the context.
+    parameters: Vec<Ident>,
+    types: Vec<&'a Type>,
+    answer: Option<&'a Type>,
+    output: Type,
+}
+
+pub(crate) fn expand(kind: Kind, function: ItemFn) -> syn::Result<Tokens> {
+    let handler = Handler::parse(kind, &function)?;
+    let (export, description, stub) = (handler.export(), handler.description(), handler.stub());
+    Ok(quote!(#function #export #description #stub))
+}
+
+impl<'a> Handler<'a> {
+    fn parse(kind: Kind, function: &'a ItemFn) -> syn::Result<Self> {
+        let signature = &function.sig;
+        if let Some(keyword) = signature.asyncness {
+            return Err(Error::new_spanned(
+                keyword,
+                "cells do not await: name an `#[answer]` handler instead",
+            ));
+        }
+        let (mut parameters, mut types) = (Vec::new(), Vec::new());
+        for (index, input) in signature.inputs.iter().enumerate() {
+            let FnArg::Typed(input) = input else {
+                return Err(Error::new_spanned(input, "a handler is a plain function, without `self`"));
+            };
+            parameters.push(match &*input.pat {
+                Pat::Ident(pattern) => pattern.ident.clone(),
+                _ => format_ident!("argument{index}"),
+            });
+            types.push(&*input.ty);
+        }
+        let mut answer = None;
+        if kind == Kind::Answer {
+            let missing = || Error::new_spanned(signature, "an answer handler takes an `Answer` last");
+            answer = Some(types.pop().ok_or_else(missing)?);
+            parameters.pop();
+        }
+        let output = match &signature.output {
+            ReturnType::Default => parse_quote!(()),
+            ReturnType::Type(_, output) => (**output).clone(),
+        };
+        Ok(Self {
+            kind,
+            function,
+            name: signature.ident.unraw().to_string(),
+            parameters,
+            types,
+            answer,
+            output,
+        })
+    }
+
+    fn export(&self) -> Tokens {
+        let export = match self.kind {
+            Kind::Init | Kind::Upgrade => self.kind.word().to_owned(),
+            _ => format!("{}:{}", self.kind.word(), self.name),
+        };
+        // Not the parameters' own names, one of which may be the function's.
+        let values: Vec<_> = (0..self.types.len()).map(|index| format_ident!("__value{index}")).collect();
+        let (function, types) = (&self.function.sig.ident, &self.types);
+        let arguments = quote!((#(#values,)*): (#(#types,)*));
+        let run = match self.answer {
+            Some(_) => quote!(run_answer(|#arguments, __answer| #function(#(#values,)* __answer))),
+            None => quote!(run(|#arguments| #function(#(#values),*))),
+        };
+        in_the_module(
+            quote!(export_name = #export),
+            quote!(extern "C" fn __entry() -> u64 { ::tess_cell::expansion::#run }),
+        )
+    }
+
+    fn description(&self) -> Tokens {
+        let Self { name, output, .. } = self;
+        let kind = self.kind.word();
+        let names = self.parameters.iter().map(|name| name.unraw().to_string());
+        let types = self.types.iter().map(type_of);
+        let reply = type_of(quote!(<#output as ::tess_cell::Ends>::Reply));
+        let refusal = type_of(quote!(<#output as ::tess_cell::Ends>::Refusal));
+        let args = quote!(::tess_cell::Type::Struct(&[#((#names, #types)),*]));
+        describe(
+            quote!(#kind),
+            quote!(#name),
+            quote!(&[("args", #args), ("reply", #reply), ("refusal", #refusal)]),
+        )
+    }
+
+    /// A type with the function's name, which is allowed because types and functions have separate names.
+    fn stub(&self) -> Tokens {
+        let Self { name, parameters, types, answer, output, .. } = self;
+        let (visibility, function) = (&self.function.vis, &self.function.sig.ident);
+        let (inputs, tuple) = (quote!(#(#parameters: &#types),*), quote!(&(#(#parameters,)*)));
+        let ends = quote!(<#output as ::tess_cell::Ends>);
+        let method = match self.kind {
+            Kind::Init | Kind::Upgrade => return quote!(),
+            Kind::Call => quote! {
+                fn call(_to: ::tess_cell::CellId, #inputs) -> ::tess_cell::Call<'static, #ends::Reply, #ends::Refusal> {
+                    ::tess_cell::Call::new(_to, #name, #tuple)
+                }
+            },
+            Kind::Answer => quote! {
+                fn with(#inputs) -> ::tess_cell::Then<#answer, #output> {
+                    ::tess_cell::Then::new(#name, #tuple)
+                }
+            },
+            Kind::Timer => quote! {
+                fn at(_time_us: u64, #inputs) {
+                    ::tess_cell::cell::set_timer(_time_us, #name, #tuple)
+                }
+            },
+        };
+        quote! {
+            #[doc = concat!("The typed way to reach the handler `", #name, "`.")]
+            #[allow(non_camel_case_types, dead_code)]
+            #visibility struct #function {}
+
+            #[allow(dead_code, clippy::ptr_arg, clippy::too_many_arguments)]
+            impl #function {
+                #visibility #method
+            }
+        }
+    }
+}

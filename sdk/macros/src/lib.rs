@@ -1,0 +1,96 @@
+//! The attributes of the cell SDK. Use them through `tess-cell`.
+
+mod data;
+mod handler;
+
+use handler::Kind;
+use proc_macro::TokenStream;
+use proc_macro2::TokenStream as Tokens;
+use quote::quote;
+use syn::parse::{Nothing, Parse};
+
+/// A handler that clients and other cells can call by its name. Also makes `name::call(to, &args..)`.
+#[proc_macro_attribute]
+pub fn call(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |function| handler::expand(Kind::Call, function))
+}
+
+/// A handler for the answer to a call. It takes the context saved with the call, then an `Answer`. Only the
+/// platform can run it. Also makes `name::with(&context..)`.
+#[proc_macro_attribute]
+pub fn answer(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |function| handler::expand(Kind::Answer, function))
+}
+
+/// A handler that runs at a block time which this cell chose. Also makes `name::at(time_us, &args..)`.
+#[proc_macro_attribute]
+pub fn timer(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |function| handler::expand(Kind::Timer, function))
+}
+
+/// The handler that runs once, when the cell is created.
+#[proc_macro_attribute]
+pub fn init(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |function| handler::expand(Kind::Init, function))
+}
+
+/// The handler that runs when a cell is upgraded to this module.
+#[proc_macro_attribute]
+pub fn upgrade(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |function| handler::expand(Kind::Upgrade, function))
+}
+
+/// Lets a struct or enum be an argument, a reply or a stored value: derives Borsh and a description.
+#[proc_macro_attribute]
+pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, data::expand)
+}
+
+/// Lists a constant `Value` or `Map` in the module's interface, so that tools can read it by name.
+#[proc_macro_attribute]
+pub fn stored(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |constant: syn::ItemConst| {
+        let syn::ItemConst { ident, ty, .. } = &constant;
+        let stored = quote!(<#ty as ::tess_cell::expansion::Stored>);
+        let description = describe(quote!(#stored::KIND), quote!(#ident.name()), quote!(#stored::TYPES));
+        Ok(quote!(#constant #description))
+    })
+}
+
+fn expand<T: Parse>(
+    options: TokenStream,
+    item: TokenStream,
+    expand: impl FnOnce(T) -> syn::Result<Tokens>,
+) -> TokenStream {
+    let expanded = syn::parse::<Nothing>(options).and_then(|_| expand(syn::parse(item)?));
+    expanded.unwrap_or_else(syn::Error::into_compile_error).into()
+}
+
+/// Puts an attribute on an item only in the crate that is being built as a module. A cell can then depend
+/// on another cell's crate for its types without exporting that cell's handlers as its own.
+fn in_the_module(attribute: Tokens, item: Tokens) -> Tokens {
+    // The first is set by `tess-build`, the second by cargo.
+    let is_module =
+        ["TESS_MODULE", "CARGO_PRIMARY_PACKAGE"].iter().all(|name| std::env::var_os(name).is_some());
+    let attribute = is_module.then(|| quote!(#[unsafe(#attribute)]));
+    quote! {
+        #[allow(unsafe_code, dead_code)]
+        const _: () = {
+            #attribute
+            #item
+        };
+    }
+}
+
+/// Adds a line to the interface. The linker joins sections of one name.
+fn describe(kind: Tokens, name: Tokens, types: Tokens) -> Tokens {
+    let item = quote!(::tess_cell::expansion::Item { kind: #kind, name: #name, types: #types });
+    in_the_module(
+        quote!(link_section = "tess.interface"),
+        quote!(static __DESCRIPTION: [u8; #item.json_len()] = #item.json();),
+    )
+}
+
+fn type_of(rust: impl quote::ToTokens) -> Tokens {
+    quote!(<#rust as ::tess_cell::Describe>::TYPE)
+}
