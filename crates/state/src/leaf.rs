@@ -1,0 +1,141 @@
+//! The bytes of a leaf, which are the same in memory and on disk.
+//!
+//! A *bucket* holds small entries in order: `u16 length`, then `u16 key length, u16 value length,
+//! key, value` for each. A *blob* holds one large entry: `u16 0, u16 key length, value hash, key,
+//! value`. Its hash covers the value's hash, so that a proof can pass by without showing the value.
+
+use std::ops::Range;
+
+use tess_crypto::Hash;
+
+use crate::{Entry, hashing};
+
+/// The most bytes of entries in a bucket. It decides the trie's shape, and so every root.
+pub(crate) const BUCKET_BYTES_MAX: usize = 1022;
+pub(crate) const HEADER_BYTES: usize = 2;
+const ENTRY_HEADER_BYTES: usize = 4;
+const VALUE_HASH: Range<usize> = 4..36;
+
+pub(crate) fn entry_bytes((key, value): Entry) -> usize {
+    ENTRY_HEADER_BYTES + key.len() + value.len()
+}
+
+/// A bucket is kept padded, as it is hashed.
+pub(crate) struct Leaf(Box<[u8]>);
+
+impl Leaf {
+    pub(crate) fn single(entry: Entry) -> Self {
+        if entry_bytes(entry) <= BUCKET_BYTES_MAX { Self::bucket(&[entry]) } else { Self::blob(entry) }
+    }
+
+    pub(crate) fn bucket(entries: &[Entry]) -> Self {
+        let length = entries.iter().copied().map(entry_bytes).sum();
+        Self::fill(length, |bytes| entries.iter().for_each(|entry| encode(*entry, bytes)))
+    }
+
+    /// A bucket of runs of entries that are encoded already.
+    pub(crate) fn joined(runs: &[&[u8]]) -> Self {
+        let length = runs.iter().map(|run| run.len()).sum();
+        Self::fill(length, |bytes| runs.iter().for_each(|run| bytes.extend_from_slice(run)))
+    }
+
+    /// A bucket of `entry` between two encoded runs.
+    pub(crate) fn spliced(before: &[u8], entry: Entry, after: &[u8]) -> Self {
+        Self::fill(before.len() + entry_bytes(entry) + after.len(), |bytes| {
+            bytes.extend_from_slice(before);
+            encode(entry, bytes);
+            bytes.extend_from_slice(after);
+        })
+    }
+
+    fn fill(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let padded = hashing::padded(HEADER_BYTES + length);
+        let mut bytes = Vec::with_capacity(padded);
+        bytes.extend_from_slice(&(length as u16).to_le_bytes());
+        write(&mut bytes);
+        bytes.resize(padded, 0);
+        Self(bytes.into())
+    }
+
+    /// The value's hash is left blank until [`Leaf::seal`].
+    pub(crate) fn blob((key, value): Entry) -> Self {
+        let key_length = (key.len() as u16).to_le_bytes();
+        Self([&[0, 0], &key_length, &[0; 32][..], key, value].concat().into())
+    }
+
+    /// A bucket's encoded entries; `None` for a blob.
+    #[inline]
+    pub(crate) fn run(&self) -> Option<&[u8]> {
+        let length = usize::from(u16::from_le_bytes([self.0[0], self.0[1]]));
+        (length != 0).then(|| &self.0[HEADER_BYTES..][..length])
+    }
+
+    fn blob_entry(&self) -> Entry<'_> {
+        let key_length = usize::from(u16::from_le_bytes([self.0[2], self.0[3]]));
+        self.0[VALUE_HASH.end..].split_at(key_length)
+    }
+
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let run = self.run();
+        Entries(run.unwrap_or_default()).chain(run.is_none().then(|| self.blob_entry()))
+    }
+
+    pub(crate) fn first_key(&self) -> &[u8] {
+        self.entries().next().unwrap_or_default().0
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.entries().find(|entry| entry.0 == key).map(|entry| entry.1)
+    }
+
+    /// Replaces the value of `key`, if it has one of the same length.
+    pub(crate) fn overwrite(&mut self, (key, value): Entry) -> bool {
+        let Some(old) = self.get(key).filter(|old| old.len() == value.len()) else { return false };
+        let offset = old.as_ptr().addr() - self.0.as_ptr().addr();
+        self.0[offset..][..value.len()].copy_from_slice(value);
+        true
+    }
+
+    /// Of a sealed blob.
+    pub(crate) fn value_hash(&self) -> Hash {
+        Hash(std::array::from_fn(|index| self.0[VALUE_HASH][index]))
+    }
+
+    /// Hashes the leaf.
+    pub(crate) fn seal(&mut self) -> Hash {
+        if self.run().is_some() {
+            return hashing::padded_bucket(&self.0);
+        }
+        let value_hash = Hash::of(self.blob_entry().1);
+        self.0[VALUE_HASH].copy_from_slice(&value_hash.0);
+        hashing::blob(self.blob_entry().0, &value_hash)
+    }
+}
+
+fn encode((key, value): Entry, bytes: &mut Vec<u8>) {
+    bytes.extend_from_slice(&(key.len() as u16).to_le_bytes());
+    bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
+    bytes.extend_from_slice(key);
+    bytes.extend_from_slice(value);
+}
+
+/// Splits a run of entries into those before `key` and the rest.
+pub(crate) fn split_run<'a>(run: &'a [u8], key: &[u8]) -> (&'a [u8], &'a [u8]) {
+    run.split_at(Entries(run).take_while(|entry| entry.0 < key).map(entry_bytes).sum())
+}
+
+/// The entries of a run. It ends early, with bytes left over, if the run is malformed.
+pub(crate) struct Entries<'a>(pub(crate) &'a [u8]);
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = Entry<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Entry<'a>> {
+        let (&[k0, k1, v0, v1], rest) = self.0.split_first_chunk()?;
+        let (key, rest) = rest.split_at_checked(u16::from_le_bytes([k0, k1]).into())?;
+        let (value, rest) = rest.split_at_checked(u16::from_le_bytes([v0, v1]).into())?;
+        self.0 = rest;
+        Some((key, value))
+    }
+}

@@ -1,0 +1,31 @@
+//! One ordered Merkle trie that holds everything replicated, without knowing what its keys mean.
+//!
+//! The trie's shape depends only on its contents, so equal contents give equal roots. A [`State`]
+//! has one working copy and any number of frozen versions, which share their nodes. A [`Witness`]
+//! proves the whole contents of some key ranges under a root; `docs/proofs.md` has its bytes.
+
+mod arena;
+mod edit;
+mod error;
+mod hashing;
+mod leaf;
+mod position;
+mod prove;
+mod state;
+mod trie;
+mod wire;
+mod witness;
+
+pub use error::Error;
+pub use state::State;
+pub use wire::Malformed;
+pub use witness::{Page, Unproven, Witness};
+
+/// The block height at which the state was frozen.
+pub type Version = u64;
+
+/// A key and its value.
+pub type Entry<'a> = (&'a [u8], &'a [u8]);
+
+pub const KEY_BYTES_MAX: usize = 320;
+pub const VALUE_BYTES_MAX: usize = 1 << 20;

@@ -1,0 +1,135 @@
+//! The working copy and the frozen versions.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use tess_crypto::Hash;
+
+use crate::arena::Arena;
+use crate::trie::{Root, Trie};
+use crate::{Entry, Error, KEY_BYTES_MAX, VALUE_BYTES_MAX, Version};
+
+/// An ordered map with a Merkle root, owned by one thread.
+///
+/// Reads and writes do not return errors. If one fails, a read finds nothing and a write is lost,
+/// and from then on everything that would vouch for the state returns that failure.
+pub struct State {
+    pub(crate) trie: Trie,
+    pub(crate) working: Root,
+    pub(crate) frozen: BTreeMap<Version, Root>,
+    pub(crate) failure: Option<Error>,
+}
+
+impl State {
+    /// An empty state with no disk.
+    pub fn in_memory() -> Self {
+        Self { trie: Trie::default(), working: None, frozen: BTreeMap::new(), failure: None }
+    }
+
+    pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        self.get_under(self.working, key)
+    }
+
+    /// Finds nothing in a version that is not held.
+    pub fn get_at(&mut self, version: Version, key: &[u8]) -> Option<&[u8]> {
+        self.get_under(*self.frozen.get(&version)?, key)
+    }
+
+    fn get_under(&mut self, root: Root, key: &[u8]) -> Option<&[u8]> {
+        let root = root?;
+        let leaf = self.attempt(|trie, _| trie.descend(root, key)).ok()?;
+        self.trie.nodes.leaf(leaf).get(key)
+    }
+
+    /// The first entry in `from..end`.
+    pub fn next(&mut self, from: &[u8], end: &[u8]) -> Option<Entry<'_>> {
+        let leaf = self.attempt(|trie, root| trie.first_leaf(*root, (from, end))).ok()??;
+        self.trie.nodes.leaf(leaf).entries().find(|(key, _)| *key >= from)
+    }
+
+    /// Shows the entries of `from..end` to `visit`, in order, for as long as it returns true.
+    pub fn scan(&mut self, from: &[u8], end: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
+        let Some(root) = self.working else { return };
+        let visit = |nodes: &mut Arena, leaf| {
+            let mut inside = nodes.leaf(leaf).entries().filter(|(key, _)| (from..end).contains(key));
+            let go_on = inside.all(|(key, value)| visit(key, value));
+            if go_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        _ = self.attempt(|trie, _| trie.walk(root, (from, end), |_, _, _| {}, visit));
+    }
+
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        _ = self.attempt(|trie, root| {
+            if key.len() > KEY_BYTES_MAX || value.len() > VALUE_BYTES_MAX {
+                return Err(Error::TooLarge { key: key.len(), value: value.len() });
+            }
+            trie.put(root, (key, value))
+        });
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        _ = self.attempt(|trie, root| trie.delete_in_leaf(root, (key, &[key, &[0]].concat())));
+    }
+
+    /// Deletes `start..end`, at the cost of one write for each leaf in it.
+    pub fn delete_range(&mut self, start: &[u8], end: &[u8]) {
+        _ = self.attempt(|trie, root| trie.delete_range(root, (start, end)));
+    }
+
+    /// Hashes the working copy and freezes it as `version`, which must be newer than any held.
+    pub fn commit(&mut self, version: Version) -> Result<Hash, Error> {
+        if let Some(newest) = self.versions().next_back().filter(|newest| *newest >= version) {
+            return Err(Error::OutOfOrder { version, newest });
+        }
+        let hash = self.attempt(|trie, root| Ok(trie.seal(*root)))?;
+        self.frozen.insert(version, self.trie.hold(self.working));
+        Ok(hash)
+    }
+
+    pub fn root(&self, version: Version) -> Option<Hash> {
+        self.frozen.get(&version).map(|root| self.trie.hash(*root))
+    }
+
+    /// Frees whatever only this version holds.
+    pub fn release(&mut self, version: Version) {
+        self.trie.release(self.frozen.remove(&version).flatten());
+    }
+
+    /// The frozen versions, oldest first.
+    pub fn versions(&self) -> impl DoubleEndedIterator<Item = Version> {
+        self.frozen.keys().copied()
+    }
+
+    /// Proves the whole contents of each `start..end`, taking the ranges in the order given.
+    ///
+    /// It stops with the leaf that takes it past `bytes_max`, but not before the first range is
+    /// proven up to and including its first entry.
+    pub fn witness(
+        &mut self,
+        version: Version,
+        ranges: &[(&[u8], &[u8])],
+        bytes_max: usize,
+    ) -> Result<Vec<u8>, Error> {
+        let root = self.frozen_root(version)?;
+        self.attempt(|trie, _| trie.witness(root, ranges, bytes_max))
+    }
+
+    /// The first failure of a read or write, if there has been one.
+    pub fn health(&self) -> Result<(), Error> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn frozen_root(&self, version: Version) -> Result<Root, Error> {
+        self.frozen.get(&version).copied().ok_or(Error::NotHeld(version))
+    }
+
+    /// Runs `work` on the trie and the working copy's root, unless something has failed before.
+    #[inline]
+    pub(crate) fn attempt<T>(
+        &mut self,
+        work: impl FnOnce(&mut Trie, &mut Root) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.health()?;
+        work(&mut self.trie, &mut self.working).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+}

@@ -1,0 +1,138 @@
+//! Walking and hashing the trie.
+//!
+//! A set of entries is a leaf if it is one entry or fits a bucket. Otherwise it is a branch at the
+//! first bit on which its keys differ. No walk recurses: hostile keys can make a path 2,880 deep.
+
+use std::cmp::Reverse;
+use std::ops::ControlFlow;
+
+use tess_crypto::Hash;
+
+use crate::arena::{Arena, Body, Branch, NodeId, Status};
+use crate::position::{Position, Span};
+use crate::{Error, hashing};
+
+/// The nodes of all versions.
+#[derive(Default)]
+pub(crate) struct Trie {
+    pub(crate) nodes: Arena,
+    /// The way that the last descent took.
+    pub(crate) path: Vec<Step>,
+}
+
+/// `None` is the empty trie.
+pub(crate) type Root = Option<NodeId>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    pub(crate) id: NodeId,
+    pub(crate) branch: Branch,
+    pub(crate) side: usize,
+}
+
+impl Step {
+    pub(crate) fn sibling(&self) -> NodeId {
+        self.branch.children[1 - self.side]
+    }
+}
+
+impl Trie {
+    /// The node's branch, or `None` if it is a leaf.
+    #[inline]
+    pub(crate) fn open(&mut self, id: NodeId) -> Result<Option<Branch>, Error> {
+        Ok(self.nodes[id].branch())
+    }
+
+    /// The only leaf that could hold `key`. Sets `path`.
+    pub(crate) fn descend(&mut self, mut id: NodeId, key: &[u8]) -> Result<NodeId, Error> {
+        self.path.clear();
+        while let Some(branch) = self.open(id)? {
+            let side = branch.position.side(key);
+            self.path.push(Step { id, branch, side });
+            id = branch.children[side];
+        }
+        Ok(id)
+    }
+
+    /// Visits, in order, leaves that hold all of `start..end`; some may hold none of it. `pass`
+    /// sees the way to each leaf, and to one that had to be looked at out of order.
+    pub(crate) fn walk(
+        &mut self,
+        root: NodeId,
+        (start, end): (&[u8], &[u8]),
+        mut pass: impl FnMut(&mut Arena, &[Step], NodeId),
+        mut visit: impl FnMut(&mut Arena, NodeId) -> ControlFlow<()>,
+    ) -> Result<(), Error> {
+        let mut pending = Vec::new();
+        let mut leaf = self.descend(root, start)?;
+        loop {
+            pass(&mut self.nodes, &self.path, leaf);
+            // Only a leaf tells which keys the branches above it stand for.
+            let anchor = self.nodes.leaf(leaf).first_key();
+            let parting = Position::parting(anchor, start);
+            let lies_ahead = |step: &&Step| {
+                let position = step.branch.position;
+                let span = Span { anchor, position, side: 1 - step.side };
+                let parted = parting.is_some_and(|parting| parting < position);
+                (if parted { start < anchor } else { step.side == 0 }) && span.starts_before(end)
+            };
+            // `pending` is a stack, so what lies to the left of this leaf goes on top.
+            let mut to_the_left = 0;
+            for step in self.path.iter().filter(lies_ahead) {
+                pending.insert(pending.len() - to_the_left, step.sibling());
+                to_the_left += step.side;
+            }
+            if to_the_left > 0 {
+                pending.insert(pending.len() - to_the_left, leaf);
+            } else if visit(&mut self.nodes, leaf).is_break() {
+                return Ok(());
+            }
+            let Some(next) = pending.pop() else { return Ok(()) };
+            leaf = self.descend(next, &[])?;
+        }
+    }
+
+    /// Hashes every fresh node under `root`.
+    pub(crate) fn seal(&mut self, root: Root) -> Hash {
+        let mut branches = Vec::new();
+        let mut queue = Vec::from_iter(root);
+        let mut next = 0;
+        while let Some(&id) = queue.get(next) {
+            next += 1;
+            let node = &mut self.nodes[id];
+            if node.status != Status::Fresh {
+                continue;
+            }
+            node.status = Status::Hashed;
+            match &mut node.body {
+                Body::Branch(branch) => {
+                    queue.extend(branch.children);
+                    branches.push((id, *branch));
+                }
+                Body::Leaf(leaf) => node.hash = leaf.seal(),
+                _ => {}
+            }
+        }
+        // Positions rise downwards, so this puts children before their parents.
+        branches.sort_unstable_by_key(|(_, branch)| Reverse(branch.position));
+        for (id, branch) in branches {
+            let children = branch.children.map(|child| self.nodes[child].hash);
+            self.nodes[id].hash = hashing::branch(branch.position, children);
+        }
+        self.hash(root)
+    }
+
+    pub(crate) fn hash(&self, root: Root) -> Hash {
+        root.map_or_else(hashing::empty, |id| self.nodes[id].hash)
+    }
+
+    pub(crate) fn hold(&mut self, root: Root) -> Root {
+        root.map(|id| self.nodes.hold(id))
+    }
+
+    pub(crate) fn release(&mut self, root: Root) {
+        if let Some(id) = root {
+            self.nodes.release(id);
+        }
+    }
+}

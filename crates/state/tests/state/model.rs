@@ -1,0 +1,72 @@
+//! A plain ordered map to hold the trie against, and changes that are awkward for a trie.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tess_crypto::Hash;
+use tess_state::{State, Version, Witness};
+
+pub(crate) type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// After every key.
+pub(crate) const END: &[u8] = &[255; 321];
+
+/// Few and extreme bytes, so that keys collide and are often prefixes of each other.
+pub(crate) fn key(rng: &mut Rng) -> Vec<u8> {
+    (0..rng.usize(0..7)).map(|_| [0, 1, 2, 127, 128, 255][rng.usize(0..6)]).collect()
+}
+
+pub(crate) fn value(rng: &mut Rng) -> Vec<u8> {
+    let length = match rng.usize(0..20) {
+        0 => rng.usize(1000..1030),
+        1 => rng.usize(0..4000),
+        2..8 => 8,
+        _ => rng.usize(0..200),
+    };
+    let mut value = vec![0; length];
+    rng.fill(&mut value);
+    value
+}
+
+pub(crate) fn change(state: &mut State, model: &mut Model, rng: &mut Rng, changes: usize) {
+    for _ in 0..changes {
+        let key = key(rng);
+        match rng.usize(0..100) {
+            0 if key.len() > 1 => {
+                let end = [&key[..key.len() - 1], &[255, 1]].concat();
+                state.delete_range(&key, &end);
+                model.retain(|held, _| !(&key..&end).contains(&held));
+            }
+            0..25 => {
+                state.delete(&key);
+                model.remove(&key);
+            }
+            _ => {
+                let value = value(rng);
+                state.put(&key, &value);
+                model.insert(key, value);
+            }
+        }
+    }
+}
+
+pub(crate) fn state_of(model: &Model, version: Version) -> (State, Hash) {
+    let mut state = State::in_memory();
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    let root = state.commit(version).unwrap();
+    (state, root)
+}
+
+pub(crate) fn slice<'a>(model: &'a Model, start: &[u8], end: &[u8]) -> Vec<(&'a [u8], &'a [u8])> {
+    let from = model.range(start.to_vec()..).map(|(key, value)| (&key[..], &value[..]));
+    from.take_while(|(key, _)| *key < end).collect()
+}
+
+#[track_caller]
+pub(crate) fn assert_holds(state: &mut State, version: Version, model: &Model) {
+    let bytes = state.witness(version, &[(&[], END)], usize::MAX).unwrap();
+    let witness = Witness::parse(&bytes).unwrap();
+    assert!(witness.entries().eq(slice(model, &[], END)), "version {version} has other entries");
+    assert_eq!(witness.root(), state_of(model, 0).1);
+    assert_eq!(state.root(version), Some(witness.root()));
+}

@@ -1,0 +1,115 @@
+use fastrand::Rng;
+use tess_crypto::Hash;
+use tess_state::{State, Unproven, Witness};
+
+use crate::model::{END, Model, change, key, slice};
+
+fn world(rng: &mut Rng, changes: usize) -> (State, Model, Hash) {
+    let (mut state, mut model) = (State::in_memory(), Model::new());
+    change(&mut state, &mut model, rng, changes);
+    let root = state.commit(1).unwrap();
+    (state, model, root)
+}
+
+/// Whatever is asked of a witness, it tells the truth or says that it cannot tell.
+fn assert_truthful(witness: &Witness, model: &Model, rng: &mut Rng) {
+    for _ in 0..30 {
+        let (start, end) = (key(rng), key(rng));
+        if let Ok(value) = witness.get(&start) {
+            assert_eq!(value, model.get(&start).map(Vec::as_slice));
+        }
+        let page = witness.range(&start, &end);
+        assert_eq!(page.entries, slice(model, &start, page.resume.as_ref().unwrap_or(&end)));
+        if let Some(resume) = page.resume {
+            assert!(start <= resume && resume < end);
+            assert_eq!(witness.get(&resume), Err(Unproven));
+        }
+    }
+}
+
+#[test]
+fn a_witness_proves_what_was_asked_and_nothing_false() {
+    let rng = &mut Rng::with_seed(1);
+    for changes in [0, 1, 10, 100, 3000] {
+        let (mut state, model, root) = world(rng, changes);
+        for _ in 0..300 {
+            let (single, start, end) = (key(rng), key(rng), key(rng));
+            let after = [&single[..], &[0]].concat();
+            let ranges = [(&single[..], &after[..]), (&start, &end)];
+            let bytes = state.witness(1, &ranges[..rng.usize(1..=2)], usize::MAX).unwrap();
+            let witness = Witness::parse(&bytes).unwrap();
+            assert_eq!(witness.root(), root);
+            assert_eq!(witness.get(&single), Ok(model.get(&single).map(Vec::as_slice)));
+            assert_truthful(&witness, &model, rng);
+
+            let bytes = state.witness(1, &ranges, usize::MAX).unwrap();
+            for (start, end) in ranges {
+                let page = Witness::parse(&bytes).unwrap().range(start, end);
+                assert_eq!((page.entries, page.resume), (slice(&model, start, end), None));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_long_range_comes_in_pages_that_each_make_progress() {
+    let rng = &mut Rng::with_seed(2);
+    let (mut state, model, root) = world(rng, 2000);
+    for bytes_max in [0, 3000, 20_000] {
+        let start = key(rng);
+        let (mut from, mut seen) = (Some(start.clone()), 0);
+        while let Some(resume) = from {
+            let bytes = state.witness(1, &[(&resume, END)], bytes_max).unwrap();
+            let witness = Witness::parse(&bytes).unwrap();
+            let page = witness.range(&resume, END);
+            assert_eq!(witness.root(), root);
+            assert!(bytes.len() < bytes_max + 8000);
+            assert!(!page.entries.is_empty() || page.resume.is_none());
+            seen += page.entries.len();
+            from = page.resume;
+        }
+        assert_eq!(seen, slice(&model, &start, END).len());
+    }
+}
+
+#[test]
+fn a_large_neighbour_stays_out_of_a_proof_of_absence() {
+    let mut state = State::in_memory();
+    state.put(b"ballast", &[9; 50_000]);
+    state.commit(1).unwrap();
+
+    let bytes = state.witness(1, &[(b"row", b"row\0")], usize::MAX).unwrap();
+    let witness = Witness::parse(&bytes).unwrap();
+    assert_eq!((witness.get(b"row"), witness.get(b"ballast")), (Ok(None), Err(Unproven)));
+    assert!(bytes.len() < 50);
+}
+
+#[test]
+fn no_changed_or_shortened_witness_keeps_its_root() {
+    let rng = &mut Rng::with_seed(3);
+    let (mut state, _, root) = world(rng, 500);
+    for _ in 0..10 {
+        let bytes = state.witness(1, &[(&key(rng), END)], 1500).unwrap();
+        for index in 0..bytes.len() {
+            assert!(Witness::parse(&bytes[..index]).is_err());
+            let mut changed = bytes.clone();
+            changed[index] ^= 1 << rng.u8(0..8);
+            if let Ok(witness) = Witness::parse(&changed) {
+                assert_ne!(witness.root(), root);
+                // Reading what does not check may give nonsense, but must not panic.
+                witness.range(&key(rng), END);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_root_alone_proves_nothing() {
+    let (_, _, root) = world(&mut Rng::with_seed(4), 100);
+    assert!(Witness::parse(&[&[5], &root.0[..]].concat()).is_err());
+}
+
+#[test]
+fn endless_branches_are_refused() {
+    assert!(Witness::parse(&[1, 0, 0].repeat(100_000)).is_err());
+}
