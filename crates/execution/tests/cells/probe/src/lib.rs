@@ -262,7 +262,7 @@ fn record(tag: u64, event: Event) -> u64 {
 
 /// A chain of dependent divisions: about as slow as that much gas can be.
 fn burn(gas: u64) {
-    const GAS_A_TURN: u64 = 32;
+    const GAS_A_TURN: u64 = 21;
     let mut value = black_box(u64::MAX);
     for _ in 0..gas / GAS_A_TURN {
         value = !(u64::MAX / (value | 1));

@@ -1,0 +1,85 @@
+//! The price of everything a handler can do. A unit stands for a nanosecond of a program chosen to be slow,
+//! so ordinary code runs several times faster than its gas. Replicas must agree on every number here.
+
+use wasmparser::Operator;
+
+/// Finding the handler, entering it and cleaning up.
+pub(super) const MESSAGE: u64 = 1_000;
+/// A trap is a signal, and a failed host call unwinds.
+pub(super) const ABORT: u64 = 10_000;
+/// Memory that has grown cannot shrink, so the instance is replaced.
+pub(super) const NEW_INSTANCE: u64 = 100_000;
+/// Each page of that instance, and of the one that replaces it, is faulted in and given back.
+pub(super) const PAGE: u64 = 40_000;
+
+/// Cleaning memory, or filling or copying it.
+pub(super) const BULK_BYTES_PER_GAS: u64 = 8;
+
+pub(super) const HOST_CALL: u64 = 100;
+/// For each byte that crosses to or from the host.
+pub(super) const BYTE: u64 = 1;
+pub(super) const READ: u64 = 1_000;
+/// Includes the hashing and the disk that a write causes later.
+pub(super) const WRITE: u64 = 3_000;
+pub(super) const WRITTEN_BYTE: u64 = 3;
+pub(super) const SEND: u64 = 5_000;
+pub(super) const LOG: u64 = 1_000;
+
+/// For each straight run of instructions, so that no loop is free.
+pub(super) const RUN: u64 = 1;
+
+pub(super) fn of(operator: &Operator) -> u64 {
+    use Operator::*;
+    match operator {
+        MemoryGrow { .. } => 5_000,
+        MemoryCopy { .. } | MemoryFill { .. } => 20,
+        CallIndirect { .. } | BrTable { .. } => 16,
+        // Denormal numbers leave the processor's fast path.
+        F32Mul | F32Div | F32Sqrt | F64Mul | F64Div | F64Sqrt | F32DemoteF64 => 64,
+        I32DivS | I32DivU | I32RemS | I32RemU | I64DivS | I64DivU | I64RemS | I64RemU => 16,
+        Call { .. } => 8,
+        // Half of them can be mispredicted.
+        If { .. } | BrIf { .. } => 4,
+        F32Add | F32Sub | F32Min | F32Max | F32Ceil | F32Floor | F32Trunc | F32Nearest | F64Add | F64Sub
+        | F64Min | F64Max | F64Ceil | F64Floor | F64Trunc | F64Nearest | F64PromoteF32 => 6,
+        I32TruncF32S | I32TruncF32U | I32TruncF64S | I32TruncF64U | I64TruncF32S | I64TruncF32U
+        | I64TruncF64S | I64TruncF64U | I32TruncSatF32S | I32TruncSatF32U | I32TruncSatF64S
+        | I32TruncSatF64U | I64TruncSatF32S | I64TruncSatF32U | I64TruncSatF64S | I64TruncSatF64U
+        | F32ConvertI32S | F32ConvertI32U | F32ConvertI64S | F32ConvertI64U | F64ConvertI32S
+        | F64ConvertI32U | F64ConvertI64S | F64ConvertI64U => 8,
+        I32Load { .. }
+        | I32Load8S { .. }
+        | I32Load8U { .. }
+        | I32Load16S { .. }
+        | I32Load16U { .. }
+        | I64Load { .. }
+        | I64Load8S { .. }
+        | I64Load8U { .. }
+        | I64Load16S { .. }
+        | I64Load16U { .. }
+        | I64Load32S { .. }
+        | I64Load32U { .. }
+        | F32Load { .. }
+        | F64Load { .. } => 6,
+        I32Store { .. }
+        | I32Store8 { .. }
+        | I32Store16 { .. }
+        | I64Store { .. }
+        | I64Store8 { .. }
+        | I64Store16 { .. }
+        | I64Store32 { .. }
+        | F32Store { .. }
+        | F64Store { .. } => 4,
+        // These name values or places, and become no machine code of their own.
+        Nop
+        | Block { .. }
+        | Loop { .. }
+        | Else
+        | End
+        | Drop
+        | LocalGet { .. }
+        | I32Const { .. }
+        | I64Const { .. } => 0,
+        _ => 1,
+    }
+}

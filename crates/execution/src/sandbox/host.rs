@@ -1,0 +1,224 @@
+//! What a handler can ask of the platform.
+
+use tess_protocol::limits::{CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX};
+use tess_protocol::{Failure, SubnetId};
+use wasmparser::ValType::{self, I32, I64};
+use wasmtime::{Caller, Engine, Global, Linker, Memory, ResourceLimiter, Val};
+
+use super::gas;
+use super::message::{Outgoing, Timer, at_most, trapped};
+use super::validate::{PAGE_BYTES, PAGES_MAX};
+
+/// The world of one running cell. Sizes have been checked and gas taken before any of these is called.
+///
+/// Reads must see the handler's own writes. The host keeps all changes aside, and drops them unless the
+/// ending [commits](super::Ending::commits). An `Err` stops the handler, and becomes its ending.
+pub trait Host: 'static {
+    fn get(&mut self, key: &[u8]) -> Option<&[u8]>;
+    /// The first key at or after `from`, with its value.
+    fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])>;
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure>;
+    fn delete(&mut self, key: &[u8]);
+    /// False, and nothing is sent, if there is no room.
+    fn send(&mut self, call: Outgoing) -> bool;
+    /// The subnet may not exist.
+    fn has_room(&mut self, subnet: SubnetId) -> bool;
+    fn set_timer(&mut self, timer: Timer) -> Result<(), Failure>;
+    fn log(&mut self, text: &str);
+}
+
+/// Logs and panics are cut to this.
+const TEXT_BYTES_MAX: usize = 512;
+
+/// Every function in the module `tess`, with its parameters and results.
+pub(super) const IMPORTS: [(&str, &[ValType], &[ValType]); 9] = [
+    ("get", &[I32; 4], &[I32]),
+    ("next", &[I32; 4], &[I64]),
+    ("put", &[I32; 4], &[]),
+    ("delete", &[I32; 2], &[]),
+    ("send", &[I32; 2], &[I32]),
+    ("has_room", &[I32], &[I32]),
+    ("set_timer", &[I32; 2], &[]),
+    ("log_text", &[I32; 2], &[]),
+    ("panic", &[I32; 2], &[]),
+];
+
+pub(super) fn linker<H: Host>(engine: &Engine) -> Linker<State<H>> {
+    let mut linker = Linker::new(engine);
+    macro_rules! define {
+        ($($name:ident($($argument:ident),*);)*) => {$(
+            let import = |caller: Caller<State<H>>, $($argument: u32),*| {
+                Crossing::make(caller, |crossing| crossing.$name($($argument),*))
+            };
+            linker.func_wrap("tess", stringify!($name), import).expect("each name is defined once");
+        )*};
+    }
+    define! {
+        get(key, key_len, out, room);
+        next(from, from_len, out, room);
+        put(key, key_len, value, value_len);
+        delete(key, key_len);
+        send(call, len);
+        has_room(subnet);
+        set_timer(timer, len);
+        log_text(text, len);
+        panic(text, len);
+    }
+    linker
+}
+
+/// What wasmtime keeps for us beside an instance.
+pub(super) struct State<H> {
+    /// Present while a handler runs.
+    pub(super) host: Option<H>,
+    /// The instance's memory and gas counter, once it exists.
+    pub(super) exports: Option<(Memory, Global)>,
+    pub(super) limiter: Limiter,
+}
+
+pub(super) struct Limiter;
+
+impl ResourceLimiter for Limiter {
+    fn memory_growing(&mut self, _: usize, desired: usize, max: Option<usize>) -> wasmtime::Result<bool> {
+        Ok(desired <= max.unwrap_or(usize::MAX).min(PAGES_MAX * PAGE_BYTES))
+    }
+
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        // Other replicas found the memory, so the handler must not be told that there is none.
+        Err(error)
+    }
+
+    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        Ok(true)
+    }
+}
+
+/// One host call.
+struct Crossing<'a, H> {
+    memory: &'a mut [u8],
+    host: &'a mut H,
+    gas_left: Gas,
+}
+
+struct Gas(i64);
+
+impl Gas {
+    fn take(&mut self, fixed: u64, each: u64, bytes: usize) -> Result<(), Failure> {
+        self.0 -= (fixed + each * bytes as u64) as i64;
+        if self.0 < 0 { Err(Failure::OutOfGas) } else { Ok(()) }
+    }
+}
+
+impl<H: Host> Crossing<'_, H> {
+    fn make<R>(
+        mut caller: Caller<State<H>>,
+        call: impl FnOnce(&mut Crossing<H>) -> Result<R, Failure>,
+    ) -> wasmtime::Result<R> {
+        let (memory, counter) = caller.data().exports.expect("there are no start functions");
+        let gas_left = Gas(counter.get(&mut caller).unwrap_i64());
+        let (memory, state) = memory.data_and_store_mut(&mut caller);
+        let mut crossing =
+            Crossing { memory, host: state.host.as_mut().expect("a handler is running"), gas_left };
+        let result = crossing.gas_left.take(gas::HOST_CALL, 0, 0).and_then(|()| call(&mut crossing));
+        let Gas(gas_left) = crossing.gas_left;
+        counter.set(&mut caller, Val::I64(gas_left))?;
+        Ok(result?)
+    }
+
+    /// The value's length, or -1. The value is written only if it fits.
+    fn get(&mut self, key: u32, key_len: u32, out: u32, room: u32) -> Result<i32, Failure> {
+        let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
+        self.gas_left.take(gas::READ, gas::BYTE, key.len())?;
+        let Some(value) = self.host.get(key) else { return Ok(-1) };
+        self.gas_left.take(0, gas::BYTE, value.len())?;
+        write_if_it_fits(self.memory, out, room, [value, &[]])?;
+        Ok(value.len() as i32)
+    }
+
+    /// The key's length above the value's, or -1. The value and then the key are written only if both fit.
+    fn next(&mut self, from: u32, from_len: u32, out: u32, room: u32) -> Result<i64, Failure> {
+        // One byte more than a key, so that a range can go on after the longest.
+        let from = read_key(self.memory, from, from_len, CELL_KEY_BYTES_MAX + 1)?;
+        self.gas_left.take(gas::READ, gas::BYTE, from.len())?;
+        let Some((key, value)) = self.host.next(from) else { return Ok(-1) };
+        self.gas_left.take(0, gas::BYTE, key.len() + value.len())?;
+        write_if_it_fits(self.memory, out, room, [value, key])?;
+        Ok((key.len() as i64) << 32 | value.len() as i64)
+    }
+
+    fn put(&mut self, key: u32, key_len: u32, value: u32, value_len: u32) -> Result<(), Failure> {
+        let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
+        let value = read(self.memory, value, value_len)?;
+        at_most(CELL_VALUE_BYTES_MAX, "a value", value)?;
+        self.gas_left.take(gas::WRITE, gas::WRITTEN_BYTE, key.len() + value.len())?;
+        self.host.put(key, value)
+    }
+
+    fn delete(&mut self, key: u32, key_len: u32) -> Result<(), Failure> {
+        let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
+        self.gas_left.take(gas::WRITE, gas::BYTE, key.len())?;
+        self.host.delete(key);
+        Ok(())
+    }
+
+    fn send(&mut self, call: u32, len: u32) -> Result<u32, Failure> {
+        let call = read(self.memory, call, len)?;
+        self.gas_left.take(gas::SEND, gas::WRITTEN_BYTE, call.len())?;
+        Ok(self.host.send(Outgoing::parse(call)?).into())
+    }
+
+    fn has_room(&mut self, subnet: u32) -> Result<u32, Failure> {
+        self.gas_left.take(gas::READ, 0, 0)?;
+        Ok(u16::try_from(subnet).is_ok_and(|subnet| self.host.has_room(SubnetId(subnet))).into())
+    }
+
+    fn set_timer(&mut self, timer: u32, len: u32) -> Result<(), Failure> {
+        let timer = read(self.memory, timer, len)?;
+        self.gas_left.take(gas::SEND, gas::WRITTEN_BYTE, timer.len())?;
+        self.host.set_timer(Timer::parse(timer)?)
+    }
+
+    fn log_text(&mut self, text: u32, len: u32) -> Result<(), Failure> {
+        let text = self.text(text, len)?;
+        self.host.log(&text);
+        Ok(())
+    }
+
+    fn panic(&mut self, text: u32, len: u32) -> Result<(), Failure> {
+        Err(Failure::Trapped(format!("panicked at {}", self.text(text, len)?)))
+    }
+
+    fn text(&mut self, text: u32, len: u32) -> Result<String, Failure> {
+        let text = read(self.memory, text, len.min(TEXT_BYTES_MAX as u32))?;
+        self.gas_left.take(gas::LOG, gas::WRITTEN_BYTE, text.len())?;
+        Ok(String::from_utf8_lossy(text).into_owned())
+    }
+}
+
+pub(super) fn read(memory: &[u8], start: u32, len: u32) -> Result<&[u8], Failure> {
+    memory.get(start as usize..start as usize + len as usize).ok_or_else(outside_memory)
+}
+
+fn read_key(memory: &[u8], start: u32, len: u32, len_max: usize) -> Result<&[u8], Failure> {
+    let key = read(memory, start, len)?;
+    at_most(len_max, "a key", key).map(|()| key)
+}
+
+fn write_if_it_fits(
+    memory: &mut [u8],
+    start: u32,
+    room: u32,
+    [first, second]: [&[u8]; 2],
+) -> Result<(), Failure> {
+    let (start, len) = (start as usize, first.len() + second.len());
+    if len <= room as usize {
+        let out = memory.get_mut(start..start + len).ok_or_else(outside_memory)?;
+        out[..first.len()].copy_from_slice(first);
+        out[first.len()..].copy_from_slice(second);
+    }
+    Ok(())
+}
+
+fn outside_memory() -> Failure {
+    trapped("it passed the host an address outside its memory")
+}

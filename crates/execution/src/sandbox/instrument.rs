@@ -1,0 +1,211 @@
+//! Rewrites a valid module so that it counts its own gas and stack. An engine's own counts change with its
+//! version and the processor; these depend on the module alone.
+//!
+//! The counters are new globals and the scratch space new locals, all after the module's own. No index
+//! moves, and validation has shown that the module cannot name them.
+
+use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
+use wasm_encoder::{
+    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, GlobalSection, GlobalType,
+    InstructionSink, Module, RawSection, ValType,
+};
+use wasmparser::{FuncType, FunctionBody, Operator, Parser, Payload};
+
+use super::gas;
+use super::validate::{Outline, PAGES_MAX};
+
+pub(super) const MEMORY: &str = "memory";
+/// Gas left. It is negative once it has run out.
+pub(super) const GAS: &str = "gas";
+/// Bytes of stack left, by [`frame_bytes`]. It is negative once it has run out.
+pub(super) const STACK: &str = "stack";
+pub(super) const STACK_BYTES: i64 = 256 << 10;
+
+const COUNTERS: [(&str, i64); 2] = [(GAS, 0), (STACK, STACK_BYTES)];
+
+pub(super) fn handler_export(index: usize) -> String {
+    format!("handler {index}")
+}
+
+pub(super) fn global_export(index: u32) -> String {
+    format!("global {index}")
+}
+
+pub(super) fn instrument(wasm: &[u8], outline: &Outline) -> Result<Vec<u8>, reencode::Error> {
+    let mut module = Module::new();
+    let mut code = CodeSection::new();
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload? {
+            Payload::GlobalSection(own) => {
+                let mut globals = GlobalSection::new();
+                RoundtripReencoder.parse_global_section(&mut globals, own)?;
+                for (_, start) in COUNTERS {
+                    let counter = GlobalType { val_type: ValType::I64, mutable: true, shared: false };
+                    globals.global(counter, &ConstExpr::i64_const(start));
+                }
+                module.section(&globals);
+            }
+            Payload::ExportSection(_) => _ = module.section(&exports(outline)),
+            Payload::CodeSectionEntry(body) => {
+                code.function(&function(&body, &outline.functions[code.len() as usize], outline)?);
+                if code.len() as usize == outline.functions.len() {
+                    module.section(&code);
+                }
+            }
+            Payload::CodeSectionStart { .. } | Payload::CustomSection(_) => {}
+            other => {
+                if let Some((id, range)) = other.as_section() {
+                    module.section(&RawSection { id, data: &wasm[range] });
+                }
+            }
+        }
+    }
+    Ok(module.finish())
+}
+
+/// The module's own exports are dropped, so its names cannot clash with ours.
+fn exports(outline: &Outline) -> ExportSection {
+    let mut exports = ExportSection::new();
+    exports.export(MEMORY, ExportKind::Memory, 0);
+    for ((name, _), index) in COUNTERS.into_iter().zip(outline.globals..) {
+        exports.export(name, ExportKind::Global, index);
+    }
+    for &index in &outline.mutable_globals {
+        exports.export(&global_export(index), ExportKind::Global, index);
+    }
+    for (index, handler) in outline.handlers.iter().enumerate() {
+        exports.export(&handler_export(index), ExportKind::Func, handler.function);
+    }
+    exports
+}
+
+fn function(
+    body: &FunctionBody,
+    signature: &FuncType,
+    outline: &Outline,
+) -> Result<Function, reencode::Error> {
+    let mut locals = Vec::new();
+    for group in body.get_locals_reader()? {
+        let (count, kind) = group?;
+        locals.push((count, RoundtripReencoder.val_type(kind)?));
+    }
+    let own_locals = signature.params().len() as u32 + locals.iter().map(|(count, _)| count).sum::<u32>();
+    locals.push((1, ValType::I32));
+    let operators = body.get_operators_reader()?.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let frame = frame_bytes(own_locals, &operators);
+    let mut out = Rewrite {
+        function: Function::new(locals),
+        gas: outline.globals,
+        stack: outline.globals + 1,
+        len: own_locals,
+        depth: 0,
+    };
+
+    out.subtract(out.stack, frame);
+    out.trap_if_negative(out.stack);
+    // The body goes in a block, closed by its own last `end`, so that every way out passes the epilogue.
+    out.emit().block(match signature.results() {
+        [result] => BlockType::Result(RoundtripReencoder.val_type(*result)?),
+        _ => BlockType::Empty,
+    });
+    // Gas is taken for every run, but looked at only where control can come round again: on entry, on exit
+    // and at the head of a loop. A handler overshoots by one pass through one function at most.
+    let mut look = true;
+    let mut passing = u64::from(own_locals) / 4;
+    for run in operators.split_inclusive(ends_run) {
+        let price = gas::RUN + std::mem::take(&mut passing) + run.iter().map(gas::of).sum::<u64>();
+        out.subtract(out.gas, price as i64);
+        if look {
+            out.trap_if_negative(out.gas);
+        }
+        look = matches!(run.last(), Some(Operator::Loop { .. }));
+        run.iter().try_for_each(|operator| out.operator(operator))?;
+    }
+    out.trap_if_negative(out.gas);
+    out.subtract(out.stack, -frame);
+    out.emit().end();
+    Ok(out.function)
+}
+
+/// Whether the next instruction can be skipped, or reached from elsewhere.
+fn ends_run(operator: &Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Loop { .. } | If { .. } | Else | End | BrIf { .. })
+}
+
+/// Our estimate of a function's frame. The height of the operand stack is not enough: an optimiser may keep
+/// any value it has computed, for later. So every instruction that computes one is given a slot.
+fn frame_bytes(locals: u32, operators: &[Operator]) -> i64 {
+    use Operator::*;
+    let computes = |operator: &&Operator| {
+        let moves = matches!(operator, LocalGet { .. } | LocalSet { .. } | LocalTee { .. } | Drop | Nop);
+        let steers =
+            matches!(operator, Block { .. } | Br { .. } | Return | Unreachable) || ends_run(operator);
+        !moves && !steers && !matches!(operator, I32Const { .. })
+    };
+    128 + 8 * (i64::from(locals) + operators.iter().filter(computes).count() as i64)
+}
+
+struct Rewrite {
+    function: Function,
+    // The counters' globals.
+    gas: u32,
+    stack: u32,
+    /// A scratch local.
+    len: u32,
+    /// How many of the function's own blocks are open.
+    depth: u32,
+}
+
+impl Rewrite {
+    fn emit(&mut self) -> InstructionSink<'_> {
+        self.function.instructions()
+    }
+
+    fn operator(&mut self, operator: &Operator) -> Result<(), reencode::Error> {
+        use Operator::*;
+        match operator {
+            Block { .. } | Loop { .. } | If { .. } => self.depth += 1,
+            End => self.depth = self.depth.saturating_sub(1),
+            MemoryCopy { .. } | MemoryFill { .. } => self.charge_for_len(),
+            MemoryGrow { .. } => self.limit_growth(),
+            Return => {
+                self.function.instructions().br(self.depth);
+                return Ok(());
+            }
+            _ => {}
+        }
+        self.function.instruction(&RoundtripReencoder.instruction(operator.clone())?);
+        Ok(())
+    }
+
+    fn subtract(&mut self, counter: u32, amount: i64) {
+        self.emit().global_get(counter).i64_const(amount).i64_sub().global_set(counter);
+    }
+
+    fn trap_if_negative(&mut self, counter: u32) {
+        self.emit().global_get(counter).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    }
+
+    /// Turns an absurd request into one that merely fails, since wasmtime reports the first just as it does
+    /// a machine that is out of memory.
+    fn limit_growth(&mut self) {
+        let (pages, too_many) = (self.len, PAGES_MAX as i32 + 1);
+        self.emit()
+            .local_tee(pages)
+            .i32_const(too_many)
+            .local_get(pages)
+            .i32_const(too_many)
+            .i32_lt_u()
+            .select();
+        self.trap_if_negative(self.gas);
+    }
+
+    /// The length of a bulk operation is on top of the stack, and stays there.
+    fn charge_for_len(&mut self) {
+        let Self { gas, len, .. } = *self;
+        self.emit().local_tee(len).global_get(gas).local_get(len).i64_extend_i32_u();
+        self.emit().i64_const(gas::BULK_BYTES_PER_GAS.ilog2().into()).i64_shr_u().i64_sub().global_set(gas);
+        self.trap_if_negative(gas);
+    }
+}

@@ -1,0 +1,196 @@
+//! What goes into a handler and what comes out, and the bytes of each.
+
+use borsh::BorshDeserialize;
+use tess_crypto::PublicKey;
+use tess_protocol::limits::{ARGS_BYTES_MAX, CONTEXT_BYTES_MAX, NAME_BYTES_MAX};
+use tess_protocol::{Caller, CellId, Failure, Height, Time};
+
+/// A way into a module. The kinds have separate names, so a caller cannot pose as an answer or a timer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry<'a> {
+    Init,
+    Upgrade,
+    Call(&'a str),
+    Answer { handler: &'a str, context: &'a [u8], answer: Answer<'a> },
+    Timer(&'a str),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer<'a> {
+    Replied(&'a [u8]),
+    Refused(&'a [u8]),
+    Failed(&'a Failure),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Invocation<'a> {
+    pub entry: Entry<'a>,
+    /// Unused by an answer handler, whose input is in its entry.
+    pub args: &'a [u8],
+    pub cell: CellId,
+    /// For an answer, the cell that was called; for a timer, the cell itself.
+    pub caller: Caller,
+    pub owner: PublicKey,
+    pub time: Time,
+    pub height: Height,
+    pub seq: u64,
+    pub gas_max: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub ending: Ending,
+    /// At most the invocation's `gas_max`.
+    pub gas: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Reply(Vec<u8>),
+    Refuse(Vec<u8>),
+    CommitThenRefuse(Vec<u8>),
+    /// The duty to answer travels with this call, which always names a handler for its answer.
+    Forward(Outgoing),
+    /// Includes the cell's own choice of [`Failure::Busy`].
+    Failed(Failure),
+}
+
+/// A call from the running cell to another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outgoing {
+    pub to: CellId,
+    pub method: String,
+    pub args: Vec<u8>,
+    pub then: Option<Continuation>,
+}
+
+/// Where the answer to a call goes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Continuation {
+    pub handler: String,
+    pub context: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshDeserialize)]
+pub struct Timer {
+    pub at: Time,
+    pub handler: String,
+    pub args: Vec<u8>,
+}
+
+impl Entry<'_> {
+    /// The export's name: the kind, then for most kinds a colon and the handler.
+    pub(super) fn export(&self) -> (&'static str, &str) {
+        match self {
+            Self::Init => ("init", ""),
+            Self::Upgrade => ("upgrade", ""),
+            Self::Call(name) => ("call", name),
+            Self::Answer { handler, .. } => ("answer", handler),
+            Self::Timer(name) => ("timer", name),
+        }
+    }
+}
+
+const HEADER_BYTES: usize = 104;
+
+impl Invocation<'_> {
+    pub(super) fn len(&self) -> usize {
+        let (_, context, input) = self.body();
+        HEADER_BYTES + context.len() + input.len()
+    }
+
+    /// All that a handler can ask about its message, so that asking needs no host call.
+    pub(super) fn write(&self, out: &mut [u8]) {
+        let (answer_kind, context, input) = self.body();
+        let (header, body) = out.split_at_mut(HEADER_BYTES);
+        header.fill(0);
+        let (start, end) = header.split_at_mut(97);
+        let lens = (answer_kind, context.len() as u16, input.len() as u32);
+        borsh::to_writer(start, &(self.time, self.height, self.seq, self.cell, self.owner, self.caller))
+            .and_then(|()| borsh::to_writer(end, &lens))
+            .expect("the header has room for its fields");
+        body[..context.len()].copy_from_slice(context);
+        body[context.len()..].copy_from_slice(input);
+    }
+
+    fn body(&self) -> (u8, &[u8], &[u8]) {
+        let Entry::Answer { context, answer, .. } = self.entry else { return (0, &[], self.args) };
+        match answer {
+            Answer::Replied(reply) => (0, context, reply),
+            Answer::Refused(refusal) => (1, context, refusal),
+            Answer::Failed(failure) => (2, context, failure_code(failure)),
+        }
+    }
+}
+
+fn failure_code(failure: &Failure) -> &'static [u8] {
+    match failure {
+        Failure::Busy => &[0],
+        Failure::UnknownCell => &[1],
+        Failure::UnknownMethod => &[2],
+        Failure::OutOfGas => &[3],
+        Failure::Trapped(_) => &[4],
+        Failure::OverQuota(_) => &[5],
+        Failure::Invalid(_) => &[6],
+    }
+}
+
+impl Ending {
+    /// Whether the handler's writes, sends and timers stand.
+    pub fn commits(&self) -> bool {
+        matches!(self, Self::Reply(_) | Self::CommitThenRefuse(_) | Self::Forward(_))
+    }
+
+    pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
+        let answer = |bytes: &[u8]| at_most(ARGS_BYTES_MAX, "a reply", bytes).map(|()| bytes.to_vec());
+        match bytes {
+            [0, reply @ ..] => answer(reply).map(Self::Reply),
+            [1, refusal @ ..] => answer(refusal).map(Self::Refuse),
+            [2, refusal @ ..] => answer(refusal).map(Self::CommitThenRefuse),
+            [3, call @ ..] => match Outgoing::parse(call)? {
+                Outgoing { then: None, .. } => Err(trapped("a forwarded call names no answer handler")),
+                call => Ok(Self::Forward(call)),
+            },
+            [4] => Err(Failure::Busy),
+            [5] => Err(trapped("the arguments are not of the handler's types")),
+            _ => Err(trapped("the handler's ending is malformed")),
+        }
+    }
+}
+
+impl Outgoing {
+    pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
+        let (to, method, args, handler, context): (CellId, String, Vec<u8>, String, Vec<u8>) = decode(bytes)?;
+        at_most(NAME_BYTES_MAX, "a method's name", method.as_bytes())?;
+        at_most(ARGS_BYTES_MAX, "a call's arguments", &args)?;
+        at_most(NAME_BYTES_MAX, "a handler's name", handler.as_bytes())?;
+        at_most(CONTEXT_BYTES_MAX, "a call's context", &context)?;
+        let then = (!handler.is_empty()).then_some(Continuation { handler, context });
+        Ok(Self { to, method, args, then })
+    }
+}
+
+impl Timer {
+    pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
+        let timer: Self = decode(bytes)?;
+        at_most(NAME_BYTES_MAX, "a handler's name", timer.handler.as_bytes())?;
+        at_most(ARGS_BYTES_MAX, "a timer's arguments", &timer.args)?;
+        Ok(timer)
+    }
+}
+
+/// A library's words stay out of the failure: they would be certified, and may change with its version.
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Failure> {
+    borsh::from_slice(bytes).map_err(|_| trapped("the handler passed a malformed call or timer"))
+}
+
+pub(super) fn at_most(max: usize, what: &str, bytes: &[u8]) -> Result<(), Failure> {
+    match bytes.len() {
+        len if len > max => Err(Failure::Trapped(format!("{what} may have {max} bytes, not {len}"))),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn trapped(why: &str) -> Failure {
+    Failure::Trapped(why.into())
+}

@@ -1,0 +1,166 @@
+//! Modules written to get away with something.
+
+use tess_crypto::Hash;
+use tess_execution::sandbox::{Ending, Run, Sandbox};
+use tess_protocol::Failure;
+use tess_protocol::limits::MESSAGE_GAS_MAX;
+
+use super::rig::{Rig, World, module};
+
+const OUT_OF_GAS: Run = Run { ending: Ending::Failed(Failure::OutOfGas), gas: MESSAGE_GAS_MAX };
+const GET: &str = r#"(import "tess" "get" (func $get (param i32 i32 i32 i32) (result i32)))"#;
+
+fn go(fields: &str, body: &str) -> Run {
+    Rig::new(&module(fields, body)).call("go", &[])
+}
+
+fn trapped(why: &str) -> Ending {
+    Ending::Failed(Failure::Trapped(why.into()))
+}
+
+#[test]
+fn no_loop_is_free() {
+    for turn in [
+        "(br 0)",
+        "(br_table 0 0 (local.get $a))",
+        "(memory.fill (i32.const 0) (i32.const 0) (i32.const 65536)) (br 0)",
+        "(drop (memory.grow (i32.const -1))) (br 0)",
+        "(drop (call $get (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 0))) (br 0)",
+    ] {
+        assert_eq!(go(GET, &format!("(loop {turn})")), OUT_OF_GAS, "{turn}");
+    }
+}
+
+#[test]
+fn a_tree_of_calls_without_a_loop_runs_out_of_gas() {
+    let fork = "(func $fork (param $n i32) (if (local.get $n) (then
+        (call $fork (i32.sub (local.get $n) (i32.const 1)))
+        (call $fork (i32.sub (local.get $n) (i32.const 1))))))";
+    assert_eq!(go(fork, "(call $fork (i32.const 100))"), OUT_OF_GAS);
+}
+
+/// These figures are part of the protocol: replicas that differ on one of them would fork.
+#[test]
+fn gas_and_depth_are_the_same_on_every_machine() {
+    let count_to_1000 = "(loop (br_if 0 (i32.ne (i32.const 1000)
+        (local.tee $a (i32.add (local.get $a) (i32.const 1))))))";
+    assert_eq!(go("", count_to_1000).gas, 17_302);
+
+    let dive = go("(func $dive (call $dive))", "(call $dive)");
+    assert_eq!(dive, Run { ending: trapped("it called too deep"), gas: 36639 });
+}
+
+#[test]
+fn a_handler_may_use_all_of_its_gas_and_no_more() {
+    let mut cell = Rig::new(&module("", "(memory.fill (i32.const 9) (i32.const 1) (i32.const 5000))"));
+    let with_plenty = cell.call("go", &[]);
+
+    cell.gas_max = with_plenty.gas;
+    assert_eq!(cell.call("go", &[]), with_plenty);
+    cell.gas_max -= 1;
+    assert_eq!(cell.call("go", &[]), Run { gas: cell.gas_max, ..OUT_OF_GAS });
+}
+
+#[test]
+fn every_way_out_of_a_function_gives_its_stack_back() {
+    for exit in
+        ["", "(return)", "(br 0)", "(block (br_if 1 (i32.const 1)))", "(block (br_table 0 1 (i32.const 1)))"]
+    {
+        let often = "(loop (call $f) (br_if 0 (i32.ne (i32.const 10000)
+            (local.tee $a (i32.add (local.get $a) (i32.const 1))))))";
+        assert_eq!(go(&format!("(func $f {exit})"), often).ending, Ending::Reply(vec![]), "{exit}");
+    }
+}
+
+/// The same sums before and after a call, which an optimiser keeps in the frame rather than work out twice.
+#[test]
+fn our_count_of_the_stack_runs_out_before_the_machines() {
+    let sums: String = (0..1000)
+        .map(|n| {
+            format!("(f64.store (i32.const 8) (f64.convert_i32_s (i32.xor (local.get 0) (i32.const {n}))))")
+        })
+        .collect();
+    let hoard = format!("(func $hoard (param i32) {sums} (call $hoard (local.get 0)) {sums})");
+    let run = go(&hoard, "(call $hoard (local.get $a))");
+    // Five frames of 48 KB fit in our count, at 26,000 gas each. The machine's stack would give another figure.
+    assert_eq!(run, Run { ending: trapped("it called too deep"), gas: 149_350 });
+}
+
+#[test]
+fn nothing_is_left_for_the_next_message() {
+    let spoilers = [
+        "(i64.store (i32.const 65528) (i64.const -1))",
+        "(i64.store offset=30000 (i32.const 2767) (i64.const -1))",
+        "(memory.fill (i32.const 1) (i32.const 7) (i32.const 65535))",
+        "(memory.copy (i32.const 40000) (i32.const 0) (i32.const 9000))",
+        "(drop (call $get (i32.const 0) (i32.const 0) (i32.const 50000) (i32.const 9000)))",
+        "(global.set $secret (i64.const 1))",
+        "(drop (memory.grow (i32.const 1)))",
+    ];
+    // Hashes its memory, its global and its size into the reply, and only then spoils them.
+    let look =
+        "(loop (local.set $b (i64.add (i64.mul (local.get $b) (i64.const 31)) (i64.load (local.get $a))))
+            (br_if 0 (i32.ne (i32.const 65536) (local.tee $a (i32.add (local.get $a) (i32.const 8))))))
+        (i64.store (i32.const 1) (i64.add (local.get $b)
+            (i64.add (global.get $secret) (i64.extend_i32_u (memory.size)))))
+        (i64.const 9)";
+    for (spoiler, end) in spoilers.iter().flat_map(|spoiler| [(spoiler, ""), (spoiler, "(unreachable)")]) {
+        let fields = format!(
+            r#"{GET} (global $secret (mut i64) (i64.const 0)) (data (i32.const 16) "static")
+               (func (export "call:look") (result i64) (local $a i32) (local $b i64) {look})"#
+        );
+        let mut cell = Rig::new(&module(&fields, &format!("{spoiler} {end}")));
+        cell.world.store.insert(vec![], vec![1; 9000]);
+        let fresh = cell.call("look", &[]);
+        assert!(fresh.ending.commits());
+
+        cell.call("go", &[1; 5000]);
+
+        assert_eq!(cell.call("look", &[]), fresh, "{spoiler} {end}");
+    }
+}
+
+#[test]
+fn the_host_does_not_follow_wild_pointers() {
+    let outside = trapped("it passed the host an address outside its memory");
+    let get = "(drop (call $get (i32.const -1) (i32.const 2) (i32.const 0) (i32.const 0)))";
+    assert_eq!(go(GET, get).ending, outside);
+    assert_eq!(go("", "(return (i64.const -1))").ending, outside);
+}
+
+#[test]
+fn arguments_that_cannot_fit_are_a_failure() {
+    let run = Rig::new(&module("(memory 1 1)", "")).call("go", &[0; 70_000]);
+    assert_eq!(run.ending, trapped("the arguments do not fit in its memory"));
+}
+
+#[test]
+fn every_nan_has_the_same_bits() {
+    let nan = "(f64.store (i32.const 1) (f64.div (local.get $f) (local.get $f))) (return (i64.const 9))";
+    assert_eq!(go("", nan).ending, Ending::Reply(0x7ff8_0000_0000_0000_u64.to_le_bytes().into()));
+}
+
+#[test]
+fn a_flood_of_modules_pushes_out_the_stalest() {
+    let mut sandbox = Sandbox::<World>::new(None);
+    let modules: Vec<_> = (0..200).map(|n| module("", &format!("(drop (i32.const {n}))"))).collect();
+    modules.iter().for_each(|wasm| sandbox.load(Hash::of(wasm), wasm).unwrap());
+    assert!(!sandbox.is_loaded(Hash::of(&modules[0])) && sandbox.is_loaded(Hash::of(&modules[199])));
+}
+
+/// Two hashes for one module get past the cache in this process, as a second process would.
+#[test]
+fn machine_code_is_shared_through_a_folder_and_a_spoilt_file_is_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let wasm = module("", "(drop (i64.const 2027))");
+    let load = |name: &[u8]| Sandbox::<World>::new(Some(folder.path().into())).load(Hash::of(name), &wasm);
+    load(b"first").unwrap();
+    let file = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    let code = std::fs::read(&file).unwrap();
+
+    std::fs::remove_file(&file).unwrap();
+    std::fs::write(&file, b"of another version").unwrap();
+    load(b"second").unwrap();
+
+    assert_eq!(std::fs::read(&file).unwrap(), code);
+}

@@ -1,0 +1,5 @@
+mod hostile;
+mod random_modules;
+mod rig;
+mod sdk;
+mod validation;
