@@ -1,0 +1,181 @@
+//! One user's memory. A process may hold millions, so it is a few short vectors.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tess_crypto::{PublicKey, SecretKey};
+use tess_protocol::api::Rejection;
+use tess_protocol::{Call, CellId, Height, NetworkId, Nonce, SignedCall, SubnetId};
+
+use crate::Error;
+
+/// One user of one network. Clones are the same user.
+#[derive(Clone, Debug)]
+pub struct Client(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    key: SecretKey,
+    state: Mutex<ClientState>,
+}
+
+/// All that a client must keep from one run to the next, but for its key. Store it as Borsh.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClientState {
+    /// Whether `nonces` lists every cell that this key has ever called.
+    knows_all_nonces: bool,
+    /// The next nonce for each cell, sorted by cell.
+    nonces: Vec<(CellId, Nonce)>,
+    seen: Vec<(SubnetId, Height)>,
+    unsettled: Vec<Unsettled>,
+}
+
+/// A call that was sent and is not known to have taken its nonce. Later calls to its cell wait for it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Unsettled {
+    call: SignedCall,
+    given_up: bool,
+}
+
+impl Client {
+    /// A user who may have called before, and so learns each cell's nonce by a certified read.
+    pub fn new(key: SecretKey) -> Self {
+        Self::restore(key, ClientState::default())
+    }
+
+    /// A user whose key has never signed a call, so that every nonce starts at 0 without asking.
+    pub fn newcomer(key: SecretKey) -> Self {
+        Self::restore(key, ClientState { knows_all_nonces: true, ..ClientState::default() })
+    }
+
+    pub fn restore(key: SecretKey, state: ClientState) -> Self {
+        Self(Arc::new(Shared { key, state: Mutex::new(state) }))
+    }
+
+    /// Calls that are under way are saved as given up, so the restored client sends them ahead of its own.
+    pub fn save(&self) -> ClientState {
+        let mut state = self.0.state.lock().clone();
+        state.unsettled.iter_mut().for_each(|unsettled| unsettled.given_up = true);
+        state
+    }
+
+    pub fn public(&self) -> PublicKey {
+        self.0.key.public()
+    }
+
+    /// Signs a call with the cell's next nonce. Calls run in the order in which they are signed, so whoever signs
+    /// one must send it, or those after it wait for ever.
+    pub fn sign(
+        &self,
+        network: NetworkId,
+        cell: CellId,
+        method: &str,
+        args: &[u8],
+    ) -> Result<SignedCall, Error> {
+        let mut state = self.0.state.lock();
+        let nonce = state.next_nonce(cell).ok_or(Error::NonceUnknown(cell))?;
+        let call = Call { network, cell, nonce, method, args }.sign(&self.0.key)?;
+        *state.nonce_mut(cell) = nonce.next();
+        Ok(call)
+    }
+
+    /// The nonce that [`Client::sign`] would use, if it is known.
+    pub fn next_nonce(&self, cell: CellId) -> Option<Nonce> {
+        self.0.state.lock().next_nonce(cell)
+    }
+
+    /// The newest height of the subnet that this user has been shown. Its reads are never older.
+    pub fn seen(&self, subnet: SubnetId) -> Height {
+        let state = self.0.state.lock();
+        state.seen.iter().find(|(of, _)| *of == subnet).map_or(Height::GENESIS, |(_, height)| *height)
+    }
+
+    /// Notes a certified height, and returns whether this user has seen none newer.
+    pub fn see(&self, subnet: SubnetId, height: Height) -> bool {
+        let mut state = self.0.state.lock();
+        let Some((_, seen)) = state.seen.iter_mut().find(|(of, _)| *of == subnet) else {
+            state.seen.push((subnet, height));
+            return true;
+        };
+        *seen = height.max(*seen);
+        *seen == height
+    }
+
+    /// Nonces below `next` are used up.
+    pub(crate) fn skip_to(&self, cell: CellId, next: Nonce) {
+        let mut state = self.0.state.lock();
+        let nonce = state.nonce_mut(cell);
+        *nonce = next.max(*nonce);
+        state.forget(cell, |nonce| nonce < next);
+    }
+
+    pub(crate) fn sending(&self, call: &SignedCall) {
+        self.0.state.lock().unsettled.push(Unsettled { call: call.clone(), given_up: false });
+    }
+
+    /// A certified outcome shows that this call, and so each one before it, has taken its nonce.
+    pub(crate) fn settled(&self, call: &SignedCall) {
+        self.0.state.lock().forget(call.cell(), |nonce| nonce <= call.nonce());
+    }
+
+    pub(crate) fn gave_up(&self, call: &SignedCall) {
+        let mut state = self.0.state.lock();
+        let same = state.unsettled.iter_mut().filter(|unsettled| unsettled.call.id() == call.id());
+        same.for_each(|unsettled| unsettled.given_up = true);
+    }
+
+    /// An honest replica is among those that turned the call away for good.
+    pub(crate) fn rejected(&self, call: &SignedCall, rejection: &Rejection) {
+        if let Rejection::NonceUsed { next } = rejection {
+            return self.skip_to(call.cell(), *next);
+        }
+        // The next call takes this one's nonce. If both ever reach the subnet, only one of them runs.
+        let mut state = self.0.state.lock();
+        state.forget(call.cell(), |nonce| nonce == call.nonce());
+        if state.next_nonce(call.cell()) > Some(call.nonce()) {
+            *state.nonce_mut(call.cell()) = call.nonce();
+        }
+    }
+
+    /// The calls that were given up and that `later` has to wait for. They count as under way again.
+    pub(crate) fn revive_before(&self, later: &SignedCall) -> Vec<SignedCall> {
+        let mut revived = Vec::new();
+        for Unsettled { call, given_up } in &mut self.0.state.lock().unsettled {
+            if *given_up && call.cell() == later.cell() && call.nonce() < later.nonce() {
+                *given_up = false;
+                revived.push(call.clone());
+            }
+        }
+        revived
+    }
+}
+
+impl ClientState {
+    /// Keeps only the heights seen. For a key that other programs use too, whose saved nonces would be stale.
+    pub fn without_nonces(self) -> Self {
+        Self { seen: self.seen, ..Self::default() }
+    }
+
+    fn next_nonce(&self, cell: CellId) -> Option<Nonce> {
+        match self.nonces.binary_search_by_key(&cell, |(cell, _)| *cell) {
+            Ok(index) => Some(self.nonces[index].1),
+            Err(_) => self.knows_all_nonces.then_some(Nonce(0)),
+        }
+    }
+
+    fn nonce_mut(&mut self, cell: CellId) -> &mut Nonce {
+        let index = self.nonces.binary_search_by_key(&cell, |(cell, _)| *cell).unwrap_or_else(|index| {
+            self.nonces.insert(index, (cell, Nonce(0)));
+            index
+        });
+        &mut self.nonces[index].1
+    }
+
+    fn forget(&mut self, cell: CellId, is_over: impl Fn(Nonce) -> bool) {
+        self.unsettled.retain(|Unsettled { call, .. }| call.cell() != cell || !is_over(call.nonce()));
+        if self.unsettled.is_empty() {
+            self.unsettled.shrink_to_fit();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Which of a subnet's replicas are worth asking.
+
+use std::time::Duration;
+
+use tess_protocol::{NodeIndex, NodeSet, Subnet, Time};
+
+/// Each miss adds a strike and each timely answer halves them, so an honest replica's odd miss is forgotten.
+const STRIKES_DOUBTED: u8 = 3;
+const STRIKES_MAX: u8 = 6;
+/// One request in this many tries a doubted replica: rare enough to stay out of the 99th percentile.
+const PROBE_EVERY: u32 = 256;
+/// How long a replica is ignored after a proven lie. It bounds the pairings that a liar can waste.
+const SHUN: Duration = Duration::from_secs(5);
+
+/// A replica may serve reads and swallow calls, so the two are judged apart.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Call,
+    Read,
+}
+
+pub(super) struct Health {
+    keeps_scores: bool,
+    faults: usize,
+    everyone: NodeSet,
+    unreachable: NodeSet,
+    shunned: NodeSet,
+    shunned_until: Vec<Time>,
+    scores: [Scores; 2],
+}
+
+#[derive(Clone)]
+struct Scores {
+    strikes: Vec<u8>,
+    doubted: NodeSet,
+    requests: u32,
+}
+
+impl Health {
+    pub(super) fn new(subnet: &Subnet, keeps_scores: bool) -> Self {
+        let nodes = subnet.members.len();
+        let scores = Scores { strikes: vec![0; nodes], doubted: NodeSet::EMPTY, requests: 0 };
+        Self {
+            keeps_scores,
+            faults: subnet.faults(),
+            everyone: subnet.everyone(),
+            unreachable: NodeSet::EMPTY,
+            shunned: NodeSet::EMPTY,
+            shunned_until: vec![Time::default(); nodes],
+            scores: [scores.clone(), scores],
+        }
+    }
+
+    pub(super) fn set_reachable(&mut self, replica: NodeIndex, reachable: bool) {
+        self.unreachable = self.unreachable.without(replica);
+        if !reachable {
+            self.unreachable.insert(replica);
+        }
+    }
+
+    pub(super) fn answered(&mut self, kind: Kind, replica: NodeIndex) {
+        self.score(kind, replica, |strikes| strikes / 2);
+    }
+
+    pub(super) fn missed(&mut self, kind: Kind, replica: NodeIndex) {
+        self.score(kind, replica, |strikes| STRIKES_MAX.min(strikes + 1));
+    }
+
+    pub(super) fn lied(&mut self, now: Time, replica: NodeIndex) {
+        self.shunned.insert(replica);
+        self.shunned_until[usize::from(replica.0)] = now + SHUN;
+        for kind in [Kind::Call, Kind::Read] {
+            self.score(kind, replica, |_| STRIKES_MAX);
+        }
+    }
+
+    pub(super) fn pardon(&mut self, now: Time) {
+        let is_serving_time = |replica: &NodeIndex| self.shunned_until[usize::from(replica.0)] > now;
+        self.shunned = self.shunned.iter().filter(is_serving_time).collect();
+    }
+
+    pub(super) fn is_shunned(&self, replica: NodeIndex) -> bool {
+        self.shunned.contains(replica)
+    }
+
+    pub(super) fn reachable(&self) -> NodeSet {
+        self.everyone.minus(self.unreachable)
+    }
+
+    pub(super) fn usable(&self) -> NodeSet {
+        self.reachable().minus(self.shunned)
+    }
+
+    /// When hardly any replica is doing well the trouble is the subnet's, and the load is best spread over all.
+    pub(super) fn trusted(&self, kind: Kind) -> NodeSet {
+        // Reads show up a frozen replica long before calls do.
+        let doubted = self.scores[Kind::Read as usize].doubted.union(self.scores[kind as usize].doubted);
+        let trusted = self.usable().minus(doubted);
+        if trusted.len() > self.faults { trusted } else { self.usable() }
+    }
+
+    /// Now and then, a doubted replica that is due a chance to clear its name.
+    pub(super) fn probe(&mut self, kind: Kind) -> Option<NodeIndex> {
+        let unusable = self.unreachable.union(self.shunned);
+        let scores = &mut self.scores[kind as usize];
+        scores.requests = scores.requests.wrapping_add(1);
+        let doubted = scores.doubted.minus(unusable);
+        if !scores.requests.is_multiple_of(PROBE_EVERY) || doubted.is_empty() {
+            return None;
+        }
+        doubted.iter().nth((scores.requests / PROBE_EVERY) as usize % doubted.len())
+    }
+
+    /// Up to `count` replicas, the best first: trusted and untried, then untried, then any that is usable.
+    pub(super) fn choose(&self, kind: Kind, affinity: u64, tried: NodeSet, count: usize) -> NodeSet {
+        let mut chosen = NodeSet::EMPTY;
+        for tier in [self.trusted(kind).minus(tried), self.usable().minus(tried), self.usable()] {
+            while chosen.len() < count
+                && let Some(replica) = favourite(tier.minus(chosen), affinity)
+            {
+                chosen.insert(replica);
+            }
+        }
+        chosen
+    }
+
+    fn score(&mut self, kind: Kind, replica: NodeIndex, change: impl Fn(u8) -> u8) {
+        let scores = &mut self.scores[kind as usize];
+        let strikes = &mut scores.strikes[usize::from(replica.0)];
+        *strikes = change(*strikes);
+        scores.doubted = scores.doubted.without(replica);
+        if self.keeps_scores && *strikes >= STRIKES_DOUBTED {
+            scores.doubted.insert(replica);
+        }
+    }
+}
+
+/// Rendezvous hashing: when a replica drops out, only its own users move, and they spread evenly over the rest.
+pub(super) fn favourite(replicas: NodeSet, affinity: u64) -> Option<NodeIndex> {
+    replicas.iter().max_by_key(|replica| scramble(affinity.wrapping_add(scramble(replica.0.into()))))
+}
+
+/// The SplitMix64 output function.
+pub(super) fn scramble(seed: u64) -> u64 {
+    let mut bits = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}

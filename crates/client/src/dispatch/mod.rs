@@ -1,0 +1,239 @@
+//! Whom to ask, when to ask someone else, and when to stop: a state machine for one subnet.
+//!
+//! Jobs, responses and the time go in; requests for each replica come out, and each job's callback is called once.
+//! The reasons for the policy are in `journal/hedging.md`.
+
+mod health;
+mod job;
+mod pace;
+mod responses;
+mod timers;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tess_protocol::api::{Request, Tag};
+use tess_protocol::{CallId, Height, NodeId, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
+
+use self::health::{Health, Kind, favourite, scramble};
+pub use self::job::{Done, Job, Question};
+use self::job::{Pending, Work};
+use self::pace::{Budget, Lagged, Pace};
+use crate::{Client, Trouble, Verifier};
+
+/// Reads are no older than what the process had verified this long ago. Asking for the very newest height would
+/// make every read wait for the slower replicas.
+const FRESHNESS_LAG: Duration = Duration::from_millis(400);
+
+/// How to get past replicas that do not answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hedging {
+    /// Ask one replica, then another each time the wait runs out.
+    OneAtATime,
+    /// Ask one replica, and when the wait runs out, f more. One of them is honest.
+    #[default]
+    FanOut,
+    /// Ask f + 1 replicas from the start.
+    Always,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Policy {
+    pub hedging: Hedging,
+    /// Whether to steer around replicas that have been missing their answers.
+    pub health_scores: bool,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { hedging: Hedging::default(), health_scores: true }
+    }
+}
+
+pub struct Dispatcher {
+    verifier: Arc<Verifier>,
+    subnet: SubnetId,
+    faults: usize,
+    hedging: Hedging,
+
+    pending: FxHashMap<Tag, Pending>,
+    /// Outcomes name calls, not tags. A resend waits beside its original.
+    calls: FxHashMap<CallId, SmallVec<[Tag; 2]>>,
+    timers: BinaryHeap<Reverse<(Time, Tag)>>,
+    next_tag: Tag,
+    outboxes: Vec<Vec<Request>>,
+
+    health: Health,
+    paces: [Pace; 2],
+    budgets: [Budget; 2],
+    floor: Lagged<Height>,
+    floor_sampled: Time,
+    /// The replica that was first to prove the newest height.
+    freshest: (Height, NodeIndex),
+}
+
+impl Dispatcher {
+    /// `None` if the verifier's network has no such subnet.
+    pub fn new(verifier: Arc<Verifier>, subnet: SubnetId, policy: Policy) -> Option<Self> {
+        let members = verifier.network().subnet(subnet)?;
+        let millis = Duration::from_millis;
+        Some(Self {
+            subnet,
+            faults: members.faults(),
+            hedging: policy.hedging,
+            pending: FxHashMap::default(),
+            calls: FxHashMap::default(),
+            timers: BinaryHeap::new(),
+            next_tag: 0,
+            outboxes: vec![Vec::new(); members.members.len()],
+            health: Health::new(members, policy.health_scores),
+            paces: [Pace::new(millis(250), millis(100)), Pace::new(millis(50), millis(50))],
+            budgets: Default::default(),
+            floor: Lagged::new(FRESHNESS_LAG),
+            floor_sampled: Time::default(),
+            freshest: Default::default(),
+            verifier,
+        })
+    }
+
+    pub fn submit(&mut self, now: Time, job: Job, deadline: Time) {
+        match job {
+            Job::Call { client, call, done } => {
+                if call.sender() == client.public() {
+                    client.sending(&call);
+                }
+                self.revive_before(now, &client, &call, deadline);
+                self.start(
+                    now,
+                    deadline,
+                    Work::Call { client, call, is_repeat: false, accepted: None, done },
+                );
+            }
+            Job::Resend { client, call, done } => {
+                self.revive_before(now, &client, &call, deadline);
+                let work = Work::Call { client, call, is_repeat: true, accepted: None, done };
+                let (tag, mut pending) = self.admit(now, deadline, work);
+                pending.tried = self.health.choose(Kind::Call, pending.affinity, NodeSet::EMPTY, 1);
+                self.send_to_next(now, tag, pending, 1);
+            }
+            Job::Read { client, ranges, done } => {
+                let seen = client.as_ref().map_or(Height::GENESIS, |client| client.seen(self.subnet));
+                let height_min = seen.max(self.floor(now));
+                self.start(now, deadline, Work::Read { client, ranges, height_min, done });
+            }
+            Job::Ask { replica, question, done } => {
+                let (tag, pending) = self.admit(now, deadline, Work::Ask { question, done });
+                self.send(now, tag, pending, NodeSet::only(replica));
+            }
+            Job::SendOnce(call) => {
+                let luck = scramble(self.tag().into()) ^ now.0;
+                if let Some(replica) = favourite(self.health.reachable(), luck) {
+                    self.outboxes[usize::from(replica.0)].push(Request::Call(call));
+                }
+            }
+        }
+    }
+
+    pub fn connected(&mut self, replica: NodeIndex) {
+        self.health.set_reachable(replica, true);
+    }
+
+    /// The link has broken or could not be made. Whatever was sent over it will not be answered.
+    pub fn disconnected(&mut self, now: Time, replica: NodeIndex) {
+        self.health.set_reachable(replica, false);
+        self.abandon(now, replica, &Trouble::Unreachable(self.node(replica)));
+    }
+
+    /// The requests that wait to go to each replica. Whoever sends them empties the list.
+    pub fn outboxes(&mut self) -> impl Iterator<Item = (NodeIndex, &mut Vec<Request>)> {
+        (0..).map(NodeIndex).zip(&mut self.outboxes).filter(|(_, requests)| !requests.is_empty())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    fn start(&mut self, now: Time, deadline: Time, work: Work) {
+        let kind = work.kind();
+        self.budgets[kind as usize].earn(now);
+        let (tag, pending) = self.admit(now, deadline, work);
+        match (self.hedging, self.health.probe(kind)) {
+            (Hedging::Always, _) => self.send_to_next(now, tag, pending, self.faults + 1),
+            (_, Some(doubted)) => self.send(now, tag, pending, NodeSet::only(doubted)),
+            (_, None) => self.send_to_next(now, tag, pending, 1),
+        }
+    }
+
+    /// Nonces have no gaps, so the calls that were given up go out again for as long as a later one needs them.
+    fn revive_before(&mut self, now: Time, client: &Client, later: &SignedCall, deadline: Time) {
+        for call in client.revive_before(later) {
+            let (client, done) = (client.clone(), Box::new(drop));
+            self.start(now, deadline, Work::Call { client, call, is_repeat: true, accepted: None, done });
+        }
+    }
+
+    fn admit(&mut self, now: Time, deadline: Time, work: Work) -> (Tag, Pending) {
+        let tag = self.tag();
+        if let Work::Call { call, .. } = &work {
+            self.calls.entry(call.id()).or_default().push(tag);
+        }
+        (tag, Pending::new(now, deadline, tag, work))
+    }
+
+    /// To be called before a job that has left `pending` is finished.
+    fn retire(&mut self, tag: Tag, pending: &Pending) {
+        if let Work::Call { call, .. } = &pending.work
+            && let Some(mut tags) = self.calls.remove(&call.id())
+        {
+            tags.retain(|other| *other != tag);
+            if !tags.is_empty() {
+                self.calls.insert(call.id(), tags);
+            }
+        }
+    }
+
+    fn send_to_next(&mut self, now: Time, tag: Tag, mut pending: Pending, count: usize) {
+        if self.health.usable().minus(pending.tried).is_empty() {
+            pending.tried = pending.waiting_on;
+        }
+        let replicas = self.health.choose(pending.work.kind(), pending.affinity, pending.tried, count);
+        if replicas.is_empty() && !matches!(pending.trouble, Trouble::Invalid(..)) {
+            pending.trouble = Trouble::NoReplica(self.subnet);
+        }
+        self.send(now, tag, pending, replicas);
+    }
+
+    fn send(&mut self, now: Time, tag: Tag, mut pending: Pending, replicas: NodeSet) {
+        for replica in replicas.iter() {
+            if let Some(outbox) = self.outboxes.get_mut(usize::from(replica.0)) {
+                outbox.push(pending.work.request(self.subnet, tag));
+            }
+        }
+        pending.sent = now;
+        pending.copies += replicas.len();
+        pending.tried = pending.tried.union(replicas);
+        pending.waiting_on = replicas;
+        let wait = self.patience(&pending);
+        self.park(tag, pending, now + wait);
+    }
+
+    fn floor(&mut self, now: Time) -> Height {
+        // Another gateway may have verified it at any time since this one last looked, so assume the earliest.
+        self.floor.raise(self.floor_sampled, self.verifier.newest(self.subnet));
+        self.floor_sampled = now;
+        self.floor.get(now)
+    }
+
+    fn tag(&mut self) -> Tag {
+        self.next_tag = self.next_tag.wrapping_add(1);
+        self.next_tag
+    }
+
+    fn node(&self, index: NodeIndex) -> NodeId {
+        NodeId { subnet: self.subnet, index }
+    }
+}

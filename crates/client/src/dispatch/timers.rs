@@ -1,0 +1,124 @@
+//! What happens when no answer comes.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use tess_protocol::api::Tag;
+use tess_protocol::{NodeIndex, Time};
+
+use super::health::Kind;
+use super::job::{Pending, Work};
+use super::{Dispatcher, Hedging};
+use crate::Trouble;
+
+/// With no more requests than this there is little to compare a wait with, and too few to overload anyone.
+const FEW_REQUESTS: usize = 16;
+/// How many times its patience a request waits while the whole subnet is slow.
+const STALL_FACTOR: u32 = 4;
+/// How long an accepted call waits for its last verdict from a replica that seems well.
+const VERDICT_PATIENCE: Duration = Duration::from_millis(1500);
+const RECHECK_MIN: Duration = Duration::from_millis(20);
+
+impl Dispatcher {
+    /// Runs the timers that are due.
+    pub fn tick(&mut self, now: Time) {
+        self.health.pardon(now);
+        while let Some(&Reverse((wake, tag))) = self.timers.peek()
+            && wake <= now
+        {
+            self.timers.pop();
+            if self.pending.get(&tag).is_some_and(|pending| pending.wake == wake)
+                && let Some(pending) = self.pending.remove(&tag)
+            {
+                self.wake(now, tag, pending);
+            }
+        }
+    }
+
+    /// When [`Dispatcher::tick`] next has anything to do.
+    pub fn deadline(&self) -> Time {
+        self.timers.peek().map_or(Time::NEVER, |Reverse((wake, _))| *wake)
+    }
+
+    pub(super) fn park(&mut self, tag: Tag, mut pending: Pending, until: Time) {
+        pending.wake = until.min(pending.deadline);
+        self.timers.push(Reverse((pending.wake, tag)));
+        self.pending.insert(tag, pending);
+    }
+
+    pub(super) fn patience(&self, pending: &Pending) -> Duration {
+        match pending.work {
+            Work::Ask { .. } => Duration::MAX,
+            _ => pending.backed_off(self.paces[pending.work.kind() as usize].patience(), self.faults),
+        }
+    }
+
+    /// Moves on everything that was waiting for this replica alone.
+    pub(super) fn abandon(&mut self, now: Time, replica: NodeIndex, trouble: &Trouble) {
+        // A liar is still free to speak for itself.
+        let is_lie = matches!(trouble, Trouble::Invalid(..));
+        let is_affected = |_: &Tag, pending: &mut Pending| {
+            pending.waiting_on.contains(replica) && !(is_lie && matches!(pending.work, Work::Ask { .. }))
+        };
+        let mut affected: Vec<_> = self.pending.extract_if(is_affected).collect();
+        // Oldest first, which keeps each user's nonces in order.
+        affected.sort_unstable_by_key(|(tag, pending)| (pending.started, *tag));
+
+        for (tag, mut pending) in affected {
+            pending.waiting_on = pending.waiting_on.without(replica);
+            pending.trouble = trouble.clone();
+            if matches!(pending.work, Work::Ask { .. }) {
+                pending.time_out(now);
+            } else if pending.waiting_on.is_empty() {
+                self.send_to_next(now, tag, pending, 1);
+            } else {
+                self.pending.insert(tag, pending);
+            }
+        }
+    }
+
+    fn wake(&mut self, now: Time, tag: Tag, pending: Pending) {
+        if now >= pending.deadline {
+            self.retire(tag, &pending);
+            return pending.time_out(now);
+        }
+        if let Work::Call { client, call, .. } = &pending.work {
+            self.revive_before(now, client, call, pending.deadline);
+        }
+        let copies = match pending.work {
+            _ if pending.waiting_on.is_empty() => 1,
+            Work::Call { accepted: Some(_), .. } => self.verdict_is_overdue(now, &pending).into(),
+            _ => self.hedge(now, &pending),
+        };
+        if copies > 0 {
+            self.send_to_next(now, tag, pending, copies);
+        } else {
+            // Ever more rarely, so that a long stall with much waiting costs little.
+            let recheck = RECHECK_MIN.max(now.since(pending.sent) / 4);
+            self.park(tag, pending, now + recheck);
+        }
+    }
+
+    /// The verdict may honestly take any time, so its delay is held against nobody.
+    fn verdict_is_overdue(&self, now: Time, pending: &Pending) -> bool {
+        let all_are_doubted = pending.waiting_on.minus(self.health.trusted(Kind::Call)) == pending.waiting_on;
+        all_are_doubted || now.since(pending.sent) >= pending.backed_off(VERDICT_PATIENCE, 0)
+    }
+
+    /// How many more replicas to ask now.
+    fn hedge(&mut self, now: Time, pending: &Pending) -> usize {
+        let kind = pending.work.kind();
+        let (waited, patience) = (now.since(pending.sent), self.patience(pending));
+        if waited < patience {
+            return 0;
+        }
+        let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.sent);
+        if !is_overtaken && self.pending.len() > FEW_REQUESTS {
+            return (waited >= patience * STALL_FACTOR).into();
+        }
+        pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
+        let wanted = (self.faults + 1).saturating_sub(pending.copies);
+        let fans_out = self.hedging == Hedging::FanOut && wanted > 1;
+        if fans_out && self.budgets[kind as usize].try_spend(wanted) { wanted } else { 1 }
+    }
+}

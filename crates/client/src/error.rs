@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use tess_protocol::api::Rejection;
+use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Verdict};
+
+/// Why there is no certified answer. A cell that says no is an answer, not an error: see [`Verdict`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// More replicas said so than can lie.
+    #[error("{0}")]
+    Rejected(Rejection),
+    #[error(
+        "the call has no certified outcome after {waited:.1?} ({trouble}). It is not saved, but may have run or \
+         may yet run. Send the same bytes again to find out"
+    )]
+    CallTimedOut { waited: Duration, trouble: Trouble },
+    #[error(
+        "the call was accepted at height {accepted} and will finish, but has not after {waited:.1?}. It may be \
+         waiting for another subnet. Send the same bytes again for its verdict"
+    )]
+    VerdictTimedOut { waited: Duration, accepted: Height },
+    #[error("nothing was read in {waited:.1?} ({trouble}). Try again later")]
+    ReadTimedOut { waited: Duration, trouble: Trouble },
+    #[error("cell {0} changed between the pages of every attempt, so nothing was read. Ask for fewer keys")]
+    KeptChanging(CellId),
+    #[error("there is no cell {cell} at height {height}. Nothing was sent or read")]
+    UnknownCell { cell: CellId, height: Height },
+    #[error("this network has no subnet {0}. Nothing was sent")]
+    UnknownSubnet(SubnetId),
+    #[error("this network has no node {0}. Nothing was sent")]
+    UnknownNode(NodeId),
+    #[error("this client has yet to learn its nonce for cell {0}, so nothing was signed. Call `learn_nonce`")]
+    NonceUnknown(CellId),
+    #[error("{}", describe_denial(.0))]
+    ManagerDenied(Verdict),
+    #[error("replica {0} sent {1}. Ask another")]
+    Lie(NodeId, Invalid),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("the gateway's runtime has shut down. A call that was under way may yet run")]
+    Closed,
+}
+
+/// The last thing that went wrong before a deadline.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("no replica answered; the subnet may have lost its quorum")]
+    Silence,
+    #[error("replica {0} cannot be reached")]
+    Unreachable(NodeId),
+    #[error(
+        "no replica of subnet {0} can be reached and believed; is it running, and is this its network file?"
+    )]
+    NoReplica(SubnetId),
+    #[error("replica {0} said: {1}")]
+    Rejected(NodeId, Rejection),
+    #[error("replica {0} sent {1}")]
+    Invalid(NodeId, Invalid),
+}
+
+/// What no honest replica sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("another subnet's certificate")]
+    Subnet,
+    #[error("a certificate that its subnet did not sign")]
+    Signature,
+    #[error("a witness that does not parse")]
+    Witness,
+    #[error("a witness that does not hash to the certified root")]
+    Root,
+    #[error("a witness that leaves out keys that were asked for")]
+    Incomplete,
+    #[error("an answer for a height that was not asked for")]
+    Height,
+    #[error("an answer to another question")]
+    Answer,
+}
+
+fn describe_denial(verdict: &Verdict) -> String {
+    match verdict {
+        Verdict::Failed(failure) => format!("the manager changed nothing: {failure}"),
+        Verdict::Refused(reason) => format!("the module refused: {}", String::from_utf8_lossy(reason)),
+        Verdict::Accepted | Verdict::Replied(_) => "the manager gave an unexpected reply".into(),
+    }
+}

@@ -1,0 +1,181 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, Height, Malformed, Network, Nonce, SignedCall, SubnetId, decode};
+use tokio::sync::mpsc;
+
+use crate::dispatch::{Dispatcher, Job};
+use crate::switchboard::{self, Order};
+use crate::{Answer, Client, Error, Policy, Reading, Receipt, Verifier};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub policy: Policy,
+    /// How long to keep trying each request.
+    pub timeout: Duration,
+    /// The least time between two frames to one subnet. A frame costs both ends more than the requests in it.
+    pub linger: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { policy: Policy::default(), timeout: Duration::from_secs(30), linger: Duration::from_millis(2) }
+    }
+}
+
+/// The way to a network, for any number of clients. Clones share their sockets.
+///
+/// Each request comes in two forms. One returns an [`Answer`] to await; the other, ending in `_then`, takes a
+/// callback, which runs on the gateway's task and must not block. Either way the request starts at once, from any
+/// thread, and costs no task or timer of its own. How many are under way is for the caller to bound.
+///
+/// All the work for one subnet is done by one task. To use more cores, make a gateway for each thread with
+/// [`Gateway::sharing`], and keep each client to one of them.
+#[derive(Clone, Debug)]
+pub struct Gateway {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Shared {
+    verifier: Arc<Verifier>,
+    subnets: Vec<mpsc::UnboundedSender<Order>>,
+}
+
+impl Gateway {
+    /// Must be called inside a Tokio runtime. No socket is opened until it is needed.
+    pub fn new(network: Arc<Network>, options: Options) -> Result<Self, Malformed> {
+        Ok(Self::sharing(Arc::new(Verifier::new(network)?), options))
+    }
+
+    /// A gateway with sockets of its own, which shares what it has verified, and so its reads' freshness.
+    pub fn sharing(verifier: Arc<Verifier>, options: Options) -> Self {
+        let network = verifier.network();
+        let subnets = network.subnet_ids().zip(&network.subnets).filter_map(|(id, subnet)| {
+            let dispatcher = Dispatcher::new(verifier.clone(), id, options.policy)?;
+            Some(switchboard::spawn(dispatcher, subnet, options.linger))
+        });
+        let subnets = subnets.collect();
+        Self { shared: Arc::new(Shared { verifier, subnets }), timeout: options.timeout }
+    }
+
+    /// The same gateway, with another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub fn verifier(&self) -> &Arc<Verifier> {
+        &self.shared.verifier
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        self.verifier().network()
+    }
+
+    /// Signs a call, sends it, and waits for its last verdict. To have several under way in a set order, use
+    /// [`Client::sign`] and [`Gateway::send`].
+    pub async fn call(
+        &self,
+        client: &Client,
+        cell: CellId,
+        method: &str,
+        args: &[u8],
+    ) -> Result<Receipt, Error> {
+        self.learn_nonce(client, cell).await?;
+        self.send(client, client.sign(self.network().id, cell, method, args)?).await
+    }
+
+    /// Makes sure that the client can sign for this cell, by a certified read if need be.
+    pub async fn learn_nonce(&self, client: &Client, cell: CellId) -> Result<(), Error> {
+        if client.next_nonce(cell).is_some() {
+            return Ok(());
+        }
+        // An old state is as well certified as a new one, and would give a nonce that is used up.
+        if self.verifier().newest(cell.subnet) == Height::GENESIS {
+            self.newest_certificate(cell.subnet).await?;
+        }
+        client.see(cell.subnet, self.verifier().newest(cell.subnet));
+
+        let ranges = [keys::cell(cell), keys::nonce(cell, &client.public())].map(KeyRange::only);
+        let Reading { certificate, pages } = self.read(Some(client), cell.subnet, ranges.into()).await?;
+        if pages[0].entries.is_empty() && !cell.is_manager() {
+            return Err(Error::UnknownCell { cell, height: certificate.header.height });
+        }
+        let next = pages[1].entries.first().map_or(Ok(Nonce(0)), |(_, value)| decode(value))?;
+        client.skip_to(cell, next);
+        Ok(())
+    }
+
+    /// Sends the same bytes to as many replicas as it takes to get the call's last verdict.
+    ///
+    /// A call that times out stays with its client, and goes out again with the client's next call to that cell,
+    /// which could not run otherwise.
+    pub fn send(&self, client: &Client, call: SignedCall) -> Answer<Receipt> {
+        let (done, answer) = Answer::pair();
+        self.send_then(client, call, done);
+        answer
+    }
+
+    pub fn send_then(
+        &self,
+        client: &Client,
+        call: SignedCall,
+        done: impl FnOnce(Result<Receipt, Error>) + Send + 'static,
+    ) {
+        self.order(call.cell().subnet, Job::Call { client: client.clone(), call, done: Box::new(done) });
+    }
+
+    /// Sends a call again, starting with another replica. It runs at most once, and this returns its one outcome.
+    pub fn resend(&self, client: &Client, call: SignedCall) -> Answer<Receipt> {
+        let (done, answer) = Answer::pair();
+        self.resend_then(client, call, done);
+        answer
+    }
+
+    pub fn resend_then(
+        &self,
+        client: &Client,
+        call: SignedCall,
+        done: impl FnOnce(Result<Receipt, Error>) + Send + 'static,
+    ) {
+        self.order(call.cell().subnet, Job::Resend { client: client.clone(), call, done: Box::new(done) });
+    }
+
+    /// Hands a call to a random replica and forgets it. An [`OutcomeLog`](crate::OutcomeLog) tells whether it ran.
+    pub fn send_once(&self, call: SignedCall) {
+        self.order(call.cell().subnet, Job::SendOnce(call));
+    }
+
+    /// Reads any ranges of a subnet's trie at one height, which is no older than any that the client has seen by
+    /// the time the answer is handed over.
+    pub fn read(&self, client: Option<&Client>, subnet: SubnetId, ranges: Vec<KeyRange>) -> Answer<Reading> {
+        let (done, answer) = Answer::pair();
+        self.read_then(client, subnet, ranges, done);
+        answer
+    }
+
+    pub fn read_then(
+        &self,
+        client: Option<&Client>,
+        subnet: SubnetId,
+        ranges: Vec<KeyRange>,
+        done: impl FnOnce(Result<Reading, Error>) + Send + 'static,
+    ) {
+        self.order(subnet, Job::Read { client: client.cloned(), ranges, done: Box::new(done) });
+    }
+
+    pub(crate) fn order(&self, subnet: SubnetId, job: Job) {
+        let Some(orders) = self.shared.subnets.get(usize::from(subnet.0)) else {
+            return job.fail(Error::UnknownSubnet(subnet));
+        };
+        if let Err(mpsc::error::SendError(order)) = orders.send(Order { job, timeout: self.timeout }) {
+            order.job.fail(Error::Closed);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tess_crypto::Hash;
+use tess_protocol::keys::{self, CellSummary, KeyRange};
+use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
+use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Tenant, UPGRADE, Upgrade};
+use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
+
+use crate::cell::summary_of;
+use crate::{Client, Error, Gateway, Receipt};
+
+/// Enough to fill the next blocks, and no more to send again if a replica fails.
+const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
+
+/// One tenant's manager on one subnet. Anyone may look; only the tenant's owner may change anything.
+#[derive(Clone, Debug)]
+pub struct Manager {
+    gateway: Gateway,
+    client: Client,
+    cell: CellId,
+}
+
+impl Gateway {
+    pub fn manager(&self, client: &Client, subnet: SubnetId, tenant: TenantId) -> Manager {
+        Manager { gateway: self.clone(), client: client.clone(), cell: CellId::manager(subnet, tenant) }
+    }
+}
+
+impl Manager {
+    /// For the operator's manager alone.
+    pub async fn admit(&self, id: TenantId, tenant: Tenant) -> Result<Receipt, Error> {
+        self.call(ADMIT, &encode(&Admit { id, tenant })).await
+    }
+
+    /// Returns the hash by which cells name the module.
+    pub async fn deploy(&self, module: &[u8]) -> Result<Hash, Error> {
+        match self.call(DEPLOY, module).await?.verdict {
+            Verdict::Replied(hash) => Ok(decode(&hash)?),
+            other => Err(Error::ManagerDenied(other)),
+        }
+    }
+
+    pub async fn create(&self, create: &Create) -> Result<CellId, Error> {
+        self.call(CREATE, &encode(create)).await?;
+        Ok(self.cell(create.number))
+    }
+
+    /// Creates cells as fast as the subnet takes them, and calls `created` for each. The iterator is drawn on only
+    /// as there is room. After an error, cells later in the list may have been created too.
+    pub async fn create_all(
+        &self,
+        creates: impl IntoIterator<Item = Create>,
+        created: impl FnMut(CellId),
+    ) -> Result<(), Error> {
+        self.pipeline(CREATE, creates.into_iter().map(|create| (create.number, encode(&create))), created)
+            .await
+    }
+
+    pub async fn upgrade(&self, upgrade: &Upgrade) -> Result<Receipt, Error> {
+        self.call(UPGRADE, &encode(upgrade)).await
+    }
+
+    /// Like [`Manager::create_all`].
+    pub async fn upgrade_all(
+        &self,
+        upgrades: impl IntoIterator<Item = Upgrade>,
+        upgraded: impl FnMut(CellId),
+    ) -> Result<(), Error> {
+        let calls = upgrades.into_iter().map(|upgrade| (upgrade.number, encode(&upgrade)));
+        self.pipeline(UPGRADE, calls, upgraded).await
+    }
+
+    /// `None` if the tenant has not been admitted to this subnet.
+    pub async fn tenant(&self) -> Result<Option<Tenant>, Error> {
+        Ok(self.get(keys::tenant(self.cell.tenant)).await?.map(|row| decode(&row)).transpose()?)
+    }
+
+    pub async fn find(&self, name: &str) -> Result<Option<CellId>, Error> {
+        let number = self.get(keys::cell_name(self.cell.tenant, name)).await?;
+        Ok(number.map(|number| decode(&number)).transpose()?.map(|number| self.cell(number)))
+    }
+
+    /// The tenant's named cells, in the order of their names.
+    pub async fn names(&self) -> Result<Vec<(String, CellId)>, Error> {
+        let prefix = keys::cell_name(self.cell.tenant, "");
+        let (mut names, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
+        while let Some(range) = unread {
+            let page =
+                self.gateway.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0);
+            for (key, number) in page.entries {
+                names.push((
+                    String::from_utf8_lossy(&key[prefix.len()..]).into(),
+                    self.cell(decode(&number)?),
+                ));
+            }
+            unread = page.rest;
+        }
+        Ok(names)
+    }
+
+    /// `None` if the tenant has no cell with this number.
+    pub async fn summary(&self, number: u32) -> Result<Option<CellSummary>, Error> {
+        Ok(self.get(keys::cell(self.cell(number))).await?.map(|row| summary_of(&row)).transpose()?)
+    }
+
+    /// The WebAssembly that was deployed under this hash.
+    pub async fn module(&self, module: &Hash) -> Result<Option<Bytes>, Error> {
+        self.get(keys::module(self.cell.tenant, module)).await
+    }
+
+    pub fn cell(&self, number: u32) -> CellId {
+        CellId { number, ..self.cell }
+    }
+
+    async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>, Error> {
+        let mut reading =
+            self.gateway.read(Some(&self.client), self.cell.subnet, vec![KeyRange::only(key)]).await?;
+        Ok(reading.pages.remove(0).entries.pop().map(|(_, value)| value))
+    }
+
+    async fn call(&self, method: &str, args: &[u8]) -> Result<Receipt, Error> {
+        granted(self.gateway.call(&self.client, self.cell, method, args).await?)
+    }
+
+    async fn pipeline(
+        &self,
+        method: &str,
+        mut calls: impl Iterator<Item = (u32, Vec<u8>)>,
+        mut done: impl FnMut(CellId),
+    ) -> Result<(), Error> {
+        self.gateway.learn_nonce(&self.client, self.cell).await?;
+        let (mut under_way, mut bytes) = (VecDeque::new(), 0);
+        loop {
+            while (under_way.len() as u64) < NONCES_AHEAD_MAX
+                && bytes < BYTES_UNDER_WAY_MAX
+                && let Some((number, args)) = calls.next()
+            {
+                let call = self.client.sign(self.gateway.network().id, self.cell, method, &args)?;
+                bytes += args.len();
+                under_way.push_back((number, args.len(), self.gateway.send(&self.client, call)));
+            }
+            let Some((number, size, answer)) = under_way.pop_front() else { return Ok(()) };
+            granted(answer.await?)?;
+            bytes -= size;
+            done(self.cell(number));
+        }
+    }
+}
+
+fn granted(receipt: Receipt) -> Result<Receipt, Error> {
+    match receipt.verdict {
+        Verdict::Replied(_) => Ok(receipt),
+        denial => Err(Error::ManagerDenied(denial)),
+    }
+}

@@ -1,0 +1,79 @@
+//! Questions for one replica in particular.
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tess_protocol::api::{Response, Status};
+use tess_protocol::{Certificate, Height, NodeId, SubnetId};
+use tokio::time::{Instant, sleep};
+
+use crate::dispatch::{Job, Question};
+use crate::{Answer, Error, Gateway, Invalid, Trouble};
+
+const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
+
+impl Gateway {
+    /// The node's certificate of a recent height, or its newest, verified. `None` if it says it has none.
+    pub async fn certificate(
+        &self,
+        node: NodeId,
+        height: Option<Height>,
+    ) -> Result<Option<Certificate>, Error> {
+        let Response::Certificate(_, certificate) = self.ask(node, Question::Certificate(height)).await?
+        else {
+            return Err(Error::Lie(node, Invalid::Answer));
+        };
+        if let Some(certificate) = &certificate {
+            self.check(node, certificate)?;
+            if height.is_some_and(|height| height != certificate.header.height) {
+                return Err(Error::Lie(node, Invalid::Height));
+            }
+        }
+        Ok(certificate)
+    }
+
+    /// How the node sees itself. Its certificate is verified; the rest is its word.
+    pub async fn status(&self, node: NodeId) -> Result<Status, Error> {
+        let Response::Status(_, status) = self.ask(node, Question::Status).await? else {
+            return Err(Error::Lie(node, Invalid::Answer));
+        };
+        if let Some(certificate) = &status.certificate {
+            self.check(node, certificate)?;
+        }
+        Ok(*status)
+    }
+
+    /// The newest certificate of the first 2f + 1 replicas to show one, or of all that do if they are fewer.
+    /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
+    pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
+        let members = self.network().subnet(subnet).ok_or(Error::UnknownSubnet(subnet))?;
+        let started = Instant::now();
+        loop {
+            let gateway = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
+            let ask = |index| gateway.certificate(NodeId { subnet, index }, None);
+            let answers: FuturesUnordered<_> = members.everyone().iter().map(ask).collect();
+            let shown = answers.filter_map(async |answer| answer.ok().flatten());
+            let shown: Vec<_> = shown.take(2 * members.faults() + 1).collect().await;
+            if let Some(newest) = shown.into_iter().max_by_key(|certificate| certificate.header.height) {
+                return Ok(newest);
+            }
+            if started.elapsed() + RETRY_PAUSE >= self.timeout() {
+                return Err(Error::ReadTimedOut {
+                    waited: started.elapsed(),
+                    trouble: Trouble::NoReplica(subnet),
+                });
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn ask(&self, node: NodeId, question: Question) -> Result<Response, Error> {
+        self.network().member(node).ok_or(Error::UnknownNode(node))?;
+        let (done, answer) = Answer::pair();
+        self.order(node.subnet, Job::Ask { replica: node.index, question, done: Box::new(done) });
+        answer.await
+    }
+
+    fn check(&self, node: NodeId, certificate: &Certificate) -> Result<(), Error> {
+        self.verifier().certificate(node.subnet, certificate).map_err(|invalid| Error::Lie(node, invalid))
+    }
+}

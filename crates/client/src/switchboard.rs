@@ -1,0 +1,154 @@
+//! The task that gives one subnet's dispatcher a clock and sockets.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use tess_protocol::api::Request;
+use tess_protocol::{NodeIndex, Subnet, Time};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use crate::dispatch::{Dispatcher, Job};
+use crate::link::{Event, Link};
+
+/// When this many frames wait to be verified, the links stop reading.
+const EVENTS_QUEUED_MAX: usize = 64;
+/// A frame is closed once it passes this. With the largest call on top, it is still a legal one.
+const FRAME_BYTES: usize = 256 * 1024;
+const IDLE_WAKE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Order {
+    pub(crate) job: Job,
+    pub(crate) timeout: Duration,
+}
+
+struct Switchboard {
+    dispatcher: Dispatcher,
+    addresses: Vec<String>,
+    /// Each is opened when it is first needed.
+    links: Vec<Option<Link>>,
+    events: mpsc::Sender<(NodeIndex, Event)>,
+    linger: Duration,
+    epoch: Instant,
+    /// Until then requests gather, so that under load a frame carries many. After a lull the first leaves at once.
+    lingers_until: Time,
+}
+
+/// The task ends when every sender is gone and its work is done.
+pub(crate) fn spawn(
+    dispatcher: Dispatcher,
+    subnet: &Subnet,
+    linger: Duration,
+) -> mpsc::UnboundedSender<Order> {
+    let (sender, orders) = mpsc::unbounded_channel();
+    let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
+    let switchboard = Switchboard {
+        dispatcher,
+        addresses: subnet.members.iter().map(|member| member.addresses.api.clone()).collect(),
+        links: subnet.members.iter().map(|_| None).collect(),
+        events,
+        linger,
+        epoch: Instant::now(),
+        lingers_until: Time::default(),
+    };
+    tokio::spawn(switchboard.run(orders, inbox));
+    sender
+}
+
+impl Switchboard {
+    async fn run(
+        mut self,
+        mut orders: mpsc::UnboundedReceiver<Order>,
+        mut inbox: mpsc::Receiver<(NodeIndex, Event)>,
+    ) {
+        let mut alarm = pin!(sleep_until(self.epoch));
+        loop {
+            let expects_orders = !(orders.is_closed() && orders.is_empty());
+            if !expects_orders && self.dispatcher.is_idle() {
+                return;
+            }
+            // Not listening for orders while it lingers spares their senders a wake-up each.
+            let now = self.now();
+            let is_lingering = now < self.lingers_until || self.dispatcher.outboxes().next().is_some();
+            let wake = if is_lingering { self.lingers_until } else { self.dispatcher.deadline() };
+            let wake = self.epoch + Duration::from_micros(wake.min(now + IDLE_WAKE).0);
+            if alarm.deadline() != wake {
+                alarm.as_mut().reset(wake);
+            }
+            let takes_orders = expects_orders && !is_lingering;
+            tokio::select! {
+                Some((replica, event)) = inbox.recv() => self.handle(replica, event),
+                order = orders.recv(), if takes_orders => order.into_iter().for_each(|order| self.submit(order)),
+                () = &mut alarm => {}
+            }
+
+            // Answers before timers, or a stall in this process would be blamed on the replicas.
+            for _ in 0..inbox.len() {
+                if let Ok((replica, event)) = inbox.try_recv() {
+                    self.handle(replica, event);
+                }
+            }
+            let now = self.now();
+            if now >= self.lingers_until {
+                for _ in 0..orders.len() {
+                    if let Ok(Order { job, timeout }) = orders.try_recv() {
+                        self.dispatcher.submit(now, job, now + timeout);
+                    }
+                }
+                self.dispatcher.tick(now);
+                self.flush(now);
+            }
+        }
+    }
+
+    fn submit(&mut self, Order { job, timeout }: Order) {
+        let now = self.now();
+        self.dispatcher.submit(now, job, now + timeout);
+    }
+
+    fn handle(&mut self, replica: NodeIndex, event: Event) {
+        let now = self.now();
+        match event {
+            Event::Connected => self.dispatcher.connected(replica),
+            Event::Disconnected => self.dispatcher.disconnected(now, replica),
+            Event::Responses(responses) => {
+                responses.into_iter().for_each(|response| self.dispatcher.receive(now, replica, response));
+            }
+        }
+    }
+
+    fn flush(&mut self, now: Time) {
+        for (replica, requests) in self.dispatcher.outboxes() {
+            let index = usize::from(replica.0);
+            let open = || Link::open(replica, &self.addresses[index], self.events.clone());
+            let link = self.links[index].get_or_insert_with(open);
+            let mut rest = requests.as_slice();
+            while !rest.is_empty() {
+                link.send(take_frame(&mut rest));
+            }
+            requests.clear();
+            self.lingers_until = now + self.linger;
+        }
+    }
+
+    fn now(&self) -> Time {
+        Time::default() + self.epoch.elapsed()
+    }
+}
+
+/// Encodes as many requests as make one frame, as a Borsh `Vec`.
+fn take_frame(requests: &mut &[Request]) -> Bytes {
+    let mut frame = Vec::with_capacity(FRAME_BYTES.min(requests.len() * 192));
+    let mut count = 0u32;
+    frame.extend(count.to_le_bytes());
+    while frame.len() < FRAME_BYTES
+        && let Some(request) = requests.split_off_first()
+    {
+        request.serialize(&mut frame).expect("writing to memory cannot fail");
+        count += 1;
+    }
+    frame[..4].copy_from_slice(&count.to_le_bytes());
+    frame.into()
+}

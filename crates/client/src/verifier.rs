@@ -1,0 +1,176 @@
+//! From a replica's bytes to facts. Nothing else in this crate decides what is true.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tess_crypto::threshold;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::READ_BYTES_MAX;
+use tess_protocol::{
+    CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, SubnetId, Time, Verdict, decode,
+};
+use tess_state::Witness;
+
+use crate::Invalid;
+
+/// Replicas answer at their newest height, so older certificates seldom come back.
+const HEIGHTS_REMEMBERED: usize = 256;
+
+/// An honest replica takes the ranges in order, and stops early only when its witness is full of them.
+/// Without this rule a liar could keep a reader turning empty pages.
+const PAGE_BYTES_MIN: usize = READ_BYTES_MAX / 8;
+
+/// Checks certificates and proofs. Share one between threads, and each certificate costs them one pairing in all.
+#[derive(Debug)]
+pub struct Verifier {
+    network: Arc<Network>,
+    subnets: Vec<SubnetKey>,
+}
+
+#[derive(Debug)]
+struct SubnetKey {
+    key: threshold::Verifier,
+    /// Indexed by height, modulo its length.
+    verified: Mutex<Vec<Option<Certificate>>>,
+    /// A new certificate reaches every thread at once. All but one should sleep rather than check it too.
+    checking: Mutex<()>,
+    newest: AtomicU64,
+}
+
+/// One certified outcome of a call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub call: CallId,
+    pub verdict: Verdict,
+    /// The height at which the verdict was given. The certificate may be of a later one.
+    pub height: Height,
+    /// The block time at `height`.
+    pub time: Time,
+    /// How many messages the called cell had run, the one that gave the verdict included.
+    pub seq: u64,
+    pub certificate: Certificate,
+}
+
+/// Ranges of a subnet's state at the certificate's height: a page for each, in the order asked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub certificate: Certificate,
+    pub pages: Vec<Page>,
+}
+
+/// Every entry of a range that lies before `rest`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub entries: Vec<(Bytes, Bytes)>,
+    /// The part of the range that did not fit in the answer.
+    pub rest: Option<KeyRange>,
+}
+
+impl Verifier {
+    pub fn new(network: Arc<Network>) -> Result<Self, Malformed> {
+        network.validate()?;
+        let subnets = network.subnets.iter().map(|subnet| {
+            let key = threshold::Verifier::new(&subnet.certifying.key);
+            Ok(SubnetKey {
+                key: key.map_err(|error| Malformed(error.to_string()))?,
+                verified: Mutex::new(vec![None; HEIGHTS_REMEMBERED]),
+                checking: Mutex::new(()),
+                newest: AtomicU64::new(0),
+            })
+        });
+        Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network })
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// The greatest height among the subnet's certificates that have passed.
+    pub fn newest(&self, subnet: SubnetId) -> Height {
+        let subnet = self.subnets.get(usize::from(subnet.0));
+        Height(subnet.map_or(0, |subnet| subnet.newest.load(Ordering::Relaxed)))
+    }
+
+    pub fn certificate(&self, subnet: SubnetId, certificate: &Certificate) -> Result<(), Invalid> {
+        let header = &certificate.header;
+        let subnet = self.subnets.get(usize::from(subnet.0)).filter(|_| header.subnet == subnet);
+        let subnet = subnet.ok_or(Invalid::Subnet)?;
+        let slot = (header.height.0 % HEIGHTS_REMEMBERED as u64) as usize;
+        let is_known = || subnet.verified.lock()[slot].as_ref() == Some(certificate);
+        if is_known() {
+            return Ok(());
+        }
+        let _turn = subnet.checking.lock();
+        if !is_known() {
+            if !subnet.key.verify(&header.message(self.network.id), &certificate.signature) {
+                return Err(Invalid::Signature);
+            }
+            subnet.verified.lock()[slot] = Some(*certificate);
+            subnet.newest.fetch_max(header.height.0, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// The proof's witness, once it is known to be part of the subnet's certified state.
+    pub fn witness<'a>(&self, subnet: SubnetId, proof: &'a Proof) -> Result<Witness<'a>, Invalid> {
+        let witness = Witness::parse(&proof.witness).map_err(|_| Invalid::Witness)?;
+        if witness.root() != proof.certificate.header.root {
+            return Err(Invalid::Root);
+        }
+        self.certificate(subnet, &proof.certificate)?;
+        Ok(witness)
+    }
+
+    /// What the proof shows of `ranges`. Whether its height is new enough is for the caller to say.
+    pub fn reading(&self, subnet: SubnetId, proof: &Proof, ranges: &[KeyRange]) -> Result<Reading, Invalid> {
+        let witness = self.witness(subnet, proof)?;
+        let share = |(key, value)| (proof.witness.slice_ref(key), proof.witness.slice_ref(value));
+        let page = |range: &KeyRange| {
+            let page = witness.range(&range.start, &range.end);
+            Page {
+                entries: page.entries.into_iter().map(share).collect(),
+                rest: page.resume.map(|start| KeyRange { start, end: range.end.clone() }),
+            }
+        };
+        let pages: Vec<_> = ranges.iter().map(page).collect();
+
+        if let Some(unfinished) = pages.iter().position(|page| page.rest.is_some()) {
+            let entries = pages[..=unfinished].iter().flat_map(|page| &page.entries);
+            if entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() < PAGE_BYTES_MIN {
+                return Err(Invalid::Incomplete);
+            }
+        }
+        Ok(Reading { certificate: proof.certificate, pages })
+    }
+
+    /// Every outcome that the proof shows, oldest first, whoever made the call.
+    pub fn receipts(
+        &self,
+        subnet: SubnetId,
+        proof: &Proof,
+    ) -> Result<impl Iterator<Item = Receipt>, Invalid> {
+        let witness = self.witness(subnet, proof)?;
+        let chunks = witness.entries().filter_map(|(key, value)| receipts_in(proof.certificate, key, value));
+        Ok(chunks.collect::<Vec<_>>().into_iter().flatten())
+    }
+}
+
+/// `None` unless this certified entry is an outcome chunk. The key decides: a cell can store any value it likes.
+pub(crate) fn receipts_in(
+    certificate: Certificate,
+    key: &[u8],
+    value: &[u8],
+) -> Option<impl Iterator<Item = Receipt> + use<>> {
+    let (height, _) = keys::parse_outcome_chunk(key)?;
+    let OutcomeChunk { time, outcomes } = decode(value).ok()?;
+    Some(outcomes.into_iter().map(move |outcome| Receipt {
+        call: outcome.call,
+        verdict: outcome.verdict,
+        height,
+        time,
+        seq: outcome.seq,
+        certificate,
+    }))
+}
