@@ -20,6 +20,15 @@ impl Payload {
     }
 }
 
+/// What the chain remembers of its makers, so that a parent block alone is enough to rank the next round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standings {
+    /// Makers that have been failing, and so rank last.
+    pub benched: Vec<NodeIndex>,
+    /// The time of the newest ancestor that named a batch.
+    pub busy_at: Time,
+}
+
 /// The default block is the genesis of every subnet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
@@ -27,6 +36,7 @@ pub struct Block {
     pub parent: BlockHash,
     pub maker: NodeIndex,
     pub time: Time,
+    pub standings: Standings,
     pub payload: Payload,
 }
 

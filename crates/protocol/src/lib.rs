@@ -17,7 +17,7 @@ mod outcome;
 mod time;
 
 pub use batch::{Batch, Draw, Parcel};
-pub use block::{Block, FinalizedBlock, Payload};
+pub use block::{Block, FinalizedBlock, Payload, Standings};
 pub use call::{Call, Caller, SignedCall};
 pub use certificate::{Certificate, Header, Proof};
 pub use encoding::{Malformed, decode, encode};

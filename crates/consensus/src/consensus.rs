@@ -1,0 +1,304 @@
+//! One node's state machine: its inputs, its outputs, and the order of things in between.
+
+mod adopting;
+mod recovery;
+mod relay;
+mod voting;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tess_crypto::threshold::Combiner;
+use tess_protocol::api::RoundStatus;
+use tess_protocol::limits::BLOCK_BATCHES_MAX;
+use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Time};
+
+use self::recovery::Recovery;
+use self::relay::Relay;
+use crate::committee::Committee;
+use crate::history::History;
+use crate::outbox::Outbox;
+use crate::round::{Candidate, Round};
+use crate::timing::RankDelay;
+use crate::tree::Tree;
+use crate::{Flaw, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Validity, Vote};
+
+/// Messages for rounds further ahead are dropped. A node that is so far behind pulls what it needs.
+const ROUNDS_AHEAD_MAX: u64 = 4;
+/// Votes this far back are dropped even if nothing has been finalized since. A later round will do instead.
+const ROUNDS_BEHIND_MAX: u64 = 16;
+
+/// Feed it with [`handle`](Self::handle) and [`synced`](Self::synced), then [`poll`](Self::poll) it. Poll it also when
+/// its [`Payloads`] may have changed their mind, and by its [`deadline`](Self::deadline).
+pub struct Consensus {
+    committee: Committee,
+    combiner: Combiner,
+    timing: Timing,
+    rank_delay: RankDelay,
+
+    history: History,
+    tree: Tree,
+    rounds: BTreeMap<Height, Round>,
+    clock: RoundClock,
+
+    recovery: Recovery,
+    relay: Relay,
+    outbox: Outbox,
+    /// The time of the latest input.
+    now: Time,
+    deadline: Time,
+
+    ended: VecDeque<RoundStatus>,
+    liars: NodeSet,
+}
+
+/// When things happened in the current round.
+struct RoundClock {
+    entered: Time,
+    work_since: Option<Time>,
+    voted: Option<Time>,
+}
+
+impl RoundClock {
+    fn starting(now: Time) -> Self {
+        Self { entered: now, work_since: None, voted: None }
+    }
+}
+
+impl Consensus {
+    /// `base` is the newest finalized block that the state reflects, or the default block at genesis. `records` are
+    /// what the log holds, in order; any may be missing.
+    ///
+    /// # Panics
+    /// If `identity` is not of a subnet of `network`, or that subnet's beacon key is not a key.
+    pub fn new(
+        network: Arc<Network>,
+        identity: &Identity,
+        timing: Timing,
+        base: Block,
+        records: Vec<Record>,
+        now: Time,
+    ) -> Self {
+        let committee = Committee::new(network, identity, timing.flaw);
+        let mut consensus = Self {
+            combiner: Combiner::new(&committee.subnet().beacon).expect("the network's keys are valid"),
+            timing,
+            rank_delay: RankDelay::new(timing.rank_delay),
+            history: History::from_log(&base, &records),
+            tree: Tree::new(base),
+            rounds: BTreeMap::new(),
+            clock: RoundClock::starting(now),
+            recovery: Recovery::starting(now),
+            relay: Relay::new(&committee),
+            outbox: Outbox::default(),
+            now,
+            deadline: now,
+            ended: VecDeque::new(),
+            liars: NodeSet::EMPTY,
+            committee,
+        };
+        consensus.replay(records);
+        consensus
+    }
+
+    /// `from` must have been authenticated by the link.
+    pub fn handle(&mut self, now: Time, from: NodeIndex, message: Message) {
+        if !self.committee.peers.contains(from) {
+            return;
+        }
+        (self.now, self.deadline) = (now, now);
+        match message {
+            Message::Proposal(proposal) => self.on_proposal(from, proposal),
+            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::BeaconShare(height, share) if self.is_open(height) => {
+                self.rounds.entry(height).or_default().beacon.add_share(from, share);
+            }
+            Message::Beacon(height, signature) if self.is_open(height) && height >= self.round() => {
+                self.rounds.entry(height).or_default().beacon.offer(height, from, signature, &self.combiner);
+            }
+            Message::BeaconShare(..) | Message::Beacon(..) => {}
+            Message::Chain(chain) => self.on_chain(from, chain),
+            Message::Ask(ask) => self.relay.asked(from, ask),
+            Message::Report(report) => self.on_report(from, report),
+        }
+    }
+
+    /// That [`Output::Sync`], and every [`Output::Log`] before it, is durable.
+    pub fn synced(&mut self, token: SyncToken) {
+        self.deadline = self.now;
+        while let Some(synced) = self.outbox.release(token) {
+            self.publish(synced);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, payloads: &mut impl Payloads) -> Vec<Output> {
+        (self.now, self.deadline) = (now, Time::NEVER);
+        self.count_votes();
+        self.recover();
+        self.draw_beacon();
+        let opens = self.round_opens(payloads);
+        if self.recovery.is_done() {
+            self.vote_to_finalize();
+            self.vote_to_notarize(opens, payloads);
+        }
+        self.answer_peers();
+        self.ask_peers(opens);
+
+        if let (Some(Flaw::NoSyncBeforeVoting), Some(token)) = (self.timing.flaw, self.outbox.sync_wanted()) {
+            self.synced(token);
+        }
+        self.outbox.take()
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// A certified snapshot has replaced the state, which now reflects `base`. Ignored unless that is ahead.
+    pub fn jump(&mut self, now: Time, base: Block) {
+        if base.height <= self.finalized() {
+            return;
+        }
+        (self.now, self.deadline) = (now, now);
+        if base.height > self.notarized() {
+            self.clock = RoundClock::starting(now);
+        }
+        self.history = History::default();
+        self.tree.reroot(base);
+        self.close_old_rounds();
+    }
+
+    /// Lagging peers will no longer be served the finalized blocks below `height`.
+    pub fn forget_below(&mut self, height: Height) {
+        self.history.forget_below(height);
+    }
+
+    pub fn notarized(&self) -> Height {
+        self.tree.tip().0
+    }
+
+    pub fn finalized(&self) -> Height {
+        self.tree.root().0
+    }
+
+    /// Whether this node has recovered from its start, and no honest peer is known to be rounds ahead.
+    pub fn is_caught_up(&self) -> bool {
+        let ahead = self.relay.peers_beyond(self.notarized().plus(ROUNDS_AHEAD_MAX));
+        self.recovery.is_done() && ahead.len() <= self.committee.faults
+    }
+
+    /// The latest rounds, oldest first, ending with the current one.
+    pub fn rounds(&self) -> Vec<RoundStatus> {
+        self.ended.iter().cloned().chain([self.round_status(self.tree.tip_block(), None)]).collect()
+    }
+
+    /// The nodes that have been caught equivocating or forging. They are still heard, as they may be repaired.
+    pub fn liars(&self) -> NodeSet {
+        self.liars.union(self.combiner.suspects().map(|member| NodeIndex(member as u8)).collect())
+    }
+
+    /// When the next block of rank 0 will probably be made, if there is work by then. It may be in the past.
+    pub fn next_proposal_due(&self) -> Option<Time> {
+        let made = self.rounds.get(&self.round()).into_iter().flat_map(|round| &round.candidates);
+        let latest = made.map(|candidate| candidate.proposal.block.time).max();
+        let latest = latest.unwrap_or_default().max(self.tree.tip_block().time).min(self.now);
+        self.recovery.is_done().then(|| latest + self.timing.busy_pace)
+    }
+
+    /// The height that this node is trying to notarize.
+    fn round(&self) -> Height {
+        self.notarized().next()
+    }
+
+    fn lowest_open(&self) -> Height {
+        self.finalized().next().max(self.round().minus(ROUNDS_BEHIND_MAX))
+    }
+
+    fn is_open(&self, height: Height) -> bool {
+        (self.lowest_open()..=self.round().plus(ROUNDS_AHEAD_MAX)).contains(&height)
+    }
+
+    fn close_old_rounds(&mut self) {
+        self.rounds = self.rounds.split_off(&self.lowest_open());
+    }
+
+    /// Whether `time` has come. If not, the node will be polled when it does.
+    fn has_come(&mut self, time: Time) -> bool {
+        if time > self.now {
+            self.deadline = self.deadline.min(time);
+        }
+        time <= self.now
+    }
+
+    fn on_vote(&mut self, from: NodeIndex, vote: Vote) {
+        self.relay.voted(from, vote.ballot);
+        if self.is_open(vote.ballot.height) {
+            self.rounds.entry(vote.ballot.height).or_default().tally.add(from, vote, &self.committee);
+        }
+    }
+
+    fn on_proposal(&mut self, from: NodeIndex, proposal: Proposal) {
+        let (block, vote) = (&proposal.block, proposal.vote());
+        self.relay.voted(from, vote.ballot);
+        let is_bounded = block.payload.batches.len() <= BLOCK_BATCHES_MAX
+            && block.standings.benched.len() < self.committee.size;
+        let is_news = self.rounds.get(&block.height).is_none_or(|round| {
+            round.candidate(vote.ballot.block).is_none() && !round.is_disqualified(block.maker)
+        });
+        if !(self.is_open(block.height) && is_bounded && is_news) {
+            return;
+        }
+        if !self.committee.is_signed_by(block.maker, &vote) {
+            self.liars.insert(from);
+        } else if block.maker == self.committee.me {
+            self.remember_proposal(proposal);
+        } else {
+            self.add_candidate(proposal);
+        }
+    }
+
+    /// Takes a proposal whose signature is good.
+    fn add_candidate(&mut self, proposal: Proposal) {
+        let (maker, vote) = (proposal.block.maker, proposal.vote());
+        let round = self.rounds.entry(vote.ballot.height).or_default();
+        if round.candidate(vote.ballot.block).is_some() {
+            return;
+        }
+        // Rule N3. Peers that hold only one of the two would go on waiting for it, so tell them now.
+        if let Some(rival) = round.made_by(maker).next() {
+            let evidence = [rival.proposal.clone(), proposal.clone()];
+            for proposal in evidence.clone() {
+                self.outbox.send(self.committee.peers, Message::Proposal(proposal));
+            }
+            if self.liars.insert(maker) {
+                self.outbox.log(Record::Equivocation(Box::new(evidence)));
+            }
+        }
+        round.tally.add_checked(maker, vote);
+        let payload = if proposal.block.payload.is_empty() { Validity::Valid } else { Validity::Pending };
+        round.candidates.push(Candidate { proposal, hash: vote.ballot.block, seen: self.now, payload });
+    }
+
+    /// Rule B1. Shares normally arrive with the votes of the round before.
+    fn draw_beacon(&mut self) {
+        let (height, everyone) = (self.round(), self.committee.subnet().everyone());
+        let resolve = |this: &mut Self| {
+            let beacon = &mut this.rounds.entry(height).or_default().beacon;
+            if beacon.resolve(height, everyone, &mut this.combiner) {
+                this.clock.entered = this.now;
+            }
+            beacon.signature().is_some()
+        };
+        if !resolve(self) {
+            self.release_beacon_share(height);
+            resolve(self);
+        }
+    }
+
+    fn release_beacon_share(&mut self, height: Height) {
+        let beacon = &mut self.rounds.entry(height).or_default().beacon;
+        if let Some(share) = beacon.release(height, self.committee.me, &self.committee.identity.beacon) {
+            self.outbox.send(self.committee.peers, Message::BeaconShare(height, share));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Rules R1 to R3. An old disk looks like a current one, so every start is treated as a start from an old disk.
+
+use std::collections::BTreeMap;
+
+use tess_protocol::{Height, NodeIndex, Time};
+
+use super::Consensus;
+use crate::{Proposal, Record, Report, Vote};
+
+/// How many of the least rank delays to wait for the remaining peers, once enough have reported.
+const STRAGGLER_DELAYS: u32 = 3;
+
+pub(super) enum Recovery {
+    /// The node signs no new vote yet.
+    Listening {
+        started: Time,
+        /// The least notarized height that each peer has reported since the start.
+        reports: BTreeMap<NodeIndex, Height>,
+        enough_since: Option<Time>,
+    },
+    Done {
+        /// The highest round in which an earlier life of this node can have voted.
+        horizon: Height,
+    },
+}
+
+impl Recovery {
+    pub(super) fn starting(started: Time) -> Self {
+        Self::Listening { started, reports: BTreeMap::new(), enough_since: None }
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        matches!(self, Self::Done { .. })
+    }
+
+    pub(super) fn listening_since(&self) -> Option<Time> {
+        match self {
+            Self::Listening { started, .. } => Some(*started),
+            Self::Done { .. } => None,
+        }
+    }
+
+    pub(super) fn may_have_entered(&self, round: Height) -> bool {
+        !matches!(self, Self::Done { horizon } if round > *horizon)
+    }
+}
+
+impl Consensus {
+    pub(super) fn replay(&mut self, records: Vec<Record>) {
+        let mut votes = Vec::new();
+        for record in records {
+            match record {
+                Record::Adopted(chain) => {
+                    if let Some(chain) = self.unknown_part(chain) {
+                        self.adopt(chain);
+                    }
+                }
+                Record::Equivocation(evidence) => _ = self.liars.insert(evidence[0].block.maker),
+                Record::Backed(..) | Record::Voted(_) => votes.push(record),
+            }
+        }
+        // That a record can be read does not show that it was synced, so these go through the disk again.
+        for record in votes {
+            if let Record::Backed(proposal, _) = &record
+                && proposal.block.maker != self.committee.me
+                && proposal.block.height >= self.round()
+            {
+                self.add_candidate(proposal.clone());
+            }
+            self.remember(record);
+        }
+    }
+
+    pub(super) fn on_report(&mut self, from: NodeIndex, report: Report) {
+        self.relay.heard(from, report.position);
+        if let Recovery::Listening { started, reports, .. } = &mut self.recovery
+            && report.started == Some(*started)
+        {
+            let notarized = report.position.notarized;
+            reports.entry(from).and_modify(|least| *least = notarized.min(*least)).or_insert(notarized);
+        }
+
+        // Rule R3. Even a late report may hold a vote that this node has forgotten.
+        for proposal in report.your_proposals {
+            if proposal.block.maker != self.committee.me || !self.is_own(&proposal.vote()) {
+                self.liars.insert(from);
+                return;
+            }
+            self.remember_proposal(proposal);
+        }
+        for vote in report.your_votes {
+            if !self.is_own(&vote) {
+                // Most votes are held unchecked, so this does not show that the reporter lies.
+                return;
+            }
+            self.remember(Record::Voted(vote));
+        }
+    }
+
+    /// Rule R1. A report counts once this node has reached its height, so a liar's boast only silences the liar.
+    pub(super) fn recover(&mut self) {
+        let notarized = self.notarized();
+        let Recovery::Listening { reports, enough_since, .. } = &mut self.recovery else { return };
+        let matched = 1 + reports.values().filter(|reported| **reported <= notarized).count();
+        if matched < self.committee.quorum {
+            return;
+        }
+        let stragglers_due =
+            *enough_since.get_or_insert(self.now) + self.timing.rank_delay * STRAGGLER_DELAYS;
+        if matched == self.committee.size || self.has_come(stragglers_due) {
+            // Rule R2. A node that is alone has no peer to have shown another vote to.
+            let horizon = if self.committee.peers.is_empty() { notarized } else { notarized.plus(2) };
+            self.recovery = Recovery::Done { horizon };
+            self.clock.entered = self.now;
+        }
+    }
+
+    /// A block of this node's own that a peer has handed back.
+    pub(super) fn remember_proposal(&mut self, proposal: Proposal) {
+        let vote = proposal.vote();
+        if vote.ballot.height >= self.lowest_open() {
+            self.rounds.entry(vote.ballot.height).or_default().promises.has_proposed = true;
+            self.add_candidate(proposal.clone());
+            self.remember(Record::Backed(proposal, vote));
+        }
+    }
+
+    /// Binds this node to a vote from an earlier life, unless that round is past.
+    fn remember(&mut self, record: Record) {
+        let Some(Vote { ballot, .. }) = record.vote() else { return };
+        let is_known = self.rounds.get(&ballot.height).is_some_and(|round| round.promises.includes(ballot));
+        if !is_known && ballot.height >= self.notarized().max(self.lowest_open()) {
+            if ballot.height == self.round() {
+                self.clock.voted = Some(self.now);
+            }
+            self.promise(record);
+        }
+    }
+
+    fn is_own(&self, vote: &Vote) -> bool {
+        self.committee.is_signed_by(self.committee.me, vote)
+    }
+}

@@ -1,0 +1,233 @@
+//! Every decision to sign: making a block, backing one, and voting to finalize.
+
+use std::time::Duration;
+
+use tess_protocol::{Block, BlockHash, NodeSet, Payload, Rank, Time};
+
+use super::Consensus;
+use crate::outbox::Synced;
+use crate::ranking::Ranking;
+use crate::round::{Candidate, Round};
+use crate::tree::{Place, parent_of};
+use crate::{Ballot, Flaw, Message, Payloads, Proposal, Record, Step, UNFINALIZED_PAYLOADS_MAX, Validity};
+
+/// How far a block's time may be ahead of a voter's clock.
+const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
+/// A block whose time is further behind is stale.
+const BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
+
+/// A block that could win the current round. The better sorts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Contender {
+    rank: Rank,
+    hash: BlockHash,
+}
+
+impl Consensus {
+    /// Rule M1. When rank 0 should make its block, as this node sees it. The other ranks' turns count from then.
+    pub(super) fn round_opens(&mut self, payloads: &impl Payloads) -> Time {
+        let unfinalized = self.tree.unfinalized(self.tree.tip());
+        // Taking a maker's word that there is work starts the clocks of those who know of none.
+        let is_offered = self.current().candidates.iter().any(|made| !made.proposal.block.payload.is_empty());
+        let has_work = is_offered || payloads.has_work(&unfinalized);
+        self.clock.work_since = has_work.then(|| self.clock.work_since.unwrap_or(self.now));
+
+        let entered = self.clock.entered;
+        let parent_time = self.tree.tip_block().time.min(entered);
+        let mut opens = parent_time + self.timing.idle_pace;
+        if let Some(work_since) = self.clock.work_since {
+            opens = opens.min(work_since.max(parent_time + self.timing.busy_pace));
+        }
+        if !unfinalized.is_empty() {
+            // If the votes to finalize fell short, only another round can make up for it.
+            opens = opens.min(entered + self.rank_delay.one());
+        }
+        opens.max(entered)
+    }
+
+    /// Rules M2 and N2. Goes down the ranks whose turn has come, and backs the first valid block. If it gets to this
+    /// node's own rank, it makes one.
+    pub(super) fn vote_to_notarize(&mut self, opens: Time, payloads: &mut impl Payloads) {
+        let shuffle = self.current().beacon.shuffle();
+        if shuffle.is_empty() {
+            return;
+        }
+        let ranking = Ranking::new(shuffle, self.tree.tip_block());
+        let own_rank = self.current().promises.may_propose().then(|| ranking.rank(self.committee.me));
+        let own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.rank_delay.of(rank));
+
+        let contenders = self.contenders();
+        let best = contenders.iter().copied().find(|contender| {
+            // Rank 0 need not wait for `opens`: its maker may know of work that this node does not.
+            let is_due =
+                contender.rank == Rank(0) || self.has_come(opens + self.rank_delay.of(contender.rank));
+            is_due && !self.is_disqualified(contender.hash) && self.is_valid(contender.hash, opens, payloads)
+        });
+        match best {
+            Some(best) if own_rank.is_none_or(|own| best.rank <= own) => self.back(best.hash),
+            _ if self.has_come(own_turn) => self.propose(&ranking, payloads),
+            _ => {}
+        }
+
+        // Rule N5. Some voter is bound to a block that is not the best, and the quorum may depend on it.
+        let stalemate = self.clock.voted.map_or(Time::NEVER, |voted| voted + self.patience());
+        if contenders.len() > 1 && self.has_come(stalemate) {
+            for Contender { hash, .. } in contenders {
+                if self.has_honest_backer(hash) && self.is_valid(hash, opens, payloads) {
+                    self.back(hash);
+                }
+            }
+        }
+    }
+
+    /// Rules F1 and R2.
+    pub(super) fn vote_to_finalize(&mut self) {
+        let (height, block) = self.tree.tip();
+        if height == self.finalized() || self.recovery.may_have_entered(height) {
+            return;
+        }
+        let (promises, ballot) =
+            (&self.rounds.entry(height).or_default().promises, Ballot::finalize(height, block));
+        let is_flawed = self.timing.flaw == Some(Flaw::NoFinalizationRule) && !promises.includes(ballot);
+        if promises.may_finalize(block) || is_flawed {
+            self.promise(Record::Voted(ballot.sign(&self.committee.identity)));
+        }
+    }
+
+    /// Rule D1. A vote binds this node from now, but nobody hears of it until it is on disk.
+    pub(super) fn promise(&mut self, record: Record) {
+        let Some(vote) = record.vote() else { return };
+        let promises = &mut self.rounds.entry(vote.ballot.height).or_default().promises;
+        promises.add(vote.ballot);
+        promises.has_proposed |= record.vouches_for().is_some_and(|block| block.maker == self.committee.me);
+        self.outbox.hold(record);
+    }
+
+    /// The only way for a vote of this node's to reach a tally or a peer.
+    pub(super) fn publish(&mut self, synced: Synced) {
+        let record = synced.into_record();
+        let Some(vote) = record.vote().filter(|vote| vote.ballot.height >= self.lowest_open()) else {
+            return;
+        };
+        let (me, peers, height) = (self.committee.me, self.committee.peers, vote.ballot.height);
+        self.rounds.entry(height).or_default().tally.add_checked(me, vote);
+
+        match record {
+            Record::Backed(proposal, _) if proposal.block.maker == me => {
+                // Rule C1. One copy of the parent's quorum from the maker does for n copies from everyone.
+                if let Some(parent) = self.proof_of(parent_of(&proposal.block)) {
+                    self.outbox.send(peers, Message::Chain(parent));
+                }
+                self.outbox.send(peers, Message::Proposal(proposal.clone()));
+                self.add_candidate(proposal);
+            }
+            _ => self.outbox.send(peers, Message::Vote(vote)),
+        }
+        if vote.ballot.step == Step::Notarize {
+            self.release_beacon_share(height.next());
+        }
+    }
+
+    fn propose(&mut self, ranking: &Ranking, payloads: &mut impl Payloads) {
+        let (tip, maker) = (self.tree.tip(), self.committee.me);
+        let payload = match self.has_room_after(tip) {
+            true => payloads.make(self.now, &self.tree.unfinalized(tip)),
+            false => Payload::default(),
+        };
+        let block = Block {
+            height: self.round(),
+            parent: tip.1,
+            maker,
+            time: self.now.max(self.tree.tip_block().time + Duration::from_micros(1)),
+            standings: ranking.standings_after(maker),
+            payload,
+        };
+        let proposal = Proposal::sign(block, &self.committee.identity);
+        let vote = proposal.vote();
+        self.clock.voted = Some(self.now);
+        self.promise(Record::Backed(proposal, vote));
+    }
+
+    fn back(&mut self, hash: BlockHash) {
+        let ballot = Ballot::notarize(self.round(), hash);
+        if !self.current().promises.includes(ballot) {
+            let record =
+                Record::Backed(self.candidate(hash).proposal.clone(), ballot.sign(&self.committee.identity));
+            self.clock.voted = Some(self.now);
+            self.promise(record);
+        }
+    }
+
+    /// Rule N1, as far as a block and its parent can settle it.
+    fn contenders(&self) -> Vec<Contender> {
+        let round = self.current();
+        let contender = |Candidate { proposal: Proposal { block, .. }, hash, .. }: &Candidate| {
+            let parent = self.tree.get(parent_of(block))?;
+            let ranking = Ranking::new(round.beacon.shuffle(), parent);
+            let follows = block.time > parent.time && block.standings == ranking.standings_after(block.maker);
+            (follows && round.promises.may_back(*hash))
+                .then(|| Contender { rank: ranking.rank(block.maker), hash: *hash })
+        };
+        let mut contenders: Vec<_> = round.candidates.iter().filter_map(contender).collect();
+        contenders.sort();
+        contenders
+    }
+
+    /// The rest of rule N1, which a block may fail now and pass later.
+    fn is_valid(&mut self, hash: BlockHash, opens: Time, payloads: &mut impl Payloads) -> bool {
+        let block = &self.candidate(hash).proposal.block;
+        let fits = block.payload.is_empty() || self.has_room_after(parent_of(block));
+        if !(fits && self.has_come(self.timely_from(hash, opens))) {
+            return false;
+        }
+        let (height, holders) = (self.round(), self.backers(hash).without(self.committee.me));
+        let candidates = self.rounds.entry(height).or_default().candidates.iter_mut();
+        candidates.filter(|candidate| candidate.hash == hash).any(|candidate| {
+            if candidate.payload == Validity::Pending {
+                candidate.payload = payloads.check(self.now, &candidate.proposal.block.payload, holders);
+            }
+            candidate.payload == Validity::Valid
+        })
+    }
+
+    /// Rule N4. An early block waits for its time. A stale one waits until honest makers have had their chance to
+    /// beat it, and no longer: after an outage every block is stale, and no maker may make another.
+    fn timely_from(&self, hash: BlockHash, opens: Time) -> Time {
+        let Candidate { proposal: Proposal { block, .. }, seen, .. } = self.candidate(hash);
+        let is_backed = self.backers(hash).contains(self.committee.me) || self.has_honest_backer(hash);
+        match self.now.since(block.time) > BLOCK_AGE_MAX && !is_backed {
+            true => opens.max(*seen) + self.patience(),
+            false => block.time - CLOCK_SKEW_MAX,
+        }
+    }
+
+    /// Rule M3.
+    fn has_room_after(&self, parent: Place) -> bool {
+        let unfinalized = self.tree.unfinalized(parent);
+        unfinalized.iter().filter(|block| !block.payload.is_empty()).count() < UNFINALIZED_PAYLOADS_MAX
+    }
+
+    fn is_disqualified(&self, hash: BlockHash) -> bool {
+        self.current().is_disqualified(self.candidate(hash).proposal.block.maker)
+    }
+
+    fn has_honest_backer(&self, hash: BlockHash) -> bool {
+        self.backers(hash).len() > self.committee.faults
+    }
+
+    fn backers(&self, hash: BlockHash) -> NodeSet {
+        self.current().tally.voters(Ballot::notarize(self.round(), hash))
+    }
+
+    fn patience(&self) -> Duration {
+        self.rank_delay.patience(self.committee.faults)
+    }
+
+    fn candidate(&self, hash: BlockHash) -> &Candidate {
+        self.current().candidate(hash).expect("contenders are drawn from the candidates")
+    }
+
+    pub(super) fn current(&self) -> &Round {
+        self.rounds.get(&self.round()).expect("every poll draws the current round's beacon first")
+    }
+}

@@ -1,0 +1,64 @@
+//! How a subnet of n = 3f + 1 nodes agrees on one chain of blocks while f of them crash or lie.
+//!
+//! Each height is one *round*:
+//!
+//! 1. A threshold-signed **beacon** ranks the nodes.
+//! 2. The node of rank 0 **makes** a block. If none appears, rank 1 does, and so on.
+//! 3. Nodes vote to **notarize** the best-ranked block they have. n - f votes end the round. A round may notarize
+//!    several blocks, so notarized blocks form a tree.
+//! 4. A node that backed no other block at that height votes to **finalize** the notarized one. n - f such votes
+//!    prove that it is alone at its height, which makes it and its ancestors final.
+//!
+//! Comments cite the numbered rules of `docs/protocol.md`. Read `consensus/voting.rs` first: it holds every decision
+//! to sign. [`Consensus`] does no IO and knows nothing of what a payload means.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod beacon;
+mod committee;
+mod consensus;
+mod history;
+mod message;
+mod outbox;
+mod ranking;
+mod record;
+mod round;
+mod tally;
+mod timing;
+mod tree;
+mod vote;
+
+use tess_protocol::{Block, NodeSet, Payload, Time};
+
+pub use beacon::beacon_message;
+pub use consensus::Consensus;
+pub use message::{Ask, Chain, Message, Position, Report};
+pub use outbox::{Output, SyncToken};
+pub use record::Record;
+pub use timing::{Flaw, Timing};
+pub use vote::{Ballot, Proposal, Quorum, Step, Vote};
+
+/// Rule M3. At most this many unfinalized blocks of a chain carry a payload.
+pub const UNFINALIZED_PAYLOADS_MAX: usize = 16;
+
+/// Where payloads come from, and who judges them. `unfinalized` is the chain being extended, above the finalized
+/// height, oldest first.
+pub trait Payloads {
+    /// Decides between the busy and the idle pace. Nodes need not agree.
+    fn has_work(&self, unfinalized: &[&Block]) -> bool;
+
+    /// Not called when the block must be empty.
+    fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload;
+
+    /// Asked at every poll for as long as the answer is [`Validity::Pending`]. `holders` have voted for the payload,
+    /// so the honest ones among them have what it names.
+    fn check(&mut self, now: Time, payload: &Payload, holders: NodeSet) -> Validity;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Validity {
+    Valid,
+    /// Still being fetched or verified.
+    Pending,
+    Invalid,
+}

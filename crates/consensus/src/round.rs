@@ -1,0 +1,78 @@
+//! What a node has seen and signed at one height.
+
+use tess_protocol::{BlockHash, NodeIndex, Time};
+
+use crate::beacon::Beacon;
+use crate::tally::Tally;
+use crate::{Ballot, Proposal, Step, Validity};
+
+#[derive(Default)]
+pub(crate) struct Round {
+    pub(crate) beacon: Beacon,
+    /// At most two for each maker: the second is proof that it lies.
+    pub(crate) candidates: Vec<Candidate>,
+    pub(crate) tally: Tally,
+    pub(crate) promises: Promises,
+}
+
+/// A proposal whose signature is good.
+pub(crate) struct Candidate {
+    pub(crate) proposal: Proposal,
+    pub(crate) hash: BlockHash,
+    pub(crate) seen: Time,
+    pub(crate) payload: Validity,
+}
+
+impl Round {
+    pub(crate) fn candidate(&self, hash: BlockHash) -> Option<&Candidate> {
+        self.candidates.iter().find(|candidate| candidate.hash == hash)
+    }
+
+    pub(crate) fn made_by(&self, maker: NodeIndex) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().filter(move |candidate| candidate.proposal.block.maker == maker)
+    }
+
+    /// Rule N3.
+    pub(crate) fn is_disqualified(&self, maker: NodeIndex) -> bool {
+        self.made_by(maker).count() > 1
+    }
+}
+
+/// What this node has signed at one height, sent or not. Safety rests on these few lines.
+#[derive(Default)]
+pub(crate) struct Promises {
+    backed: Vec<BlockHash>,
+    finalized: Option<BlockHash>,
+    pub(crate) has_proposed: bool,
+}
+
+impl Promises {
+    pub(crate) fn includes(&self, ballot: Ballot) -> bool {
+        match ballot.step {
+            Step::Notarize => self.backed.contains(&ballot.block),
+            Step::Finalize => self.finalized == Some(ballot.block),
+        }
+    }
+
+    /// Rule F1. Having backed a rival, we cannot promise that this block is alone at its height.
+    pub(crate) fn may_finalize(&self, block: BlockHash) -> bool {
+        self.finalized.is_none() && self.backed.iter().all(|backed| *backed == block)
+    }
+
+    /// Rule F2. Having promised that, we back no rival.
+    pub(crate) fn may_back(&self, block: BlockHash) -> bool {
+        self.finalized.is_none_or(|finalized| finalized == block)
+    }
+
+    /// Rules M2 and F2. A block of our own would be a rival too.
+    pub(crate) fn may_propose(&self) -> bool {
+        !self.has_proposed && self.finalized.is_none()
+    }
+
+    pub(crate) fn add(&mut self, ballot: Ballot) {
+        match ballot.step {
+            Step::Notarize => self.backed.push(ballot.block),
+            Step::Finalize => self.finalized = Some(ballot.block),
+        }
+    }
+}

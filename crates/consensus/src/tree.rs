@@ -1,0 +1,107 @@
+//! The notarized blocks that descend from the newest finalized one.
+
+use std::collections::BTreeMap;
+use std::{iter, mem};
+
+use tess_protocol::{Block, BlockHash, Height};
+
+use crate::Quorum;
+
+/// A block's height and hash.
+pub(crate) type Place = (Height, BlockHash);
+
+pub(crate) fn parent_of(block: &Block) -> Place {
+    (block.height.minus(1), block.parent)
+}
+
+pub(crate) struct Tree {
+    /// Each block's parent is here too, except the root's.
+    blocks: BTreeMap<Place, Notarized>,
+    root: Place,
+    /// The first block to have been seen at the greatest height.
+    tip: Place,
+}
+
+struct Notarized {
+    block: Block,
+    /// Missing if the block is only known to be notarized because a descendant is.
+    notarization: Option<Quorum>,
+}
+
+impl Tree {
+    pub(crate) fn new(root: Block) -> Self {
+        let place = (root.height, root.hash());
+        Self {
+            blocks: [(place, Notarized { block: root, notarization: None })].into(),
+            root: place,
+            tip: place,
+        }
+    }
+
+    pub(crate) fn root(&self) -> Place {
+        self.root
+    }
+
+    pub(crate) fn tip(&self) -> Place {
+        self.tip
+    }
+
+    pub(crate) fn tip_block(&self) -> &Block {
+        &self.blocks[&self.tip].block
+    }
+
+    /// Every block at the greatest height.
+    pub(crate) fn tips(&self) -> impl Iterator<Item = Place> {
+        self.blocks.keys().rev().copied().take_while(|place| place.0 == self.tip.0)
+    }
+
+    pub(crate) fn contains(&self, place: Place) -> bool {
+        self.blocks.contains_key(&place)
+    }
+
+    pub(crate) fn get(&self, place: Place) -> Option<&Block> {
+        self.blocks.get(&place).map(|notarized| &notarized.block)
+    }
+
+    pub(crate) fn notarization(&self, place: Place) -> Option<&Quorum> {
+        self.blocks.get(&place)?.notarization.as_ref()
+    }
+
+    /// The chain from just above the root up to `place`.
+    pub(crate) fn unfinalized(&self, place: Place) -> Vec<&Block> {
+        let ancestors = iter::successors(self.get(place), |block| self.get(parent_of(block)));
+        let mut chain: Vec<_> = ancestors.take_while(|block| block.height > self.root.0).collect();
+        chain.reverse();
+        chain
+    }
+
+    /// Adds a block whose parent is here.
+    pub(crate) fn insert(&mut self, block: Block) {
+        let place = (block.height, block.hash());
+        self.blocks.entry(place).or_insert(Notarized { block, notarization: None });
+        if place.0 > self.tip.0 {
+            self.tip = place;
+        }
+    }
+
+    pub(crate) fn attach(&mut self, notarization: Quorum) {
+        if let Some(notarized) = self.blocks.get_mut(&(notarization.ballot.height, notarization.ballot.block))
+        {
+            notarized.notarization = Some(notarization);
+        }
+    }
+
+    /// Makes `root` the root, keeping only what descends from it.
+    pub(crate) fn reroot(&mut self, root: Block) {
+        let old = mem::replace(self, Self::new(root));
+        for (place, notarized) in old.blocks {
+            if place.0 > self.root.0 && self.contains(parent_of(&notarized.block)) {
+                self.blocks.insert(place, notarized);
+                self.tip = place;
+            }
+        }
+        if self.contains(old.tip) {
+            self.tip = old.tip;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What nodes sign, alone and together.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Signature;
+use tess_protocol::{Block, BlockHash, Height, Identity, NetworkId, NodeIndex, SubnetId, encode};
+
+pub(crate) const NAMESPACE: &[u8] = b"tess/vote";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    Notarize,
+    Finalize,
+}
+
+/// What a vote is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub step: Step,
+    pub height: Height,
+    pub block: BlockHash,
+}
+
+impl Ballot {
+    pub fn notarize(height: Height, block: BlockHash) -> Self {
+        Self { step: Step::Notarize, height, block }
+    }
+
+    pub fn finalize(height: Height, block: BlockHash) -> Self {
+        Self { step: Step::Finalize, height, block }
+    }
+
+    pub fn sign(self, voter: &Identity) -> Vote {
+        let message = self.message(voter.network, voter.node.subnet);
+        Vote { ballot: self, signature: voter.voting.sign(NAMESPACE, &message) }
+    }
+
+    pub(crate) fn message(&self, network: NetworkId, subnet: SubnetId) -> Vec<u8> {
+        encode(&(network, subnet, self))
+    }
+}
+
+/// A signed ballot. It names no voter, because a vote is only taken from the voter's own link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub ballot: Ballot,
+    pub signature: Signature,
+}
+
+/// A block under its maker's signature. That signature is the maker's vote to notarize it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub block: Block,
+    pub signature: Signature,
+}
+
+impl Proposal {
+    pub fn sign(block: Block, maker: &Identity) -> Self {
+        let signature = Ballot::notarize(block.height, block.hash()).sign(maker).signature;
+        Self { block, signature }
+    }
+
+    pub fn vote(&self) -> Vote {
+        Vote { ballot: Ballot::notarize(self.block.height, self.block.hash()), signature: self.signature }
+    }
+}
+
+/// n - f votes on one ballot: a notarization or a finalization.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Quorum {
+    pub ballot: Ballot,
+    /// In order of voter.
+    pub signatures: Vec<(NodeIndex, Signature)>,
+}
