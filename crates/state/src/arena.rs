@@ -8,6 +8,7 @@ use tess_crypto::Hash;
 
 use crate::leaf::Leaf;
 use crate::position::Position;
+use crate::store::Place;
 
 /// The arena grows a chunk at a time, since moving all of it would hold up a block.
 const CHUNK_NODES: usize = 1024;
@@ -24,6 +25,10 @@ pub(crate) struct Branch {
 pub(crate) enum Body {
     Branch(Branch),
     Leaf(Leaf),
+    /// Evicted, with all that is under it.
+    Cold,
+    /// Not yet downloaded. Only drafts have these.
+    Missing,
     Vacant,
 }
 
@@ -32,6 +37,9 @@ pub(crate) enum Status {
     /// Changed since the last commit: it has no hash yet, and only the working copy holds it.
     Fresh,
     Hashed,
+    /// It has a place, in a part that is not yet on disk.
+    Writing,
+    Saved,
 }
 
 /// How much of a node the witness being built must show.
@@ -51,13 +59,29 @@ pub(crate) struct Node {
     pub(crate) holders: u32,
     pub(crate) status: Status,
     pub(crate) show: Show,
+    /// Read since the eviction sweep last passed.
+    pub(crate) used: bool,
+    /// It is missing, or something under it is.
+    pub(crate) incomplete: bool,
 }
 
 const _: () = assert!(size_of::<Node>() == 64);
 
 impl Node {
     fn new(body: Body) -> Self {
-        Self { hash: Hash::default(), body, holders: 1, status: Status::Fresh, show: Show::Hash }
+        Self {
+            hash: Hash::default(),
+            body,
+            holders: 1,
+            status: Status::Fresh,
+            show: Show::Hash,
+            used: false,
+            incomplete: false,
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Place>() + self.leaf().map_or(0, Leaf::memory_bytes)
     }
 
     pub(crate) fn branch(&self) -> Option<Branch> {
@@ -75,27 +99,113 @@ impl Node {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Arena {
     chunks: Vec<Box<[Node; CHUNK_NODES]>>,
+    /// Apart from the nodes, because reads and writes of warm ones never need them.
+    places: Vec<Box<[Place; CHUNK_NODES]>>,
     vacant: Vec<NodeId>,
     releasing: VecDeque<NodeId>,
+    /// Where the eviction sweep is.
+    hand: usize,
+    pub(crate) budget_bytes: usize,
+    pub(crate) resident_bytes: usize,
+    pub(crate) unsaved_bytes: usize,
+    /// What has come into memory, or been saved, since the last eviction sweep.
+    pub(crate) unswept_bytes: usize,
+}
+
+impl Default for Arena {
+    fn default() -> Self {
+        Self {
+            chunks: Vec::new(),
+            places: Vec::new(),
+            vacant: Vec::new(),
+            releasing: VecDeque::new(),
+            hand: 0,
+            budget_bytes: usize::MAX,
+            resident_bytes: 0,
+            unsaved_bytes: 0,
+            unswept_bytes: 0,
+        }
+    }
 }
 
 impl Arena {
     /// Adds a fresh node, held by the caller. A branch takes over the caller's hold on its children.
+    #[inline]
     pub(crate) fn add(&mut self, body: Body) -> NodeId {
         let id = self.vacant.pop().unwrap_or_else(|| self.grow());
-        self[id] = Node::new(body);
+        let node = Node::new(body);
+        self.resident_bytes += node.memory_bytes();
+        self.unsaved_bytes += node.memory_bytes();
+        self.unswept_bytes += node.memory_bytes();
+        self[id] = node;
+        id
+    }
+
+    /// Adds a node that is on disk, or missing.
+    pub(crate) fn add_cold(&mut self, hash: Hash, place: Place) -> NodeId {
+        let id = self.add(if place == Place::MISSING { Body::Missing } else { Body::Cold });
+        (self[id].hash, self[id].incomplete) = (hash, place.is_incomplete());
+        self.set_place(id, place);
+        self.set_status(id, Status::Saved);
         id
     }
 
     #[cold]
     fn grow(&mut self) -> NodeId {
-        let first = (self.chunks.len() * CHUNK_NODES) as u32;
+        let first = self.capacity() as u32;
         self.chunks.push(Box::new(std::array::from_fn(|_| Node::new(Body::Vacant))));
+        self.places.push(Box::new([Place::default(); CHUNK_NODES]));
         self.vacant.extend((first + 1..first + CHUNK_NODES as u32).rev().map(NodeId));
         NodeId(first)
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.chunks.len() * CHUNK_NODES
+    }
+
+    pub(crate) fn advance_hand(&mut self) -> NodeId {
+        self.hand = if self.hand + 1 < self.capacity() { self.hand + 1 } else { 0 };
+        NodeId(self.hand as u32)
+    }
+
+    #[inline]
+    pub(crate) fn set_status(&mut self, id: NodeId, status: Status) {
+        let bytes = self[id].memory_bytes();
+        if std::mem::replace(&mut self[id].status, status) == Status::Saved {
+            self.unsaved_bytes += bytes;
+        }
+        if status == Status::Saved {
+            self.unsaved_bytes -= bytes;
+            self.unswept_bytes += bytes;
+        }
+    }
+
+    /// Brings a saved node into memory, or takes it out.
+    pub(crate) fn swap_body(&mut self, id: NodeId, body: Body) {
+        self.resident_bytes -= self[id].memory_bytes();
+        self[id].body = body;
+        self.resident_bytes += self[id].memory_bytes();
+        self.unswept_bytes += self[id].leaf().map_or(0, Leaf::memory_bytes);
+    }
+
+    /// Of a node that is saved or being written.
+    pub(crate) fn place(&self, NodeId(index): NodeId) -> Place {
+        self.places[index as usize / CHUNK_NODES][index as usize % CHUNK_NODES]
+    }
+
+    pub(crate) fn set_place(&mut self, NodeId(index): NodeId, place: Place) {
+        self.places[index as usize / CHUNK_NODES][index as usize % CHUNK_NODES] = place;
+    }
+
+    /// Tells without reading the disk.
+    pub(crate) fn is_leaf(&self, id: NodeId) -> bool {
+        match self[id].body {
+            Body::Leaf(_) => true,
+            Body::Cold => self.place(id).is_leaf(),
+            _ => false,
+        }
     }
 
     pub(crate) fn hold(&mut self, id: NodeId) -> NodeId {
@@ -109,12 +219,16 @@ impl Arena {
         while let Some(id) = self.releasing.pop_front() {
             let node = &mut self[id];
             node.holders -= 1;
-            if node.holders == 0 {
-                if let Body::Branch(branch) = std::mem::replace(&mut node.body, Body::Vacant) {
-                    self.releasing.extend(branch.children);
-                }
-                self.vacant.push(id);
+            if node.holders > 0 {
+                continue;
             }
+            let (bytes, saved) = (node.memory_bytes(), node.status == Status::Saved);
+            if let Body::Branch(branch) = std::mem::replace(&mut node.body, Body::Vacant) {
+                self.releasing.extend(branch.children);
+            }
+            self.resident_bytes -= bytes;
+            self.unsaved_bytes -= if saved { 0 } else { bytes };
+            self.vacant.push(id);
         }
     }
 

@@ -139,6 +139,11 @@ impl Trie {
 
     fn merged(&mut self, pair: [NodeId; 2]) -> Result<Option<Leaf>, Error> {
         for id in pair {
+            // A large neighbour is not read from disk only to learn that it is large.
+            let cold = matches!(self.nodes[id].body, Body::Cold);
+            if cold && self.nodes.place(id).subtree_bytes > 2 * BUCKET_BYTES_MAX as u64 {
+                return Ok(None);
+            }
             self.open(id)?;
         }
         Ok(match pair.map(|id| self.nodes[id].leaf().and_then(Leaf::run)) {
@@ -164,7 +169,7 @@ impl Trie {
                 self.link(root, depth, copy);
                 self.nodes[step.id].holders -= 1;
             }
-            self.nodes[self.path[depth].id].status = status;
+            self.nodes.set_status(self.path[depth].id, status);
         }
         let old = self.link(root, self.path.len(), new);
         self.release(old);

@@ -4,7 +4,7 @@ use crate::{KEY_BYTES_MAX, VALUE_BYTES_MAX, Version};
 pub enum Error {
     #[error("the state at version {0} is not held")]
     NotHeld(Version),
-    #[error("version {version} cannot be committed after version {newest}")]
+    #[error("version {version} cannot come after version {newest}")]
     OutOfOrder { version: Version, newest: Version },
     #[error(
         "a key of {key} bytes with a value of {value} was not stored: \
@@ -13,4 +13,20 @@ pub enum Error {
     TooLarge { key: usize, value: usize },
     #[error("the state on disk is damaged ({0}); it must be fetched again from peers")]
     Damaged(String),
+    #[error("the state's disk failed: {0}")]
+    Disk(String),
+    #[error("the state on disk has format {found}, and this program knows only format {known}")]
+    UnknownFormat { found: u32, known: u32 },
+    #[error("this state has no disk to save to")]
+    NoDisk,
+    #[error("a checkpoint is under way already")]
+    Checkpointing,
+    #[error("the snapshot of version {0} has not all been fetched")]
+    Incomplete(Version),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
 }

@@ -1,4 +1,4 @@
-//! The bytes of a leaf, which are the same in memory and on disk.
+//! The bytes of a leaf in memory.
 //!
 //! A *bucket* holds small entries in order: `u16 length`, then `u16 key length, u16 value length,
 //! key, value` for each. A *blob* holds one large entry: `u16 0, u16 key length, value hash, key,
@@ -99,6 +99,10 @@ impl Leaf {
     /// Of a sealed blob.
     pub(crate) fn value_hash(&self) -> Hash {
         Hash(std::array::from_fn(|index| self.0[VALUE_HASH][index]))
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.0.len()
     }
 
     /// Hashes the leaf.

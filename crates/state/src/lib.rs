@@ -3,21 +3,30 @@
 //! The trie's shape depends only on its contents, so equal contents give equal roots. A [`State`]
 //! has one working copy and any number of frozen versions, which share their nodes. A [`Witness`]
 //! proves the whole contents of some key ranges under a root; `docs/proofs.md` has its bytes.
+//! A [`Checkpoint`] appends what has changed to a disk, after which it can leave memory. A
+//! [`Download`] fetches from peers what differs under another root.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arena;
+mod cold;
 mod edit;
 mod error;
 mod hashing;
 mod leaf;
 mod position;
 mod prove;
+mod snapshot;
 mod state;
+mod store;
 mod trie;
 mod wire;
 mod witness;
 
 pub use error::Error;
+pub use snapshot::{Download, Peer, SnapshotRequest, SnapshotResponse};
 pub use state::State;
+pub use store::{Checkpoint, Progress, Restored, Written};
 pub use wire::Malformed;
 pub use witness::{Page, Unproven, Witness};
 

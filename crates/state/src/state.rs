@@ -6,6 +6,8 @@ use std::ops::ControlFlow;
 use tess_crypto::Hash;
 
 use crate::arena::Arena;
+use crate::snapshot::Drafts;
+use crate::store::Store;
 use crate::trie::{Root, Trie};
 use crate::{Entry, Error, KEY_BYTES_MAX, VALUE_BYTES_MAX, Version};
 
@@ -17,13 +19,22 @@ pub struct State {
     pub(crate) trie: Trie,
     pub(crate) working: Root,
     pub(crate) frozen: BTreeMap<Version, Root>,
-    pub(crate) failure: Option<Error>,
+    pub(crate) drafts: Drafts,
+    pub(crate) store: Option<Store>,
+    failure: Option<Error>,
 }
 
 impl State {
     /// An empty state with no disk.
     pub fn in_memory() -> Self {
-        Self { trie: Trie::default(), working: None, frozen: BTreeMap::new(), failure: None }
+        Self {
+            trie: Trie::default(),
+            working: None,
+            frozen: BTreeMap::new(),
+            drafts: Drafts::default(),
+            store: None,
+            failure: None,
+        }
     }
 
     pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
@@ -93,6 +104,7 @@ impl State {
     /// Frees whatever only this version holds.
     pub fn release(&mut self, version: Version) {
         self.trie.release(self.frozen.remove(&version).flatten());
+        self.close_retired_segments();
     }
 
     /// The frozen versions, oldest first.
@@ -119,17 +131,42 @@ impl State {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
+    /// What the nodes in memory take up. This is what the memory budget limits.
+    pub fn resident_bytes(&self) -> usize {
+        self.trie.nodes.resident_bytes
+    }
+
+    /// Makes `root` the working copy and the only frozen version.
+    pub(crate) fn start_over_from(&mut self, version: Version, root: Root) {
+        let frozen = BTreeMap::from([(version, self.trie.hold(root))]);
+        let working = std::mem::replace(&mut self.working, self.trie.hold(root));
+        for old in std::mem::replace(&mut self.frozen, frozen).into_values().chain([working]) {
+            self.trie.release(old);
+        }
+        if let Some(store) = &mut self.store {
+            store.floor = version;
+        }
+        self.close_retired_segments();
+    }
+
+    pub(crate) fn close_retired_segments(&mut self) {
+        let oldest = self.versions().next().unwrap_or(Version::MAX);
+        self.trie.segments.close_retired(oldest);
+    }
+
     pub(crate) fn frozen_root(&self, version: Version) -> Result<Root, Error> {
         self.frozen.get(&version).copied().ok_or(Error::NotHeld(version))
     }
 
     /// Runs `work` on the trie and the working copy's root, unless something has failed before.
+    /// Nodes are evicted only here, so that none goes while it is being worked on.
     #[inline]
     pub(crate) fn attempt<T>(
         &mut self,
         work: impl FnOnce(&mut Trie, &mut Root) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.health()?;
+        self.trie.nodes.evict_to_budget();
         work(&mut self.trie, &mut self.working).inspect_err(|error| self.failure = Some(error.clone()))
     }
 }

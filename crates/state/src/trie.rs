@@ -10,12 +10,14 @@ use tess_crypto::Hash;
 
 use crate::arena::{Arena, Body, Branch, NodeId, Status};
 use crate::position::{Position, Span};
+use crate::store::Segments;
 use crate::{Error, hashing};
 
 /// The nodes of all versions.
 #[derive(Default)]
 pub(crate) struct Trie {
     pub(crate) nodes: Arena,
+    pub(crate) segments: Segments,
     /// The way that the last descent took.
     pub(crate) path: Vec<Step>,
 }
@@ -37,10 +39,18 @@ impl Step {
 }
 
 impl Trie {
-    /// The node's branch, or `None` if it is a leaf.
+    /// Has the node in memory, and returns its branch, or `None` if it is a leaf.
     #[inline]
     pub(crate) fn open(&mut self, id: NodeId) -> Result<Option<Branch>, Error> {
-        Ok(self.nodes[id].branch())
+        let node = &mut self.nodes[id];
+        match node.body {
+            Body::Branch(branch) => Ok(Some(branch)),
+            Body::Leaf(_) => {
+                node.used = true;
+                Ok(None)
+            }
+            _ => self.warm(id),
+        }
     }
 
     /// The only leaf that could hold `key`. Sets `path`.

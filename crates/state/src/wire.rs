@@ -38,6 +38,15 @@ impl<'a> Tip<'a> {
         }
     }
 
+    /// The leaf, if all of it is here.
+    pub(crate) fn to_leaf(self) -> Option<Leaf> {
+        match self {
+            Self::Bucket(run) => Some(Leaf::joined(&[run])),
+            Self::Blob(entry) => Some(Leaf::blob(entry)),
+            Self::BlobKey(..) | Self::Pruned(_) => None,
+        }
+    }
+
     pub(crate) fn hash(self) -> Hash {
         match self {
             Self::Bucket(run) => hashing::bucket(run),
@@ -111,12 +120,12 @@ pub(crate) fn fold<'a, F: Fold<'a>>(bytes: &'a [u8], with: &mut F) -> Result<F::
     }
 }
 
-struct Reader<'a>(&'a [u8]);
+pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Reader<'a> {
     const SHORT: Malformed = Malformed("it ends early");
 
-    fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+    pub(crate) fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
         let (array, rest) = self.0.split_first_chunk().ok_or(Self::SHORT)?;
         self.0 = rest;
         Ok(*array)
@@ -134,7 +143,7 @@ impl<'a> Reader<'a> {
         self.bytes(length.into(), length_max)
     }
 
-    fn tip(&mut self, tag: u8) -> Result<Tip<'a>, Malformed> {
+    pub(crate) fn tip(&mut self, tag: u8) -> Result<Tip<'a>, Malformed> {
         Ok(match tag {
             tag::BUCKET => {
                 let run = self.short_bytes(BUCKET_BYTES_MAX)?;

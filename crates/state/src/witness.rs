@@ -140,7 +140,7 @@ impl<'a> Fold<'a> for Listing<'a> {
     }
 }
 
-pub(crate) struct Hashing;
+struct Hashing;
 
 impl Fold<'_> for Hashing {
     type Output = Hash;

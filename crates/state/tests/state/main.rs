@@ -1,3 +1,5 @@
+mod checkpoints;
 mod model;
+mod snapshots;
 mod trie;
 mod witnesses;

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use std::sync::Arc;
+
 use fastrand::Rng;
 use tess_crypto::Hash;
-use tess_state::{State, Version, Witness};
+use tess_disk::MemoryDisk;
+use tess_state::{Checkpoint, Progress, State, Version, Witness};
 
 pub(crate) type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -55,6 +58,50 @@ pub(crate) fn state_of(model: &Model, version: Version) -> (State, Hash) {
     model.iter().for_each(|(key, value)| state.put(key, value));
     let root = state.commit(version).unwrap();
     (state, root)
+}
+
+/// `count` rows of 100 to 500 bytes under evenly spread keys.
+pub(crate) fn rows(count: u32, rng: &mut Rng) -> Model {
+    let row =
+        |index: u32| (index.reverse_bits().to_be_bytes().to_vec(), vec![rng.u8(..); rng.usize(100..500)]);
+    (0..count).map(row).collect()
+}
+
+/// Gives about one row in `every` a new value.
+pub(crate) fn rewrite(state: &mut State, model: &mut Model, rng: &mut Rng, every: u32) {
+    for (key, value) in model {
+        if rng.u32(0..every) == 0 {
+            rng.fill(value);
+            state.put(key, value);
+        }
+    }
+}
+
+pub(crate) fn open(disk: &MemoryDisk, budget: usize) -> (State, Option<Version>) {
+    let (state, restored) = State::open(Arc::new(disk.clone()), budget).unwrap();
+    let version = restored.map(|restored| {
+        assert_eq!(restored.note, restored.version.to_le_bytes());
+        restored.version
+    });
+    (state, version)
+}
+
+pub(crate) fn begin_saving(state: &mut State, version: Version) -> Checkpoint {
+    state.checkpoint(version, version.to_le_bytes().into()).unwrap()
+}
+
+pub(crate) fn write_part(state: &mut State, part: Checkpoint) -> Option<Checkpoint> {
+    match state.checkpointed(part.write().unwrap()).unwrap() {
+        Progress::More(next) => Some(next),
+        Progress::Durable(_) | Progress::Done => None,
+    }
+}
+
+pub(crate) fn save(state: &mut State, version: Version) {
+    let mut next = Some(begin_saving(state, version));
+    while let Some(part) = next {
+        next = write_part(state, part);
+    }
 }
 
 pub(crate) fn slice<'a>(model: &'a Model, start: &[u8], end: &[u8]) -> Vec<(&'a [u8], &'a [u8])> {

@@ -1,0 +1,62 @@
+//! Fetching the trie under a certified root from peers, without IO or clocks.
+//!
+//! The client's *draft* is a trie with missing nodes, known only by hash. It asks for them by
+//! their way from the root, and gets *pieces*: pruned tries, each checked against the hash that it
+//! stands in for. Where the client may have much of a subtree already it asks for an outline of
+//! hashes, and fills in those it has from its own nodes.
+
+mod download;
+mod draft;
+mod serve;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+
+pub use download::{Download, Peer};
+pub(crate) use draft::{Draft, Drafts};
+
+use crate::Version;
+
+/// A response ends with the leaf that takes it past this size, so it can be 1 MiB larger.
+const RESPONSE_BYTES: usize = 512 << 10;
+const WANTS_PER_REQUEST_MAX: usize = 1024;
+/// How many levels of branches an outline has.
+const OUTLINE_DEPTH: usize = 7;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotRequest {
+    pub version: Version,
+    root: Hash,
+    number: u64,
+    wants: Vec<Want>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotResponse {
+    root: Hash,
+    number: u64,
+    /// For the first wants, in order. None at all means that the version is not held.
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Want {
+    /// From the root; true is right.
+    turns: Vec<bool>,
+    outline: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Piece {
+    /// With an outline, a key under it, which tells the client where to look in its own trie.
+    /// It is not checked: a false one can only make the client fetch what it has.
+    hint: Vec<u8>,
+    trie: Vec<u8>,
+}
+
+impl SnapshotResponse {
+    /// Whether the server does not hold the version that was asked for.
+    pub fn is_gone(&self) -> bool {
+        self.pieces.is_empty()
+    }
+}

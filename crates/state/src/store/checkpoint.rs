@@ -1,0 +1,228 @@
+//! The half of a checkpoint that runs on the state's thread: turning unsaved nodes into records,
+//! a bounded part at a time.
+
+use super::manifest::{SavedVersion, SegmentEntry};
+use super::part::{Checkpoint, Ending, Written};
+use super::record::{Place, Record};
+use super::{Store, recovery};
+use crate::arena::{NodeId, Status};
+use crate::snapshot::Draft;
+use crate::trie::{Root, Trie};
+use crate::wire::Tip;
+use crate::{Error, State, Version};
+
+const PART_BYTES: usize = 1 << 20;
+/// When memory is short, keeping up matters more than a short pause.
+const HURRIED_PART_BYTES: usize = 8 << 20;
+
+#[derive(Debug)]
+#[must_use]
+pub enum Progress {
+    /// Write this next.
+    More(Checkpoint),
+    /// A restart will now find this version.
+    Durable(Version),
+    /// It is over and saved no version: it was a download's, or the state was reset meanwhile.
+    Done,
+}
+
+pub(super) struct Job {
+    goal: Goal,
+    pending: Vec<Visit>,
+    /// The nodes in the part that is being written.
+    in_part: Vec<NodeId>,
+    /// Saved nodes in these segments are written again.
+    victims: u64,
+}
+
+/// It holds its roots until the job ends.
+enum Goal {
+    Version { version: Version, note: Vec<u8>, root: Root, prunes: bool },
+    Drafts(Vec<Draft>),
+}
+
+impl Goal {
+    fn roots(&self) -> Vec<NodeId> {
+        match self {
+            Self::Version { root, .. } => Vec::from_iter(*root),
+            Self::Drafts(drafts) => drafts.iter().map(|draft| draft.root).collect(),
+        }
+    }
+}
+
+enum Visit {
+    Enter(NodeId),
+    /// Its children have places by now.
+    Write(NodeId),
+}
+
+impl State {
+    /// Begins to save a frozen version, which may be released at once. `note` comes back from
+    /// [`State::open`]. Each part takes about a millisecond here, and the rest in its `write`.
+    pub fn checkpoint(&mut self, version: Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
+        let root = self.frozen_root(version)?;
+        let store = self.idle_store()?;
+        if version < store.floor {
+            return Err(Error::OutOfOrder { version, newest: store.floor });
+        }
+        store.floor = version;
+        self.drafts.discard_if_abandoned(&mut self.trie);
+        // A download may build on any segment, so none goes while there is one.
+        self.begin(Goal::Version { version, note, root, prunes: self.drafts.tries.is_empty() })
+    }
+
+    /// Begins to save what has been downloaded, beside the last version saved.
+    pub(crate) fn checkpoint_drafts(&mut self) -> Result<Checkpoint, Error> {
+        self.begin(Goal::Drafts(self.drafts.tries.clone()))
+    }
+
+    /// Carries on once a part is written.
+    pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
+        let store = self.store.as_mut().ok_or(Error::NoDisk)?;
+        store.writing = false;
+        let Some(mut job) = store.job.take() else {
+            recovery::remove_files(&*store.disk, &[])?;
+            return Ok(Progress::Done);
+        };
+        if let Some(segment) = &mut self.trie.segments.slots[written.slot] {
+            segment.file = Some(written.file);
+        }
+        job.in_part.drain(..).for_each(|id| self.trie.nodes.set_status(id, Status::Saved));
+        let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
+
+        job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
+        store.victims = victims;
+        store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
+        self.close_retired_segments();
+        self.attempt(|_, _| match job.goal {
+            Goal::Version { version, .. } => Ok(Progress::Durable(version)),
+            Goal::Drafts(_) => Ok(Progress::Done),
+        })
+    }
+
+    /// Only one checkpoint can be under way.
+    pub fn is_checkpointing(&self) -> bool {
+        self.store.as_ref().is_some_and(|store| store.writing)
+    }
+
+    /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget.
+    pub fn wants_checkpoint(&self) -> bool {
+        let nodes = &self.trie.nodes;
+        // Old versions can hold unsaved nodes that no checkpoint will take, so ask for growth too.
+        let grown = |store: &Store| nodes.unsaved_bytes > store.unsaved_bytes_before + nodes.budget_bytes / 8;
+        self.store.as_ref().is_some_and(|store| !store.writing && grown(store))
+            && nodes.is_pressed()
+            && !self.drafts.is_downloading()
+    }
+
+    fn idle_store(&mut self) -> Result<&mut Store, Error> {
+        let store = self.store.as_mut().ok_or(Error::NoDisk)?;
+        if store.writing { Err(Error::Checkpointing) } else { Ok(store) }
+    }
+
+    fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
+        let victims = self.idle_store()?.victims;
+        let victims = if matches!(goal, Goal::Version { prunes: true, .. }) { victims } else { 0 };
+        let roots = goal.roots().into_iter();
+        let pending = roots.map(|root| Visit::Enter(self.trie.nodes.hold(root))).collect();
+        self.next_part(Job { goal, pending, in_part: Vec::new(), victims })
+    }
+
+    fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
+        let mut next_number = self.idle_store()?.manifest.next_segment_number;
+        let (slot, records) = self.attempt(|trie, _| {
+            let (slot, segment) = trie.segments.for_appending(&mut next_number);
+            let offset = segment.bytes;
+            let records = job.encode_part(trie, slot, offset)?;
+            if let Some(segment) = &mut trie.segments.slots[slot] {
+                segment.bytes += records.len() as u64;
+            }
+            Ok((slot, records))
+        })?;
+        let store = self.store.as_mut().ok_or(Error::NoDisk)?;
+        store.manifest.next_segment_number = next_number;
+        let ending = job.pending.is_empty().then(|| Box::new(store.end(&job.goal, &mut self.trie)));
+        (store.job, store.writing) = (Some(job), true);
+        let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
+        Ok(Checkpoint { disk, segments, slot, records, ending })
+    }
+}
+
+impl Job {
+    /// Encodes nodes for `offset` of the segment in `slot`, children first.
+    fn encode_part(&mut self, trie: &mut Trie, slot: usize, offset: u64) -> Result<Vec<u8>, Error> {
+        let bytes_max = if trie.nodes.is_pressed() { HURRIED_PART_BYTES } else { PART_BYTES };
+        let mut records = Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096));
+        while records.len() < bytes_max {
+            let id = match self.pending.pop() {
+                Some(Visit::Enter(id)) => {
+                    self.enter(trie, id)?;
+                    continue;
+                }
+                Some(Visit::Write(id)) => id,
+                None => break,
+            };
+            let (nodes, start) = (&mut trie.nodes, records.len());
+            let children = if let Some(branch) = nodes[id].branch() {
+                let children = branch.children.map(|child| (nodes[child].hash, nodes.place(child)));
+                Record::write_branch(branch.position, children, &mut records);
+                &children.map(|(_, place)| place)[..]
+            } else {
+                Tip::whole(nodes.leaf(id)).write(&mut records);
+                &[]
+            };
+            nodes.set_place(id, Place::new(slot, offset + start as u64, records.len() - start, children));
+            nodes.set_status(id, Status::Writing);
+            self.in_part.push(id);
+        }
+        Ok(records)
+    }
+
+    fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
+        match trie.nodes[id].status {
+            Status::Writing => return Ok(()),
+            Status::Saved if self.victims == 0 => return Ok(()),
+            Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
+            _ => {}
+        }
+        let branch = trie.open(id)?;
+        // An unsaved node is not evicted, so the ids in `pending` stay good between parts.
+        trie.nodes.set_status(id, Status::Hashed);
+        self.pending.push(Visit::Write(id));
+        self.pending.extend(branch.iter().flat_map(|branch| branch.children).rev().map(Visit::Enter));
+        Ok(())
+    }
+}
+
+impl Store {
+    /// Moves the manifest on to a goal whose nodes all have places.
+    fn end(&mut self, goal: &Goal, trie: &mut Trie) -> Ending {
+        let manifest = &mut self.manifest;
+        let mut retired = Vec::new();
+        match goal {
+            Goal::Version { version, note, root, prunes } => {
+                let root = root.map(|id| (trie.nodes[id].hash, trie.nodes.place(id)));
+                manifest.saved = Some(SavedVersion { version: *version, note: note.clone(), root });
+                if *prunes {
+                    manifest.drafts.clear();
+                    retired = trie.segments.retire(root.map_or(0, |(_, place)| place.segments()), *version);
+                }
+            }
+            Goal::Drafts(drafts) => {
+                let entry = |draft: &Draft| {
+                    (trie.nodes[draft.root].hash, trie.nodes.place(draft.root), draft.fetched_bytes)
+                };
+                manifest.drafts = drafts.iter().map(entry).collect();
+            }
+        }
+        manifest.sequence += 1;
+        manifest.segments = (trie.segments.live())
+            .map(|(slot, segment)| SegmentEntry {
+                slot: slot as u8,
+                number: segment.number,
+                bytes: segment.bytes,
+            })
+            .collect();
+        Ending { manifest: manifest.clone(), retired }
+    }
+}

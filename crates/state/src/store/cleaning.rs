@@ -1,0 +1,58 @@
+//! Choosing the segments whose live nodes the next checkpoint should write again, to be rid of
+//! their garbage.
+//!
+//! Nothing counts live bytes as nodes die. Each place knows the size of its subtree, so a walk to
+//! evenly spaced bytes of the saved trie shows which segments it lives in. A poor estimate costs
+//! only work: a segment is removed when the root's own record says that nothing is left in it.
+
+use super::record::{Place, Record, SLOTS};
+use super::segments::Segments;
+
+const SAMPLES: u64 = 1024;
+/// Past this many segments, the tiny ones are emptied for the sake of their slots.
+const CROWDED: usize = SLOTS / 2;
+
+pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
+    let disk_bytes = segments.bytes();
+    let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| Some(*slot) != segments.active).collect();
+    let mut victims = 0;
+    if sealed.len() > CROWDED {
+        let tiny = sealed.iter().filter(|(_, segment)| segment.bytes < disk_bytes / 128);
+        victims = tiny.fold(0, |set, (slot, _)| set | 1 << slot);
+    }
+
+    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * 3 / 2);
+    if excess_bytes == 0 {
+        return victims;
+    }
+    let live_bytes = estimate_live_bytes(segments, root);
+    sealed.sort_by_key(|(slot, segment)| live_bytes[*slot] * 1024 / segment.bytes.max(1));
+    for (slot, segment) in sealed {
+        let garbage_bytes = segment.bytes.saturating_sub(live_bytes[slot]);
+        if excess_bytes == 0 || garbage_bytes < segment.bytes / 4 {
+            break;
+        }
+        victims |= 1 << slot;
+        excess_bytes = excess_bytes.saturating_sub(garbage_bytes);
+    }
+    victims
+}
+
+fn estimate_live_bytes(segments: &Segments, root: Place) -> [u64; SLOTS + 1] {
+    let stride = root.subtree_bytes / SAMPLES + 1;
+    let samples_in = |start: u64, bytes: u64| (start + bytes) / stride - start / stride;
+    let mut live_bytes = [0; SLOTS + 1];
+    let mut pending = vec![(0, root)];
+    while let Some((start, place)) = pending.pop() {
+        let samples = samples_in(start, place.subtree_bytes);
+        if samples == 0 || place.segments().is_power_of_two() {
+            live_bytes[place.slot()] += samples * stride;
+        } else if let Ok(Record::Branch(_, [(_, left), (_, right)])) = segments.read(place) {
+            let own_bytes = place.length() as u64;
+            live_bytes[place.slot()] += samples_in(start, own_bytes) * stride;
+            pending.push((start + own_bytes, left));
+            pending.push((start + own_bytes + left.subtree_bytes, right));
+        }
+    }
+    live_bytes
+}

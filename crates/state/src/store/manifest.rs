@@ -1,0 +1,69 @@
+//! The file that makes a checkpoint count: `u32 format, Borsh body, hash of both`.
+//!
+//! Manifests take turns between two files, so a torn write leaves the one before.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+use tess_disk::Disk;
+
+use super::record::Place;
+use crate::{Error, Version};
+
+const FORMAT: u32 = 1;
+pub(super) const FILE_NAMES: [&str; 2] = ["state-manifest-0", "state-manifest-1"];
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Manifest {
+    pub(super) sequence: u64,
+    pub(super) next_segment_number: u64,
+    pub(super) segments: Vec<SegmentEntry>,
+    pub(super) saved: Option<SavedVersion>,
+    /// The incomplete tries of a download, each with the bytes fetched for it.
+    pub(super) drafts: Vec<(Hash, Place, u64)>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct SegmentEntry {
+    pub(super) slot: u8,
+    pub(super) number: u64,
+    pub(super) bytes: u64,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct SavedVersion {
+    pub(super) version: Version,
+    pub(super) note: Vec<u8>,
+    pub(super) root: Option<(Hash, Place)>,
+}
+
+impl Manifest {
+    pub(super) fn file_name(&self) -> &'static str {
+        FILE_NAMES[(self.sequence % 2) as usize]
+    }
+
+    pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        let mut bytes = borsh::to_vec(&(FORMAT, self))?;
+        bytes.extend(Hash::of(&bytes).0);
+        let file = disk.open(self.file_name())?;
+        file.write_at(0, &bytes)?;
+        file.truncate(bytes.len() as u64)?;
+        file.sync()
+    }
+
+    pub(super) fn read(disk: &dyn Disk, name: &str) -> Result<Self, Error> {
+        let file = disk.open(name)?;
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(0, &mut bytes)?;
+        let garbled = || Error::Damaged(format!("{name} is torn or garbled"));
+        let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
+        match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {
+            Some((format, body)) => match u32::from_le_bytes(*format) {
+                FORMAT => borsh::from_slice(body).map_err(|_| garbled()),
+                found => Err(Error::UnknownFormat { found, known: FORMAT }),
+            },
+            None => Err(garbled()),
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The trie on disk.
+//!
+//! Nodes are appended to *segments*, children first, and a branch's record says where its children
+//! are. A *manifest* names a root and the segments under it; writing one completes a checkpoint.
+
+mod checkpoint;
+mod cleaning;
+mod manifest;
+mod part;
+mod record;
+mod recovery;
+mod segments;
+
+use std::sync::Arc;
+
+use tess_disk::Disk;
+
+pub use checkpoint::Progress;
+pub use part::{Checkpoint, Written};
+pub(crate) use record::{Place, Record};
+pub use recovery::Restored;
+pub(crate) use segments::Segments;
+
+use crate::Version;
+use checkpoint::Job;
+use manifest::Manifest;
+
+/// What a state with a disk knows about its checkpoints.
+pub(crate) struct Store {
+    disk: Arc<dyn Disk>,
+    /// The newest manifest written, or being written.
+    manifest: Manifest,
+    /// Versions before this may use segments that are gone, and so cannot be saved.
+    pub(crate) floor: Version,
+    /// The segments that the next checkpoint should empty.
+    victims: u64,
+    /// What the last checkpoint left unsaved.
+    unsaved_bytes_before: usize,
+    job: Option<Job>,
+    /// A part is out with the writer. It outlasts its job if the state is reset meanwhile.
+    writing: bool,
+    damage_at_open: Vec<String>,
+}
+
+impl Store {
+    fn new(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            manifest: Manifest::default(),
+            floor: 0,
+            victims: 0,
+            unsaved_bytes_before: 0,
+            job: None,
+            writing: false,
+            damage_at_open: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The half of a checkpoint that waits for the disk, away from the state's thread.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use tess_disk::{Disk, File};
+
+use super::manifest::Manifest;
+use super::segments::{self, Segments};
+use super::{cleaning, recovery};
+
+/// One part of a checkpoint. Write it, and hand the result to [`crate::State::checkpointed`].
+#[must_use]
+pub struct Checkpoint {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) segments: Segments,
+    pub(super) slot: usize,
+    /// The new end of the segment in `slot`.
+    pub(super) records: Vec<u8>,
+    pub(super) ending: Option<Box<Ending>>,
+}
+
+/// What the last part does besides.
+pub(super) struct Ending {
+    pub(super) manifest: Manifest,
+    /// The segments that the new manifest no longer names.
+    pub(super) retired: Vec<u64>,
+}
+
+/// Proof that a [`Checkpoint`] is on disk.
+#[must_use]
+pub struct Written {
+    pub(super) slot: usize,
+    pub(super) file: Arc<dyn File>,
+    /// From the last part: the segments that the next checkpoint should empty.
+    pub(super) victims: Option<u64>,
+}
+
+impl Checkpoint {
+    /// Writes and syncs. After a failure the state can take no more checkpoints.
+    pub fn write(mut self) -> io::Result<Written> {
+        let segment = self.segments.slots[self.slot].as_mut().expect("a part has its segment");
+        let file = match &segment.file {
+            Some(file) => file.clone(),
+            None => segment.file.insert(self.disk.open(&segments::file_name(segment.number))?).clone(),
+        };
+        if !self.records.is_empty() {
+            file.write_at(segment.bytes - self.records.len() as u64, &self.records)?;
+            file.sync()?;
+        }
+        let Some(ending) = self.ending else {
+            return Ok(Written { slot: self.slot, file, victims: None });
+        };
+        ending.manifest.write(&*self.disk)?;
+        for number in ending.retired {
+            recovery::remove(&*self.disk, &segments::file_name(number))?;
+        }
+        let root = ending.manifest.saved.and_then(|saved| saved.root);
+        let victims = root.map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place));
+        Ok(Written { slot: self.slot, file, victims: Some(victims) })
+    }
+}
+
+impl fmt::Debug for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Checkpoint({} bytes)", self.records.len())
+    }
+}
+
+impl fmt::Debug for Written {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Written")
+    }
+}

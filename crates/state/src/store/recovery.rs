@@ -1,0 +1,116 @@
+//! Starting from a disk, and starting over.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use tess_disk::Disk;
+
+use super::Store;
+use super::manifest::{self, Manifest};
+use super::segments::{self, Segment};
+use crate::snapshot::Draft;
+use crate::{Error, State, Version};
+
+/// The checkpoint that a state was opened at. It is the working copy and the only frozen version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Restored {
+    pub version: Version,
+    pub note: Vec<u8>,
+}
+
+impl State {
+    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the
+    /// root: the rest comes in, and is checked, as it is needed.
+    ///
+    /// The files whose names begin `state-` are the state's own.
+    pub fn open(disk: Arc<dyn Disk>, memory_budget_bytes: usize) -> Result<(Self, Option<Restored>), Error> {
+        let names = disk.list()?;
+        let mut store = Store::new(disk.clone());
+        let mut manifests = Vec::new();
+        for name in names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str())) {
+            match Manifest::read(&*disk, name) {
+                Ok(manifest) => manifests.push(manifest),
+                Err(Error::Damaged(damage)) => store.damage_at_open.push(damage),
+                Err(error) => return Err(error),
+            }
+        }
+        manifests.sort_by_key(|manifest| Reverse(manifest.sequence));
+
+        let mut state = Self::in_memory();
+        let mut keep = Vec::new();
+        for manifest in manifests {
+            match Self::restore(&*disk, &names, &manifest) {
+                Ok(restored) => {
+                    keep.extend(manifest.segments.iter().map(|entry| segments::file_name(entry.number)));
+                    keep.push(manifest.file_name().into());
+                    (state, store.manifest) = (restored, manifest);
+                    break;
+                }
+                Err(Error::Damaged(damage)) => store.damage_at_open.push(damage),
+                Err(error) => return Err(error),
+            }
+        }
+        remove_files(&*disk, &keep)?;
+
+        let saved = store.manifest.saved.clone();
+        state.trie.nodes.budget_bytes = memory_budget_bytes;
+        state.store = Some(store);
+        Ok((state, saved.map(|saved| Restored { version: saved.version, note: saved.note })))
+    }
+
+    fn restore(disk: &dyn Disk, names: &[String], manifest: &Manifest) -> Result<Self, Error> {
+        let mut state = Self::in_memory();
+        for entry in &manifest.segments {
+            let name = segments::file_name(entry.number);
+            let file = names.contains(&name).then(|| disk.open(&name)).transpose()?;
+            let size = file.as_ref().map(|file| file.size()).transpose()?;
+            let slot = state.trie.segments.slots.get_mut(usize::from(entry.slot));
+            let (Some(slot), Some(bytes)) = (slot, size.filter(|size| *size >= entry.bytes)) else {
+                return Err(Error::Damaged(format!("{name} is missing or cut short")));
+            };
+            *slot = Some(Segment { number: entry.number, bytes, file, retired_by: None });
+        }
+        if let Some(saved) = &manifest.saved {
+            state.working = saved.root.map(|(hash, place)| state.trie.nodes.add_cold(hash, place));
+            state.working.map(|root| state.trie.open(root)).transpose()?;
+            state.frozen.insert(saved.version, state.trie.hold(state.working));
+        }
+        for &(hash, place, fetched_bytes) in &manifest.drafts {
+            let root = state.trie.nodes.add_cold(hash, place);
+            state.drafts.tries.push(Draft { root, fetched_bytes });
+        }
+        Ok(state)
+    }
+
+    /// Why [`State::open`] passed over any checkpoint that it found.
+    pub fn damage_at_open(&self) -> &[String] {
+        self.store.as_ref().map_or(&[], |store| &store.damage_at_open)
+    }
+
+    /// Forgets everything, in memory and on disk, and with it any failure.
+    pub fn reset(&mut self) -> Result<(), Error> {
+        let mut old = std::mem::replace(self, Self::in_memory());
+        self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
+        let Some(Store { disk, writing, .. }) = old.store.take() else { return Ok(()) };
+        self.store = Some(Store { writing, ..Store::new(disk.clone()) });
+        remove_files(&*disk, &[])
+    }
+}
+
+/// Manifests sort before segments, so a crash in here leaves none that names a removed segment.
+pub(super) fn remove_files(disk: &dyn Disk, keep: &[String]) -> Result<(), Error> {
+    for name in disk.list()? {
+        if name.starts_with("state-") && !keep.contains(&name) {
+            remove(disk, &name)?;
+        }
+    }
+    Ok(())
+}
+
+/// A reset and the last part of a checkpoint may both remove a file.
+pub(super) fn remove(disk: &dyn Disk, name: &str) -> std::io::Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,107 @@
+//! The append-only files that hold nodes. A [`Place`] names one by its slot in a small table.
+
+use std::sync::Arc;
+
+use tess_disk::File;
+
+use super::record::{Place, Record, SLOTS};
+use crate::{Error, Version};
+
+const SEGMENT_BYTES_MIN: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub(super) struct Segment {
+    /// Unlike its slot, this is never used again.
+    pub(super) number: u64,
+    pub(super) bytes: u64,
+    /// `None` until the writer has created it.
+    pub(super) file: Option<Arc<dyn File>>,
+    /// The checkpoint that removed the file. It stays open for the versions before that.
+    pub(super) retired_by: Option<Version>,
+}
+
+pub(super) fn file_name(number: u64) -> String {
+    format!("state-segment-{number:08}")
+}
+
+#[derive(Clone)]
+pub(crate) struct Segments {
+    pub(super) slots: Box<[Option<Segment>]>,
+    /// The slot being appended to.
+    pub(super) active: Option<usize>,
+}
+
+impl Default for Segments {
+    fn default() -> Self {
+        Self { slots: vec![None; SLOTS].into(), active: None }
+    }
+}
+
+impl Segments {
+    /// Those that are not retired, with their slots.
+    pub(super) fn live(&self) -> impl Iterator<Item = (usize, &Segment)> {
+        let taken = self.slots.iter().enumerate().filter_map(|(slot, held)| Some((slot, held.as_ref()?)));
+        taken.filter(|(_, segment)| segment.retired_by.is_none())
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.live().map(|(_, segment)| segment.bytes).sum()
+    }
+
+    /// The segment to append to, which takes `next_number` if it is a new one.
+    ///
+    /// Segments grow with the state and with the scarcity of slots, so that the slots last.
+    pub(super) fn for_appending(&mut self, next_number: &mut u64) -> (usize, &mut Segment) {
+        let free = self.slots.iter().filter(|slot| slot.is_none()).count() as u64;
+        let full = SEGMENT_BYTES_MIN.max(2 * self.bytes() / free.max(1));
+        let roomy = self.live().find(|(slot, segment)| Some(*slot) == self.active && segment.bytes < full);
+        let slot = (roomy.map(|(slot, _)| slot))
+            .or_else(|| self.slots.iter().position(Option::is_none))
+            .or_else(|| self.live().max_by_key(|(_, segment)| segment.number).map(|(slot, _)| slot))
+            .expect("the segment last appended to is never retired");
+        self.active = Some(slot);
+        let segment = self.slots[slot].get_or_insert_with(|| {
+            *next_number += 1;
+            Segment { number: *next_number - 1, bytes: 0, file: None, retired_by: None }
+        });
+        (slot, segment)
+    }
+
+    /// Retires every segment that is not in `needed` or active, and returns their numbers.
+    pub(super) fn retire(&mut self, needed: u64, version: Version) -> Vec<u64> {
+        let mut numbers = Vec::new();
+        for (slot, held) in self.slots.iter_mut().enumerate() {
+            if let Some(segment @ Segment { retired_by: None, .. }) = held
+                && needed & 1 << slot == 0
+                && Some(slot) != self.active
+            {
+                segment.retired_by = Some(version);
+                numbers.push(segment.number);
+            }
+        }
+        numbers
+    }
+
+    /// Closes the retired segments that no version from `oldest` on can use.
+    pub(crate) fn close_retired(&mut self, oldest: Version) {
+        for slot in &mut self.slots {
+            slot.take_if(|segment| segment.retired_by.is_some_and(|version| version <= oldest));
+        }
+    }
+
+    pub(crate) fn read(&self, place: Place) -> Result<Record, Error> {
+        let segment = self.slots.get(place.slot()).and_then(Option::as_ref);
+        let Some(file) = segment.and_then(|segment| segment.file.as_ref()) else {
+            return Err(self.damage(place, "its segment is gone"));
+        };
+        let mut bytes = vec![0; place.length()];
+        file.read_at(place.offset(), &mut bytes).map_err(|error| self.damage(place, error))?;
+        Record::read(&bytes).ok_or_else(|| self.damage(place, "it is garbled"))
+    }
+
+    pub(crate) fn damage(&self, place: Place, reason: impl std::fmt::Display) -> Error {
+        let segment = self.slots.get(place.slot()).and_then(Option::as_ref);
+        let name = segment.map_or("a segment".into(), |segment| file_name(segment.number));
+        Error::Damaged(format!("the node at byte {} of {name}: {reason}", place.offset()))
+    }
+}

@@ -1,0 +1,201 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tess_crypto::Hash;
+use tess_disk::{Disk, MemoryDisk};
+use tess_state::{Error, Progress, State, Witness};
+
+use crate::model::*;
+
+const ROOMY: usize = 1 << 30;
+
+fn saved_world(disk: &MemoryDisk, budget: usize, model: &Model) -> State {
+    let (mut state, _) = open(disk, budget);
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(0).unwrap();
+    save(&mut state, 0);
+    state
+}
+
+/// Commits, old pins, eviction, cleaning and parts of checkpoints, interleaved, until the disk fails.
+#[test]
+fn a_power_cut_at_any_moment_leaves_the_last_checkpoint_or_the_one_being_written() {
+    for seed in 0..6 {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(seed));
+        let budget = [0, 400_000, ROOMY][seed as usize % 3];
+        let mut model = rows(6000, rng);
+        saved_world(&disk, budget, &model);
+        let mut saved = BTreeMap::from([(0, model.clone())]);
+        let mut durable = 0;
+        for life in 0..5 {
+            let (mut state, restored) = open(&disk, budget);
+            let mut version = restored.unwrap();
+            assert!(version >= durable);
+            model = saved[&version].clone();
+            assert_holds(&mut state, version, &model);
+            let pinned = (version, model.clone());
+
+            disk.fail_after(rng.u64(0..70));
+            let mut next = None;
+            loop {
+                version += 1;
+                change(&mut state, &mut model, rng, 50);
+                rewrite(&mut state, &mut model, rng, 12);
+                state.commit(version).unwrap();
+                if version - 1 != pinned.0 || life % 2 == 0 {
+                    state.release(version - 1);
+                }
+                let part = next.take().unwrap_or_else(|| {
+                    saved.insert(version, model.clone());
+                    begin_saving(&mut state, version)
+                });
+                let Ok(written) = part.write() else { break };
+                match state.checkpointed(written).unwrap() {
+                    Progress::More(part) => next = Some(part),
+                    Progress::Durable(version) => durable = version,
+                    Progress::Done => panic!("a checkpoint of a version saved none"),
+                }
+                saved.retain(|version, _| *version >= durable);
+            }
+            disk.repair();
+            assert_holds(&mut state, version, &model);
+            if life % 2 == 1 {
+                assert_holds(&mut state, pinned.0, &pinned.1);
+            }
+            disk.power_cut(rng.u64(..));
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_writes_only_what_changed_and_a_restart_reads_only_the_root() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(1));
+    let mut state = saved_world(&disk, ROOMY, &rows(20_000, rng));
+    let before = disk.bytes_used();
+    state.put(b"one", b"more");
+    let root = state.commit(1).unwrap();
+    save(&mut state, 1);
+    assert!(disk.bytes_used() - before < 5000);
+
+    let (state, restored) = open(&disk, ROOMY);
+    assert_eq!((restored, state.root(1)), (Some(1), Some(root)));
+    assert!(state.resident_bytes() < 1000);
+}
+
+#[test]
+fn a_state_many_times_the_budget_is_written_and_read_within_it() {
+    const BUDGET: usize = 500_000;
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(2));
+    let (mut state, _) = open(&disk, BUDGET);
+    let model = rows(40_000, rng);
+    for (version, (key, value)) in (1..).zip(&model) {
+        state.put(key, value);
+        if state.wants_checkpoint() {
+            state.commit(version).unwrap();
+            save(&mut state, version);
+            state.release(version);
+        }
+        assert!(state.resident_bytes() < BUDGET * 11 / 10);
+    }
+    for index in 0..40_000u32 {
+        let key = index.reverse_bits().to_be_bytes();
+        assert_eq!(state.get(&key), Some(&model[&key[..]][..]));
+        assert!(state.resident_bytes() < BUDGET * 11 / 10);
+    }
+}
+
+#[test]
+fn disk_and_memory_level_off_under_steady_rewriting() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
+    let mut model = rows(40_000, rng);
+    let mut state = saved_world(&disk, ROOMY, &model);
+    let at_first = (disk.bytes_used(), state.resident_bytes());
+    let mut sizes = Vec::new();
+    for version in 1..=80 {
+        rewrite(&mut state, &mut model, rng, 40);
+        state.commit(version).unwrap();
+        state.release(version - 1);
+        save(&mut state, version);
+        sizes.push(disk.bytes_used());
+    }
+    let peaks: Vec<_> = sizes.chunks(20).map(|quarter| *quarter.iter().max().unwrap()).collect();
+    assert!(peaks[3] < peaks[1] * 11 / 10 && peaks[3] < 2 * at_first.0, "{peaks:?}");
+    assert_eq!(state.resident_bytes(), at_first.1);
+    assert_holds(&mut open(&disk, ROOMY).0, 80, &model);
+}
+
+#[test]
+fn a_damaged_byte_is_noticed_or_harmless() {
+    let (sound, rng) = (MemoryDisk::new(), &mut Rng::with_seed(4));
+    let mut models = [rows(20, rng), Model::new()];
+    let mut state = saved_world(&sound, ROOMY, &models[0]);
+    models[1] = models[0].clone();
+    rewrite(&mut state, &mut models[1], rng, 4);
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+
+    let (mut fell_back, mut failed) = (0, 0);
+    for seed in 0..1000 {
+        let disk = sound.fork();
+        disk.damage(seed);
+        let (mut state, restored) = open(&disk, ROOMY);
+        if restored != Some(1) {
+            assert!(!state.damage_at_open().is_empty());
+            fell_back += 1;
+        }
+        let version = restored.unwrap();
+        match state.witness(version, &[(&[], END)], usize::MAX) {
+            Ok(bytes) => assert!(Witness::parse(&bytes).unwrap().entries().eq(slice(
+                &models[version as usize],
+                &[],
+                END
+            ))),
+            Err(error) => {
+                assert!(matches!(error, Error::Damaged(_)));
+                assert_eq!((state.health(), state.commit(2)), (Err(error.clone()), Err(error)));
+                failed += 1;
+            }
+        }
+    }
+    assert!(fell_back > 0 && failed > 0);
+}
+
+#[test]
+fn a_lost_segment_leaves_an_empty_state_and_says_so() {
+    let disk = MemoryDisk::new();
+    saved_world(&disk, ROOMY, &rows(100, &mut Rng::with_seed(5)));
+    disk.open("someone-elses").unwrap();
+    disk.remove("state-segment-00000000").unwrap();
+
+    let (state, restored) = open(&disk, ROOMY);
+    assert_eq!(restored, None);
+    assert_eq!(state.damage_at_open(), ["state-segment-00000000 is missing or cut short"]);
+    assert_eq!(disk.list().unwrap(), ["someone-elses"]);
+}
+
+#[test]
+fn a_format_from_the_future_is_refused_and_left_alone() {
+    let disk = MemoryDisk::new();
+    let content = 2u32.to_le_bytes();
+    let manifest = [&content[..], &Hash::of(&content).0].concat();
+    disk.open("state-manifest-0").unwrap().write_at(0, &manifest).unwrap();
+
+    let opened = State::open(Arc::new(disk.clone()), ROOMY);
+    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 2, known: 1 }));
+    assert_eq!(disk.list().unwrap(), ["state-manifest-0"]);
+}
+
+#[test]
+fn a_checkpoint_overtaken_by_a_reset_leaves_nothing() {
+    let disk = MemoryDisk::new();
+    let (mut state, _) = open(&disk, ROOMY);
+    state.put(b"wrong", b"root");
+    state.commit(1).unwrap();
+    let part = begin_saving(&mut state, 1);
+
+    state.reset().unwrap();
+    assert!(state.is_checkpointing());
+    assert!(matches!(state.checkpointed(part.write().unwrap()), Ok(Progress::Done)));
+    assert_eq!(open(&disk, ROOMY).1, None);
+}

@@ -1,0 +1,205 @@
+use fastrand::Rng;
+use tess_disk::MemoryDisk;
+use tess_state::{Checkpoint, Download, Error, Peer, SnapshotResponse, State, Version};
+
+use crate::model::*;
+
+const PEERS: [Peer; 6] = [0, 1, 2, 3, 4, 5];
+const ROUND_TRIP_MS: u64 = 30;
+
+/// A client, and one state that answers for all its peers.
+struct Scene {
+    server: State,
+    model: Model,
+    client: State,
+    download: Download,
+    spilling: Option<Checkpoint>,
+    now_ms: u64,
+    bytes: usize,
+}
+
+impl Scene {
+    fn new(model: Model, client: State) -> Self {
+        let (server, root) = state_of(&model, 1);
+        let download = Download::new(1, root, &PEERS);
+        Self { server, model, client, download, spilling: None, now_ms: 0, bytes: 0 }
+    }
+
+    /// One round trip. `meddle` may change a response's bytes, or lose it by clearing them.
+    fn round(&mut self, mut meddle: impl FnMut(Peer, &mut Vec<u8>)) {
+        let requests = self.download.requests(&mut self.client, self.now_ms);
+        self.now_ms += ROUND_TRIP_MS;
+        assert!(self.now_ms < 60_000, "the download is stuck");
+        for (peer, request) in requests {
+            let mut bytes = borsh::to_vec(&self.server.serve(&request)).unwrap();
+            self.bytes += bytes.len();
+            meddle(peer, &mut bytes);
+            if let Ok(response) = borsh::from_slice::<SnapshotResponse>(&bytes) {
+                self.download.receive(&mut self.client, peer, response, self.now_ms);
+            }
+        }
+        self.spilling = match self.spilling.take() {
+            Some(part) => write_part(&mut self.client, part),
+            None => self.download.spill(&mut self.client).unwrap(),
+        };
+    }
+
+    fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
+        while !done(self) {
+            self.round(|_, _| {});
+        }
+    }
+
+    fn move_on(&mut self, version: Version, rng: &mut Rng, every: u32) {
+        rewrite(&mut self.server, &mut self.model, rng, every);
+        change(&mut self.server, &mut self.model, rng, 20);
+        self.download.retarget(version, self.server.commit(version).unwrap(), &PEERS);
+        self.server.release(version - 1);
+    }
+
+    /// Returns the client, which now equals the server, and the bytes that it took.
+    fn finish(mut self) -> (State, usize) {
+        self.run_until(|scene| scene.download.is_complete() && scene.spilling.is_none());
+        let version = self.download.version();
+        self.download.finish(&mut self.client).unwrap();
+        assert_holds(&mut self.client, version, &self.model);
+        assert!(self.client.versions().eq([version]));
+        assert_eq!(self.client.commit(version + 1).ok(), self.server.root(version));
+        (self.client, self.bytes)
+    }
+}
+
+fn size(model: &Model) -> usize {
+    model.iter().map(|(key, value)| key.len() + value.len()).sum()
+}
+
+#[test]
+fn any_state_can_become_any_other_and_leaves_nothing_of_the_old() {
+    for seed in 0..60 {
+        let rng = &mut Rng::with_seed(seed);
+        let (mut scratch, mut model) = (State::in_memory(), Model::new());
+        change(&mut scratch, &mut model, rng, [0, 1, 30, 3000][seed as usize % 4]);
+        let (client, _) = state_of(&model, 0);
+        if seed % 7 == 0 {
+            model.clear();
+        }
+        change(&mut scratch, &mut model, rng, [0, 5, 2000][seed as usize % 3]);
+
+        let (client, _) = Scene::new(model.clone(), client).finish();
+        assert_eq!(client.resident_bytes(), state_of(&model, 0).0.resident_bytes());
+    }
+}
+
+#[test]
+fn an_empty_node_fetches_everything_once_in_a_few_round_trips() {
+    let model = rows(60_000, &mut Rng::with_seed(1));
+    let mut scene = Scene::new(model.clone(), State::in_memory());
+    scene.run_until(|scene| scene.download.is_complete());
+    assert!(scene.now_ms <= 12 * ROUND_TRIP_MS, "{} ms", scene.now_ms);
+    assert!(scene.finish().1 < size(&model) * 105 / 100);
+}
+
+#[test]
+fn a_node_a_little_behind_fetches_little() {
+    let rng = &mut Rng::with_seed(2);
+    let model = rows(60_000, rng);
+    let mut scene = Scene::new(model.clone(), state_of(&model, 0).0);
+    scene.move_on(2, rng, 1000);
+    assert!(scene.finish().1 < size(&model) / 30);
+}
+
+#[test]
+fn a_download_keeps_what_it_has_while_its_target_moves() {
+    let rng = &mut Rng::with_seed(3);
+    let model = rows(100_000, rng);
+    let mut scene = Scene::new(model.clone(), State::in_memory());
+    for version in 2..9 {
+        let before = scene.bytes;
+        scene.run_until(|scene| scene.download.is_complete() || scene.bytes > before + 3_000_000);
+        scene.move_on(version, rng, 2000);
+    }
+    assert!(scene.finish().1 < size(&model) * 5 / 4);
+}
+
+#[test]
+fn liars_and_the_silent_are_dropped() {
+    for seed in 0..30 {
+        let rng = &mut Rng::with_seed(seed);
+        let mut model = rows(8000, rng);
+        let (client, _) = state_of(&if seed % 2 == 0 { Model::new() } else { model.clone() }, 0);
+        rewrite(&mut State::in_memory(), &mut model, rng, 3);
+        let mut scene = Scene::new(model, client);
+        while !scene.download.is_complete() {
+            scene.round(|peer, bytes| match peer {
+                0 => *bytes.last_mut().unwrap() ^= 1,
+                1 => bytes.clear(),
+                2 | 3 => {
+                    let index = rng.usize(..bytes.len());
+                    bytes[index] = rng.u8(..);
+                }
+                _ => {}
+            });
+        }
+        let liars: Vec<_> = scene.download.liars().collect();
+        assert!(liars.contains(&0) && liars.iter().all(|peer| [0, 2, 3].contains(peer)));
+        scene.finish();
+    }
+}
+
+#[test]
+fn a_version_that_nobody_holds_strands_the_download_and_cannot_be_finished() {
+    let mut scene = Scene::new(rows(8000, &mut Rng::with_seed(4)), State::in_memory());
+    scene.round(|_, _| {});
+    scene.server.release(1);
+    scene.run_until(|scene| scene.download.is_stranded());
+
+    assert_eq!(scene.download.finish(&mut scene.client), Err(Error::Incomplete(1)));
+    assert_eq!(scene.client.versions().count(), 0);
+}
+
+#[test]
+fn a_download_larger_than_memory_resumes_after_a_power_cut() {
+    const BUDGET: usize = 2 << 20;
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(5));
+    let model = rows(120_000, rng);
+    let (mut client, _) = open(&disk, BUDGET);
+    client.put(b"old", b"row");
+    client.commit(0).unwrap();
+    save(&mut client, 0);
+
+    let mut scene = Scene::new(model.clone(), client);
+    scene.run_until(|scene| {
+        // The budget, and the responses that were on their way when it was reached.
+        assert!(scene.client.resident_bytes() < BUDGET + (16 << 20));
+        scene.bytes > size(&model) * 3 / 4 && scene.spilling.is_none()
+    });
+    disk.power_cut(1);
+
+    let (mut client, restored) = open(&disk, BUDGET);
+    assert_eq!((restored, client.get(b"old")), (Some(0), Some(&b"row"[..])));
+    let mut scene = Scene::new(model.clone(), client);
+    scene.move_on(2, rng, 5000);
+    let model = scene.model.clone();
+    let (mut client, bytes) = scene.finish();
+    assert!(bytes < size(&model) / 2, "{bytes}");
+
+    save(&mut client, 2);
+    assert_holds(&mut open(&disk, BUDGET).0, 2, &model);
+}
+
+#[test]
+fn a_download_starts_again_after_damage_to_what_it_builds_on() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(6));
+    let mut model = rows(3000, rng);
+    let (mut client, _) = open(&disk, usize::MAX);
+    rewrite(&mut client, &mut model, rng, 1);
+    client.commit(0).unwrap();
+    save(&mut client, 0);
+    let mut scene = Scene::new(model, open(&disk, usize::MAX).0);
+    scene.move_on(2, rng, 10);
+
+    disk.power_cut(1);
+    scene.run_until(|scene| scene.client.health().is_err());
+    scene.client.reset().unwrap();
+    scene.finish();
+}
