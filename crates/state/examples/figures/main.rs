@@ -1,0 +1,162 @@
+//! The figures in the journal's pages on the state.
+//!
+//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot
+
+mod folder;
+mod world;
+
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use tess_state::{Download, State, Witness};
+
+use folder::Folder;
+use world::{CELLS, World, key};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const WRITES: usize = 4000;
+const GETS: usize = 6000;
+const WITNESSES: usize = 200;
+const ROOMY: usize = 1 << 30;
+
+fn main() {
+    match std::env::args().nth(1).as_deref() {
+        Some("blocks") => run_blocks(&mut two_million_rows(State::in_memory()), 300, false),
+        Some("checkpoints") => checkpoints(),
+        Some("cold") => cold(),
+        Some("snapshot") => snapshot(),
+        _ => eprintln!("say which: blocks, checkpoints, cold or snapshot"),
+    }
+}
+
+/// 250 MB.
+fn two_million_rows(state: State) -> World {
+    World::lay_out(state, 400, 99)
+}
+
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    *total += start.elapsed();
+    result
+}
+
+/// Each write follows a read of its key, as in a cell.
+fn run_blocks(world: &mut World, blocks: usize, even: bool) {
+    let rng = &mut Rng::with_seed(world.version);
+    let [mut gets, mut puts, mut commits, mut proving, mut checking] = [Duration::ZERO; 5];
+    let mut witness_bytes = 0;
+    for _ in 0..blocks {
+        for _ in 0..100 {
+            let keys: Vec<_> = (0..GETS / 100).map(|_| world.draw(rng, even)).collect();
+            timed(&mut gets, || keys.iter().for_each(|key| assert!(world.state.get(key).is_some())));
+            timed(&mut puts, || keys[..WRITES / 100].iter().for_each(|key| world.write(key)));
+        }
+        timed(&mut commits, || world.commit());
+        for _ in 0..WITNESSES {
+            let key = world.draw(rng, even);
+            let range = [(&key[..], &[&key[..], &[0]].concat()[..])];
+            let bytes = timed(&mut proving, || world.state.witness(world.version, &range, 1 << 16).unwrap());
+            timed(&mut checking, || {
+                let witness = Witness::parse(&bytes).unwrap();
+                black_box((witness.root(), witness.get(&key).unwrap()));
+            });
+            witness_bytes += bytes.len();
+        }
+    }
+    let each = |total: Duration, count| total.as_secs_f64() * 1e6 / (blocks * count) as f64;
+    println!(
+        "µs: get {:.2}, write {:.2} (put {:.2}, commit and release {:.2}), witness {:.2}, check {:.2}; \
+         witness {} B; resident {} MB",
+        each(gets, GETS),
+        each(puts + commits, WRITES),
+        each(puts, WRITES),
+        each(commits, WRITES),
+        each(proving, WITNESSES),
+        each(checking, WITNESSES),
+        witness_bytes / (blocks * WITNESSES),
+        world.state.resident_bytes() / 1_000_000,
+    );
+}
+
+fn report_checkpoint(world: &mut World, folder: &Folder) {
+    world.pauses.clear();
+    world.save();
+    world.pauses.sort();
+    println!(
+        "checkpoint: {} parts, {:.0?} on the state's thread, median {:.1?}, longest {:.1?}; disk {} MB",
+        world.pauses.len(),
+        world.pauses.iter().sum::<Duration>(),
+        world.pauses[world.pauses.len() / 2],
+        world.pauses[world.pauses.len() - 1],
+        folder.bytes() / 1_000_000,
+    );
+}
+
+/// Ten seconds' worth of blocks between checkpoints.
+fn checkpoints() {
+    let folder = Folder::new();
+    let mut world = two_million_rows(State::open(folder.clone(), 2 * ROOMY).unwrap().0);
+    for _ in 0..12 {
+        report_checkpoint(&mut world, &folder);
+        run_blocks(&mut world, 70, false);
+    }
+}
+
+/// 4 GB under a budget of 256 MiB, with keys drawn evenly.
+fn cold() {
+    const BUDGET: usize = 256 << 20;
+    let folder = Folder::new();
+    let start = Instant::now();
+    let mut world = World::lay_out(State::open(folder.clone(), BUDGET).unwrap().0, 800, 974);
+    println!("laid out in {:.1?}", start.elapsed());
+    report_checkpoint(&mut world, &folder);
+    let start = Instant::now();
+    world.state = State::open(folder.clone(), BUDGET).unwrap().0;
+    println!("opened again in {:.1?}", start.elapsed());
+    for _ in 0..6 {
+        run_blocks(&mut world, 10, true);
+        report_checkpoint(&mut world, &folder);
+    }
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+}
+
+fn snapshot() {
+    let mut server = two_million_rows(State::in_memory());
+    let mut client = State::open(Folder::new(), ROOMY).unwrap().0;
+    fetch("from empty", &mut server, &mut client);
+    for (name, every) in [("every other row changed", 2), ("one row in 200 changed", 200)] {
+        for cell in 0..CELLS {
+            (0..server.rows_per_cell).step_by(every).for_each(|row| server.write(&key(cell, row)));
+        }
+        server.commit();
+        fetch(name, &mut server, &mut client);
+    }
+}
+
+/// Twelve peers, in lockstep: all requests go out, then all responses come back.
+fn fetch(name: &str, server: &mut World, client: &mut State) {
+    let root = server.state.root(server.version).unwrap();
+    let mut download = Download::new(server.version, root, &Vec::from_iter(0..12));
+    let [mut serving, mut receiving, mut spilling] = [Duration::ZERO; 3];
+    let (mut round_trips, mut bytes) = (0, 0);
+    while !download.is_complete() {
+        round_trips += 1;
+        for (peer, request) in timed(&mut receiving, || download.requests(client, 0)) {
+            let response = timed(&mut serving, || server.state.serve(&request));
+            bytes += borsh::object_length(&response).unwrap();
+            timed(&mut receiving, || download.receive(client, peer, response, 0));
+        }
+        timed(&mut spilling, || download.spill(client).unwrap().map(|part| world::write_all(client, part)));
+    }
+    timed(&mut receiving, || download.finish(client).unwrap());
+    println!(
+        "{name}: {} MB in {round_trips} round trips; client {receiving:.2?}, spilling {spilling:.2?}, \
+         all servers {serving:.2?}",
+        bytes / 1_000_000
+    );
+}
