@@ -67,6 +67,8 @@ pub(super) enum Work {
 
 pub(super) struct Pending {
     pub(super) work: Work,
+    /// Its place among all of the dispatcher's jobs.
+    pub(super) serial: u64,
     pub(super) affinity: u64,
     pub(super) started: Time,
     pub(super) deadline: Time,
@@ -85,9 +87,10 @@ pub(super) struct Pending {
 }
 
 impl Pending {
-    pub(super) fn new(now: Time, deadline: Time, tag: Tag, work: Work) -> Self {
+    pub(super) fn new(now: Time, deadline: Time, serial: u64, work: Work) -> Self {
         Self {
-            affinity: work.affinity().unwrap_or(tag.into()),
+            serial,
+            affinity: work.affinity().unwrap_or(serial),
             work,
             started: now,
             deadline,

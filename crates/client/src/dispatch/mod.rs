@@ -64,7 +64,7 @@ pub struct Dispatcher {
     /// Outcomes name calls, not tags. A resend waits beside its original.
     calls: FxHashMap<CallId, SmallVec<[Tag; 2]>>,
     timers: BinaryHeap<Reverse<(Time, Tag)>>,
-    next_tag: Tag,
+    jobs: u64,
     outboxes: Vec<Vec<Request>>,
 
     health: Health,
@@ -88,7 +88,7 @@ impl Dispatcher {
             pending: FxHashMap::default(),
             calls: FxHashMap::default(),
             timers: BinaryHeap::new(),
-            next_tag: 0,
+            jobs: 0,
             outboxes: vec![Vec::new(); members.members.len()],
             health: Health::new(members, policy.health_scores),
             paces: [Pace::new(millis(250), millis(100)), Pace::new(millis(50), millis(50))],
@@ -130,7 +130,8 @@ impl Dispatcher {
                 self.send(now, tag, pending, NodeSet::only(replica));
             }
             Job::SendOnce(call) => {
-                let luck = scramble(self.tag().into()) ^ now.0;
+                self.jobs += 1;
+                let luck = scramble(self.jobs) ^ now.0;
                 if let Some(replica) = favourite(self.health.reachable(), luck) {
                     self.outboxes[usize::from(replica.0)].push(Request::Call(call));
                 }
@@ -177,11 +178,12 @@ impl Dispatcher {
     }
 
     fn admit(&mut self, now: Time, deadline: Time, work: Work) -> (Tag, Pending) {
-        let tag = self.tag();
+        self.jobs += 1;
+        let tag = self.jobs as Tag;
         if let Work::Call { call, .. } = &work {
             self.calls.entry(call.id()).or_default().push(tag);
         }
-        (tag, Pending::new(now, deadline, tag, work))
+        (tag, Pending::new(now, deadline, self.jobs, work))
     }
 
     /// To be called before a job that has left `pending` is finished.
@@ -226,11 +228,6 @@ impl Dispatcher {
         self.floor.raise(self.floor_sampled, self.verifier.newest(self.subnet));
         self.floor_sampled = now;
         self.floor.get(now)
-    }
-
-    fn tag(&mut self) -> Tag {
-        self.next_tag = self.next_tag.wrapping_add(1);
-        self.next_tag
     }
 
     fn node(&self, index: NodeIndex) -> NodeId {

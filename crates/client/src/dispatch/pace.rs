@@ -12,8 +12,8 @@ const MEDIAN_MAX: Duration = Duration::from_secs(3);
 pub(super) struct Pace {
     median: Duration,
     slack: Duration,
-    /// When the latest request to have been answered was sent.
-    answered: Lagged<Time>,
+    /// The serial number of the latest request to have been answered.
+    answered: Lagged<u64>,
 }
 
 impl Pace {
@@ -22,21 +22,21 @@ impl Pace {
     }
 
     /// A median, because up to a third of the waits may be of a liar's choosing.
-    pub(super) fn record(&mut self, now: Time, sent: Time) {
+    pub(super) fn record(&mut self, now: Time, sent: Time, serial: u64) {
         let step = self.median / 128;
         let median = if now.since(sent) > self.median { self.median + step } else { self.median - step };
         self.median = median.clamp(MEDIAN_MIN, MEDIAN_MAX);
-        self.answered.raise(now, sent);
+        self.answered.raise(now, serial);
     }
 
     pub(super) fn patience(&self) -> Duration {
         self.median * 3 / 2 + self.slack
     }
 
-    /// Whether a request sent after `sent` was answered a while ago. If so the subnet is working, and a request
+    /// Whether a request made after this one was answered a while ago. If so the subnet is working, and a request
     /// that is still unanswered is with the wrong replica. If not, asking more replicas would only add to the load.
-    pub(super) fn has_overtaken(&mut self, now: Time, sent: Time) -> bool {
-        self.answered.get(now) > sent
+    pub(super) fn has_overtaken(&mut self, now: Time, serial: u64) -> bool {
+        self.answered.get(now) > serial
     }
 }
 

@@ -169,7 +169,7 @@ impl Dispatcher {
         // Once it has been hedged, the wait says more about the timer than about the subnet. But if a replica
         // asked earlier is still the first to answer, the timer was too short and must learn that.
         if pending.sent == pending.started || !pending.waiting_on.contains(from) {
-            self.paces[kind as usize].record(now, pending.started);
+            self.paces[kind as usize].record(now, pending.started, pending.serial);
         }
     }
 

@@ -62,7 +62,7 @@ impl Dispatcher {
         };
         let mut affected: Vec<_> = self.pending.extract_if(is_affected).collect();
         // Oldest first, which keeps each user's nonces in order.
-        affected.sort_unstable_by_key(|(tag, pending)| (pending.started, *tag));
+        affected.sort_unstable_by_key(|(_, pending)| pending.serial);
 
         for (tag, mut pending) in affected {
             pending.waiting_on = pending.waiting_on.without(replica);
@@ -112,7 +112,7 @@ impl Dispatcher {
         if waited < patience {
             return 0;
         }
-        let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.sent);
+        let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
         if !is_overtaken && self.pending.len() > FEW_REQUESTS {
             return (waited >= patience * STALL_FACTOR).into();
         }

@@ -1,0 +1,190 @@
+//! Waits here are on the model's clock, so they are the same on any machine.
+
+use std::time::Duration;
+
+use tess_client::{Client, Error, Hedging, Policy, Reading, Receipt, Trouble};
+use tess_protocol::api::{Rejection, Request};
+use tess_protocol::{Height, Verdict};
+
+use crate::model::{ALL, Manner, Model, Slot, ms, user};
+
+const FOUR: [u8; 4] = [2, 3, 7, 11];
+
+/// A call and a read each millisecond.
+struct Crowd {
+    users: Vec<Client>,
+    calls: Vec<Slot<Receipt>>,
+    reads: Vec<Slot<Reading>>,
+}
+
+impl Crowd {
+    /// After a second of calm, which is left out of the figures.
+    fn warm(model: &mut Model) -> Self {
+        let mut crowd = Self { users: (0..997).map(user).collect(), calls: Vec::new(), reads: Vec::new() };
+        crowd.press(model, ms(1000));
+        model.sent.clear();
+        Self { users: crowd.users, calls: Vec::new(), reads: Vec::new() }
+    }
+
+    fn press(&mut self, model: &mut Model, duration: Duration) {
+        for _ in 0..duration.as_millis() {
+            // Squares are uneven: half of the users never call, and some of the others do twice in a row.
+            let turn = self.calls.len();
+            self.calls.push(model.call(&self.users[turn * turn % self.users.len()]));
+            self.reads.push(model.read(&self.users[turn % self.users.len()]));
+            model.run(ms(1));
+        }
+    }
+
+    /// How many copies of each call left the client.
+    fn copies(&self, model: &Model) -> f64 {
+        let calls = model.sent.iter().filter(|(_, request)| matches!(request, Request::Call(_)));
+        calls.count() as f64 / self.calls.len() as f64
+    }
+}
+
+fn p99<T>(slots: &[Slot<T>]) -> Duration {
+    assert!(slots.iter().all(|slot| matches!(slot.result(), Some(Ok(_)))));
+    let mut waits: Vec<_> = slots.iter().map(Slot::wait).collect();
+    waits.sort();
+    waits[waits.len() * 99 / 100]
+}
+
+fn faults() -> [Manner; 8] {
+    use Manner::*;
+    let rejects = |rejection| Rejects(rejection);
+    [
+        Dead,
+        Paused,
+        Slow,
+        Swallows,
+        Corrupts,
+        StuckAt(Height(2)),
+        rejects(Rejection::Overloaded),
+        rejects(Rejection::BadSignature),
+    ]
+}
+
+/// The p99 of calls and of reads, and the copies of each call, from the moment that four replicas go wrong.
+fn trial(policy: Policy, fault: Manner, duration: Duration) -> (Duration, Duration, f64) {
+    let mut model = Model::with(policy);
+    let mut crowd = Crowd::warm(&mut model);
+    model.make(FOUR, fault);
+    crowd.press(&mut model, duration);
+    model.run(ms(8000));
+    (p99(&crowd.calls), p99(&crowd.reads), crowd.copies(&model))
+}
+
+#[test]
+fn a_healthy_subnet_gets_each_call_once() {
+    let (_, _, copies) = trial(Policy::default(), Manner::Honest, ms(2000));
+    assert_eq!(copies, 1.0);
+}
+
+#[test]
+fn four_faulty_replicas_of_any_kind_keep_waits_within_the_target() {
+    for fault in faults() {
+        let (calls, reads, copies) = trial(Policy::default(), fault.clone(), ms(3000));
+        assert!(calls < ms(1000) && reads < ms(500), "{fault:?}: calls {calls:?}, reads {reads:?}");
+        assert!(copies < 1.3, "{fault:?}: {copies} copies of each call");
+    }
+}
+
+/// With `--nocapture` this prints the table in `journal/hedging.md`.
+#[test]
+fn every_policy_gets_every_call_past_replicas_that_swallow() {
+    for hedging in [Hedging::OneAtATime, Hedging::FanOut, Hedging::Always] {
+        for health_scores in [false, true] {
+            let (calls, _, copies) = trial(Policy { hedging, health_scores }, Manner::Swallows, ms(10_000));
+            println!("{hedging:?}, health scores {health_scores}: p99 {calls:?}, {copies:.2} copies");
+        }
+    }
+}
+
+#[test]
+fn a_burst_with_nothing_after_it_gets_past_replicas_that_swallow() {
+    let mut model = Model::new();
+    model.make(FOUR, Manner::Swallows);
+
+    let calls: Vec<_> = (0..500).map(|number| model.call(&user(number))).collect();
+    model.run(ms(5000));
+
+    assert!(p99(&calls) < ms(1000), "{:?}", p99(&calls));
+}
+
+#[test]
+fn a_stalled_subnet_is_not_buried_in_copies() {
+    let mut model = Model::new();
+    let mut crowd = Crowd::warm(&mut model);
+
+    model.has_quorum = false;
+    crowd.press(&mut model, ms(3000));
+    model.has_quorum = true;
+    crowd.press(&mut model, ms(1000));
+    model.run(ms(1000));
+
+    assert!(p99(&crowd.calls) < ms(3300));
+    assert!(crowd.copies(&model) < 1.5, "{} copies", crowd.copies(&model));
+}
+
+#[test]
+fn an_overloaded_subnet_is_asked_ever_more_rarely_and_the_error_says_so() {
+    let mut model = Model::new();
+    model.make(ALL, Manner::Rejects(Rejection::Overloaded));
+    model.timeout = ms(10_000);
+
+    let call = model.call(&user(1));
+    model.run(ms(10_001));
+
+    assert!(model.sent.len() < 15, "{} copies", model.sent.len());
+    assert!(matches!(
+        call.error(),
+        Error::CallTimedOut { trouble: Trouble::Rejected(_, Rejection::Overloaded), .. }
+    ));
+}
+
+#[test]
+fn a_replica_that_mends_its_ways_gets_its_share_back() {
+    let mut model = Model::new();
+    let mut crowd = Crowd::warm(&mut model);
+    let mut share_after = |manner, duration| {
+        model.make([5], manner);
+        crowd.press(&mut model, duration);
+        model.sent.clear();
+        crowd.press(&mut model, ms(1000));
+        model.sent.iter().filter(|(to, _)| to.0 == 5).count()
+    };
+
+    assert!(share_after(Manner::Paused, ms(1000)) < 15);
+    assert!(share_after(Manner::Honest, ms(2000)) > 100);
+}
+
+#[test]
+fn a_lone_client_gets_past_a_replica_that_swallows_its_call() {
+    let mut model = Model::new();
+    let call = model.call(&user(1));
+    model.run(ms(1));
+
+    model.make([model.last_asked()], Manner::Swallows);
+    model.run(ms(1000));
+
+    assert!(call.answer().seq == 1 && call.wait() < ms(800));
+}
+
+#[test]
+fn the_last_verdict_comes_from_another_replica_when_the_first_fails() {
+    for fault in [Manner::Dead, Manner::Paused, Manner::Corrupts] {
+        let (mut model, alice) = (Model::new(), user(1));
+        model.forwards = true;
+        let signed = model.sign(&alice);
+        let call = model.send(&alice, signed.clone());
+        model.run(ms(400));
+        assert!(call.result().is_none(), "`Accepted` is not the end");
+
+        model.make([model.last_asked()], fault);
+        model.finish(signed.id());
+        model.run(ms(2000));
+
+        assert_eq!(call.answer().verdict, Verdict::Replied(Vec::new()));
+    }
+}

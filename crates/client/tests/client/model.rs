@@ -1,0 +1,338 @@
+//! Thirteen make-believe replicas around one real trie and a real key, and a dispatcher that talks to them.
+//!
+//! A block comes every 100 ms and holds the calls that arrived at least 140 ms before. Each way takes 15 ms.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tess_client::dispatch::{Dispatcher, Done, Job};
+use tess_client::{Client, Error, Policy, Reading, Receipt, Verifier};
+use tess_crypto::threshold::{self, SecretShare};
+use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_protocol::api::{Read, Rejection, Request, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::READ_BYTES_MAX;
+use tess_protocol::*;
+use tess_state::State;
+
+pub(crate) const SUBNET: SubnetId = SubnetId(0);
+pub(crate) const CELL: CellId = CellId { subnet: SUBNET, tenant: TenantId(1), number: 1 };
+pub(crate) const ALL: std::ops::Range<u8> = 0..13;
+const ONE_WAY: Duration = ms(15);
+const BLOCK_EVERY: Duration = ms(100);
+const ORDERING: Duration = ms(140);
+
+pub(crate) const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub(crate) fn user(number: u32) -> Client {
+    Client::newcomer(SecretKey::from_seed(Hash::of(&number.to_le_bytes()).0))
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Manner {
+    Honest,
+    Dead,
+    Paused,
+    /// All that it sends takes 200 ms longer.
+    Slow,
+    /// Serves reads and outcomes, but passes no call on.
+    Swallows,
+    Corrupts,
+    /// Answers every read from this height.
+    StuckAt(Height),
+    Rejects(Rejection),
+}
+
+/// A subnet's state and its key.
+pub(crate) struct Chain {
+    pub(crate) verifier: Arc<Verifier>,
+    pub(crate) state: State,
+    secret: SecretShare,
+    certificates: Vec<Certificate>,
+}
+
+impl Chain {
+    pub(crate) fn new() -> Self {
+        let (mut network, _) = Network::deal([1; 32], user(0).public(), 2, 13, |_| Addresses::default());
+        // A group of one, whose only share is its signature.
+        let (group, mut secrets) = threshold::deal([2; 32], 1, 1);
+        network.subnets[0].certifying.key = group.key;
+        let verifier = Arc::new(Verifier::new(network.into()).unwrap());
+        let mut chain =
+            Self { verifier, state: State::in_memory(), secret: secrets.remove(0), certificates: vec![] };
+        chain.state.put(&keys::cell(CELL), &[0; 40]);
+        chain.certify(Time(0));
+        chain
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        Height(self.certificates.len() as u64)
+    }
+
+    pub(crate) fn certify(&mut self, time: Time) {
+        let height = self.height().next();
+        let root = self.state.commit(height.0).unwrap();
+        let header = Header { subnet: SUBNET, height, time, block: BlockHash::default(), root };
+        let signature = threshold::Signature(self.secret.sign(&header.message(self.verifier.network().id)).0);
+        self.certificates.push(Certificate { header, signature });
+    }
+
+    pub(crate) fn prove(&mut self, height: Height, ranges: &[KeyRange]) -> Proof {
+        let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
+        let witness = self.state.witness(height.0, &bounds, READ_BYTES_MAX).unwrap().into();
+        Proof { certificate: self.certificates[height.0 as usize - 1], witness }
+    }
+}
+
+/// Where a job's result lands.
+pub(crate) struct Slot<T> {
+    started: Time,
+    result: Arc<OnceLock<(Time, Result<T, Error>)>>,
+}
+
+impl<T> Slot<T> {
+    pub(crate) fn result(&self) -> Option<&Result<T, Error>> {
+        self.result.get().map(|(_, result)| result)
+    }
+
+    pub(crate) fn answer(&self) -> &T {
+        self.result().expect("still waiting").as_ref().expect("an error")
+    }
+
+    pub(crate) fn error(&self) -> &Error {
+        self.result().expect("still waiting").as_ref().err().expect("an answer")
+    }
+
+    pub(crate) fn wait(&self) -> Duration {
+        self.result.get().expect("still waiting").0.since(self.started)
+    }
+}
+
+enum Event {
+    Request(NodeIndex, Request),
+    Response(NodeIndex, Response),
+    Ordered(SignedCall),
+    Refused(NodeIndex),
+}
+
+pub(crate) struct Model {
+    pub(crate) chain: Chain,
+    pub(crate) timeout: Duration,
+    pub(crate) has_quorum: bool,
+    /// Whether a call gets `Accepted` first, and its last verdict only when the test says.
+    pub(crate) forwards: bool,
+    /// Every request that left the client, and for whom.
+    pub(crate) sent: Vec<(NodeIndex, Request)>,
+    /// Every call that ran, in order.
+    pub(crate) ran: Vec<CallId>,
+
+    dispatcher: Dispatcher,
+    now: Time,
+    clock: Arc<std::sync::Mutex<Time>>,
+    manners: Vec<Manner>,
+    events: BTreeMap<(Time, usize), Event>,
+    scheduled: usize,
+
+    waiting: BTreeMap<(PublicKey, Nonce), SignedCall>,
+    nonces: BTreeMap<PublicKey, Nonce>,
+    due: Vec<(CallId, Verdict)>,
+    chunks: BTreeMap<CallId, Vec<u8>>,
+    listeners: BTreeMap<CallId, BTreeSet<NodeIndex>>,
+}
+
+impl Model {
+    pub(crate) fn new() -> Self {
+        Self::with(Policy::default())
+    }
+
+    pub(crate) fn with(policy: Policy) -> Self {
+        let chain = Chain::new();
+        Self {
+            dispatcher: Dispatcher::new(chain.verifier.clone(), SUBNET, policy).unwrap(),
+            chain,
+            timeout: ms(30_000),
+            has_quorum: true,
+            forwards: false,
+            sent: Vec::new(),
+            ran: Vec::new(),
+            now: Time(0),
+            clock: Arc::default(),
+            manners: vec![Manner::Honest; 13],
+            events: BTreeMap::new(),
+            scheduled: 0,
+            waiting: BTreeMap::new(),
+            nonces: BTreeMap::new(),
+            due: Vec::new(),
+            chunks: BTreeMap::new(),
+            listeners: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn make(&mut self, replicas: impl IntoIterator<Item = u8>, manner: Manner) {
+        for replica in replicas.into_iter().map(NodeIndex) {
+            self.manners[usize::from(replica.0)] = manner.clone();
+            match manner {
+                Manner::Dead => self.schedule(ONE_WAY, Event::Refused(replica)),
+                _ => self.dispatcher.connected(replica),
+            }
+        }
+    }
+
+    pub(crate) fn sign(&self, client: &Client) -> SignedCall {
+        client.sign(self.chain.verifier.network().id, CELL, "add", &self.now.0.to_le_bytes()).unwrap()
+    }
+
+    pub(crate) fn call(&mut self, client: &Client) -> Slot<Receipt> {
+        let call = self.sign(client);
+        self.send(client, call)
+    }
+
+    pub(crate) fn send(&mut self, client: &Client, call: SignedCall) -> Slot<Receipt> {
+        self.submit(|done| Job::Call { client: client.clone(), call, done })
+    }
+
+    pub(crate) fn resend(&mut self, client: &Client, call: SignedCall) -> Slot<Receipt> {
+        self.submit(|done| Job::Resend { client: client.clone(), call, done })
+    }
+
+    pub(crate) fn read(&mut self, client: &Client) -> Slot<Reading> {
+        let ranges = vec![KeyRange::only(keys::cell(CELL))];
+        self.submit(|done| Job::Read { client: Some(client.clone()), ranges, done })
+    }
+
+    /// Gives a forwarded call its last verdict in the next block.
+    pub(crate) fn finish(&mut self, call: CallId) {
+        self.due.push((call, Verdict::Replied(Vec::new())));
+    }
+
+    pub(crate) fn last_asked(&self) -> u8 {
+        self.sent.last().expect("nothing was sent").0.0
+    }
+
+    pub(crate) fn run(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() {
+            self.dispatcher.tick(self.now);
+            let outboxes = self.dispatcher.outboxes();
+            let sent: Vec<_> =
+                outboxes.flat_map(|(to, requests)| requests.drain(..).map(move |r| (to, r))).collect();
+            for (to, request) in sent {
+                self.sent.push((to, request.clone()));
+                self.schedule(ONE_WAY, Event::Request(to, request));
+            }
+
+            self.now = self.now + ms(1);
+            *self.clock.lock().unwrap() = self.now;
+            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                let event = entry.remove();
+                self.happen(event);
+            }
+            if self.has_quorum && self.now.0.is_multiple_of(BLOCK_EVERY.as_micros() as u64) {
+                self.make_block();
+            }
+        }
+    }
+
+    fn submit<T: Send + Sync + 'static>(&mut self, job: impl FnOnce(Done<T>) -> Job) -> Slot<T> {
+        let slot = Slot { started: self.now, result: Arc::default() };
+        let (result, clock) = (slot.result.clone(), self.clock.clone());
+        let done = Box::new(move |answer| assert!(result.set((*clock.lock().unwrap(), answer)).is_ok()));
+        self.dispatcher.submit(self.now, job(done), self.now + self.timeout);
+        slot
+    }
+
+    fn schedule(&mut self, after: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + after, self.scheduled), event);
+    }
+
+    fn manner(&self, replica: NodeIndex) -> Manner {
+        self.manners[usize::from(replica.0)].clone()
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Request(to, request) => self.serve(to, request),
+            Event::Response(from, response) => self.dispatcher.receive(self.now, from, response),
+            Event::Refused(by) => self.dispatcher.disconnected(self.now, by),
+            Event::Ordered(call) => drop(self.waiting.entry((call.sender(), call.nonce())).or_insert(call)),
+        }
+    }
+
+    fn serve(&mut self, replica: NodeIndex, request: Request) {
+        match (self.manner(replica), request) {
+            (Manner::Dead | Manner::Paused, _) => {}
+            (Manner::Rejects(why), Request::Call(call)) => {
+                self.reply(replica, Response::NotAccepted(call.id(), why))
+            }
+            (Manner::Rejects(why), Request::Read(tag, _)) => {
+                self.reply(replica, Response::Read(tag, Err(why)))
+            }
+            (manner, Request::Call(call)) => {
+                self.listeners.entry(call.id()).or_default().insert(replica);
+                match (self.chunks.get(&call.id()), manner) {
+                    (Some(key), _) => self.reply_with_outcomes(replica, &[KeyRange::only(key.clone())]),
+                    (None, Manner::Swallows) => {}
+                    (None, Manner::Slow) => self.schedule(ORDERING + ms(200), Event::Ordered(call)),
+                    (None, _) => self.schedule(ORDERING, Event::Ordered(call)),
+                }
+            }
+            (manner, Request::Read(tag, Read { ranges, .. })) => {
+                let height = if let Manner::StuckAt(height) = manner { height } else { self.chain.height() };
+                let proof = self.chain.prove(height, &ranges);
+                self.reply(replica, Response::Read(tag, Ok(proof)));
+            }
+            (_, other) => unreachable!("no test sends {other:?}"),
+        }
+    }
+
+    fn make_block(&mut self) {
+        for (place, call) in std::mem::take(&mut self.waiting) {
+            let next = self.nonces.entry(call.sender()).or_default();
+            if call.nonce() == *next {
+                *next = next.next();
+                self.ran.push(call.id());
+                self.due.push((
+                    call.id(),
+                    if self.forwards { Verdict::Accepted } else { Verdict::Replied(vec![]) },
+                ));
+            } else if call.nonce() > *next {
+                self.waiting.insert(place, call);
+            }
+        }
+        let mut news = BTreeMap::<_, Vec<_>>::new();
+        for (chunk, (call, verdict)) in (0..).zip(std::mem::take(&mut self.due)) {
+            let key = keys::outcome_chunk(self.chain.height().next(), chunk);
+            let outcomes = vec![Outcome { call, seq: self.ran.len() as u64, verdict }];
+            self.chain.state.put(&key, &encode(&OutcomeChunk { time: self.now, outcomes }));
+            for replica in self.listeners.get(&call).into_iter().flatten() {
+                news.entry(*replica).or_default().push(KeyRange::only(key.clone()));
+            }
+            self.chunks.insert(call, key);
+        }
+        self.chain.certify(self.now);
+        for (replica, ranges) in news {
+            ranges.chunks(64).for_each(|ranges| self.reply_with_outcomes(replica, ranges));
+        }
+    }
+
+    fn reply_with_outcomes(&mut self, replica: NodeIndex, ranges: &[KeyRange]) {
+        let proof = self.chain.prove(self.chain.height(), ranges);
+        self.reply(replica, Response::Outcomes(proof));
+    }
+
+    fn reply(&mut self, replica: NodeIndex, mut response: Response) {
+        let mut delay = ONE_WAY;
+        match (self.manner(replica), &mut response) {
+            (Manner::Dead | Manner::Paused, _) => return,
+            (Manner::Slow, _) => delay += ms(200),
+            (Manner::Corrupts, Response::Outcomes(proof) | Response::Read(_, Ok(proof))) => {
+                proof.certificate.header.time.0 += 1;
+            }
+            _ => {}
+        }
+        self.schedule(delay, Event::Response(replica, response));
+    }
+}

@@ -1,0 +1,97 @@
+use tess_client::{Client, Error};
+use tess_crypto::{Hash, SecretKey};
+use tess_protocol::api::Rejection;
+use tess_protocol::{NetworkId, Nonce, decode, encode};
+
+use crate::model::{ALL, CELL, Manner, Model, ms, user};
+
+#[test]
+fn a_users_calls_to_one_cell_go_to_one_replica() {
+    let (mut model, alice) = (Model::new(), user(1));
+    let calls: Vec<_> = (0..50).map(|_| model.call(&alice)).collect();
+    model.run(ms(400));
+
+    assert!(model.sent.iter().all(|(to, _)| to.0 == model.last_asked()));
+    assert_eq!(model.ran, calls.iter().map(|call| call.answer().call).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_resend_goes_to_another_replica_and_gets_the_same_outcome() {
+    let (mut model, alice) = (Model::new(), user(1));
+    let signed = model.sign(&alice);
+    let original = model.send(&alice, signed.clone());
+    let at_once = model.resend(&alice, signed.clone());
+    model.run(ms(400));
+    let later = model.resend(&alice, signed);
+    model.run(ms(100));
+
+    assert_ne!(model.sent[0].0, model.sent[1].0);
+    assert_eq!(at_once.answer().height, original.answer().height);
+    assert_eq!(later.answer().height, original.answer().height);
+}
+
+#[test]
+fn a_call_that_was_given_up_does_not_strand_the_next() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.timeout = ms(1000);
+    model.make(ALL, Manner::Swallows);
+    let lost = model.call(&alice);
+    model.run(ms(1001));
+    assert!(matches!(lost.error(), Error::CallTimedOut { .. }));
+
+    model.make(ALL, Manner::Honest);
+    let next = model.call(&alice);
+    model.run(ms(400));
+
+    assert_eq!(next.answer().seq, 2);
+}
+
+#[test]
+fn a_call_that_was_under_way_when_its_client_was_saved_does_not_strand_the_next() {
+    let (mut before, key) = (Model::new(), SecretKey::from_seed([7; 32]));
+    let alice = Client::newcomer(key.clone());
+    before.call(&alice);
+
+    let (mut after, alice) = (Model::new(), Client::restore(key, decode(&encode(&alice.save())).unwrap()));
+    let next = after.call(&alice);
+    after.run(ms(400));
+
+    assert_eq!(next.answer().seq, 2);
+}
+
+#[test]
+fn five_replicas_that_agree_end_a_call_at_once_and_its_nonce_is_free_again() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.make(ALL, Manner::Rejects(Rejection::UnknownCell(CELL)));
+    let refused = model.call(&alice);
+    model.run(ms(200));
+    assert_eq!(refused.error(), &Error::Rejected(Rejection::UnknownCell(CELL)));
+    assert_eq!(model.sent.len(), 5);
+
+    model.make(ALL, Manner::Honest);
+    let next = model.call(&alice);
+    model.run(ms(400));
+
+    assert_eq!(model.ran, [next.answer().call]);
+}
+
+#[test]
+fn four_replicas_cannot_end_a_call_however_often_they_say_no() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.make(0..4, Manner::Rejects(Rejection::NonceUsed { next: Nonce(99) }));
+    model.make(4..13, Manner::Dead);
+    let call = model.call(&alice);
+    model.run(ms(5000));
+
+    model.make(4..13, Manner::Honest);
+    model.run(ms(3000));
+
+    assert_eq!(call.answer().seq, 1);
+    assert_eq!(alice.next_nonce(CELL), Some(Nonce(1)));
+}
+
+#[test]
+fn a_client_with_a_past_signs_nothing_until_it_has_learned_its_nonce() {
+    let client = Client::new(SecretKey::from_seed(Hash::default().0));
+    assert_eq!(client.sign(NetworkId::default(), CELL, "add", &[]), Err(Error::NonceUnknown(CELL)));
+}

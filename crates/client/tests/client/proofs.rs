@@ -1,0 +1,75 @@
+use tess_client::Invalid;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::*;
+
+use crate::model::{CELL, Chain, SUBNET};
+
+/// A chain whose cell has this many entries of a kilobyte each, and the range of them all.
+fn chain_with(entries: u32) -> (Chain, [KeyRange; 1]) {
+    let mut chain = Chain::new();
+    (0..entries).for_each(|key| chain.state.put(&keys::cell_data(CELL, &key.to_be_bytes()), &[7; 1000]));
+    chain.certify(Time(1));
+    (chain, [KeyRange::under(keys::cell_data(CELL, &[]))])
+}
+
+#[test]
+fn no_byte_of_a_proof_can_be_changed() {
+    let (mut chain, all) = chain_with(2);
+    let proof = chain.prove(chain.height(), &all);
+    assert_eq!(chain.verifier.reading(SUBNET, &proof, &all).unwrap().pages[0].entries.len(), 2);
+
+    let bytes = encode(&proof);
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        if let Ok(altered) = decode(&altered) {
+            assert!(chain.verifier.reading(SUBNET, &altered, &all).is_err(), "byte {index}");
+        }
+    }
+}
+
+#[test]
+fn one_subnets_proof_says_nothing_of_another() {
+    let (mut chain, all) = chain_with(2);
+    let mut proof = chain.prove(chain.height(), &all);
+    assert_eq!(chain.verifier.reading(SubnetId(1), &proof, &all), Err(Invalid::Subnet));
+
+    proof.certificate.header.subnet = SubnetId(1);
+    assert_eq!(chain.verifier.reading(SubnetId(1), &proof, &all), Err(Invalid::Signature));
+    assert_eq!(chain.verifier.newest(SubnetId(1)), Height::GENESIS);
+}
+
+#[test]
+fn a_true_proof_of_less_than_was_asked_is_refused() {
+    let (mut chain, all) = chain_with(20);
+    let first = KeyRange::only(keys::cell_data(CELL, &0u32.to_be_bytes()));
+    let proof = chain.prove(chain.height(), &[first]);
+
+    assert_eq!(chain.verifier.reading(SUBNET, &proof, &all), Err(Invalid::Incomplete));
+}
+
+#[test]
+fn a_long_range_comes_in_pages_that_leave_nothing_out() {
+    let (mut chain, [all]) = chain_with(500);
+    let (mut unread, mut sizes) = (Some(all), Vec::new());
+    while let Some(range) = unread {
+        let ranges = [range];
+        let proof = chain.prove(chain.height(), &ranges);
+        let page = chain.verifier.reading(SUBNET, &proof, &ranges).unwrap().pages.remove(0);
+        sizes.push(page.entries.len());
+        unread = page.rest;
+    }
+    assert!(sizes.len() > 3 && sizes.iter().sum::<usize>() == 500, "{sizes:?}");
+}
+
+#[test]
+fn a_cell_cannot_store_something_that_passes_for_an_outcome() {
+    let mut chain = Chain::new();
+    let outcomes = vec![Outcome { call: CallId::default(), seq: 1, verdict: Verdict::Replied(Vec::new()) }];
+    let key = keys::cell_data(CELL, &keys::outcome_chunk(Height(2), 0));
+    chain.state.put(&key, &encode(&OutcomeChunk { time: Time(1), outcomes }));
+    chain.certify(Time(1));
+
+    let proof = chain.prove(chain.height(), &[KeyRange::only(key)]);
+    assert_eq!(chain.verifier.receipts(SUBNET, &proof).unwrap().count(), 0);
+}

@@ -1,0 +1,60 @@
+use tess_client::{Error, Invalid, Trouble};
+
+use crate::model::{ALL, Manner, Model, SUBNET, ms, user};
+
+#[test]
+fn a_read_is_never_older_than_the_users_last_reply() {
+    let (mut model, alice) = (Model::new(), user(1));
+    let before = model.chain.height();
+    let call = model.call(&alice);
+    model.run(ms(300));
+
+    model.make(1..13, Manner::StuckAt(before));
+    let read = model.read(&alice);
+    model.run(ms(1000));
+
+    assert!(read.answer().certificate.header.height >= call.answer().certificate.header.height);
+}
+
+#[test]
+fn a_read_that_is_overtaken_on_its_way_is_asked_again() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.run(ms(80));
+    let read = model.read(&alice);
+    model.run(ms(25));
+
+    let newer = model.chain.height();
+    alice.see(SUBNET, newer);
+    model.run(ms(50));
+
+    assert_eq!((model.sent.len(), read.answer().certificate.header.height), (2, newer));
+}
+
+#[test]
+fn a_stranger_reads_what_another_user_verified_half_a_second_ago() {
+    let mut model = Model::new();
+    let before = model.chain.height();
+    let call = model.call(&user(1));
+    model.run(ms(750));
+
+    model.make(0..4, Manner::StuckAt(before));
+    let reads: Vec<_> = (2..100).map(|number| model.read(&user(number))).collect();
+    model.run(ms(200));
+
+    assert!(reads.iter().all(|read| read.answer().certificate.header.height >= call.answer().height));
+}
+
+#[test]
+fn when_no_proof_holds_nothing_is_read_and_the_error_says_why() {
+    let mut model = Model::new();
+    model.make(ALL, Manner::Corrupts);
+    model.timeout = ms(2000);
+
+    let read = model.read(&user(1));
+    model.run(ms(2001));
+
+    assert!(matches!(
+        read.error(),
+        Error::ReadTimedOut { trouble: Trouble::Invalid(_, Invalid::Signature), .. }
+    ));
+}
