@@ -139,7 +139,8 @@ impl Arena {
         self.resident_bytes += node.memory_bytes();
         self.unsaved_bytes += node.memory_bytes();
         self.unswept_bytes += node.memory_bytes();
-        self[id] = node;
+        // The vacant node owns nothing, and looking at it to drop it would wait for a cache miss.
+        std::mem::forget(std::mem::replace(&mut self[id], node));
         id
     }
 

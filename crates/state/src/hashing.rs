@@ -2,13 +2,16 @@
 //!
 //! That leaves a branch's input at exactly one block, and so one compression.
 
+use blake3::IncrementCounter;
+use blake3::platform::{Platform, words_from_le_bytes_32};
 use tess_crypto::Hash;
 
 use crate::leaf::{BUCKET_BYTES_MAX, HEADER_BYTES};
 use crate::position::Position;
 use crate::wire::tag;
 
-const BLOCK_BYTES: usize = 64;
+pub(crate) const BLOCK_BYTES: usize = 64;
+pub(crate) const BUCKET_BLOCKS_MAX: usize = (HEADER_BYTES + BUCKET_BYTES_MAX) / BLOCK_BYTES;
 const DOMAIN: &[u8] = b"tessellate trie 1";
 
 fn key(tag: u8, position: u16) -> [u8; 32] {
@@ -50,4 +53,45 @@ pub(crate) fn padded_bucket(bytes: &[u8]) -> Hash {
 pub(crate) fn blob(blob_key: &[u8], value_hash: &Hash) -> Hash {
     let mut hasher = blake3::Hasher::new_keyed(&key(tag::BLOB, 0));
     Hash(hasher.update(&value_hash.0).update(blob_key).finalize().into())
+}
+
+/// [`branch`] of each pair.
+pub(crate) fn branches(position: Position, pairs: &[[[u8; 32]; 2]], hashes: &mut [[u8; 32]]) {
+    let inputs = pairs.iter().map(|pair| pair.as_flattened());
+    keyed_many::<BLOCK_BYTES>(&key(tag::BRANCH, position.number()), inputs, hashes);
+}
+
+/// [`padded_bucket`] of each input. There is at least one, and all have one length.
+pub(crate) fn padded_buckets(inputs: &[&[u8]], hashes: &mut [[u8; 32]]) {
+    let (key, each) = (key(tag::BUCKET, 0), inputs.iter().copied());
+    macro_rules! by_length {
+        ($($blocks:literal)*) => {
+            match inputs[0].len() / BLOCK_BYTES {
+                $($blocks => keyed_many::<{ $blocks * BLOCK_BYTES }>(&key, each, hashes),)*
+                _ => unreachable!("a bucket is at most one BLAKE3 chunk"),
+            }
+        };
+    }
+    by_length!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+}
+
+/// `blake3::keyed_hash` of many inputs of `N` bytes, through the routine that the library uses for
+/// the chunks of one long input. That is public but undocumented; every test that checks a witness
+/// compares it with the documented one.
+fn keyed_many<'a, const N: usize>(
+    key: &[u8; 32],
+    inputs: impl Iterator<Item = &'a [u8]>,
+    hashes: &mut [[u8; 32]],
+) {
+    // The flags of the BLAKE3 specification, section 2.2.
+    const CHUNK_START: u8 = 1;
+    const CHUNK_END: u8 = 2;
+    const ROOT: u8 = 8;
+    const KEYED_HASH: u8 = 16;
+
+    let inputs: Vec<&[u8; N]> =
+        inputs.map(|input| input.try_into().expect("inputs have one length")).collect();
+    let (key, out) = (words_from_le_bytes_32(key), hashes[..inputs.len()].as_flattened_mut());
+    let (first, last) = (CHUNK_START, CHUNK_END | ROOT);
+    Platform::detect().hash_many(&inputs, &key, 0, IncrementCounter::No, KEYED_HASH, first, last, out);
 }

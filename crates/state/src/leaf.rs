@@ -84,6 +84,14 @@ impl Leaf {
         self.entries().next().unwrap_or_default().0
     }
 
+    /// Asks for all of a bucket's cache lines at once. A search would miss on each in turn, since
+    /// it finds an entry from the lengths in the one before.
+    #[inline]
+    pub(crate) fn preload(&self) {
+        let lines = self.0.iter().step_by(64).take(hashing::BUCKET_BLOCKS_MAX);
+        std::hint::black_box(lines.fold(0, |any, byte| any | byte));
+    }
+
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
         self.entries().find(|entry| entry.0 == key).map(|entry| entry.1)
     }
@@ -99,6 +107,10 @@ impl Leaf {
     /// Of a sealed blob.
     pub(crate) fn value_hash(&self) -> Hash {
         Hash(std::array::from_fn(|index| self.0[VALUE_HASH][index]))
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

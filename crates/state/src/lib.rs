@@ -16,6 +16,7 @@ mod hashing;
 mod leaf;
 mod position;
 mod prove;
+mod seal;
 mod snapshot;
 mod state;
 mod store;

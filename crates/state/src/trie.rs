@@ -1,14 +1,13 @@
-//! Walking and hashing the trie.
+//! Walking the trie.
 //!
 //! A set of entries is a leaf if it is one entry or fits a bucket. Otherwise it is a branch at the
 //! first bit on which its keys differ. No walk recurses: hostile keys can make a path 2,880 deep.
 
-use std::cmp::Reverse;
 use std::ops::ControlFlow;
 
 use tess_crypto::Hash;
 
-use crate::arena::{Arena, Body, Branch, NodeId, Status};
+use crate::arena::{Arena, Body, Branch, NodeId};
 use crate::position::{Position, Span};
 use crate::store::Segments;
 use crate::{Error, hashing};
@@ -61,6 +60,7 @@ impl Trie {
             self.path.push(Step { id, branch, side });
             id = branch.children[side];
         }
+        self.nodes.leaf(id).preload();
         Ok(id)
     }
 
@@ -104,30 +104,8 @@ impl Trie {
 
     /// Hashes every fresh node under `root`.
     pub(crate) fn seal(&mut self, root: Root) -> Hash {
-        let mut branches = Vec::new();
-        let mut queue = Vec::from_iter(root);
-        let mut next = 0;
-        while let Some(&id) = queue.get(next) {
-            next += 1;
-            let node = &mut self.nodes[id];
-            if node.status != Status::Fresh {
-                continue;
-            }
-            node.status = Status::Hashed;
-            match &mut node.body {
-                Body::Branch(branch) => {
-                    queue.extend(branch.children);
-                    branches.push((id, *branch));
-                }
-                Body::Leaf(leaf) => node.hash = leaf.seal(),
-                _ => {}
-            }
-        }
-        // Positions rise downwards, so this puts children before their parents.
-        branches.sort_unstable_by_key(|(_, branch)| Reverse(branch.position));
-        for (id, branch) in branches {
-            let children = branch.children.map(|child| self.nodes[child].hash);
-            self.nodes[id].hash = hashing::branch(branch.position, children);
+        if let Some(id) = root {
+            self.nodes.seal(id);
         }
         self.hash(root)
     }

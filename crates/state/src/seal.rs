@@ -1,0 +1,63 @@
+//! Hashing what a block changed, many nodes at a time.
+//!
+//! SIMD can hash up to sixteen inputs at once if they have one key and one length. Buckets of the
+//! same padded size qualify, and so do branches at the same position; and since positions rise
+//! downwards, taking the highest first also puts children before their parents.
+
+use std::cmp::Reverse;
+
+use tess_crypto::Hash;
+
+use crate::arena::{Arena, Body, Branch, NodeId, Status};
+use crate::hashing::{self, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
+
+/// Few enough that the inputs stay in the nearest cache.
+const BATCH: usize = 64;
+
+impl Arena {
+    /// Hashes every fresh node under `root`.
+    pub(crate) fn seal(&mut self, root: NodeId) {
+        let mut branches = Vec::new();
+        let mut buckets: [Vec<NodeId>; BUCKET_BLOCKS_MAX] = Default::default();
+        // Breadth first, so that the cache misses overlap.
+        let mut queue = Vec::from_iter((self[root].status == Status::Fresh).then_some(root));
+        let mut next = 0;
+        while let Some(&id) = queue.get(next) {
+            next += 1;
+            let node = &mut self[id];
+            node.status = Status::Hashed;
+            match &mut node.body {
+                &mut Body::Branch(branch) => {
+                    queue
+                        .extend(branch.children.iter().filter(|child| self[**child].status == Status::Fresh));
+                    branches.push((id, branch));
+                }
+                Body::Leaf(leaf) if leaf.run().is_some() => {
+                    buckets[leaf.bytes().len() / BLOCK_BYTES - 1].push(id)
+                }
+                Body::Leaf(leaf) => node.hash = leaf.seal(),
+                _ => unreachable!("a fresh node is in memory"),
+            }
+        }
+        buckets.iter().flat_map(|alike| alike.chunks(BATCH)).for_each(|batch| self.seal_buckets(batch));
+        branches.sort_unstable_by_key(|(_, branch)| Reverse(branch.position));
+        for alike in branches.chunk_by(|a, b| a.1.position == b.1.position) {
+            alike.chunks(BATCH).for_each(|batch| self.seal_branches(batch));
+        }
+    }
+
+    fn seal_buckets(&mut self, batch: &[NodeId]) {
+        let inputs: Vec<_> = batch.iter().map(|id| self.leaf(*id).bytes()).collect();
+        let mut hashes = [[0; 32]; BATCH];
+        hashing::padded_buckets(&inputs, &mut hashes);
+        batch.iter().zip(hashes).for_each(|(id, hash)| self[*id].hash = Hash(hash));
+    }
+
+    fn seal_branches(&mut self, batch: &[(NodeId, Branch)]) {
+        let pairs: Vec<_> =
+            batch.iter().map(|(_, branch)| branch.children.map(|id| self[id].hash.0)).collect();
+        let mut hashes = [[0; 32]; BATCH];
+        hashing::branches(batch[0].1.position, &pairs, &mut hashes);
+        batch.iter().zip(hashes).for_each(|((id, _), hash)| self[*id].hash = Hash(hash));
+    }
+}
