@@ -113,3 +113,20 @@ fn a_root_alone_proves_nothing() {
 fn endless_branches_are_refused() {
     assert!(Witness::parse(&[1, 0, 0].repeat(100_000)).is_err());
 }
+
+/// The example in docs/proofs.md. If this changes, so does every root and every client.
+#[test]
+fn the_format_is_the_documented_one() {
+    let mut state = State::in_memory();
+    let empty = state.commit(0).unwrap();
+    for (key, value) in [("a", &b"1"[..]), ("ab", b"2"), ("b", &[0; 2000]), ("p", &[0; 2000])] {
+        state.put(key.as_bytes(), value);
+    }
+    let root = state.commit(1).unwrap();
+    let bytes = state.witness(1, &[(b"a", b"b"), (b"c", b"d")], usize::MAX).unwrap();
+
+    let document: String = include_str!("../../../../docs/proofs.md").split_whitespace().collect();
+    for expected in [empty.to_string(), root.to_string(), hex::encode(bytes)] {
+        assert!(document.contains(&expected), "{expected} is not in the document");
+    }
+}
