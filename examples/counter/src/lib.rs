@@ -2,10 +2,10 @@
 use tess_cell::prelude::*;
 
 #[stored]
-const COUNT: Value<u64> = Value::new("count");
+pub const COUNT: Value<u64> = Value::new("count");
 
 #[call]
-fn add(n: u64) -> u64 {
+pub fn add(n: u64) -> u64 {
     let count = COUNT.get().unwrap_or(0) + n;
     COUNT.set(&count);
     count

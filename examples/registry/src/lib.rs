@@ -4,7 +4,7 @@
 use tess_cell::prelude::*;
 
 #[stored]
-const OWNERS: Map<String, Caller> = Map::new("owners");
+pub const OWNERS: Map<String, Caller> = Map::new("owners");
 
 #[data]
 #[derive(Debug, PartialEq)]
@@ -14,7 +14,7 @@ pub enum Refusal {
 }
 
 #[call]
-fn claim(name: String) -> Result<(), Refusal> {
+pub fn claim(name: String) -> Result<(), Refusal> {
     if let Some(by) = OWNERS.get(&name) {
         return Err(Refusal::Taken { by });
     }
@@ -23,7 +23,7 @@ fn claim(name: String) -> Result<(), Refusal> {
 }
 
 #[call]
-fn release(name: String) -> Result<(), Refusal> {
+pub fn release(name: String) -> Result<(), Refusal> {
     if OWNERS.get(&name) != Some(cell::caller()) {
         return Err(Refusal::NotYours);
     }

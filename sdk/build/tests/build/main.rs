@@ -1,0 +1,55 @@
+//! Cells that live outside this repository.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::TempDir;
+use tess_build::build_cell;
+use tess_interface::Interface;
+
+/// A crate that uses the SDK, and the registry cell for its types.
+fn tenant(source: &str) -> TempDir {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let (sdk, registry) = (root.join("sdk/cell"), root.join("examples/registry"));
+    let manifest = format!(
+        "[package]\nname = 'my-cell'\nedition = '2024'\n\
+         [dependencies]\ntess-cell.path = {sdk:?}\nregistry.path = {registry:?}\n"
+    );
+    let folder = TempDir::new().unwrap();
+    fs::create_dir(folder.path().join("src")).unwrap();
+    fs::write(folder.path().join("Cargo.toml"), manifest).unwrap();
+    // The versions that have been fetched already.
+    fs::copy(root.join("Cargo.lock"), folder.path().join("Cargo.lock")).unwrap();
+    edit(&folder, source);
+    folder
+}
+
+fn edit(tenant: &TempDir, source: &str) {
+    fs::write(tenant.path().join("src/lib.rs"), format!("#![no_std]\nuse tess_cell::prelude::*;\n{source}"))
+        .unwrap();
+}
+
+#[test]
+fn a_tenant_fixes_a_mistake_and_gets_a_module_with_only_its_own_handlers() {
+    let tenant = tenant("#[call] async fn claim_for_me() {}");
+    let error = format!("{:#}", build_cell(&tenant).unwrap_err());
+    assert!(error.contains("cells do not await") && error.contains("src/lib.rs:3"), "{error}");
+
+    edit(
+        &tenant,
+        "#[call] fn go(to: CellId, name: String) { registry::claim::call(to, &name).send().unwrap() }",
+    );
+    let modules = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(|| build_cell(&tenant).unwrap())).map(|builder| builder.join().unwrap())
+    });
+
+    assert!(modules.iter().all(|module| *module == modules[0]));
+    let exports = |name: &str| modules[0].windows(name.len()).any(|bytes| bytes == name.as_bytes());
+    assert!(exports("call:go") && !exports("call:claim"));
+    assert_eq!(Interface::of(&modules[0]).unwrap().items.len(), 1);
+}
+
+#[test]
+fn a_folder_without_a_crate_is_named() {
+    assert_eq!(build_cell("/nowhere").unwrap_err().to_string(), "there is no Cargo.toml in /nowhere");
+}

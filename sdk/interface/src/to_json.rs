@@ -1,0 +1,106 @@
+//! From a cell's bytes to JSON.
+
+use serde_json::{Value, json};
+
+use crate::shape::Integer;
+use crate::{Encoding, Error, Type};
+
+/// A list of things that take no bytes could claim to be any length. This counts values and their names.
+const JSON_SIZE_MAX: usize = 1 << 22;
+
+pub(crate) fn decode(kind: &Type, bytes: &[u8], encoding: Encoding) -> Result<Value, Error> {
+    let mut reader = Reader { rest: bytes, encoding, room: JSON_SIZE_MAX };
+    let json = reader.value(kind).filter(|_| reader.rest.is_empty());
+    json.ok_or_else(|| Error(format!("those {} bytes are not {kind}", bytes.len())))
+}
+
+struct Reader<'a> {
+    rest: &'a [u8],
+    encoding: Encoding,
+    room: usize,
+}
+
+impl<'a> Reader<'a> {
+    fn value(&mut self, kind: &Type) -> Option<Value> {
+        self.room = self.room.checked_sub(8)?;
+        Some(match kind {
+            Type::Bool => self.flag()?.into(),
+            Type::F32 => f32::from_le_bytes(self.array()?).into(),
+            Type::F64 => f64::from_le_bytes(self.array()?).into(),
+            Type::String => String::from_utf8(self.byte_string()?).ok()?.into(),
+            Type::Raw => hex::encode(std::mem::take(&mut self.rest)).into(),
+            Type::Option(inner) => match self.flag()? {
+                true => self.value(inner)?,
+                false => Value::Null,
+            },
+            Type::List(inner) if **inner == Type::U8 => hex::encode(self.byte_string()?).into(),
+            Type::List(inner) => (0..self.len()?).map(|_| self.value(inner)).collect::<Option<_>>()?,
+            Type::Array(inner, len) if **inner == Type::U8 => hex::encode(self.take(*len)?).into(),
+            Type::Array(inner, len) => (0..*len).map(|_| self.value(inner)).collect::<Option<_>>()?,
+            _ if kind.is_unit() => Value::Null,
+            Type::Tuple(members) => members.iter().map(|member| self.value(member)).collect::<Option<_>>()?,
+            Type::Struct(fields) => fields.iter().map(|field| self.field(field)).collect::<Option<_>>()?,
+            Type::Enum(variants) => {
+                let variant = variants.get(usize::from(self.take(1)?[0]))?;
+                let (name, content) = self.field(variant)?;
+                if variant.1.is_unit() { name.into() } else { json!({ name: content }) }
+            }
+            _ => self.integer(kind.integer()?)?,
+        })
+    }
+
+    fn field(&mut self, (name, kind): &(String, Type)) -> Option<(String, Value)> {
+        self.room = self.room.checked_sub(name.len())?;
+        Some((name.clone(), self.value(kind)?))
+    }
+
+    /// The widest integers become strings of digits.
+    fn integer(&mut self, Integer { bytes, signed }: Integer) -> Option<Value> {
+        // In the top bytes, so that shifting down extends the sign.
+        let mut top = [0; 16];
+        top[..bytes].copy_from_slice(self.take(bytes)?);
+        match self.encoding {
+            Encoding::Borsh => top[..bytes].reverse(),
+            Encoding::Key => top[0] ^= u8::from(signed) << 7,
+        }
+        let unused_bits = 128 - 8 * bytes;
+        Some(match (signed, bytes) {
+            (true, 16) => i128::from_be_bytes(top).to_string().into(),
+            (false, 16) => u128::from_be_bytes(top).to_string().into(),
+            (true, _) => ((i128::from_be_bytes(top) >> unused_bits) as i64).into(),
+            (false, _) => ((u128::from_be_bytes(top) >> unused_bits) as u64).into(),
+        })
+    }
+
+    fn byte_string(&mut self) -> Option<Vec<u8>> {
+        if self.encoding == Encoding::Borsh {
+            let len = self.len()?;
+            return self.take(len).map(Vec::from);
+        }
+        let mut bytes = Vec::new();
+        loop {
+            let [byte] = self.array()?;
+            if byte == 0 && self.array()? == [0] {
+                return Some(bytes);
+            }
+            bytes.push(byte);
+        }
+    }
+
+    fn flag(&mut self) -> Option<bool> {
+        let [byte] = self.array()?;
+        (byte < 2).then_some(byte == 1)
+    }
+
+    fn len(&mut self) -> Option<usize> {
+        Some(u32::from_le_bytes(self.array()?) as usize)
+    }
+
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.take(N)?.try_into().ok()
+    }
+
+    fn take(&mut self, len: usize) -> Option<&'a [u8]> {
+        self.rest.split_off(..len)
+    }
+}

@@ -1,0 +1,84 @@
+//! JSON converts to exactly the bytes that the SDK's own types have.
+
+use probe::{Message, Op, script};
+use serde_json::{Value, json};
+use tess_cell::{Caller, CellId, Map, encode};
+use tess_interface::{Interface, StoredMap, Type};
+
+fn interface(crate_dir: &str) -> Interface {
+    let wasm = tess_build::build_cell(format!("{}/../../{crate_dir}", env!("CARGO_MANIFEST_DIR")));
+    Interface::of(&wasm.unwrap()).unwrap()
+}
+
+#[track_caller]
+fn check(kind: &Type, json: Value, bytes: Vec<u8>) {
+    assert_eq!(kind.encode(&json).unwrap(), bytes);
+    assert_eq!(kind.decode(&bytes).unwrap(), json);
+}
+
+#[test]
+fn the_counter_describes_itself() {
+    let counter = interface("examples/counter");
+    let add = counter.call("add").unwrap();
+    assert_eq!(format!("{} -> {} or {}", add.args, add.reply, add.refusal), "{n: u64} -> u64 or never");
+    assert_eq!(add.args.encode(&json!([5])).unwrap(), encode(&5u64));
+    check(&counter.value("count").unwrap().value, json!(u64::MAX), encode(&u64::MAX));
+}
+
+#[test]
+fn refusals_and_maps_are_described() {
+    let registry = interface("examples/registry");
+    let taken = encode(&registry::Refusal::Taken { by: Caller::Client([0xab; 32]) });
+    check(
+        &registry.call("claim").unwrap().refusal,
+        json!({"Taken": {"by": {"Client": "ab".repeat(32)}}}),
+        taken,
+    );
+
+    let key = registry.map("owners").unwrap().encode_key(&json!("14C")).unwrap();
+    assert_eq!(key, registry::OWNERS.key(&"14C".into()));
+}
+
+#[test]
+fn nested_arguments_go_both_ways() {
+    let call = Message::new(CellId { subnet: 1, tenant: 2, number: 3 }, "add", vec![9], 4);
+    let json = json!({"ops": [
+        "Spin",
+        {"Put": ["00ff", ""]},
+        {"Send": {"to": {"subnet": 1, "tenant": 2, "number": 3}, "method": "add", "args": "09", "tag": 4, "then": ""}},
+    ]});
+    let bytes = script(&[Op::Spin, Op::Put(vec![0, 0xff], vec![]), Op::Send(call)]);
+    check(&interface("crates/execution/tests/cells/probe").call("run").unwrap().args, json, bytes);
+}
+
+#[test]
+fn numbers_keep_their_signs_and_sizes() {
+    let kind = Type::Tuple(vec![Type::I8, Type::I128, Type::F64, Type::Option(Type::Bool.into())]);
+    let json = json!([-128, i128::MIN.to_string(), 0.5, true]);
+    check(&kind, json, encode(&(-128i8, i128::MIN, 0.5f64, Some(true))));
+}
+
+#[test]
+fn keys_are_those_of_the_sdk() {
+    const MAP: Map<(i16, String, u64), ()> = Map::new("map");
+    let key = Type::Tuple(vec![Type::I16, Type::String, Type::U64]);
+    let map = StoredMap { name: "map".into(), key, value: Type::Tuple(vec![]) };
+    let (json, stored) = (json!([-2, "a\0b", 7]), MAP.key(&(-2, "a\0b".into(), 7)));
+    assert_eq!((map.encode_key(&json).unwrap(), map.decode_key(&stored).unwrap()), (stored, json));
+}
+
+#[test]
+fn a_mistake_is_named_with_its_place() {
+    let args = Type::Struct(vec![("seats".into(), Type::List(Type::U8.into()))]);
+    let error = |json| args.encode(&json).unwrap_err().to_string();
+    assert_eq!(error(json!({"seats": [1, 256]})), "seats: expected u8, but found 256");
+    assert_eq!(error(json!({})), "seats: expected [u8], but found null");
+    assert_eq!(error(json!({"seat": []})), r#"expected {seats: [u8]}, but found {"seat":[]}"#);
+}
+
+#[test]
+fn bytes_cannot_claim_endless_length() {
+    assert!(Type::List(Type::Tuple(vec![]).into()).decode(&[0xff; 4]).is_err());
+    assert!(Type::String.decode(&[0xff; 4]).is_err());
+    assert!(Type::U8.decode(&[1, 2]).is_err());
+}
