@@ -96,20 +96,55 @@ fn slow_gas() {
 }
 
 fn slow_compiles() {
-    let four = |locals: usize, body: String| {
-        module(&format!("(func (param i32) (local {}) {body})", "i32 ".repeat(locals)).repeat(4), "")
+    let many = |functions: usize, locals: usize, body: String| {
+        let function = format!("(func (param i32) (local {}) {body})", "i32 ".repeat(locals));
+        module(&format!("(table 1 funcref) {}", function.repeat(functions)), "")
     };
-    let bump = |n| format!("(local.set {} (i32.load (local.get {})))", n % 120, (n + 7) % 120);
+    let bump = |n| {
+        format!(
+            "(loop (local.set {} (i32.load (local.get {}))) (br_if 0 (local.get 0)))",
+            n % 500,
+            (n + 7) % 500
+        )
+    };
+    let copy = "(memory.copy (local.get 0) (local.get 0) (local.get 0))";
+    // Each is as large as validation allows.
     let modules = [
         ("the probe", [&PROBE[..], b"\0\x02\x01x"].concat()),
-        ("all loops", four(0, "(loop)".repeat(21_000))),
-        ("nested loops", four(8, "(loop (br_if 0 (local.get 0))".repeat(9_000) + &")".repeat(9_000))),
-        ("all stores", four(0, "(i32.store (local.get 0) (local.get 0))".repeat(9_000))),
-        ("all copies", four(0, "(memory.copy (local.get 0) (local.get 0) (local.get 0))".repeat(6_400))),
+        ("loops in one function", many(1, 0, "(loop)".repeat(5_300))),
+        ("loops in many", many(2_000, 0, "(loop)".repeat(16))),
+        ("nested loops", many(1, 0, "(loop (br_if 0 (local.get 0))".repeat(2_650) + &")".repeat(2_650))),
+        ("blocks", many(4, 0, "(block)".repeat(2_420))),
+        ("stores", many(4, 0, "(i32.store (local.get 0) (i32.load (local.get 0)))".repeat(6_400))),
+        ("calls", many(4, 0, "(call 0 (local.get 0))".repeat(16_000))),
         (
-            "locals across loops",
-            four(120, (0..1_000).map(|n| format!("(loop {} (br_if 0 (local.get 0)))", bump(n))).collect()),
+            "divisions",
+            many(4, 0, format!("(local.get 0) {} (drop)", "(local.get 0) (i32.div_s)".repeat(21_000))),
         ),
+        (
+            "conversions",
+            many(
+                4,
+                0,
+                format!(
+                    "(local.get 0) {} (call 0)",
+                    "(f64.convert_i32_u) (f64.sqrt) (i32.trunc_f64_u)".repeat(1_210)
+                ),
+            ),
+        ),
+        (
+            "minima",
+            many(
+                4,
+                0,
+                format!(
+                    "(f64.load (local.get 0)) {} (i64.reinterpret_f64) (i32.wrap_i64) (call 0)",
+                    "(f64.load (local.get 0)) (f64.min) (f64.sqrt)".repeat(9_000)
+                ),
+            ),
+        ),
+        ("copies", many(1, 0, copy.repeat(2_650))),
+        ("locals across loops", many(1, 500, (0..1_410).map(bump).collect())),
     ];
     for (name, wasm) in modules {
         let start = Instant::now();

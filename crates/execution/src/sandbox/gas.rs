@@ -6,7 +6,7 @@ use wasmparser::Operator;
 /// Finding the handler, entering it and cleaning up.
 pub(super) const MESSAGE: u64 = 1_000;
 /// A trap is a signal, and a failed host call unwinds.
-pub(super) const ABORT: u64 = 10_000;
+pub(super) const ABORT: u64 = 15_000;
 /// Memory that has grown cannot shrink, so the instance is replaced.
 pub(super) const NEW_INSTANCE: u64 = 100_000;
 /// Each page of that instance, and of the one that replaces it, is faulted in and given back.
@@ -42,11 +42,7 @@ pub(super) fn of(operator: &Operator) -> u64 {
         If { .. } | BrIf { .. } => 4,
         F32Add | F32Sub | F32Min | F32Max | F32Ceil | F32Floor | F32Trunc | F32Nearest | F64Add | F64Sub
         | F64Min | F64Max | F64Ceil | F64Floor | F64Trunc | F64Nearest | F64PromoteF32 => 6,
-        I32TruncF32S | I32TruncF32U | I32TruncF64S | I32TruncF64U | I64TruncF32S | I64TruncF32U
-        | I64TruncF64S | I64TruncF64U | I32TruncSatF32S | I32TruncSatF32U | I32TruncSatF64S
-        | I32TruncSatF64U | I64TruncSatF32S | I64TruncSatF32U | I64TruncSatF64S | I64TruncSatF64U
-        | F32ConvertI32S | F32ConvertI32U | F32ConvertI64S | F32ConvertI64U | F64ConvertI32S
-        | F64ConvertI32U | F64ConvertI64S | F64ConvertI64U => 8,
+        _ if converts_float(operator) => 8,
         I32Load { .. }
         | I32Load8S { .. }
         | I32Load8U { .. }
@@ -70,6 +66,7 @@ pub(super) fn of(operator: &Operator) -> u64 {
         | I64Store32 { .. }
         | F32Store { .. }
         | F64Store { .. } => 4,
+        I32Mul | I32Popcnt | I32Clz | I32Ctz | I64Mul | I64Popcnt | I64Clz | I64Ctz => 2,
         // These name values or places, and become no machine code of their own.
         Nop
         | Block { .. }
@@ -82,4 +79,35 @@ pub(super) fn of(operator: &Operator) -> u64 {
         | I64Const { .. } => 0,
         _ => 1,
     }
+}
+
+pub(super) fn converts_float(operator: &Operator) -> bool {
+    use Operator::*;
+    matches!(
+        operator,
+        I32TruncF32S
+            | I32TruncF32U
+            | I32TruncF64S
+            | I32TruncF64U
+            | I64TruncF32S
+            | I64TruncF32U
+            | I64TruncF64S
+            | I64TruncF64U
+            | I32TruncSatF32S
+            | I32TruncSatF32U
+            | I32TruncSatF64S
+            | I32TruncSatF64U
+            | I64TruncSatF32S
+            | I64TruncSatF32U
+            | I64TruncSatF64S
+            | I64TruncSatF64U
+            | F32ConvertI32S
+            | F32ConvertI32U
+            | F32ConvertI64S
+            | F32ConvertI64U
+            | F64ConvertI32S
+            | F64ConvertI32U
+            | F64ConvertI64S
+            | F64ConvertI64U
+    )
 }

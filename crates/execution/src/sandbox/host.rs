@@ -5,6 +5,7 @@ use tess_protocol::{Failure, SubnetId};
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Engine, Global, Linker, Memory, ResourceLimiter, Val};
 
+use super::dirty::Dirty;
 use super::gas;
 use super::message::{Outgoing, Timer, at_most, trapped};
 use super::validate::{PAGE_BYTES, PAGES_MAX};
@@ -73,6 +74,8 @@ pub(super) struct State<H> {
     pub(super) host: Option<H>,
     /// The instance's memory and gas counter, once it exists.
     pub(super) exports: Option<(Memory, Global)>,
+    /// What the host has written to. The module keeps its own record.
+    pub(super) dirty: Dirty,
     pub(super) limiter: Limiter,
 }
 
@@ -96,6 +99,7 @@ impl ResourceLimiter for Limiter {
 /// One host call.
 struct Crossing<'a, H> {
     memory: &'a mut [u8],
+    dirty: &'a mut Dirty,
     host: &'a mut H,
     gas_left: Gas,
 }
@@ -117,8 +121,12 @@ impl<H: Host> Crossing<'_, H> {
         let (memory, counter) = caller.data().exports.expect("there are no start functions");
         let gas_left = Gas(counter.get(&mut caller).unwrap_i64());
         let (memory, state) = memory.data_and_store_mut(&mut caller);
-        let mut crossing =
-            Crossing { memory, host: state.host.as_mut().expect("a handler is running"), gas_left };
+        let mut crossing = Crossing {
+            memory,
+            dirty: &mut state.dirty,
+            host: state.host.as_mut().expect("a handler is running"),
+            gas_left,
+        };
         let result = crossing.gas_left.take(gas::HOST_CALL, 0, 0).and_then(|()| call(&mut crossing));
         let Gas(gas_left) = crossing.gas_left;
         counter.set(&mut caller, Val::I64(gas_left))?;
@@ -131,7 +139,7 @@ impl<H: Host> Crossing<'_, H> {
         self.gas_left.take(gas::READ, gas::BYTE, key.len())?;
         let Some(value) = self.host.get(key) else { return Ok(-1) };
         self.gas_left.take(0, gas::BYTE, value.len())?;
-        write_if_it_fits(self.memory, out, room, [value, &[]])?;
+        write_if_it_fits(self.memory, self.dirty, out, room, [value, &[]])?;
         Ok(value.len() as i32)
     }
 
@@ -142,7 +150,7 @@ impl<H: Host> Crossing<'_, H> {
         self.gas_left.take(gas::READ, gas::BYTE, from.len())?;
         let Some((key, value)) = self.host.next(from) else { return Ok(-1) };
         self.gas_left.take(0, gas::BYTE, key.len() + value.len())?;
-        write_if_it_fits(self.memory, out, room, [value, key])?;
+        write_if_it_fits(self.memory, self.dirty, out, room, [value, key])?;
         Ok((key.len() as i64) << 32 | value.len() as i64)
     }
 
@@ -206,6 +214,7 @@ fn read_key(memory: &[u8], start: u32, len: u32, len_max: usize) -> Result<&[u8]
 
 fn write_if_it_fits(
     memory: &mut [u8],
+    dirty: &mut Dirty,
     start: u32,
     room: u32,
     [first, second]: [&[u8]; 2],
@@ -213,6 +222,7 @@ fn write_if_it_fits(
     let (start, len) = (start as usize, first.len() + second.len());
     if len <= room as usize {
         let out = memory.get_mut(start..start + len).ok_or_else(outside_memory)?;
+        dirty.mark(start..start + len);
         out[..first.len()].copy_from_slice(first);
         out[first.len()..].copy_from_slice(second);
     }

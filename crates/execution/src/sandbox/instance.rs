@@ -6,9 +6,10 @@ use tess_protocol::Failure;
 use wasmtime::{Global, Linker, Memory, Store, Trap, TypedFunc, Val};
 
 use super::compile::{Compiled, engine};
+use super::dirty::Dirty;
 use super::gas;
 use super::host::{self, Host, Limiter, State};
-use super::instrument::{GAS, MEMORY, STACK, STACK_BYTES, global_export, handler_export};
+use super::instrument::{DIRTY, GAS, MEMORY, STACK, STACK_BYTES, global_export, handler_export};
 use super::message::{Ending, Entry, Invocation, Run, trapped};
 use super::validate::{Outline, PAGE_BYTES, PAGES_MAX};
 
@@ -68,6 +69,7 @@ struct Instance<H: Host> {
     memory: Memory,
     gas: Global,
     stack: Global,
+    dirty: Global,
     handlers: Vec<TypedFunc<(), u64>>,
     clean_memory: Vec<u8>,
     clean_globals: Vec<(Global, Val)>,
@@ -75,7 +77,8 @@ struct Instance<H: Host> {
 
 impl<H: Host> Instance<H> {
     fn new(linker: &Linker<State<H>>, module: &Compiled) -> wasmtime::Result<Self> {
-        let mut store = Store::new(engine(), State { host: None, exports: None, limiter: Limiter });
+        let dirty = Dirty::none(module.outline.memory_bytes);
+        let mut store = Store::new(engine(), State { host: None, exports: None, dirty, limiter: Limiter });
         store.limiter(|state| &mut state.limiter);
         let instance = linker.instantiate(&mut store, &module.code)?;
         let handlers = (0..module.outline.handlers.len())
@@ -88,10 +91,10 @@ impl<H: Host> Instance<H> {
         };
         let clean_globals = module.outline.mutable_globals.iter().map(|index| global(&global_export(*index)));
         let clean_globals = clean_globals.collect();
-        let (gas, stack) = (global(GAS).0, global(STACK).0);
+        let [gas, stack, dirty] = [GAS, STACK, DIRTY].map(|name| global(name).0);
         store.data_mut().exports = Some((memory, gas));
         let clean_memory = memory.data(&store).to_vec();
-        Ok(Self { store, memory, gas, stack, handlers, clean_memory, clean_globals })
+        Ok(Self { store, memory, gas, stack, dirty, handlers, clean_memory, clean_globals })
     }
 
     /// The ending, and the gas used so far, which may be more than there was.
@@ -132,6 +135,7 @@ impl<H: Host> Instance<H> {
             }
             self.memory.grow(&mut self.store, lacking as u64).expect("this machine has memory for a cell");
         }
+        self.store.data_mut().dirty.mark(place.clone());
         invocation.write(&mut self.memory.data_mut(&mut self.store)[place]);
         Ok(())
     }
@@ -165,8 +169,11 @@ impl<H: Host> Instance<H> {
         for (global, value) in &self.clean_globals {
             global.set(&mut self.store, *value).expect("the value came from that global");
         }
-        self.memory.data_mut(&mut self.store).copy_from_slice(&self.clean_memory);
-        self.clean_memory.len() as u64 / gas::BULK_BYTES_PER_GAS
+        let written = self.dirty.get(&mut self.store).unwrap_i64() as u64;
+        self.set(self.dirty, Val::I64(0));
+        let (memory, state) = self.memory.data_and_store_mut(&mut self.store);
+        state.dirty.bits |= written;
+        state.dirty.restore(memory, &self.clean_memory) as u64 / gas::BULK_BYTES_PER_GAS
     }
 
     fn set(&mut self, counter: Global, value: Val) {

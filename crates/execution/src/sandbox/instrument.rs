@@ -1,5 +1,5 @@
-//! Rewrites a valid module so that it counts its own gas and stack. An engine's own counts change with its
-//! version and the processor; these depend on the module alone.
+//! Rewrites a valid module so that it counts its own gas and stack, and notes where it writes. An engine's own
+//! counts change with its version and the processor; these depend on the module alone.
 //!
 //! The counters are new globals and the scratch space new locals, all after the module's own. No index
 //! moves, and validation has shown that the module cannot name them.
@@ -9,8 +9,9 @@ use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, GlobalSection, GlobalType,
     InstructionSink, Module, RawSection, ValType,
 };
-use wasmparser::{FuncType, FunctionBody, Operator, Parser, Payload};
+use wasmparser::{FuncType, FunctionBody, MemArg, Operator, Parser, Payload};
 
+use super::dirty::Dirty;
 use super::gas;
 use super::validate::{Outline, PAGES_MAX};
 
@@ -20,8 +21,14 @@ pub(super) const GAS: &str = "gas";
 /// Bytes of stack left, by [`frame_bytes`]. It is negative once it has run out.
 pub(super) const STACK: &str = "stack";
 pub(super) const STACK_BYTES: i64 = 256 << 10;
+/// The bits of a [`Dirty`].
+pub(super) const DIRTY: &str = "dirty";
 
-const COUNTERS: [(&str, i64); 2] = [(GAS, 0), (STACK, STACK_BYTES)];
+const COUNTERS: [(&str, i64); 3] = [(GAS, 0), (STACK, STACK_BYTES), (DIRTY, 0)];
+
+/// Three for addresses and lengths, then one of each type for a value being stored.
+const SCRATCH: [(u32, ValType); 4] =
+    [(3, ValType::I32), (1, ValType::I64), (1, ValType::F32), (1, ValType::F64)];
 
 pub(super) fn handler_export(index: usize) -> String {
     format!("handler {index}")
@@ -90,14 +97,18 @@ fn function(
         locals.push((count, RoundtripReencoder.val_type(kind)?));
     }
     let own_locals = signature.params().len() as u32 + locals.iter().map(|(count, _)| count).sum::<u32>();
-    locals.push((1, ValType::I32));
+    locals.extend(SCRATCH);
     let operators = body.get_operators_reader()?.into_iter().collect::<Result<Vec<_>, _>>()?;
     let frame = frame_bytes(own_locals, &operators);
     let mut out = Rewrite {
         function: Function::new(locals),
         gas: outline.globals,
         stack: outline.globals + 1,
-        len: own_locals,
+        dirty: outline.globals + 2,
+        chunk_bytes_log2: Dirty::none(outline.memory_bytes).chunk_bytes_log2.into(),
+        address: own_locals,
+        len: own_locals + 1,
+        values: [2, 3, 4, 5].map(|index| own_locals + index),
         depth: 0,
     };
 
@@ -151,8 +162,13 @@ struct Rewrite {
     // The counters' globals.
     gas: u32,
     stack: u32,
-    /// A scratch local.
+    dirty: u32,
+    chunk_bytes_log2: i64,
+    // Scratch locals.
+    address: u32,
     len: u32,
+    /// An i32, an i64, an f32 and an f64.
+    values: [u32; 4],
     /// How many of the function's own blocks are open.
     depth: u32,
 }
@@ -164,10 +180,22 @@ impl Rewrite {
 
     fn operator(&mut self, operator: &Operator) -> Result<(), reencode::Error> {
         use Operator::*;
+        let [int, long, float, double] = self.values;
         match operator {
             Block { .. } | Loop { .. } | If { .. } => self.depth += 1,
             End => self.depth = self.depth.saturating_sub(1),
-            MemoryCopy { .. } | MemoryFill { .. } => self.charge_for_len(),
+            I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => {
+                self.mark_store(memarg, int)
+            }
+            I64Store { memarg } | I64Store8 { memarg } | I64Store16 { memarg } | I64Store32 { memarg } => {
+                self.mark_store(memarg, long)
+            }
+            F32Store { memarg } => self.mark_store(memarg, float),
+            F64Store { memarg } => self.mark_store(memarg, double),
+            MemoryCopy { .. } | MemoryFill { .. } => {
+                self.charge_for_len();
+                self.mark_range();
+            }
             MemoryGrow { .. } => self.limit_growth(),
             Return => {
                 self.function.instructions().br(self.depth);
@@ -185,6 +213,28 @@ impl Rewrite {
 
     fn trap_if_negative(&mut self, counter: u32) {
         self.emit().global_get(counter).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    }
+
+    /// `dirty |= 1 << chunk`. The store's address and value are on the stack, and stay there.
+    fn mark_store(&mut self, place: &MemArg, value: u32) {
+        let Self { dirty, address, chunk_bytes_log2, .. } = *self;
+        let mut code = self.emit();
+        code.local_set(value).local_tee(address).local_get(value).global_get(dirty).i64_const(1);
+        code.local_get(address).i64_extend_i32_u().i64_const(place.offset as i64).i64_add();
+        code.i64_const(chunk_bytes_log2).i64_shr_u().i64_shl().i64_or().global_set(dirty);
+    }
+
+    /// `dirty |= ((2 << (last - first)) - 1).rotate_left(first)`, for the chunks of a bulk operation's first
+    /// and last bytes. Its three operands are on the stack, and stay there.
+    fn mark_range(&mut self) {
+        let Self { dirty, address, len, values: [source, first, ..], chunk_bytes_log2, .. } = *self;
+        let mut code = self.emit();
+        code.local_set(len).local_set(source).local_tee(address).local_get(source).local_get(len);
+        code.local_get(address).i64_extend_i32_u().i64_const(chunk_bytes_log2).i64_shr_u().local_set(first);
+        code.global_get(dirty).i64_const(2);
+        code.local_get(address).local_get(len).i32_add().local_get(len).i32_const(0).i32_ne().i32_sub();
+        code.i64_extend_i32_u().i64_const(chunk_bytes_log2).i64_shr_u().local_get(first).i64_sub();
+        code.i64_shl().i64_const(1).i64_sub().local_get(first).i64_rotl().i64_or().global_set(dirty);
     }
 
     /// Turns an absurd request into one that merely fails, since wasmtime reports the first just as it does

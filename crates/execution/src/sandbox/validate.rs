@@ -9,16 +9,17 @@ use wasmparser::{
     FunctionBody, Import, Operator, Parser, Payload, TypeRef, ValType, Validator, WasmFeatures,
 };
 
+use super::gas;
 use super::host::IMPORTS;
 
 pub(super) const PAGE_BYTES: usize = 1 << 16;
 pub(super) const PAGES_MAX: usize = 32;
 
-// Compiling takes more than linear time in the size of a function, and in its locals times its branches.
+// These keep the slowest module we could write to about a second in the compiler.
 const CODE_BYTES_MAX: usize = 256 << 10;
 const FUNCTION_BYTES_MAX: usize = 64 << 10;
 const LOCALS_MAX: usize = 512;
-const LOCALS_TIMES_BRANCHES_MAX: usize = 1 << 20;
+const TANGLE_MAX: usize = 1 << 25;
 const FUNCTIONS_MAX: usize = 2_048;
 const TYPES_MAX: usize = 256;
 const PARAMETERS_MAX: usize = 32;
@@ -71,9 +72,9 @@ pub(super) fn validate(wasm: &[u8]) -> Result<Outline, InvalidModule> {
     at_most(MODULE_BYTES_MAX, "bytes", wasm.len())?;
     require(wasm.starts_with(b"\0asm"), "it is not WebAssembly")?;
     // Sizes first: checking types is itself slow on a module of absurd proportions.
-    let mut locals_times_branches = 0;
+    let mut tangle = 0;
     for payload in Parser::new(0).parse_all(wasm) {
-        check_size(&payload?, &mut locals_times_branches)?;
+        check_size(&payload?, &mut tangle)?;
     }
     let types = Validator::new_with_features(FEATURES).validate_all(wasm)?;
     let types = types.as_ref();
@@ -92,7 +93,7 @@ pub(super) fn validate(wasm: &[u8]) -> Result<Outline, InvalidModule> {
     survey.finish()
 }
 
-fn check_size(payload: &Payload, locals_times_branches: &mut usize) -> Checked {
+fn check_size(payload: &Payload, tangle: &mut usize) -> Checked {
     match payload {
         Payload::TypeSection(types) => {
             at_most(TYPES_MAX, "types", types.count() as usize)?;
@@ -116,8 +117,13 @@ fn check_size(payload: &Payload, locals_times_branches: &mut usize) -> Checked {
             at_most(FUNCTION_BYTES_MAX, "bytes in one function", body.as_bytes().len())?;
             let locals = count_locals(body)?;
             at_most(LOCALS_MAX, "locals in one function", locals)?;
-            *locals_times_branches += locals * count_branches(body)?;
-            at_most(LOCALS_TIMES_BRANCHES_MAX, "locals times branches", *locals_times_branches)
+            // Compiling is quadratic in a function's branches, and each local may need a move at each.
+            let branches = count_branches(body)?;
+            *tangle += branches * (1_024 + branches + 16 * locals);
+            require(
+                *tangle <= TANGLE_MAX,
+                "it has too many branches to compile quickly; split its largest functions",
+            )
         }
         _ => Ok(()),
     }
@@ -130,8 +136,13 @@ fn count_locals(body: &FunctionBody) -> Result<usize, InvalidModule> {
 fn count_branches(body: &FunctionBody) -> Result<usize, InvalidModule> {
     let branches = |operator| match operator {
         Operator::BrTable { targets } => targets.len() as usize + 1,
-        Operator::If { .. } | Operator::Loop { .. } | Operator::Br { .. } | Operator::BrIf { .. } => 1,
-        _ => 0,
+        Operator::If { .. } | Operator::Loop { .. } | Operator::Block { .. } | Operator::BrIf { .. } => 1,
+        // The rest are given branches, by us or by the compiler.
+        Operator::MemoryCopy { .. }
+        | Operator::MemoryFill { .. }
+        | Operator::MemoryGrow { .. }
+        | Operator::CallIndirect { .. } => 2,
+        _ => gas::converts_float(&operator).into(),
     };
     body.get_operators_reader()?.into_iter().map(|operator| Ok(branches(operator?))).sum()
 }

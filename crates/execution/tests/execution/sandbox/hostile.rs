@@ -44,10 +44,10 @@ fn a_tree_of_calls_without_a_loop_runs_out_of_gas() {
 fn gas_and_depth_are_the_same_on_every_machine() {
     let count_to_1000 = "(loop (br_if 0 (i32.ne (i32.const 1000)
         (local.tee $a (i32.add (local.get $a) (i32.const 1))))))";
-    assert_eq!(go("", count_to_1000).gas, 17_302);
+    assert_eq!(go("", count_to_1000).gas, 9_238);
 
     let dive = go("(func $dive (call $dive))", "(call $dive)");
-    assert_eq!(dive, Run { ending: trapped("it called too deep"), gas: 36639 });
+    assert_eq!(dive, Run { ending: trapped("it called too deep"), gas: 33_575 });
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn our_count_of_the_stack_runs_out_before_the_machines() {
     let hoard = format!("(func $hoard (param i32) {sums} (call $hoard (local.get 0)) {sums})");
     let run = go(&hoard, "(call $hoard (local.get $a))");
     // Five frames of 48 KB fit in our count, at 26,000 gas each. The machine's stack would give another figure.
-    assert_eq!(run, Run { ending: trapped("it called too deep"), gas: 149_350 });
+    assert_eq!(run, Run { ending: trapped("it called too deep"), gas: 146_415 });
 }
 
 #[test]
@@ -94,6 +94,8 @@ fn nothing_is_left_for_the_next_message() {
         "(memory.fill (i32.const 1) (i32.const 7) (i32.const 65535))",
         "(memory.copy (i32.const 40000) (i32.const 0) (i32.const 9000))",
         "(drop (call $get (i32.const 0) (i32.const 0) (i32.const 50000) (i32.const 9000)))",
+        "(memory.fill (i32.const 0) (i32.const 7) (i32.const 65536))",
+        "(f32.store offset=20479 (i32.const 0) (f32.const -1.1))",
         "(global.set $secret (i64.const 1))",
         "(drop (memory.grow (i32.const 1)))",
     ];
@@ -117,6 +119,25 @@ fn nothing_is_left_for_the_next_message() {
         cell.call("go", &[1; 5000]);
 
         assert_eq!(cell.call("look", &[]), fresh, "{spoiler} {end}");
+    }
+}
+
+#[test]
+fn a_fill_is_undone_wherever_it_starts_and_ends() {
+    // Traps unless all memory but the invocation is zero, then fills the range given in the arguments.
+    let body = "(loop (if (i32.gt_u (i32.sub (local.get $a) (i32.const 1024)) (i32.const 111))
+            (then (local.set $b (i64.or (local.get $b) (i64.load (local.get $a))))))
+          (br_if 0 (i32.ne (i32.const 196608) (local.tee $a (i32.add (local.get $a) (i32.const 8))))))
+        (if (i64.ne (local.get $b) (i64.const 0)) (then unreachable))
+        (memory.fill (i32.load (i32.const 1128)) (i32.const 1) (i32.load (i32.const 1132)))
+        (i32.store8 (i32.const 0) (i32.const 0))";
+    let mut cell = Rig::new(&module("(memory 3)", body));
+    let edges = [0u32, 1, 4095, 4096, 4097, 4104, 8192, 100_000, 192_512, 196_607, 196_608];
+    for (start, end) in edges.iter().flat_map(|start| edges.map(|end| (*start, end))) {
+        if let Some(len) = end.checked_sub(start) {
+            let run = cell.call("go", &[start, len].map(u32::to_le_bytes).concat());
+            assert_eq!(run.ending, Ending::Reply(vec![]), "before {start}..{end}");
+        }
     }
 }
 

@@ -52,5 +52,6 @@ fn what_could_stall_the_compiler_is_refused() {
     check(&module(&"(func)".repeat(3_000), ""), "functions");
     check(&module(&format!("(func (local {}))", "i32 ".repeat(600)), ""), "locals");
     let tangle = format!("(func (local {}) {})", "i32 ".repeat(500), "(loop)".repeat(3_000));
-    check(&module(&tangle, ""), "locals times branches");
+    check(&module(&tangle, ""), "too many branches");
+    check(&module("", &"(loop)".repeat(6_000)), "too many branches");
 }
