@@ -10,6 +10,8 @@ const TENANTS: u8 = 1;
 const CELLS: u8 = 2;
 const STREAMS: u8 = 3;
 const OUTCOMES: u8 = 4;
+/// The first byte of rows that only replicas need to understand, such as inboxes and timers.
+pub const PRIVATE: u8 = 5;
 
 /// The keys from `start` up to, but not including, `end`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -43,5 +43,5 @@ pub const OUTCOME_LIFETIME: Duration = Duration::from_secs(90);
 pub const READ_RANGES_MAX: usize = 8;
 pub const READ_BYTES_MAX: usize = 128 * KIB;
 
-pub const SLICE_BYTES_MAX: usize = 128 * KIB;
+pub const SLICE_BYTES_MAX: usize = 64 * KIB;
 pub const PARCEL_BYTES_MAX: usize = 256 * KIB;

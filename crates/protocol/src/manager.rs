@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey};
 
 use crate::TenantId;
+use crate::limits::BLOCK_GAS_MAX;
 
 /// Takes an [`Admit`]. Admitting a tenant again changes its owner and quotas.
 pub const ADMIT: &str = "admit";
@@ -43,6 +44,8 @@ pub struct Quotas {
     pub cell_calls_in_flight: u32,
     /// Unanswered calls from all of its cells to one subnet.
     pub calls_in_flight: u32,
+    /// Gas a block, on average, that the tenant may use even while others wait for the block to end.
+    pub assured_gas: u64,
 }
 
 impl Default for Quotas {
@@ -52,6 +55,7 @@ impl Default for Quotas {
             storage_bytes: 32 << 30,
             cell_calls_in_flight: 24_000,
             calls_in_flight: 48_000,
+            assured_gas: BLOCK_GAS_MAX / 4,
         }
     }
 }

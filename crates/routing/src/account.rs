@@ -1,0 +1,81 @@
+//! What a tenant may use of this subnet, and what it does use.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::manager::Tenant;
+use tess_protocol::{Height, Time};
+
+use crate::bounds::{GAS_MEMORY_BLOCKS, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES};
+use crate::quotas::Unanswered;
+
+#[derive(Debug)]
+pub struct Account {
+    pub terms: Tenant,
+    pub usage: Usage,
+}
+
+/// One row, written once by each block that does anything for the tenant.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    pub cells: u32,
+    pub storage_bytes: u64,
+    pub next_timer: Option<Time>,
+    /// The cell whose backlog was last given a turn.
+    pub last_served: u32,
+    /// In all of the tenant's inboxes.
+    pub(crate) waiting: u64,
+    pub(crate) unanswered: Unanswered,
+    pub(crate) message_gas: GasEstimate,
+    /// Fades with each block.
+    pub(crate) recent_gas: u64,
+    /// The last block that did anything for the tenant.
+    pub(crate) active_at: Height,
+}
+
+impl Account {
+    /// [`Account::strain`] of a tenant that has used exactly its assured gas in every block.
+    pub const FULL_STRAIN: u64 = 1 << 20;
+
+    /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.
+    pub fn strain(&self) -> u64 {
+        self.usage.recent_gas.saturating_mul(Self::FULL_STRAIN) / self.recent_gas_max()
+    }
+
+    fn recent_gas_max(&self) -> u64 {
+        self.terms.quotas.assured_gas.saturating_mul(GAS_MEMORY_BLOCKS).max(1)
+    }
+
+    /// Rule Q5. Whether the tenant's storage would be within its quota with `added` bytes more.
+    pub fn can_store(&self, added: u64) -> bool {
+        self.usage.storage_bytes.saturating_add(added) <= self.terms.quotas.storage_bytes
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.usage.waiting >= TENANT_CONGESTED_MESSAGES
+            || self.usage.message_gas.times(self.usage.waiting) >= TENANT_CONGESTED_GAS
+    }
+
+    /// Gas that was used beyond the assured share while nobody else wanted it is not held against the tenant.
+    pub(crate) fn wake(&mut self, height: Height) {
+        let mut recent = self.usage.recent_gas.min(self.recent_gas_max());
+        for _ in 0..height.above(self.usage.active_at).min(16 * GAS_MEMORY_BLOCKS) {
+            recent -= recent.div_ceil(GAS_MEMORY_BLOCKS);
+        }
+        self.usage.recent_gas = recent;
+        self.usage.active_at = height;
+    }
+}
+
+/// A moving average of what a message costs.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GasEstimate(u32);
+
+impl GasEstimate {
+    pub(crate) fn note(&mut self, gas: u64) {
+        let average = if self.0 == 0 { gas } else { (7 * u64::from(self.0) + gas) / 8 };
+        self.0 = average.try_into().unwrap_or(u32::MAX);
+    }
+
+    pub(crate) fn times(self, messages: u64) -> u64 {
+        messages.saturating_mul(self.0.into())
+    }
+}

@@ -1,0 +1,53 @@
+//! Routing's bounds and prices. They decide what is in the state, so all replicas must agree on them.
+
+use std::time::Duration;
+
+use tess_protocol::limits::BLOCK_GAS_MAX;
+
+const KIB: u64 = 1024;
+const MIB: u64 = 1024 * KIB;
+
+/// The most running time that one block adds, however long the subnet stood still before it.
+pub const RUNNING_STEP_MAX: Duration = Duration::from_secs(2);
+
+/// How long, in running time, an early call waits for the gap before it to be filled.
+pub const EARLY_LIFETIME: Duration = Duration::from_secs(20);
+/// One client's early calls to one tenant.
+pub const CLIENT_EARLY_BYTES_MAX: u64 = 128 * KIB;
+/// The same for an owner's calls to its manager, which carry whole modules.
+pub const OWNER_EARLY_BYTES_MAX: u64 = 4 * MIB;
+pub const TENANT_EARLY_BYTES_MAX: u64 = 8 * MIB;
+/// What an early call is taken to weigh beyond its own bytes: its row and its place in the index.
+pub const EARLY_OVERHEAD_BYTES: u64 = 256;
+
+/// With this many messages waiting, a cell or a tenant takes no more calls from clients.
+pub const CELL_INBOX_MAX: u64 = 16_384;
+pub const TENANT_INBOX_MAX: u64 = 65_536;
+
+/// From this many messages, or this much expected gas, ingress is asked to hold back.
+pub const CELL_CONGESTED_MESSAGES: u64 = CELL_INBOX_MAX / 4;
+pub const CELL_CONGESTED_GAS: u64 = 3 * BLOCK_GAS_MAX;
+pub const TENANT_CONGESTED_MESSAGES: u64 = TENANT_INBOX_MAX / 4;
+pub const TENANT_CONGESTED_GAS: u64 = 6 * BLOCK_GAS_MAX;
+
+/// How many cells of one chain may be waiting for an answer.
+pub const WAY_BACK_STEPS_MAX: usize = 16;
+/// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
+pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
+
+/// What a row is taken to weigh beyond its key and value.
+pub const ROW_OVERHEAD_BYTES: u64 = 16;
+
+/// About how many blocks back a tenant's use of gas is remembered.
+pub const GAS_MEMORY_BLOCKS: u64 = 8;
+
+/// Looking at a call: its cell and its nonce.
+pub const LOOKUP_GAS: u64 = 1_000;
+/// Writing one row of routing's own: a nonce, an early call, a message that must wait.
+pub const ROW_GAS: u64 = 2_000;
+pub const ROW_BYTE_GAS: u64 = 4;
+/// A byte that travels with a certificate, in a stream or an outcome. Every replica stores, hashes and sends
+/// it, and a stream carries so much a block and no more.
+pub const CERTIFIED_BYTE_GAS: u64 = 64;
+/// A call to another tenant's cell, which takes a place in that cell's inbox and a part of that tenant's gas.
+pub const FOREIGN_CALL_GAS: u64 = 100_000;

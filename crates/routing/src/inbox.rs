@@ -1,0 +1,231 @@
+//! Each cell's row and its inbox: first in, first out (rule M1).
+//!
+//! The front of an inbox is in the state, left there by earlier blocks. What arrives in this block stays in
+//! memory, and is written only if it is still there at the end.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+use tess_protocol::keys::{self, CellSummary, KeyRange};
+use tess_protocol::CellId;
+use tess_state::State;
+
+use crate::account::GasEstimate;
+use crate::bounds::{CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES};
+use crate::layout::{self, Rows, decode_row, numbered};
+use crate::quotas::Unanswered;
+use crate::{Body, Message, Traffic};
+
+/// The value under [`keys::cell`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct CellRow {
+    pub summary: CellSummary,
+    /// How many lines the cell has ever logged.
+    pub logged: u64,
+    /// The numbers of the stored messages are `front..back`.
+    front: u64,
+    back: u64,
+    message_gas: GasEstimate,
+    pub(crate) unanswered: Unanswered,
+}
+
+impl CellRow {
+    fn stored(&self) -> u64 {
+        self.back - self.front
+    }
+
+    fn is_congested(&self) -> bool {
+        self.stored() >= CELL_CONGESTED_MESSAGES || self.message_gas.times(self.stored()) >= CELL_CONGESTED_GAS
+    }
+}
+
+/// A cell that exists, and whose row this block has read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot(pub(crate) usize);
+
+pub(crate) struct OpenCell {
+    pub(crate) id: CellId,
+    pub(crate) row: CellRow,
+    arrivals: VecDeque<Message>,
+    /// The scheduler has been told that the cell has work, and has not yet seen its inbox empty.
+    is_awake: bool,
+    is_changed: bool,
+    /// A cell whose `init` failed. It leaves no trace.
+    is_discarded: bool,
+    pub(crate) messages_run: u64,
+    pub(crate) gas_used: u64,
+}
+
+impl OpenCell {
+    pub(crate) fn waiting(&self) -> u64 {
+        self.row.stored() + self.arrivals.len() as u64
+    }
+}
+
+/// The cells that have messages stored.
+#[derive(Default)]
+pub(crate) struct Backlogs {
+    pub(crate) cells: BTreeSet<CellId>,
+    pub(crate) congested: BTreeSet<CellId>,
+}
+
+impl Backlogs {
+    pub(crate) fn load(state: &mut State) -> Self {
+        let mut backlogs = Self::default();
+        let KeyRange { mut start, end } = KeyRange::under(layout::inboxes());
+        while let Some(Message { to, .. }) = state.next(&start, &end).map(|(_, value)| decode_row(value)) {
+            if let Some(row) = state.read(&keys::cell(to)) {
+                backlogs.update(to, &row);
+            }
+            start = KeyRange::under(layout::inbox(to)).end;
+        }
+        backlogs
+    }
+
+    fn update(&mut self, cell: CellId, row: &CellRow) {
+        for (set, belongs) in [(&mut self.cells, row.stored() > 0), (&mut self.congested, row.is_congested())] {
+            _ = if belongs { set.insert(cell) } else { set.remove(&cell) };
+        }
+    }
+}
+
+impl Traffic<'_> {
+    /// `None` if this subnet has no such cell.
+    pub fn open_cell(&mut self, id: CellId) -> Option<Slot> {
+        if let Some(slot) = self.slots.get(&id) {
+            return Some(*slot);
+        }
+        if id.subnet != self.router.here || !self.router.accounts.contains_key(&id.tenant) {
+            return None;
+        }
+        let row = self.state.read(&keys::cell(id))?;
+        Some(self.add_slot(id, row))
+    }
+
+    /// The cell must not exist, and its tenant must.
+    pub fn create_cell(&mut self, id: CellId, module: Hash) -> Slot {
+        let row = CellRow {
+            summary: CellSummary { seq: 0, module },
+            logged: 0,
+            front: 0,
+            back: 0,
+            message_gas: GasEstimate::default(),
+            unanswered: Unanswered::default(),
+        };
+        let slot = self.add_slot(id, row);
+        self.cells[slot.0].is_changed = true;
+        slot
+    }
+
+    /// Takes back [`Traffic::create_cell`], before anything has been sent to the cell or by it.
+    pub fn discard_cell(&mut self, slot: Slot) {
+        self.slots.remove(&self.cells[slot.0].id);
+        self.cells[slot.0].is_discarded = true;
+    }
+
+    fn add_slot(&mut self, id: CellId, row: CellRow) -> Slot {
+        let slot = Slot(self.cells.len());
+        self.cells.push(OpenCell {
+            id,
+            is_awake: row.stored() > 0,
+            row,
+            arrivals: VecDeque::new(),
+            is_changed: false,
+            is_discarded: false,
+            messages_run: 0,
+            gas_used: 0,
+        });
+        self.slots.insert(id, slot);
+        slot
+    }
+
+    pub fn id(&self, slot: Slot) -> CellId {
+        self.cells[slot.0].id
+    }
+
+    pub fn row(&self, slot: Slot) -> &CellRow {
+        &self.cells[slot.0].row
+    }
+
+    pub fn row_mut(&mut self, slot: Slot) -> &mut CellRow {
+        let cell = &mut self.cells[slot.0];
+        cell.is_changed = true;
+        &mut cell.row
+    }
+
+    pub(crate) fn enqueue(&mut self, slot: Slot, message: Message) {
+        self.usage_mut(message.to.tenant).waiting += 1;
+        let cell = &mut self.cells[slot.0];
+        cell.arrivals.push_back(message);
+        cell.is_changed = true;
+        if !std::mem::replace(&mut cell.is_awake, true) {
+            self.woken.push_back(slot);
+        }
+    }
+
+    /// A cell that had nothing to do, and now has. The others with work are in [`Router::first_backlog`].
+    ///
+    /// [`Router::first_backlog`]: crate::Router::first_backlog
+    pub fn next_woken(&mut self) -> Option<Slot> {
+        self.woken.pop_front()
+    }
+
+    /// Takes the cell's next message, which must now be run, and counts it in the cell's `seq`.
+    pub fn take(&mut self, slot: Slot) -> Option<Message> {
+        let cell = &mut self.cells[slot.0];
+        let message: Message = if cell.row.stored() == 0 {
+            cell.arrivals.pop_front()?
+        } else {
+            let key = numbered(layout::inbox(cell.id), cell.row.front);
+            cell.row.front += 1;
+            let message = self.state.read(&key)?;
+            self.state.delete(&key);
+            message
+        };
+        cell.messages_run += 1;
+        self.row_mut(slot).summary.seq += 1;
+        let usage = self.usage_mut(message.to.tenant);
+        usage.waiting = usage.waiting.saturating_sub(1);
+        if let Body::Answer { from, .. } = &message.body {
+            self.vacate(slot, from.subnet);
+        }
+        Some(message)
+    }
+
+    /// Notes what the message cost in all, so that the cost of a backlog can be foreseen.
+    pub fn note_cost(&mut self, slot: Slot, gas: u64) {
+        let cell = &mut self.cells[slot.0];
+        cell.gas_used += gas;
+        cell.row.message_gas.note(gas);
+        self.usage_mut(self.id(slot).tenant).message_gas.note(gas);
+    }
+
+    /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
+    pub fn end_turn(&mut self, slot: Slot) -> bool {
+        let cell = &mut self.cells[slot.0];
+        cell.is_awake = cell.waiting() > 0;
+        cell.is_awake
+    }
+
+    /// What the cell has had in this block.
+    pub fn gas_of(&self, slot: Slot) -> u64 {
+        self.cells[slot.0].gas_used
+    }
+
+    /// Writes each changed row, once, and the messages that found no gas.
+    pub(crate) fn close_cells(&mut self) {
+        for mut cell in std::mem::take(&mut self.cells) {
+            if cell.is_discarded || !cell.is_changed {
+                continue;
+            }
+            for message in &cell.arrivals {
+                let bytes = self.state.write(&numbered(layout::inbox(cell.id), cell.row.back), message);
+                cell.row.back += 1;
+                self.charge_row(cell.id.tenant, bytes);
+            }
+            self.state.write(&keys::cell(cell.id), &cell.row);
+            self.router.backlogs.update(cell.id, &cell.row);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The rows that are the replicas' own business. Those that clients read are in [`tess_protocol::keys`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::keys::{self, KeyRange, PRIVATE};
+use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
+use tess_state::State;
+
+use crate::bounds::ROW_OVERHEAD_BYTES;
+
+const LEDGER: u8 = 0;
+const USAGE: u8 = 1;
+const OUTCOME_MARKS: u8 = 2;
+const DRAW_WANTED: u8 = 3;
+const DRAW_REQUESTS: u8 = 4;
+const INBOXES: u8 = 5;
+const EARLY_CALLS: u8 = 6;
+const TIMERS: u8 = 7;
+
+pub(crate) fn ledger() -> Vec<u8> {
+    vec![PRIVATE, LEDGER]
+}
+
+pub(crate) fn usage(tenant: TenantId) -> Vec<u8> {
+    of_tenant(USAGE, tenant)
+}
+
+pub(crate) fn outcome_marks() -> Vec<u8> {
+    vec![PRIVATE, OUTCOME_MARKS]
+}
+
+pub fn draw_wanted() -> Vec<u8> {
+    vec![PRIVATE, DRAW_WANTED]
+}
+
+pub fn draw_requests() -> Vec<u8> {
+    vec![PRIVATE, DRAW_REQUESTS]
+}
+
+pub(crate) fn inboxes() -> Vec<u8> {
+    vec![PRIVATE, INBOXES]
+}
+
+pub(crate) fn inbox(cell: CellId) -> Vec<u8> {
+    let mut key = of_tenant(INBOXES, cell.tenant);
+    key.extend(cell.number.to_be_bytes());
+    key
+}
+
+pub(crate) fn early_calls(tenant: TenantId) -> Vec<u8> {
+    of_tenant(EARLY_CALLS, tenant)
+}
+
+pub fn timers(tenant: TenantId) -> Vec<u8> {
+    of_tenant(TIMERS, tenant)
+}
+
+pub fn timer(tenant: TenantId, at: Time, ticket: u64) -> Vec<u8> {
+    numbered(numbered(timers(tenant), at.0), ticket)
+}
+
+pub(crate) fn stream_head(peer: SubnetId) -> Vec<u8> {
+    [&keys::stream(peer)[..], &[0]].concat()
+}
+
+pub(crate) fn slices(peer: SubnetId) -> Vec<u8> {
+    [&keys::stream(peer)[..], &[1]].concat()
+}
+
+fn of_tenant(table: u8, tenant: TenantId) -> Vec<u8> {
+    let mut key = Vec::with_capacity(24);
+    key.extend([PRIVATE, table]);
+    key.extend(tenant.0.to_be_bytes());
+    key
+}
+
+/// The key of one row of a queue.
+pub fn numbered(mut prefix: Vec<u8>, number: u64) -> Vec<u8> {
+    prefix.extend(number.to_be_bytes());
+    prefix
+}
+
+/// The inverse of [`numbered`].
+pub(crate) fn number_of(key: &[u8]) -> u64 {
+    key.last_chunk().map_or(0, |number| u64::from_be_bytes(*number))
+}
+
+/// What a row counts for in its tenant's storage.
+pub fn row_bytes(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len()) as u64 + ROW_OVERHEAD_BYTES
+}
+
+/// The state as a table of typed rows.
+///
+/// A state whose disk has failed finds nothing, so no caller may count on a row being there. It never finds
+/// wrong bytes: it checks what it loads against its hashes.
+pub trait Rows {
+    fn read<T: BorshDeserialize>(&mut self, key: &[u8]) -> Option<T>;
+
+    /// The first row under `prefix`, with its key.
+    fn first<T: BorshDeserialize>(&mut self, prefix: Vec<u8>) -> Option<(Vec<u8>, T)>;
+
+    fn read_all<T: BorshDeserialize>(&mut self, prefix: Vec<u8>, visit: impl FnMut(&[u8], T));
+
+    /// Returns the row's [`row_bytes`].
+    fn write(&mut self, key: &[u8], row: &impl BorshSerialize) -> u64;
+}
+
+impl Rows for State {
+    fn read<T: BorshDeserialize>(&mut self, key: &[u8]) -> Option<T> {
+        self.get(key).map(decode_row)
+    }
+
+    fn first<T: BorshDeserialize>(&mut self, prefix: Vec<u8>) -> Option<(Vec<u8>, T)> {
+        let range = KeyRange::under(prefix);
+        self.next(&range.start, &range.end).map(|(key, value)| (key.to_vec(), decode_row(value)))
+    }
+
+    fn read_all<T: BorshDeserialize>(&mut self, prefix: Vec<u8>, mut visit: impl FnMut(&[u8], T)) {
+        let range = KeyRange::under(prefix);
+        self.scan(&range.start, &range.end, |key, value| {
+            visit(key, decode_row(value));
+            true
+        });
+    }
+
+    fn write(&mut self, key: &[u8], row: &impl BorshSerialize) -> u64 {
+        let value = encode(row);
+        self.put(key, &value);
+        row_bytes(key, &value)
+    }
+}
+
+pub(crate) fn decode_row<T: BorshDeserialize>(value: &[u8]) -> T {
+    decode(value).expect("only this code writes rows")
+}

@@ -1,0 +1,28 @@
+//! Gets each call and message to its cell exactly once and in order, and each answer back.
+//!
+//! A [`Router`] lasts from block to block, and remembers only what it could read again from the state. For
+//! each finalized block it opens a [`Traffic`], from which execution takes messages and to which it gives
+//! what they send. Comments cite the numbered rules of `docs/routing.md`.
+
+mod account;
+pub mod bounds;
+mod early;
+mod inbox;
+pub mod layout;
+mod message;
+mod nonces;
+mod outcomes;
+mod parcel;
+mod quotas;
+mod router;
+mod streams;
+mod traffic;
+
+pub use account::{Account, Usage};
+pub use inbox::{CellRow, Slot};
+pub use message::{Answer, Body, Message, Request, WayBack};
+pub use outcomes::outcomes_in;
+pub use parcel::{BadParcel, ParcelSpan, inspect, pack};
+pub use router::Router;
+pub use streams::StreamHead;
+pub use traffic::{Routed, Traffic};

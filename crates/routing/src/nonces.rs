@@ -1,0 +1,73 @@
+//! Lets each client's calls through to each cell once, and in nonce order.
+
+use tess_protocol::api::Rejection;
+use tess_protocol::limits::NONCES_AHEAD_MAX;
+use tess_protocol::{Nonce, SignedCall, keys};
+
+use crate::bounds::{CELL_INBOX_MAX, LOOKUP_GAS, ROW_GAS, TENANT_INBOX_MAX};
+use crate::layout::{Rows, row_bytes};
+use crate::{Body, Message, Slot, Traffic, WayBack};
+
+impl Traffic<'_> {
+    /// The call's signature must have been checked. Nothing else about it is trusted.
+    pub fn take_call(&mut self, call: &SignedCall) {
+        // Not charged to the tenant, or a faulty maker could spend its share by replaying old calls.
+        self.gas_used += LOOKUP_GAS;
+        if let Err(rejection) = self.try_call(call) {
+            self.turned_away.push((call.id(), rejection));
+        }
+    }
+
+    /// Rules N1 to N3. An error leaves the state as it was.
+    fn try_call(&mut self, call: &SignedCall) -> Result<(), Rejection> {
+        let (cell, client) = (call.cell(), call.sender());
+        if cell.subnet != self.router.here {
+            return Err(Rejection::WrongSubnet(self.router.here));
+        }
+        let slot = self.open_cell(cell).ok_or(Rejection::UnknownCell(cell))?;
+        let key = keys::nonce(cell, &client);
+        let stored: Option<Nonce> = self.state.read(&key);
+        let next = stored.unwrap_or_default();
+        if call.nonce() < next {
+            return Err(Rejection::NonceUsed { next });
+        }
+
+        let account = self.router.account(cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
+        let added_bytes = if stored.is_none() { row_bytes(&key, &next.0.to_le_bytes()) } else { 0 };
+        if cell.is_manager() && client != account.terms.owner {
+            return Err(Rejection::NotOwner);
+        }
+        // The owner of a full tenant must still be able to reach its manager.
+        if added_bytes > 0 && !cell.is_manager() && !account.can_store(added_bytes) {
+            return Err(Rejection::TenantFull);
+        }
+        if call.nonce().0 - next.0 > NONCES_AHEAD_MAX {
+            return Err(Rejection::NonceEarly { next });
+        }
+        if call.nonce() > next {
+            return self.keep_early_call(call, next);
+        }
+        if self.cells[slot.0].waiting() >= CELL_INBOX_MAX || account.usage.waiting >= TENANT_INBOX_MAX {
+            return Err(Rejection::Overloaded);
+        }
+
+        self.usage_mut(cell.tenant).storage_bytes += added_bytes;
+        let (mut turn, mut next) = (Some(call.clone()), next);
+        while let Some(call) = turn {
+            self.accept(slot, call);
+            next = next.next();
+            turn = self.release_early_call(cell, client, next);
+        }
+        self.state.put(&key, &next.0.to_le_bytes());
+        Ok(())
+    }
+
+    fn accept(&mut self, slot: Slot, call: SignedCall) {
+        let to = self.id(slot);
+        self.charge(to.tenant, ROW_GAS);
+        let receipt = self.outcomes.accept(call.id(), self.row(slot).summary.seq);
+        self.router.ledger.calls_accepted += 1;
+        let way_back = WayBack { steps: Vec::new(), client: Some(receipt) };
+        self.enqueue(slot, Message { to, body: Body::Client(call), way_back });
+    }
+}

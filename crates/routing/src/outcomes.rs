@@ -1,0 +1,117 @@
+//! What clients are told, and for how long it is kept.
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use tess_protocol::keys;
+use tess_protocol::limits::{OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME};
+use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
+use tess_state::State;
+
+use crate::Traffic;
+use crate::layout::{self, Rows, number_of, numbered};
+use crate::message::Receipt;
+
+/// Outcomes that fall due within this much of each other are pruned together.
+const PRUNING_STEP: Duration = Duration::from_millis(250);
+
+/// One block's outcomes.
+pub(crate) struct Outcomes {
+    /// The number of the first call that this block accepts.
+    first: u64,
+    /// One for each call that it accepts. A last verdict replaces `Accepted` (rule O1).
+    new: Vec<Outcome>,
+    /// Last verdicts on calls that earlier blocks accepted, with their numbers.
+    late: Vec<(u64, Outcome)>,
+}
+
+impl Outcomes {
+    pub(crate) fn after(calls_accepted: u64) -> Self {
+        Self { first: calls_accepted, new: Vec::new(), late: Vec::new() }
+    }
+
+    pub(crate) fn accept(&mut self, call: CallId, seq: u64) -> Receipt {
+        let number = self.first + self.new.len() as u64;
+        self.new.push(Outcome { call, seq, verdict: Verdict::Accepted });
+        Receipt { call, number }
+    }
+
+    pub(crate) fn note_progress(&mut self, receipt: Receipt, seq: u64) {
+        if let Some(outcome) = self.new_outcome(receipt) {
+            outcome.seq = seq;
+        }
+    }
+
+    pub(crate) fn conclude(&mut self, receipt: Receipt, seq: u64, verdict: Verdict) {
+        let last = Outcome { call: receipt.call, seq, verdict };
+        match self.new_outcome(receipt) {
+            Some(outcome) => *outcome = last,
+            None => self.late.push((receipt.number, last)),
+        }
+    }
+
+    fn new_outcome(&mut self, receipt: Receipt) -> Option<&mut Outcome> {
+        self.new.get_mut(usize::try_from(receipt.number.checked_sub(self.first)?).ok()?)
+    }
+}
+
+impl Traffic<'_> {
+    /// Rule O2. In order of acceptance, calls that came through one replica lie side by side.
+    pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
+        let Outcomes { new, late, .. } = &mut self.outcomes;
+        late.sort_unstable_by_key(|(number, _)| *number);
+        let mut index = Vec::with_capacity(new.len() + late.len());
+        let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(&*new).peekable();
+        let (mut chunk, mut bytes) = (0, Vec::new());
+
+        while outcomes.peek().is_some() {
+            // An `OutcomeChunk`, encoded as it fills. Its count is the last field of the header.
+            bytes.clear();
+            append(&OutcomeChunk { time: self.router.ledger.time, outcomes: Vec::new() }, &mut bytes);
+            let (header_bytes, mut count) = (bytes.len(), 0u32);
+            while let Some(outcome) = outcomes.next_if(|_| bytes.len() < OUTCOME_CHUNK_BYTES) {
+                append(outcome, &mut bytes);
+                index.push((outcome.call, chunk, outcome.verdict != Verdict::Accepted));
+                count += 1;
+            }
+            bytes[header_bytes - size_of::<u32>()..header_bytes].copy_from_slice(&count.to_le_bytes());
+            self.state.put(&keys::outcome_chunk(self.height, chunk), &bytes);
+            chunk += 1;
+        }
+
+        if chunk > 0 {
+            let due = (self.router.ledger.running + OUTCOME_LIFETIME).0;
+            let due = due.next_multiple_of(PRUNING_STEP.as_micros() as u64);
+            self.state.write(&numbered(layout::outcome_marks(), due), &self.height);
+        }
+        self.prune_outcomes();
+        index
+    }
+
+    /// Rule O3. A mark says: at this running time, the outcomes up to that height may go.
+    fn prune_outcomes(&mut self) {
+        while let Some((mark, height)) = self.state.first::<Height>(layout::outcome_marks())
+            && Time(number_of(&mark)) <= self.router.ledger.running
+        {
+            self.state.delete_range(&keys::outcomes(), &keys::outcome_chunk(height.next(), 0));
+            self.state.delete(&mark);
+            self.router.ledger.outcomes_from = height.next();
+        }
+    }
+}
+
+pub(crate) fn append(value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
+    value.serialize(bytes).expect("writing to memory cannot fail");
+}
+
+/// Every outcome in the working state, oldest first: its call, height and chunk, and whether it is the last.
+pub fn outcomes_in(state: &mut State) -> Vec<(CallId, Height, u32, bool)> {
+    let mut found = Vec::new();
+    state.read_all(keys::outcomes(), |key, OutcomeChunk { outcomes, .. }| {
+        if let Some((height, chunk)) = keys::parse_outcome_chunk(key) {
+            let entry = |outcome: Outcome| (outcome.call, height, chunk, outcome.verdict != Verdict::Accepted);
+            found.extend(outcomes.into_iter().map(entry));
+        }
+    });
+    found
+}

@@ -1,0 +1,94 @@
+//! A parcel is a proof of one stream's head and of some of its slices (rule S2).
+
+use std::ops::Range;
+
+use tess_protocol::limits::{PARCEL_BYTES_MAX, SLICE_BYTES_MAX};
+use tess_protocol::{Height, Parcel, SubnetId, decode, keys::KeyRange};
+use tess_state::{State, Witness};
+
+use crate::StreamHead;
+use crate::layout::{self, decode_row, number_of, numbered};
+
+/// A witness ends with the slice that takes it past its limit, and the way to that slice.
+const WITNESS_BYTES_MAX: usize = PARCEL_BYTES_MAX - SLICE_BYTES_MAX - 16 * 1024;
+
+/// What a parcel would bring to the subnet that takes it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ParcelSpan {
+    pub source: SubnetId,
+    /// Empty if the parcel only acknowledges. It may start before the slice that [`pack`] was asked for.
+    pub slices: Range<u64>,
+    /// How many of the receiver's slices the source has taken.
+    pub acknowledges: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadParcel {
+    #[error("the parcel is larger than {PARCEL_BYTES_MAX} bytes")]
+    TooLarge,
+    #[error("the parcel's witness is malformed")]
+    Malformed,
+    #[error("the parcel's witness does not hash to its certified root")]
+    WrongRoot,
+    #[error("the parcel shows no stream from another subnet to this one")]
+    NotForUs,
+}
+
+/// Proves, as of `height`, the head of the stream to `to` and as many slices from `from_slice` on as fit.
+///
+/// Returns the witness, and the slice that the next parcel should start from.
+pub fn pack(
+    state: &mut State,
+    height: Height,
+    to: SubnetId,
+    from_slice: u64,
+) -> Result<(Vec<u8>, u64), tess_state::Error> {
+    let head_key = KeyRange::only(layout::stream_head(to));
+    let head: StreamHead = state.get_at(height.0, &head_key.start).map(decode_row).unwrap_or_default();
+    let from_slice = from_slice.max(head.acknowledged);
+    let slices = [from_slice, head.sent].map(|number| numbered(layout::slices(to), number));
+    let mut ranges = vec![head_key.bounds()];
+    ranges.extend((from_slice < head.sent).then_some((&slices[0][..], &slices[1][..])));
+
+    let bytes = state.witness(height.0, &ranges, WITNESS_BYTES_MAX)?;
+    let contents = Witness::parse(&bytes).ok().and_then(|witness| Contents::of(&witness, to));
+    let end = contents.map_or(0, |contents| contents.last_run().end);
+    Ok((bytes, end.max(from_slice)))
+}
+
+/// Checks all of a parcel but the signature on its certificate.
+pub fn inspect(Parcel(proof): &Parcel, here: SubnetId) -> Result<ParcelSpan, BadParcel> {
+    let header = &proof.certificate.header;
+    if proof.witness.len() > PARCEL_BYTES_MAX {
+        return Err(BadParcel::TooLarge);
+    }
+    let witness = Witness::parse(&proof.witness).map_err(|_| BadParcel::Malformed)?;
+    if witness.root() != header.root {
+        return Err(BadParcel::WrongRoot);
+    }
+    let contents = Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadParcel::NotForUs)?;
+    Ok(ParcelSpan { source: header.subnet, slices: contents.last_run(), acknowledges: contents.head.received })
+}
+
+/// What a witness shows of the stream to one subnet.
+pub(crate) struct Contents<'a> {
+    pub(crate) head: StreamHead,
+    /// In order, but not always without gaps: small slices share a leaf with the head, and are shown with it.
+    pub(crate) slices: Vec<(u64, &'a [u8])>,
+}
+
+impl<'a> Contents<'a> {
+    pub(crate) fn of(witness: &Witness<'a>, to: SubnetId) -> Option<Self> {
+        let head = decode(witness.get(&layout::stream_head(to)).ok()??).ok()?;
+        let prefix = layout::slices(to);
+        let slices = witness.entries().filter(|(key, _)| key.starts_with(&prefix));
+        Some(Self { head, slices: slices.map(|(key, slice)| (number_of(key), slice)).collect() })
+    }
+
+    fn last_run(&self) -> Range<u64> {
+        let end = self.slices.last().map_or(self.head.acknowledged, |(last, _)| last.saturating_add(1));
+        let numbers = self.slices.iter().rev().map(|(number, _)| *number);
+        let run = numbers.zip((0..end).rev()).take_while(|(number, expected)| number == expected).count();
+        end - run as u64..end
+    }
+}

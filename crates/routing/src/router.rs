@@ -1,0 +1,106 @@
+//! What routing keeps in memory from one block to the next. All of it is in the state too.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::manager::Tenant;
+use tess_protocol::{CellId, Height, SubnetId, TenantId, Time, keys};
+use tess_state::State;
+
+use crate::early::EarlyCalls;
+use crate::inbox::Backlogs;
+use crate::layout::{self, Rows};
+use crate::{Account, StreamHead};
+
+pub struct Router {
+    pub(crate) here: SubnetId,
+    subnets: usize,
+    pub(crate) ledger: Ledger,
+    pub(crate) accounts: BTreeMap<TenantId, Account>,
+    pub(crate) early: BTreeMap<TenantId, EarlyCalls>,
+    pub(crate) backlogs: Backlogs,
+    /// Only those of subnets that this one has dealt with.
+    pub(crate) streams: BTreeMap<SubnetId, StreamHead>,
+    pub(crate) deduplicates: bool,
+}
+
+/// The subnet's clock and counters.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ledger {
+    /// Of the last block.
+    pub(crate) time: Time,
+    /// Rule O3. A clock that all but stands still while the subnet does.
+    pub(crate) running: Time,
+    pub(crate) calls_accepted: u64,
+    pub(crate) tickets: u64,
+    pub(crate) outcomes_from: Height,
+}
+
+impl Router {
+    pub fn load(state: &mut State, here: SubnetId, subnets: usize) -> Self {
+        let mut tenants = Vec::new();
+        state.read_all(keys::tenants(), |key, terms: Tenant| {
+            tenants.extend(key.last_chunk().map(|id| (TenantId(u16::from_be_bytes(*id)), terms)));
+        });
+        let (mut accounts, mut early) = (BTreeMap::new(), BTreeMap::new());
+        for (id, terms) in tenants {
+            accounts.insert(id, Account { terms, usage: state.read(&layout::usage(id)).unwrap_or_default() });
+            early.insert(id, EarlyCalls::load(state, id));
+        }
+        let streams = (0..=u16::MAX).take(subnets).map(SubnetId);
+        let streams = streams.filter_map(|peer| Some((peer, state.read(&layout::stream_head(peer))?))).collect();
+        let ledger = state.read(&layout::ledger()).unwrap_or_default();
+        let backlogs = Backlogs::load(state);
+        Self { here, subnets, ledger, accounts, early, backlogs, streams, deduplicates: true }
+    }
+
+    /// Breaks rule S3, so that a test can show that it would notice.
+    #[doc(hidden)]
+    pub fn stop_deduplicating(&mut self) {
+        self.deduplicates = false;
+    }
+
+    pub fn account(&self, tenant: TenantId) -> Option<&Account> {
+        self.accounts.get(&tenant)
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = (TenantId, &Account)> {
+        self.accounts.iter().map(|(id, account)| (*id, account))
+    }
+
+    /// A subnet that is left out has the default head.
+    pub fn streams(&self) -> impl Iterator<Item = (SubnetId, StreamHead)> {
+        self.streams.iter().map(|(peer, head)| (*peer, *head))
+    }
+
+    pub fn outcomes_from(&self) -> Height {
+        self.ledger.outcomes_from
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlogs.cells.is_empty()
+    }
+
+    /// The first of these cells of the tenant that had messages left after the last block.
+    pub fn first_backlog(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
+        let cell = |number| CellId { subnet: self.here, tenant, number };
+        let first = self.backlogs.cells.range(cell(*numbers.start())..).next();
+        first.copied().filter(|first| *first <= cell(*numbers.end()))
+    }
+
+    /// Rule G5.
+    pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
+        self.backlogs.congested.iter().copied()
+    }
+
+    pub fn is_congested(&self, tenant: TenantId) -> bool {
+        self.account(tenant).is_some_and(Account::is_congested)
+    }
+
+    /// The subnet that deals with messages for `subnet`. Those for one that does not exist bounce right here,
+    /// and count against this subnet's quota, so that inventing subnets wins no room.
+    pub(crate) fn destination(&self, subnet: SubnetId) -> SubnetId {
+        if usize::from(subnet.0) < self.subnets { subnet } else { self.here }
+    }
+}

@@ -1,0 +1,101 @@
+//! Numbered, gap-free streams of messages between this subnet and each other one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::limits::SLICE_BYTES_MAX;
+use tess_protocol::{Parcel, SubnetId};
+use tess_state::Witness;
+
+use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
+use crate::layout::{self, Rows, numbered};
+use crate::outcomes::append;
+use crate::parcel::Contents;
+use crate::{Message, Traffic};
+
+/// How far both streams between this subnet and one peer have got. All three count slices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamHead {
+    pub sent: u64,
+    /// Of those sent, how many the peer is known to have taken. They have been freed.
+    pub acknowledged: u64,
+    /// Taken from the peer.
+    pub received: u64,
+}
+
+/// One block's messages for one subnet, encoded end to end and cut into slices (rule S1).
+#[derive(Default)]
+pub(crate) struct Outbox {
+    slices: Vec<Vec<u8>>,
+}
+
+impl Outbox {
+    /// Returns the size of the message.
+    pub(crate) fn push(&mut self, message: &Message) -> u64 {
+        let mut slice = self.slices.pop().unwrap_or_default();
+        let start = slice.len();
+        append(message, &mut slice);
+        let bytes = slice.len() - start;
+        let overflow = (start > 0 && slice.len() > SLICE_BYTES_MAX).then(|| slice.split_off(start));
+        self.slices.push(slice);
+        self.slices.extend(overflow);
+        bytes as u64
+    }
+}
+
+impl Traffic<'_> {
+    /// The parcel's certificate, and its witness's root, must have been checked. It may still be old, out of
+    /// order, or meant for another subnet.
+    pub fn take_parcel(&mut self, Parcel(proof): &Parcel) {
+        let (source, here) = (proof.certificate.header.subnet, self.router.here);
+        self.gas_used += LOOKUP_GAS;
+        if self.router.destination(source) == here {
+            return;
+        }
+        let Ok(witness) = Witness::parse(&proof.witness) else { return };
+        let Some(contents) = Contents::of(&witness, here) else { return };
+
+        let before = self.router.streams.get(&source).copied().unwrap_or_default();
+        let mut head = before;
+        for (number, slice) in contents.slices {
+            // Rule S3.
+            if number == head.received || (number < head.received && !self.router.deduplicates) {
+                head.received = head.received.max(number + 1);
+                self.take_slice(slice);
+            }
+        }
+        // Rule S5.
+        head.acknowledged = head.acknowledged.max(contents.head.received.min(head.sent));
+        if head.acknowledged > before.acknowledged {
+            let slices = layout::slices(source);
+            self.state.delete_range(&slices, &numbered(slices.clone(), head.acknowledged));
+        }
+        if head != before {
+            self.router.streams.insert(source, head);
+            self.outboxes.entry(source).or_default();
+        }
+    }
+
+    fn take_slice(&mut self, mut slice: &[u8]) {
+        self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
+        while !slice.is_empty()
+            && let Ok(message) = Message::deserialize(&mut slice)
+        {
+            self.gas_used += LOOKUP_GAS;
+            self.deliver(message);
+        }
+    }
+
+    pub(crate) fn close_streams(&mut self) {
+        for (peer, outbox) in std::mem::take(&mut self.outboxes) {
+            self.append_slices(peer, outbox);
+        }
+    }
+
+    fn append_slices(&mut self, peer: SubnetId, outbox: Outbox) {
+        let head = self.router.streams.entry(peer).or_default();
+        for slice in outbox.slices {
+            self.state.put(&numbered(layout::slices(peer), head.sent), &slice);
+            head.sent += 1;
+        }
+        self.state.write(&layout::stream_head(peer), head);
+    }
+}

@@ -1,0 +1,222 @@
+//! One block's worth of routing: what comes in, what the cells send, and the writes at the end.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+use tess_crypto::Hash;
+use tess_protocol::api::Rejection;
+use tess_protocol::manager::Tenant;
+use tess_protocol::{Block, CallId, CellId, Failure, Height, SubnetId, TenantId, Time, keys};
+use tess_state::State;
+
+use crate::bounds::{CERTIFIED_BYTE_GAS, FOREIGN_CALL_GAS, ROW_BYTE_GAS, ROW_GAS, RUNNING_STEP_MAX};
+use crate::inbox::OpenCell;
+use crate::layout::{self, Rows};
+use crate::message::Step;
+use crate::outcomes::Outcomes;
+use crate::streams::Outbox;
+use crate::{Account, Answer, Body, Message, Request, Router, Slot, Usage, WayBack};
+
+/// How many of a block's busiest cells are reported.
+const BUSIEST_CELLS: usize = 8;
+
+pub struct Traffic<'a> {
+    pub state: &'a mut State,
+    pub(crate) router: &'a mut Router,
+    pub(crate) height: Height,
+    pub(crate) cells: Vec<OpenCell>,
+    pub(crate) slots: BTreeMap<CellId, Slot>,
+    pub(crate) woken: VecDeque<Slot>,
+    /// Has an entry, if only an empty one, for each stream whose head must be written.
+    pub(crate) outboxes: BTreeMap<SubnetId, Outbox>,
+    pub(crate) outcomes: Outcomes,
+    pub(crate) turned_away: Vec<(CallId, Rejection)>,
+    pub(crate) gas_used: u64,
+}
+
+/// What came of a block.
+#[derive(Debug)]
+pub struct Routed {
+    /// Each outcome's call, its chunk, and whether it is the last verdict.
+    pub outcomes: Vec<(CallId, u32, bool)>,
+    pub turned_away: Vec<(CallId, Rejection)>,
+    pub gas_used: u64,
+    pub messages: u64,
+    /// The cells that ran most messages, and how many.
+    pub busiest: Vec<(CellId, u64)>,
+}
+
+impl<'a> Traffic<'a> {
+    pub fn open(router: &'a mut Router, state: &'a mut State, block: &Block) -> Self {
+        let ledger = &mut router.ledger;
+        ledger.running = ledger.running + block.time.since(ledger.time).min(RUNNING_STEP_MAX);
+        ledger.time = ledger.time.max(block.time);
+        Self {
+            outcomes: Outcomes::after(ledger.calls_accepted),
+            state,
+            router,
+            height: block.height,
+            cells: Vec::new(),
+            slots: BTreeMap::new(),
+            woken: VecDeque::new(),
+            outboxes: BTreeMap::new(),
+            turned_away: Vec::new(),
+            gas_used: 0,
+        }
+    }
+
+    pub fn router(&self) -> &Router {
+        self.router
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn time(&self) -> Time {
+        self.router.ledger.time
+    }
+
+    /// A number above all that were given out before, for keeping rows in order of arrival.
+    pub fn ticket(&mut self) -> u64 {
+        self.router.ledger.tickets += 1;
+        self.router.ledger.tickets
+    }
+
+    /// Gives a new tenant an account and a manager, or changes an old one's terms.
+    pub fn admit_tenant(&mut self, id: TenantId, terms: Tenant) {
+        self.state.write(&keys::tenant(id), &terms);
+        if let Some(account) = self.router.accounts.get_mut(&id) {
+            account.terms = terms;
+        } else {
+            self.router.accounts.insert(id, Account { terms, usage: Usage::default() });
+            self.create_cell(CellId::manager(self.router.here, id), Hash::default());
+        }
+    }
+
+    /// The tenant must have been admitted, as that of every [`Slot`] has.
+    pub fn account(&mut self, tenant: TenantId) -> &mut Account {
+        let account = self.router.accounts.get_mut(&tenant).expect("only admitted tenants' cells are opened");
+        if account.usage.active_at != self.height {
+            account.wake(self.height);
+        }
+        account
+    }
+
+    pub fn usage_mut(&mut self, tenant: TenantId) -> &mut Usage {
+        &mut self.account(tenant).usage
+    }
+
+    /// In this block so far, by cells and by routing itself.
+    pub fn gas_used(&self) -> u64 {
+        self.gas_used
+    }
+
+    pub fn charge(&mut self, tenant: TenantId, gas: u64) {
+        self.gas_used += gas;
+        self.usage_mut(tenant).recent_gas += gas;
+    }
+
+    pub fn charge_row(&mut self, tenant: TenantId, bytes: u64) {
+        self.charge(tenant, ROW_GAS + bytes * ROW_BYTE_GAS);
+    }
+
+    /// The part of what [`Traffic::call`] will charge that the caller chooses (rule G4).
+    pub fn postage(&self, slot: Slot, request: &Request) -> u64 {
+        let is_remote = self.router.destination(request.to.subnet) != self.router.here;
+        let bytes = if is_remote { request.args.len() + request.context.len() } else { 0 };
+        self.toll(slot, request.to) + bytes as u64 * CERTIFIED_BYTE_GAS
+    }
+
+    fn toll(&self, slot: Slot, to: CellId) -> u64 {
+        if to.tenant == self.id(slot).tenant { 0 } else { FOREIGN_CALL_GAS }
+    }
+
+    /// Sends a call for which the cell has been counted by [`Traffic::occupy`]. The handler for its answer
+    /// takes over the duty in `way_back`.
+    pub fn call(&mut self, slot: Slot, request: Request, mut way_back: WayBack) {
+        let (from, Request { to, method, args, handler, context }) = (self.id(slot), request);
+        if let (Some(receipt), true) = (way_back.client, way_back.steps.is_empty()) {
+            self.outcomes.note_progress(receipt, self.row(slot).summary.seq);
+        }
+        self.charge(from.tenant, self.toll(slot, to));
+        way_back.steps.push(Step { cell: from, handler, context });
+        self.send(from.tenant, Message { to, body: Body::Call { from, method, args }, way_back });
+    }
+
+    /// Rule M3. Discharges the duty: to the cell that waits, or else to the client, or else to nobody.
+    pub fn answer(&mut self, slot: Slot, mut way_back: WayBack, answer: Answer) {
+        let from = self.id(slot);
+        if let Some(step) = way_back.steps.pop() {
+            self.send(from.tenant, step.answered(from, answer, way_back));
+        } else if let Some(receipt) = way_back.client {
+            if let Answer::Replied(bytes) | Answer::Refused(bytes) = &answer {
+                self.charge(from.tenant, bytes.len() as u64 * CERTIFIED_BYTE_GAS);
+            }
+            self.outcomes.conclude(receipt, self.row(slot).summary.seq, answer.into());
+        }
+    }
+
+    fn send(&mut self, payer: TenantId, message: Message) {
+        let bytes = self.route(message);
+        if bytes > 0 {
+            self.charge(payer, bytes * CERTIFIED_BYTE_GAS);
+        }
+    }
+
+    /// Returns how many bytes went into a stream.
+    fn route(&mut self, message: Message) -> u64 {
+        let subnet = self.router.destination(message.to.subnet);
+        if subnet == self.router.here {
+            self.deliver(message);
+            return 0;
+        }
+        self.outboxes.entry(subnet).or_default().push(&message)
+    }
+
+    /// Puts a message for this subnet in its cell's inbox, however long that is (rule S4).
+    pub fn deliver(&mut self, message: Message) {
+        if let Some(slot) = self.open_cell(message.to) {
+            return self.enqueue(slot, message);
+        }
+        // Cells are never removed, so only a call can find nobody there.
+        if let Message { to, body: Body::Call { .. }, mut way_back } = message
+            && let Some(step) = way_back.steps.pop()
+        {
+            let bytes = self.route(step.answered(to, Answer::Failed(Failure::UnknownCell), way_back));
+            self.gas_used += bytes * CERTIFIED_BYTE_GAS;
+        }
+    }
+
+    /// Writes all that was kept in memory during the block. The caller commits.
+    pub fn close(mut self) -> Routed {
+        let ran = self.cells.iter().filter(|cell| cell.messages_run > 0);
+        let mut busiest: Vec<_> = ran.map(|cell| (cell.id, cell.messages_run)).collect();
+        let messages = busiest.iter().map(|(_, messages)| messages).sum();
+        let rank = |&(cell, messages): &(CellId, u64)| (Reverse(messages), cell);
+        if busiest.len() > BUSIEST_CELLS {
+            busiest.select_nth_unstable_by_key(BUSIEST_CELLS, rank);
+            busiest.truncate(BUSIEST_CELLS);
+        }
+        busiest.sort_unstable_by_key(rank);
+
+        self.expire_early_calls();
+        self.close_cells();
+        self.close_streams();
+        let outcomes = self.close_outcomes();
+        for (id, account) in &self.router.accounts {
+            if account.usage.active_at == self.height {
+                self.state.write(&layout::usage(*id), &account.usage);
+            }
+        }
+        self.state.write(&layout::ledger(), &self.router.ledger);
+        Routed { outcomes, turned_away: self.turned_away, gas_used: self.gas_used, messages, busiest }
+    }
+}
+
+impl Step {
+    fn answered(self, from: CellId, answer: Answer, way_back: WayBack) -> Message {
+        let Self { cell, handler, context } = self;
+        Message { to: cell, body: Body::Answer { from, handler, context, answer }, way_back }
+    }
+}
