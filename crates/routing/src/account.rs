@@ -4,13 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::manager::Tenant;
 use tess_protocol::{Height, Time};
 
-use crate::bounds::{GAS_MEMORY_BLOCKS, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES};
+use crate::bounds::{
+    GAS_MEMORY_BLOCKS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR, TENANT_CONGESTED_GAS,
+    TENANT_CONGESTED_MESSAGES,
+};
 use crate::quotas::Unanswered;
 
 #[derive(Debug)]
 pub struct Account {
     pub terms: Tenant,
     pub usage: Usage,
+    /// Whether it began this block under [`Account::FULL_STRAIN`].
+    pub began_rested: bool,
 }
 
 /// One row, written once by each block that does anything for the tenant.
@@ -27,6 +32,8 @@ pub struct Usage {
     pub(crate) message_gas: GasEstimate,
     /// Fades with each block.
     pub(crate) recent_gas: u64,
+    /// The costliest recent message. It fades too.
+    pub(crate) peak_gas: u64,
     /// The last block that did anything for the tenant.
     pub(crate) active_at: Height,
 }
@@ -34,6 +41,10 @@ pub struct Usage {
 impl Account {
     /// [`Account::strain`] of a tenant that has used exactly its assured gas in every block.
     pub const FULL_STRAIN: u64 = 1 << 20;
+
+    pub(crate) fn new(terms: Tenant, usage: Usage) -> Self {
+        Self { terms, usage, began_rested: true }
+    }
 
     /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.
     pub fn strain(&self) -> u64 {
@@ -49,19 +60,39 @@ impl Account {
         self.usage.storage_bytes.saturating_add(added) <= self.terms.quotas.storage_bytes
     }
 
+    /// Rule Q5. The same for a later step, which may overdraw.
+    pub fn can_store_later(&self, added: u64) -> bool {
+        self.storage_overdraft(added) <= self.storage_overdraft_max()
+    }
+
+    /// The second half of the overdraft is kept for the chains that are under way when the first runs out.
+    pub(crate) fn can_store_for_new_chain(&self) -> bool {
+        self.storage_overdraft(0) <= self.storage_overdraft_max() / 2
+    }
+
+    fn storage_overdraft(&self, added: u64) -> u64 {
+        self.usage.storage_bytes.saturating_add(added).saturating_sub(self.terms.quotas.storage_bytes)
+    }
+
+    fn storage_overdraft_max(&self) -> u64 {
+        STORAGE_OVERDRAFT_BYTES + self.terms.quotas.storage_bytes / STORAGE_OVERDRAFT_DIVISOR
+    }
+
     pub(crate) fn is_congested(&self) -> bool {
         self.usage.waiting >= TENANT_CONGESTED_MESSAGES
             || self.usage.message_gas.times(self.usage.waiting) >= TENANT_CONGESTED_GAS
     }
 
     /// Gas that was used beyond the assured share while nobody else wanted it is not held against the tenant.
+    /// A single message that overshot it is, since nobody could be asked once it had started.
     pub(crate) fn wake(&mut self, height: Height) {
-        let mut recent = self.usage.recent_gas.min(self.recent_gas_max());
-        for _ in 0..height.above(self.usage.active_at).min(16 * GAS_MEMORY_BLOCKS) {
-            recent -= recent.div_ceil(GAS_MEMORY_BLOCKS);
-        }
-        self.usage.recent_gas = recent;
+        let blocks = height.above(self.usage.active_at).min(32 * GAS_MEMORY_BLOCKS);
+        let fade = |gas: u64| (0..blocks).fold(gas, |gas, _| gas - gas.div_ceil(GAS_MEMORY_BLOCKS));
+        let remembered = self.recent_gas_max().saturating_add(self.usage.peak_gas);
+        self.usage.recent_gas = fade(self.usage.recent_gas.min(remembered));
+        self.usage.peak_gas = fade(self.usage.peak_gas);
         self.usage.active_at = height;
+        self.began_rested = self.strain() < Self::FULL_STRAIN;
     }
 }
 

@@ -35,6 +35,10 @@ pub const WAY_BACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 
+/// Later steps may pass the storage quota by this much, plus this part of the quota.
+pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;
+pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
+
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;
 

@@ -91,7 +91,7 @@ impl EarlyCalls {
     }
 }
 
-impl Traffic<'_> {
+impl Traffic {
     pub(crate) fn keep_early_call(&mut self, call: &SignedCall, next: Nonce) -> Result<(), Rejection> {
         let early = Early::new(call, self.router.ledger.running + EARLY_LIFETIME);
         let Turn { cell, client, .. } = early.turn;
@@ -105,7 +105,8 @@ impl Traffic<'_> {
         }
 
         let ticket = self.ticket();
-        let bytes = self.state.write(&numbered(layout::early_calls(cell.tenant), ticket), &(early.expiry, call));
+        let bytes =
+            self.state.write(&numbered(layout::early_calls(cell.tenant), ticket), &(early.expiry, call));
         self.charge_row(cell.tenant, bytes);
         self.router.early.entry(cell.tenant).or_default().insert(ticket, early);
         Ok(())

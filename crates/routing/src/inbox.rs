@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
-use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::CellId;
+use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_state::State;
 
 use crate::account::GasEstimate;
@@ -36,7 +36,8 @@ impl CellRow {
     }
 
     fn is_congested(&self) -> bool {
-        self.stored() >= CELL_CONGESTED_MESSAGES || self.message_gas.times(self.stored()) >= CELL_CONGESTED_GAS
+        self.stored() >= CELL_CONGESTED_MESSAGES
+            || self.message_gas.times(self.stored()) >= CELL_CONGESTED_GAS
     }
 }
 
@@ -84,13 +85,14 @@ impl Backlogs {
     }
 
     fn update(&mut self, cell: CellId, row: &CellRow) {
-        for (set, belongs) in [(&mut self.cells, row.stored() > 0), (&mut self.congested, row.is_congested())] {
+        for (set, belongs) in [(&mut self.cells, row.stored() > 0), (&mut self.congested, row.is_congested())]
+        {
             _ = if belongs { set.insert(cell) } else { set.remove(&cell) };
         }
     }
 }
 
-impl Traffic<'_> {
+impl Traffic {
     /// `None` if this subnet has no such cell.
     pub fn open_cell(&mut self, id: CellId) -> Option<Slot> {
         if let Some(slot) = self.slots.get(&id) {
@@ -198,7 +200,9 @@ impl Traffic<'_> {
         let cell = &mut self.cells[slot.0];
         cell.gas_used += gas;
         cell.row.message_gas.note(gas);
-        self.usage_mut(self.id(slot).tenant).message_gas.note(gas);
+        let usage = self.usage_mut(self.id(slot).tenant);
+        usage.message_gas.note(gas);
+        usage.peak_gas = usage.peak_gas.max(gas);
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.

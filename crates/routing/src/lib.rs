@@ -4,6 +4,8 @@
 //! each finalized block it opens a [`Traffic`], from which execution takes messages and to which it gives
 //! what they send. Comments cite the numbered rules of `docs/routing.md`.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod account;
 pub mod bounds;
 mod early;

@@ -21,13 +21,6 @@ pub enum Body {
     Timer { handler: String, args: Vec<u8> },
 }
 
-impl Body {
-    /// Whether this continues work that some cell has already committed to.
-    pub fn is_later_step(&self) -> bool {
-        matches!(self, Self::Call { .. } | Self::Answer { .. })
-    }
-}
-
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Replied(Vec<u8>),
@@ -51,12 +44,12 @@ pub struct Request {
     pub to: CellId,
     pub method: String,
     pub args: Vec<u8>,
-    /// The caller's handler for the answer. If it is empty, the answer is passed on as it is.
+    /// The caller's handler for the answer. If it is empty, the answer only frees the call's room.
     pub handler: String,
     pub context: Vec<u8>,
 }
 
-/// The duty to answer. It cannot be cloned, which is why no call is answered twice (rule M3).
+/// The duty to answer. It cannot be cloned, so no call is answered twice (rule M3).
 ///
 /// The default owes nothing to anybody: it is how a `send` or a timer starts.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -8,7 +8,7 @@ use crate::bounds::{CELL_INBOX_MAX, LOOKUP_GAS, ROW_GAS, TENANT_INBOX_MAX};
 use crate::layout::{Rows, row_bytes};
 use crate::{Body, Message, Slot, Traffic, WayBack};
 
-impl Traffic<'_> {
+impl Traffic {
     /// The call's signature must have been checked. Nothing else about it is trusted.
     pub fn take_call(&mut self, call: &SignedCall) {
         // Not charged to the tenant, or a faulty maker could spend its share by replaying old calls.

@@ -55,7 +55,7 @@ impl Outcomes {
     }
 }
 
-impl Traffic<'_> {
+impl Traffic {
     /// Rule O2. In order of acceptance, calls that came through one replica lie side by side.
     pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
         let Outcomes { new, late, .. } = &mut self.outcomes;
@@ -109,7 +109,8 @@ pub fn outcomes_in(state: &mut State) -> Vec<(CallId, Height, u32, bool)> {
     let mut found = Vec::new();
     state.read_all(keys::outcomes(), |key, OutcomeChunk { outcomes, .. }| {
         if let Some((height, chunk)) = keys::parse_outcome_chunk(key) {
-            let entry = |outcome: Outcome| (outcome.call, height, chunk, outcome.verdict != Verdict::Accepted);
+            let entry =
+                |outcome: Outcome| (outcome.call, height, chunk, outcome.verdict != Verdict::Accepted);
             found.extend(outcomes.into_iter().map(entry));
         }
     });

@@ -66,8 +66,13 @@ pub fn inspect(Parcel(proof): &Parcel, here: SubnetId) -> Result<ParcelSpan, Bad
     if witness.root() != header.root {
         return Err(BadParcel::WrongRoot);
     }
-    let contents = Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadParcel::NotForUs)?;
-    Ok(ParcelSpan { source: header.subnet, slices: contents.last_run(), acknowledges: contents.head.received })
+    let contents =
+        Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadParcel::NotForUs)?;
+    Ok(ParcelSpan {
+        source: header.subnet,
+        slices: contents.last_run(),
+        acknowledges: contents.head.received,
+    })
 }
 
 /// What a witness shows of the stream to one subnet.

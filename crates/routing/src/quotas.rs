@@ -38,7 +38,7 @@ impl Unanswered {
     }
 }
 
-impl Traffic<'_> {
+impl Traffic {
     /// Whether the cell may start a chain with a call to that subnet.
     pub fn has_room(&self, slot: Slot, subnet: SubnetId) -> bool {
         let (cell, subnet) = (&self.cells[slot.0], self.router.destination(subnet));
@@ -46,6 +46,7 @@ impl Traffic<'_> {
             let quotas = &account.terms.quotas;
             cell.row.unanswered.has_room(subnet, quotas.cell_calls_in_flight)
                 && account.usage.unanswered.has_room(subnet, quotas.calls_in_flight)
+                && account.can_store_for_new_chain()
         })
     }
 

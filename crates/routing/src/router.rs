@@ -45,11 +45,12 @@ impl Router {
         });
         let (mut accounts, mut early) = (BTreeMap::new(), BTreeMap::new());
         for (id, terms) in tenants {
-            accounts.insert(id, Account { terms, usage: state.read(&layout::usage(id)).unwrap_or_default() });
+            accounts.insert(id, Account::new(terms, state.read(&layout::usage(id)).unwrap_or_default()));
             early.insert(id, EarlyCalls::load(state, id));
         }
         let streams = (0..=u16::MAX).take(subnets).map(SubnetId);
-        let streams = streams.filter_map(|peer| Some((peer, state.read(&layout::stream_head(peer))?))).collect();
+        let streams =
+            streams.filter_map(|peer| Some((peer, state.read(&layout::stream_head(peer))?))).collect();
         let ledger = state.read(&layout::ledger()).unwrap_or_default();
         let backlogs = Backlogs::load(state);
         Self { here, subnets, ledger, accounts, early, backlogs, streams, deduplicates: true }

@@ -41,7 +41,7 @@ impl Outbox {
     }
 }
 
-impl Traffic<'_> {
+impl Traffic {
     /// The parcel's certificate, and its witness's root, must have been checked. It may still be old, out of
     /// order, or meant for another subnet.
     pub fn take_parcel(&mut self, Parcel(proof): &Parcel) {

@@ -20,9 +20,10 @@ use crate::{Account, Answer, Body, Message, Request, Router, Slot, Usage, WayBac
 /// How many of a block's busiest cells are reported.
 const BUSIEST_CELLS: usize = 8;
 
-pub struct Traffic<'a> {
-    pub state: &'a mut State,
-    pub(crate) router: &'a mut Router,
+/// Owns the state and the router until it is closed, because a sandbox cannot hold what is borrowed.
+pub struct Traffic {
+    pub state: State,
+    pub(crate) router: Router,
     pub(crate) height: Height,
     pub(crate) cells: Vec<OpenCell>,
     pub(crate) slots: BTreeMap<CellId, Slot>,
@@ -46,8 +47,8 @@ pub struct Routed {
     pub busiest: Vec<(CellId, u64)>,
 }
 
-impl<'a> Traffic<'a> {
-    pub fn open(router: &'a mut Router, state: &'a mut State, block: &Block) -> Self {
+impl Traffic {
+    pub fn open(mut router: Router, state: State, block: &Block) -> Self {
         let ledger = &mut router.ledger;
         ledger.running = ledger.running + block.time.since(ledger.time).min(RUNNING_STEP_MAX);
         ledger.time = ledger.time.max(block.time);
@@ -66,7 +67,7 @@ impl<'a> Traffic<'a> {
     }
 
     pub fn router(&self) -> &Router {
-        self.router
+        &self.router
     }
 
     pub fn height(&self) -> Height {
@@ -89,7 +90,7 @@ impl<'a> Traffic<'a> {
         if let Some(account) = self.router.accounts.get_mut(&id) {
             account.terms = terms;
         } else {
-            self.router.accounts.insert(id, Account { terms, usage: Usage::default() });
+            self.router.accounts.insert(id, Account::new(terms, Usage::default()));
             self.create_cell(CellId::manager(self.router.here, id), Hash::default());
         }
     }
@@ -189,7 +190,7 @@ impl<'a> Traffic<'a> {
     }
 
     /// Writes all that was kept in memory during the block. The caller commits.
-    pub fn close(mut self) -> Routed {
+    pub fn close(mut self) -> (Router, State, Routed) {
         let ran = self.cells.iter().filter(|cell| cell.messages_run > 0);
         let mut busiest: Vec<_> = ran.map(|cell| (cell.id, cell.messages_run)).collect();
         let messages = busiest.iter().map(|(_, messages)| messages).sum();
@@ -210,7 +211,8 @@ impl<'a> Traffic<'a> {
             }
         }
         self.state.write(&layout::ledger(), &self.router.ledger);
-        Routed { outcomes, turned_away: self.turned_away, gas_used: self.gas_used, messages, busiest }
+        let Self { router, state, turned_away, gas_used, .. } = self;
+        (router, state, Routed { outcomes, turned_away, gas_used, messages, busiest })
     }
 }
 

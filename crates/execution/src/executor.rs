@@ -1,0 +1,157 @@
+//! From one finalized block to the next state, in the order that `docs/routing.md` gives.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tess_crypto::{Hash, PublicKey};
+use tess_protocol::api::Rejection;
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::manager::{Quotas, Tenant};
+use tess_protocol::{Block, CallId, CellId, FinalizedBlock, Height, Network, SubnetId, TenantId, Time, keys};
+use tess_routing::layout::Rows;
+use tess_routing::{Routed, Router, StreamHead, Traffic};
+use tess_state::State;
+
+use crate::runner::Runner;
+use crate::sandbox::Sandbox;
+use crate::world::World;
+use crate::{draws, scheduler, timers};
+
+/// Executes one subnet's blocks. The result depends on the state and the block alone.
+pub struct Executor {
+    network: Arc<Network>,
+    subnet: SubnetId,
+    sandbox: Sandbox<Box<World>>,
+    /// Absent until it has been read from the state, and after a block that failed.
+    router: Option<Router>,
+    deduplicates: bool,
+}
+
+/// What the rest of a replica needs to know about a state.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// The block that the state is the result of.
+    pub block: Block,
+    /// With their owners. The operator is always among them.
+    pub tenants: Vec<(TenantId, PublicKey)>,
+    /// A subnet that is left out has the default head.
+    pub streams: Vec<(SubnetId, StreamHead)>,
+    /// So much is waiting for these that ingress should refuse more.
+    pub congested: Vec<CellId>,
+    pub congested_tenants: Vec<TenantId>,
+    /// Some inbox is not empty, so another block with gas is wanted.
+    pub has_backlog: bool,
+    pub next_timer: Option<Time>,
+    /// The height whose [`tess_protocol::Draw`] is wanted. No other may be signed.
+    pub draw_wanted: Option<Height>,
+    /// The outcomes of lower heights have been pruned.
+    pub outcomes_from: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    pub root: Hash,
+    pub summary: Summary,
+    /// Each outcome's call, its chunk at this height, and whether it is the last verdict.
+    pub outcomes: Vec<(CallId, u32, bool)>,
+    /// Includes early calls of past blocks that have been dropped, and second copies of calls that have
+    /// outcomes, even in this block.
+    pub turned_away: Vec<(CallId, Rejection)>,
+    pub gas_used: u64,
+    pub messages: u64,
+    /// The few cells that ran most messages in this block, and how many.
+    pub busiest: Vec<(CellId, u64)>,
+}
+
+impl Executor {
+    pub fn new(network: Arc<Network>, subnet: SubnetId, module_cache: Option<PathBuf>) -> Self {
+        Self { network, subnet, sandbox: Sandbox::new(module_cache), router: None, deduplicates: true }
+    }
+
+    /// Runs a stream's slices as often as they come, so that a test can show that it would notice.
+    #[doc(hidden)]
+    pub fn stop_deduplicating(&mut self) {
+        self.deduplicates = false;
+    }
+
+    /// Forgets all that was remembered of the state. Call it after opening or replacing one.
+    pub fn summary(&mut self, state: &mut State) -> Summary {
+        let router = self.load_router(state);
+        let block = state.read(&keys::last_block()).unwrap_or_default();
+        let summary = self.summarize(&router, state, block);
+        self.router = Some(router);
+        summary
+    }
+
+    /// Applies the next block, and commits the state with the block's height as its version.
+    ///
+    /// Signatures, certificates and parcels' roots must have been checked. Only a failed state is an error.
+    pub fn execute(
+        &mut self,
+        state: &mut State,
+        finalized: &FinalizedBlock,
+    ) -> Result<Executed, tess_state::Error> {
+        let block = &finalized.block;
+        let mut router = self.router.take().unwrap_or_else(|| self.load_router(state));
+        if !self.deduplicates {
+            router.stop_deduplicating();
+        }
+        let mut traffic = Traffic::open(router, std::mem::replace(state, State::in_memory()), block);
+        self.take_input(&mut traffic, finalized);
+        let mut runner = Runner::new(&mut self.sandbox, traffic);
+        scheduler::spend(&mut runner, block.payload.gas.min(BLOCK_GAS_MAX));
+
+        let (router, returned, routed) = runner.into_traffic().close();
+        *state = returned;
+        state.write(&keys::last_block(), block);
+        let summary = self.summarize(&router, state, block.clone());
+        let root = state.commit(block.height.0)?;
+        self.router = Some(router);
+        let Routed { outcomes, turned_away, gas_used, messages, busiest } = routed;
+        Ok(Executed { root, summary, outcomes, turned_away, gas_used, messages, busiest })
+    }
+
+    /// Work that is under way goes into the inboxes ahead of new work.
+    fn take_input(&self, traffic: &mut Traffic, FinalizedBlock { batches, .. }: &FinalizedBlock) {
+        if traffic.router().account(TenantId::OPERATOR).is_none() {
+            let (name, owner) = ("operator".into(), self.network.operator);
+            traffic.admit_tenant(TenantId::OPERATOR, Tenant { name, owner, quotas: Quotas::default() });
+        }
+        for parcel in batches.iter().flat_map(|batch| batch.parcels()) {
+            traffic.take_parcel(parcel);
+        }
+        for draw in batches.iter().flat_map(|batch| batch.draws()) {
+            draws::take(traffic, draw);
+        }
+        timers::release_due(traffic);
+        for call in batches.iter().flat_map(|batch| batch.calls()) {
+            traffic.take_call(call);
+        }
+    }
+
+    fn load_router(&self, state: &mut State) -> Router {
+        Router::load(state, self.subnet, self.network.subnets.len())
+    }
+
+    fn summarize(&self, router: &Router, state: &mut State, block: Block) -> Summary {
+        let mut tenants: Vec<_> = router.accounts().map(|(id, account)| (id, account.terms.owner)).collect();
+        if tenants.is_empty() {
+            tenants.push((TenantId::OPERATOR, self.network.operator));
+        }
+        Summary {
+            block,
+            congested_tenants: tenants
+                .iter()
+                .map(|(id, _)| *id)
+                .filter(|id| router.is_congested(*id))
+                .collect(),
+            tenants,
+            streams: router.streams().collect(),
+            congested: router.congested_cells().collect(),
+            has_backlog: router.has_backlog(),
+            next_timer: router.accounts().filter_map(|(_, account)| account.usage.next_timer).min(),
+            draw_wanted: draws::wanted(state),
+            outcomes_from: router.outcomes_from(),
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The built-in cell through which a tenant deploys modules, and creates and upgrades cells.
+
+use borsh::BorshDeserialize;
+use tess_crypto::Hash;
+use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
+use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, RANDOM, UPGRADE, Upgrade};
+use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, keys};
+use tess_routing::layout::row_bytes;
+use tess_routing::{Answer, Body, Slot, WayBack};
+
+use crate::draws;
+use crate::runner::{Runner, Task};
+use crate::sandbox::{self, Ending, Entry};
+use crate::world::storage_is_full;
+
+const MANAGER_GAS: u64 = 20_000;
+const VALIDATED_BYTE_GAS: u64 = 20;
+/// Paid at deployment, because when a replica really compiles a module depends on its caches.
+const COMPILED_BYTE_GAS: u64 = 1_000;
+/// What a cell's own row counts for in its tenant's storage.
+const CELL_ROW_BYTES: u64 = 128;
+
+impl Runner<'_> {
+    pub(crate) fn manage(&mut self, slot: Slot, body: &Body, way_back: WayBack) {
+        let tenant = self.traffic().id(slot).tenant;
+        self.traffic().charge(tenant, MANAGER_GAS);
+        let answer = match body {
+            // Routing lets no client through but the owner.
+            Body::Client(call) => self.obey(call),
+            Body::Call { from, method, .. } if method == RANDOM && from.tenant == tenant => {
+                return draws::ask(self.traffic(), slot, way_back);
+            }
+            _ => Err(Failure::UnknownMethod),
+        };
+        self.traffic().answer(slot, way_back, answer.unwrap_or_else(Answer::Failed));
+    }
+
+    fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
+        match call.method() {
+            ADMIT if call.cell().tenant == TenantId::OPERATOR => self.admit(arguments(call)?),
+            ADMIT => Err(invalid("only the operator admits tenants")),
+            DEPLOY => self.deploy(call.cell().tenant, call.args()),
+            CREATE => self.create(call, arguments(call)?),
+            UPGRADE => self.upgrade(call, arguments(call)?),
+            _ => Err(Failure::UnknownMethod),
+        }
+    }
+
+    fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
+        check_name(&tenant.name)?;
+        self.traffic().admit_tenant(id, tenant);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
+        let traffic = self.traffic();
+        traffic.charge(tenant, wasm.len() as u64 * VALIDATED_BYTE_GAS);
+        let module = Hash::of(wasm);
+        let key = keys::module(tenant, &module);
+        if traffic.state.get(&key).is_none() {
+            sandbox::validate(wasm).map_err(|error| Failure::Invalid(error.to_string()))?;
+            let account = traffic.account(tenant);
+            if !account.can_store(row_bytes(&key, wasm)) {
+                return Err(storage_is_full());
+            }
+            account.usage.storage_bytes += row_bytes(&key, wasm);
+            traffic.charge(tenant, wasm.len() as u64 * COMPILED_BYTE_GAS);
+            traffic.state.put(&key, wasm);
+        }
+        Ok(Answer::Replied(module.0.to_vec()))
+    }
+
+    fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
+        let Create { number, name, module, args } = create;
+        let cell = CellId { number, ..call.cell() };
+        let traffic = self.traffic();
+        if traffic.open_cell(cell).is_some() {
+            return Err(invalid(format!("there is a cell {cell} already")));
+        }
+        let name_key =
+            name.map(|name| check_name(&name).map(|()| keys::cell_name(cell.tenant, &name))).transpose()?;
+        if name_key.as_ref().is_some_and(|key| traffic.state.get(key).is_some()) {
+            return Err(invalid("the tenant has a cell of that name already"));
+        }
+        let number_bytes = number.to_le_bytes();
+        let bytes = CELL_ROW_BYTES + name_key.as_ref().map_or(0, |key| row_bytes(key, &number_bytes));
+        let account = traffic.account(cell.tenant);
+        if account.usage.cells >= account.terms.quotas.cells {
+            return Err(Failure::OverQuota(format!(
+                "the tenant may have {} cells",
+                account.terms.quotas.cells
+            )));
+        }
+        if !account.can_store(bytes) {
+            return Err(storage_is_full());
+        }
+        let task = self.preparation(call, module, Entry::Init, &args)?;
+
+        let slot = self.traffic().create_cell(cell, module);
+        self.traffic().usage_mut(cell.tenant).storage_bytes += bytes;
+        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));
+        let traffic = self.traffic();
+        if matches!(answer, Answer::Replied(_)) {
+            traffic.usage_mut(cell.tenant).cells += 1;
+            if let Some(key) = name_key {
+                traffic.state.put(&key, &number_bytes);
+            }
+        } else {
+            traffic.usage_mut(cell.tenant).storage_bytes -= bytes;
+            traffic.discard_cell(slot);
+        }
+        Ok(answer)
+    }
+
+    /// Only the module's hash changes, so the cell's store, inbox, timers and calls in flight are untouched.
+    fn upgrade(&mut self, call: &SignedCall, upgrade: Upgrade) -> Result<Answer, Failure> {
+        let Upgrade { number, module, args } = upgrade;
+        let cell = CellId { number, ..call.cell() };
+        if cell.is_manager() {
+            return Err(invalid("a manager cannot be upgraded"));
+        }
+        let slot = self.traffic().open_cell(cell).ok_or(Failure::UnknownCell)?;
+        let task = self.preparation(call, module, Entry::Upgrade, &args)?;
+        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));
+        if matches!(answer, Answer::Replied(_)) {
+            self.traffic().row_mut(slot).summary.module = module;
+        }
+        Ok(answer)
+    }
+
+    /// The module's `init` or `upgrade`, if it has one.
+    fn preparation<'a>(
+        &mut self,
+        call: &SignedCall,
+        module: Hash,
+        entry: Entry<'a>,
+        args: &'a [u8],
+    ) -> Result<Option<Task<'a>>, Failure> {
+        let tenant = call.cell().tenant;
+        if args.len() > INIT_ARGS_BYTES_MAX {
+            return Err(invalid(format!(
+                "the arguments may have {INIT_ARGS_BYTES_MAX} bytes, not {}",
+                args.len()
+            )));
+        }
+        if self.traffic().state.get(&keys::module(tenant, &module)).is_none() {
+            return Err(invalid(format!("the tenant has not deployed module {module} on this subnet")));
+        }
+        let task = Task { module, entry, args, caller: Caller::Client(call.sender()) };
+        Ok(self.has_entry(tenant, module, entry)?.then_some(task))
+    }
+
+    /// Any ending but a reply undoes it: the code that a refusal's writes were meant for will never run.
+    fn prepare(&mut self, slot: Slot, task: Task) -> Answer {
+        let cell_existed = task.entry != Entry::Init;
+        let answer = match self.invoke(slot, task) {
+            Ending::Reply(reply) => Answer::Replied(reply),
+            Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
+            Ending::Forward(_) => Answer::Failed(invalid("`init` and `upgrade` may send, but not forward")),
+            Ending::Failed(failure) => Answer::Failed(failure),
+        };
+        let (world, succeeded) = (self.world(), matches!(answer, Answer::Replied(_)));
+        if succeeded {
+            world.commit()
+        } else {
+            world.undo()
+        }
+        if succeeded || cell_existed {
+            world.keep_logs();
+        }
+        answer
+    }
+}
+
+fn arguments<T: BorshDeserialize>(call: &SignedCall) -> Result<T, Failure> {
+    decode(call.args()).map_err(|_| invalid(format!("those are not the arguments of `{}`", call.method())))
+}
+
+fn check_name(name: &str) -> Result<(), Failure> {
+    match name.len() {
+        1..=NAME_BYTES_MAX => Ok(()),
+        len => Err(invalid(format!("a name has 1 to {NAME_BYTES_MAX} bytes, not {len}"))),
+    }
+}
+
+fn invalid(why: impl Into<String>) -> Failure {
+    Failure::Invalid(why.into())
+}

@@ -1,0 +1,148 @@
+//! Shares a block's gas between tenants, and each tenant's part between its cells.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use tess_protocol::{CellId, TenantId};
+use tess_routing::{Account, Router, Slot, Traffic};
+
+use crate::runner::Runner;
+
+/// A cell's turn ends with the message that takes it past this.
+const TURN_GAS: u64 = 250_000;
+
+/// Runs messages until there are none left, or no gas.
+pub(crate) fn spend(runner: &mut Runner, gas: u64) {
+    // Rule G1. Routing has been paid first, but a flood of calls must not keep the cells from running them.
+    let gas_max = gas.max(runner.traffic().gas_used() + gas.div_ceil(2));
+    let mut scheduler = Scheduler::with_backlogs(runner.traffic());
+
+    while runner.traffic().gas_used() < gas_max
+        && let Some(slot) = scheduler.begin_turn(runner.traffic())
+    {
+        let turn_end = gas_max.min(runner.traffic().gas_used() + TURN_GAS);
+        while runner.traffic().gas_used() < turn_end
+            && let Some(message) = runner.traffic().take(slot)
+        {
+            runner.run(slot, message);
+        }
+        scheduler.end_turn(runner.traffic(), slot);
+    }
+}
+
+#[derive(Default)]
+struct Scheduler {
+    lines: BTreeMap<TenantId, Line>,
+    /// The tenants with work, least strained first (rule G2).
+    ready: BinaryHeap<Reverse<(u64, TenantId)>>,
+    /// Some tenant has run all that it had, so its replies are only waiting for the block to end.
+    someone_is_waiting: bool,
+    /// Breaks ties between cells: first come, first served.
+    arrivals: u64,
+}
+
+/// One tenant's cells that have work. Each is either ahead in the lap, or in the heap, or running.
+#[derive(Default)]
+struct Line {
+    lap: Lap,
+    /// By the gas that they have had in this block.
+    cells: BinaryHeap<Reverse<(u64, u64, Slot)>>,
+    has_had_a_turn: bool,
+}
+
+impl Line {
+    fn is_empty(&self) -> bool {
+        self.lap.next.is_none() && self.cells.is_empty()
+    }
+}
+
+impl Scheduler {
+    fn with_backlogs(traffic: &mut Traffic) -> Self {
+        let mut scheduler = Self::default();
+        let router = traffic.router();
+        let laps = router.accounts().map(|(id, account)| Lap::after(router, id, account.usage.last_served));
+        let laps: Vec<_> = laps.filter_map(|lap| Some((lap.next?.tenant, lap))).collect();
+        for (tenant, lap) in laps {
+            scheduler.lines.insert(tenant, Line { lap, ..Line::default() });
+            scheduler.ready.push(Reverse((traffic.account(tenant).strain(), tenant)));
+        }
+        scheduler
+    }
+
+    fn begin_turn(&mut self, traffic: &mut Traffic) -> Option<Slot> {
+        self.list_woken(traffic, None);
+        loop {
+            let Reverse((strain, tenant)) = self.ready.pop()?;
+            let line = self.lines.get_mut(&tenant)?;
+            // Rule G3. What routing charged it must not by itself cost a tenant its turn.
+            let is_owed_a_turn = !line.has_had_a_turn && traffic.account(tenant).began_rested;
+            if self.someone_is_waiting && strain >= Account::FULL_STRAIN && !is_owed_a_turn {
+                continue;
+            }
+            line.has_had_a_turn = true;
+            let Some(cell) = line.lap.advance(traffic.router()) else {
+                return line.cells.pop().map(|Reverse((_, _, slot))| slot);
+            };
+            traffic.usage_mut(tenant).last_served = cell.number;
+            return traffic.open_cell(cell);
+        }
+    }
+
+    fn end_turn(&mut self, traffic: &mut Traffic, slot: Slot) {
+        let tenant = traffic.id(slot).tenant;
+        self.list_woken(traffic, Some(tenant));
+        if traffic.end_turn(slot) {
+            self.list(traffic, slot);
+        }
+        if self.lines.get(&tenant).is_none_or(Line::is_empty) {
+            self.someone_is_waiting = true;
+        } else {
+            self.ready.push(Reverse((traffic.account(tenant).strain(), tenant)));
+        }
+    }
+
+    fn list_woken(&mut self, traffic: &mut Traffic, running: Option<TenantId>) {
+        while let Some(slot) = traffic.next_woken() {
+            let tenant = traffic.id(slot).tenant;
+            if self.list(traffic, slot) && running != Some(tenant) {
+                self.ready.push(Reverse((traffic.account(tenant).strain(), tenant)));
+            }
+        }
+    }
+
+    /// Returns whether the cell's tenant had no work before.
+    fn list(&mut self, traffic: &Traffic, slot: Slot) -> bool {
+        let line = self.lines.entry(traffic.id(slot).tenant).or_default();
+        let was_empty = line.is_empty();
+        self.arrivals += 1;
+        line.cells.push(Reverse((traffic.gas_of(slot), self.arrivals, slot)));
+        was_empty
+    }
+}
+
+/// One pass over a tenant's cells that earlier blocks left with work. It starts where the last block's
+/// stopped, so none starves, and costs nothing for the cells that it does not reach.
+#[derive(Default)]
+struct Lap {
+    next: Option<CellId>,
+    /// The number at which the lap ends, once it has wrapped round.
+    last: u32,
+}
+
+impl Lap {
+    fn after(router: &Router, tenant: TenantId, last: u32) -> Self {
+        let above = last.checked_add(1).and_then(|from| router.first_backlog(tenant, from..=u32::MAX));
+        Self { next: above.or_else(|| router.first_backlog(tenant, 0..=last)), last }
+    }
+
+    fn advance(&mut self, router: &Router) -> Option<CellId> {
+        let cell = self.next?;
+        let up_to = |end| router.first_backlog(cell.tenant, cell.number.checked_add(1)?..=end);
+        self.next = if cell.number > self.last {
+            up_to(u32::MAX).or_else(|| router.first_backlog(cell.tenant, 0..=self.last))
+        } else {
+            up_to(self.last)
+        };
+        Some(cell)
+    }
+}

@@ -1,0 +1,204 @@
+//! What a running handler sees, and how what it did is kept or undone.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{Failure, SubnetId};
+use tess_routing::layout::row_bytes;
+use tess_routing::{Request, Slot, Traffic, WayBack};
+
+use crate::sandbox::{Continuation, Host, Outgoing, Timer};
+use crate::{logs, timers};
+
+/// Lasts for a whole block, so that its buffers do.
+///
+/// Writes go straight to the state and are undone from a journal, since most handlers commit, and most that
+/// refuse have written nothing. Sends and timers are held back until the end.
+pub(crate) struct World {
+    pub(crate) traffic: Traffic,
+    running: Option<Running>,
+    /// The cell's prefix, followed by the key last asked for.
+    key: Vec<u8>,
+    /// For each write, where its key and the value that it replaced are in `journal_bytes`.
+    journal: Vec<(Range<usize>, Option<Range<usize>>)>,
+    journal_bytes: Vec<u8>,
+    sends: Vec<Request>,
+    timers: Vec<Timer>,
+    lines: VecDeque<String>,
+}
+
+struct Running {
+    slot: Slot,
+    prefix_len: usize,
+    may_overdraw: bool,
+    added_bytes: i64,
+}
+
+impl World {
+    pub(crate) fn new(traffic: Traffic) -> Self {
+        Self {
+            traffic,
+            running: None,
+            key: Vec::new(),
+            journal: Vec::new(),
+            journal_bytes: Vec::new(),
+            sends: Vec::new(),
+            timers: Vec::new(),
+            lines: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn begin(&mut self, slot: Slot, may_overdraw: bool) {
+        self.key.clear();
+        self.key.extend(keys::cell_data(self.traffic.id(slot), &[]));
+        self.running = Some(Running { slot, prefix_len: self.key.len(), may_overdraw, added_bytes: 0 });
+        self.journal.clear();
+        self.journal_bytes.clear();
+        self.lines.clear();
+    }
+
+    /// What the handler's sends will cost once it commits.
+    pub(crate) fn postage(&mut self) -> u64 {
+        let slot = self.running().slot;
+        self.sends.iter().map(|request| self.traffic.postage(slot, request)).sum()
+    }
+
+    pub(crate) fn commit(&mut self) {
+        let Running { slot, added_bytes, .. } = *self.running();
+        let usage = self.traffic.usage_mut(self.traffic.id(slot).tenant);
+        usage.storage_bytes = usage.storage_bytes.saturating_add_signed(added_bytes);
+        for request in self.sends.drain(..) {
+            self.traffic.call(slot, request, WayBack::default());
+        }
+        for timer in self.timers.drain(..) {
+            timers::set(&mut self.traffic, slot, timer);
+        }
+    }
+
+    pub(crate) fn undo(&mut self) {
+        let slot = self.running().slot;
+        for (key, old) in self.journal.drain(..).rev() {
+            let key = &self.journal_bytes[key];
+            match old {
+                Some(old) => self.traffic.state.put(key, &self.journal_bytes[old]),
+                None => self.traffic.state.delete(key),
+            }
+        }
+        for request in self.sends.drain(..) {
+            self.traffic.vacate(slot, request.to.subnet);
+        }
+        self.timers.clear();
+    }
+
+    /// Whatever the ending: the lines before a trap are the ones most wanted.
+    pub(crate) fn keep_logs(&mut self) {
+        let slot = self.running().slot;
+        for line in self.lines.drain(..) {
+            logs::append(&mut self.traffic, slot, line);
+        }
+    }
+
+    fn running(&mut self) -> &mut Running {
+        self.running.as_mut().expect("a handler has begun")
+    }
+
+    fn point_at(&mut self, key: &[u8]) {
+        let prefix_len = self.running().prefix_len;
+        self.key.truncate(prefix_len);
+        self.key.extend_from_slice(key);
+    }
+
+    /// Notes what is under the key pointed at, and returns the storage that it takes.
+    fn journal_old_value(&mut self) -> u64 {
+        let mut note = |bytes: &[u8]| {
+            self.journal_bytes.extend_from_slice(bytes);
+            self.journal_bytes.len() - bytes.len()..self.journal_bytes.len()
+        };
+        let old = self.traffic.state.get(&self.key);
+        self.journal.push((note(&self.key), old.map(note)));
+        old.map_or(0, |old| row_bytes(&self.key, old))
+    }
+
+    /// Rule Q5. A tenant over its quota may still do whatever does not make it grow.
+    fn resize(&mut self, before: u64, after: u64) -> Result<(), Failure> {
+        self.running().added_bytes += after as i64 - before as i64;
+        let Running { slot, may_overdraw, added_bytes, .. } = *self.running();
+        if after <= before || added_bytes <= 0 {
+            return Ok(());
+        }
+        let account = self.traffic.account(self.traffic.id(slot).tenant);
+        let added = added_bytes as u64;
+        let fits = if may_overdraw { account.can_store_later(added) } else { account.can_store(added) };
+        if fits { Ok(()) } else { Err(storage_is_full()) }
+    }
+}
+
+pub(crate) fn storage_is_full() -> Failure {
+    Failure::OverQuota("the tenant's storage is full".into())
+}
+
+impl Host for Box<World> {
+    fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        self.point_at(key);
+        self.traffic.state.get(&self.key)
+    }
+
+    fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
+        self.point_at(from);
+        let prefix_len = self.running().prefix_len;
+        let end = KeyRange::under(self.key[..prefix_len].to_vec()).end;
+        self.traffic.state.next(&self.key, &end).map(|(key, value)| (&key[prefix_len..], value))
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {
+        self.point_at(key);
+        let before = self.journal_old_value();
+        self.resize(before, row_bytes(&self.key, value))?;
+        self.traffic.state.put(&self.key, value);
+        Ok(())
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.point_at(key);
+        let before = self.journal_old_value();
+        self.running().added_bytes -= before as i64;
+        self.traffic.state.delete(&self.key);
+    }
+
+    fn send(&mut self, call: Outgoing) -> bool {
+        let has_room = self.has_room(call.to.subnet);
+        if has_room {
+            let slot = self.running().slot;
+            self.traffic.occupy(slot, call.to.subnet);
+            self.sends.push(call.into());
+        }
+        has_room
+    }
+
+    fn has_room(&mut self, subnet: SubnetId) -> bool {
+        let slot = self.running().slot;
+        self.traffic.has_room(slot, subnet)
+    }
+
+    fn set_timer(&mut self, timer: Timer) -> Result<(), Failure> {
+        self.resize(0, timers::storage_bytes(&timer.handler, &timer.args))?;
+        self.timers.push(timer);
+        Ok(())
+    }
+
+    fn log(&mut self, text: &str) {
+        if self.lines.len() as u64 == logs::LINES_MAX {
+            self.lines.pop_front();
+        }
+        self.lines.push_back(text.into());
+    }
+}
+
+impl From<Outgoing> for Request {
+    fn from(Outgoing { to, method, args, then }: Outgoing) -> Self {
+        let (handler, context) =
+            then.map(|Continuation { handler, context }| (handler, context)).unwrap_or_default();
+        Self { to, method, args, handler, context }
+    }
+}
