@@ -26,7 +26,7 @@ impl Draw {
 }
 
 /// Input to a subnet, gathered and spread by one node. Blocks name batches by hash.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Batch {
     id: BatchId,
     bytes: Bytes,

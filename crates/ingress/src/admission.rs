@@ -1,0 +1,126 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tess_protocol::{SignedCall, TenantId, Time};
+
+use crate::allowance::Allowance;
+use crate::usage::Usage;
+
+/// Clients are classed by the logarithm of their recent calls: 0 to 2, 3 to 6, 7 to 14, and so on.
+const CLASSES: usize = 7;
+const QUEUE_BYTES_MAX: usize = 4 << 20;
+/// A call that has waited this long is better told so, for another replica may have room.
+const WAIT_MAX: Duration = Duration::from_millis(400);
+
+/// The calls that wait for a place in one of this node's batches. `T` says whom to tell what became of each.
+///
+/// Tenants take turns by bytes. Within a tenant the clients who have called least go first, and all but the
+/// lightest share an allowance that shrinks when the node is short of CPU.
+pub struct Admission<T> {
+    tenants: BTreeMap<TenantId, Queue<T>>,
+    usage: Usage,
+    heavy: Allowance,
+}
+
+struct Queue<T> {
+    classes: [VecDeque<Waiting<T>>; CLASSES],
+    bytes: usize,
+}
+
+struct Waiting<T> {
+    call: SignedCall,
+    from: T,
+    since: Time,
+}
+
+impl<T> Admission<T> {
+    pub fn new(seed: u64) -> Self {
+        Self { tenants: BTreeMap::new(), usage: Usage::new(seed), heavy: Allowance::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tenants.is_empty()
+    }
+
+    pub fn offer(&mut self, now: Time, call: SignedCall, from: T) {
+        let doublings = (u32::from(self.usage.of(&call.sender())) + 1).ilog2() as usize;
+        let class = doublings.saturating_sub(1).min(CLASSES - 1);
+        let queue = self.tenants.entry(call.cell().tenant).or_insert_with(Queue::new);
+        queue.bytes += call.bytes().len();
+        queue.classes[class].push_back(Waiting { call, from, since: now });
+    }
+
+    /// Counts calls whose signatures are good against their senders, whichever replica admitted them.
+    pub fn observe(&mut self, calls: &[SignedCall]) {
+        calls.iter().for_each(|call| self.usage.count(&call.sender()));
+    }
+
+    /// To be told after each block whether executing it took much longer than its gas accounts for.
+    pub fn review(&mut self, now: Time, strained: bool) {
+        self.heavy.review(now, strained);
+        self.usage.age(now);
+    }
+
+    /// The calls for the next batch. Only a call that goes alone may be larger than `bytes_max`.
+    pub fn take(&mut self, now: Time, bytes_max: usize) -> Vec<(SignedCall, T)> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        let mut turns: Vec<_> = self.tenants.values_mut().map(|queue| (0, queue)).collect();
+        while let Some(turn) = (0..turns.len()).min_by_key(|turn| turns[*turn].0) {
+            let (given, queue) = &mut turns[turn];
+            let fits = |size| taken.is_empty() || bytes + size <= bytes_max;
+            match queue.pop_lightest(|class, size| fits(size) && (class == 0 || self.heavy.spend(now))) {
+                Some(waiting) => {
+                    *given += waiting.call.bytes().len();
+                    bytes += waiting.call.bytes().len();
+                    taken.push((waiting.call, waiting.from));
+                }
+                None => drop(turns.swap_remove(turn)),
+            }
+        }
+        self.tenants.retain(|_, queue| queue.bytes > 0);
+        taken
+    }
+
+    /// Gives up on the calls that have waited too long, and on those that overflow the queue: the heaviest
+    /// clients of the tenant with most waiting.
+    pub fn shed(&mut self, now: Time) -> Vec<(SignedCall, T)> {
+        let mut shed = Vec::new();
+        for queue in self.tenants.values_mut() {
+            queue.expire(now - WAIT_MAX, &mut shed);
+        }
+        while self.tenants.values().map(|queue| queue.bytes).sum::<usize>() > QUEUE_BYTES_MAX {
+            let longest = self.tenants.values_mut().max_by_key(|queue| queue.bytes);
+            shed.extend(longest.and_then(Queue::pop_heaviest));
+        }
+        self.tenants.retain(|_, queue| queue.bytes > 0);
+        shed.into_iter().map(|waiting| (waiting.call, waiting.from)).collect()
+    }
+}
+
+impl<T> Queue<T> {
+    fn new() -> Self {
+        Self { classes: Default::default(), bytes: 0 }
+    }
+
+    fn pop_lightest(&mut self, allowed: impl FnOnce(usize, usize) -> bool) -> Option<Waiting<T>> {
+        let (class, calls) = self.classes.iter_mut().enumerate().find(|(_, calls)| !calls.is_empty())?;
+        let waiting = calls.pop_front_if(|waiting| allowed(class, waiting.call.bytes().len()))?;
+        self.bytes -= waiting.call.bytes().len();
+        Some(waiting)
+    }
+
+    fn pop_heaviest(&mut self) -> Option<Waiting<T>> {
+        let waiting = self.classes.iter_mut().rev().find_map(VecDeque::pop_back)?;
+        self.bytes -= waiting.call.bytes().len();
+        Some(waiting)
+    }
+
+    fn expire(&mut self, before: Time, expired: &mut Vec<Waiting<T>>) {
+        for calls in &mut self.classes {
+            while let Some(waiting) = calls.pop_front_if(|waiting| waiting.since < before) {
+                self.bytes -= waiting.call.bytes().len();
+                expired.push(waiting);
+            }
+        }
+    }
+}

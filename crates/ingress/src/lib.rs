@@ -1,0 +1,16 @@
+//! How calls get into a subnet: who is let in when there is not room for all ([`Admission`]), and how the
+//! batches they are gathered in reach every replica ([`Pool`]). Nothing here knows the order they will run in.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod admission;
+mod allowance;
+mod pool;
+mod recent;
+mod signatures;
+mod usage;
+
+pub use admission::Admission;
+pub use pool::{Holding, Pool};
+pub use recent::{CallMap, RecentCalls, call_map, fingerprint};
+pub use signatures::{all_signed, forged};

@@ -1,0 +1,268 @@
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
+use tess_protocol::{Batch, BatchId, Height, NodeIndex, NodeSet, Time};
+
+/// What one peer may have in the pool that no block of ours names. Past this its oldest batches go.
+const SENDER_BYTES_MAX: usize = 6 << 20;
+const SENDER_BATCHES_MAX: usize = 256;
+/// By then the clients of a batch that was never finalized have sent their calls again.
+const LOOSE_LIFETIME: Duration = Duration::from_secs(20);
+/// A block often overtakes a batch that is already on its way.
+const FETCH_PATIENCE: Duration = Duration::from_millis(30);
+const FETCH_RETRY: Duration = Duration::from_millis(120);
+/// A batch that nobody has asked after for this long belonged to a block that lost.
+const WANT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// The batches that this node holds, and those it is looking for.
+///
+/// A batch is *loose* until a block that this node vouches for, or a finalized one, names it. Loose batches are
+/// bounded for each sender. The others are *kept*, for peers to fetch, until their height is forgotten.
+pub struct Pool {
+    me: NodeIndex,
+    peers: NodeSet,
+    held: BTreeMap<BatchId, Held>,
+    /// For each node, the batches it sent that are not finalized, oldest first.
+    unfinalized: BTreeMap<NodeIndex, VecDeque<BatchId>>,
+    kept: BTreeSet<(Height, BatchId)>,
+    wanted: BTreeMap<BatchId, Want>,
+    unverified: Vec<(NodeIndex, Arc<Batch>)>,
+}
+
+struct Held {
+    batch: Arc<Batch>,
+    since: Time,
+    /// Unknown until the verifier answers.
+    valid: Option<bool>,
+    kept_for: Option<Height>,
+}
+
+struct Want {
+    holders: NodeSet,
+    asked: usize,
+    ask_at: Time,
+    wanted_at: Time,
+    /// Set if a finalized block names it, which vouches for it better than a check would.
+    finalized: bool,
+}
+
+/// Whether this node can vouch for some batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    Verified,
+    /// Some are being fetched or verified.
+    Pending,
+    Invalid,
+}
+
+impl Pool {
+    pub fn new(me: NodeIndex, everyone: NodeSet) -> Self {
+        Self {
+            me,
+            peers: everyone.without(me),
+            held: BTreeMap::new(),
+            unfinalized: BTreeMap::new(),
+            kept: BTreeSet::new(),
+            wanted: BTreeMap::new(),
+            unverified: Vec::new(),
+        }
+    }
+
+    pub fn get(&self, id: BatchId) -> Option<&Arc<Batch>> {
+        self.held.get(&id).map(|held| &held.batch)
+    }
+
+    /// What may be passed on: a peer would hold it against us if it turned out to be invalid.
+    pub fn get_valid(&self, id: BatchId) -> Option<&Arc<Batch>> {
+        self.held.get(&id).filter(|held| held.valid == Some(true)).map(|held| &held.batch)
+    }
+
+    /// A batch that a peer spread, or sent on request.
+    pub fn receive(&mut self, now: Time, from: NodeIndex, batch: Arc<Batch>) {
+        let id = batch.id();
+        if self.held.contains_key(&id) {
+            return;
+        }
+        if self.wanted.remove(&id).is_some_and(|want| want.finalized) {
+            // Not counted against the sender, who may be serving us many blocks.
+            self.hold(now, batch, Some(true));
+        } else {
+            self.unverified.push((from, batch.clone()));
+            self.hold(now, batch, None);
+            self.unfinalized.entry(from).or_default().push_back(id);
+            self.bound(from);
+        }
+    }
+
+    /// A batch of this node's own, which it has checked.
+    pub fn add_own(&mut self, now: Time, batch: Arc<Batch>) {
+        self.unfinalized.entry(self.me).or_default().push_back(batch.id());
+        self.hold(now, batch, Some(true));
+    }
+
+    /// A batch from this node's log.
+    pub fn restore(&mut self, now: Time, height: Height, batch: Arc<Batch>) {
+        let id = batch.id();
+        self.hold(now, batch, Some(true));
+        self.keep(height, id);
+    }
+
+    fn hold(&mut self, now: Time, batch: Arc<Batch>, valid: Option<bool>) {
+        self.held.entry(batch.id()).or_insert(Held { batch, since: now, valid, kept_for: None });
+    }
+
+    /// The batches that have arrived since this was last asked, and their senders, for the verifier.
+    pub fn take_unverified(&mut self) -> Vec<(NodeIndex, Arc<Batch>)> {
+        let mut batches = std::mem::take(&mut self.unverified);
+        batches.retain(|(_, batch)| self.held.get(&batch.id()).is_some_and(|held| held.valid.is_none()));
+        batches
+    }
+
+    pub fn verified(&mut self, id: BatchId, valid: bool) {
+        if let Some(held) = self.held.get_mut(&id) {
+            held.valid.get_or_insert(valid);
+        }
+    }
+
+    /// Whether a block of these batches deserves a vote. Those that are missing will be asked of `holders`.
+    pub fn check(&mut self, now: Time, batches: &[BatchId], holders: NodeSet) -> Holding {
+        let held = || batches.iter().filter_map(|id| self.held.get(id));
+        let bytes: usize = held().map(|held| held.batch.size()).sum();
+        let too_large = batches.len() > BLOCK_BATCHES_MAX || bytes > BLOCK_BYTES_MAX;
+        if too_large || held().any(|held| held.valid == Some(false)) {
+            Holding::Invalid
+        } else if held().filter(|held| held.valid.is_some()).count() == batches.len() {
+            Holding::Verified
+        } else {
+            self.want(now, batches, holders, false);
+            Holding::Pending
+        }
+    }
+
+    /// Takes a finalized block's batches out of the running for later blocks.
+    pub fn retire(&mut self, now: Time, batches: &[BatchId]) {
+        for id in batches {
+            self.held.entry(*id).and_modify(|held| (held.valid, held.since) = (Some(true), now));
+        }
+        self.unfinalized.values_mut().for_each(|sent| sent.retain(|id| !batches.contains(id)));
+    }
+
+    /// A finalized block's batches, once all are here. Those that are missing will be asked of any peer.
+    pub fn gather(&mut self, now: Time, batches: &[BatchId]) -> Option<Vec<Arc<Batch>>> {
+        self.want(now, batches, self.peers, true);
+        batches.iter().map(|id| self.get(*id).cloned()).collect()
+    }
+
+    /// Keeps a batch until `height` is forgotten. Returns it if that is longer than before, for the log.
+    pub fn keep(&mut self, height: Height, id: BatchId) -> Option<Arc<Batch>> {
+        let held = self.held.get_mut(&id).filter(|held| held.kept_for < Some(height))?;
+        if let Some(before) = held.kept_for.replace(height) {
+            self.kept.remove(&(before, id));
+        }
+        self.kept.insert((height, id));
+        Some(held.batch.clone())
+    }
+
+    /// Batches for a new block, apart from those `in_chain`. Senders take turns, so none can crowd out another.
+    pub fn pick(&self, in_chain: &BTreeSet<BatchId>, bytes_max: usize) -> Vec<BatchId> {
+        let mut senders: Vec<_> =
+            self.unfinalized.values().map(|sent| (0, self.candidates(sent, in_chain))).collect();
+        let (mut picked, mut bytes) = (Vec::new(), 0);
+        // One place is left for the maker's own batch of parcels.
+        while picked.len() < BLOCK_BATCHES_MAX - 1
+            && let Some(turn) = (0..senders.len()).min_by_key(|turn| senders[*turn].0)
+        {
+            let (given, candidates) = &mut senders[turn];
+            match candidates.next().filter(|batch| bytes + batch.size() <= bytes_max) {
+                Some(batch) => {
+                    *given += batch.size();
+                    bytes += batch.size();
+                    picked.push(batch.id());
+                }
+                None => drop(senders.swap_remove(turn)),
+            }
+        }
+        picked
+    }
+
+    pub fn has_candidates(&self, in_chain: &BTreeSet<BatchId>) -> bool {
+        self.unfinalized.values().any(|sent| self.candidates(sent, in_chain).next().is_some())
+    }
+
+    /// A batch without calls carries parcels for one maker's block, and is of no use to another.
+    fn candidates<'a>(
+        &'a self,
+        sent: &'a VecDeque<BatchId>,
+        in_chain: &'a BTreeSet<BatchId>,
+    ) -> impl Iterator<Item = &'a Batch> {
+        let fresh = sent.iter().filter(|id| !in_chain.contains(id)).filter_map(|id| self.held.get(id));
+        fresh
+            .filter(|held| held.valid == Some(true) && !held.batch.calls().is_empty())
+            .map(|held| &*held.batch)
+    }
+
+    /// How many of this node's own batches of calls are not finalized, and their bytes.
+    pub fn own_backlog(&self) -> (usize, usize) {
+        let nothing = BTreeSet::new();
+        let own = self.unfinalized.get(&self.me).into_iter().flat_map(|sent| self.candidates(sent, &nothing));
+        own.fold((0, 0), |(count, bytes), batch| (count + 1, bytes + batch.size()))
+    }
+
+    fn want(&mut self, now: Time, batches: &[BatchId], holders: NodeSet, finalized: bool) {
+        for id in batches.iter().filter(|id| !self.held.contains_key(id)) {
+            let fresh = Want { holders, asked: 0, ask_at: now + FETCH_PATIENCE, wanted_at: now, finalized };
+            let want = self.wanted.entry(*id).or_insert(fresh);
+            want.holders = want.holders.union(holders).without(self.me);
+            want.wanted_at = now;
+            want.finalized |= finalized;
+        }
+    }
+
+    /// Whom to ask for what, now. A batch's holders are tried in turn, and more of them at once each time.
+    pub fn fetches(&mut self, now: Time) -> BTreeMap<NodeIndex, Vec<BatchId>> {
+        self.wanted.retain(|_, want| now.since(want.wanted_at) < WANT_LIFETIME);
+        let mut fetches: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (id, want) in self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now) {
+            let at_once = want.asked.clamp(1, 2).min(want.holders.len());
+            // Starting from the hash spreads a long catch-up over all peers.
+            let holders = want.holders.iter().cycle().skip(usize::from(id.0.0[0] % 16) + want.asked % 64);
+            for holder in holders.take(at_once) {
+                fetches.entry(holder).or_default().push(*id);
+            }
+            want.asked += at_once;
+            want.ask_at = now + FETCH_RETRY * want.asked.clamp(1, 4) as u32;
+        }
+        fetches
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.wanted.values().map(|want| want.ask_at).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Drops what was kept for heights below `height`, and loose batches that have grown old.
+    pub fn forget_below(&mut self, now: Time, height: Height) {
+        let later = self.kept.split_off(&(height, BatchId::default()));
+        for (_, id) in std::mem::replace(&mut self.kept, later) {
+            self.held.remove(&id);
+        }
+        self.held.retain(|_, held| held.kept_for.is_some() || now.since(held.since) < LOOSE_LIFETIME);
+        self.unfinalized.values_mut().for_each(|sent| sent.retain(|id| self.held.contains_key(id)));
+    }
+
+    fn bound(&mut self, sender: NodeIndex) {
+        let sent = self.unfinalized.entry(sender).or_default();
+        let size = |held: &BTreeMap<_, Held>, id: &BatchId| held.get(id).map_or(0, |held| held.batch.size());
+        let mut bytes: usize = sent.iter().map(|id| size(&self.held, id)).sum();
+        while (bytes > SENDER_BYTES_MAX || sent.len() > SENDER_BATCHES_MAX)
+            && let Some(oldest) = sent.pop_front()
+        {
+            bytes -= size(&self.held, &oldest);
+            if self.held.get(&oldest).is_some_and(|held| held.kept_for.is_none()) {
+                self.held.remove(&oldest);
+                self.unverified.retain(|(_, batch)| batch.id() != oldest);
+            }
+        }
+    }
+}

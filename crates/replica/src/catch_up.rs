@@ -1,0 +1,139 @@
+//! Deciding that the chain will not bring this replica up to date, and which snapshot will.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_protocol::{Certificate, Height, NodeIndex, NodeSet, SubnetId, Time};
+use tess_state::SnapshotResponse;
+
+use crate::PeerMessage;
+use crate::certifier::Certifier;
+use crate::job::StateTask;
+use crate::ledger::Ledger;
+use crate::outbox::Outbox;
+
+const ASK_PACE: Duration = Duration::from_millis(250);
+/// If no block has come for this long while peers are ahead, they no longer have it.
+const STALL: Duration = Duration::from_secs(1);
+/// Further behind than this, a snapshot is quicker than the blocks.
+const REPLAY_MAX: Duration = Duration::from_secs(20);
+const OFFERS_MAX: usize = 4;
+/// Pieces that wait for the state worker. A download asks for far fewer, so only a flood meets this.
+const PIECES_MAX: usize = 256;
+
+pub(crate) struct CatchUp {
+    subnet: SubnetId,
+    /// What each peer last said it can serve. Checked only when chosen.
+    offers: BTreeMap<NodeIndex, Vec<Certificate>>,
+    ask_at: Time,
+    mode: Mode,
+    /// Counts the states adopted, so that the worker can tell a reminder that crossed with its result.
+    attempt: u64,
+    pieces: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Following,
+    /// The state is of no use, so any snapshot will do.
+    Needy,
+    Fetching(Certificate),
+}
+
+impl CatchUp {
+    pub(crate) fn new(now: Time, subnet: SubnetId) -> Self {
+        Self { subnet, offers: BTreeMap::new(), ask_at: now, mode: Mode::Following, attempt: 0, pieces: 0 }
+    }
+
+    pub(crate) fn is_syncing(&self) -> bool {
+        self.mode != Mode::Following
+    }
+
+    /// The state is wrong, or the snapshot being fetched is gone.
+    pub(crate) fn need_snapshot(&mut self) {
+        self.mode = Mode::Needy;
+    }
+
+    pub(crate) fn finished(&mut self) {
+        self.mode = Mode::Following;
+        self.attempt += 1;
+        self.offers.clear();
+    }
+
+    pub(crate) fn receive_offers(&mut self, from: NodeIndex, mut offers: Vec<Certificate>) {
+        offers.retain(|offer| offer.header.subnet == self.subnet);
+        offers.truncate(OFFERS_MAX);
+        self.offers.insert(from, offers);
+    }
+
+    pub(crate) fn receive_piece(
+        &mut self,
+        now: Time,
+        from: NodeIndex,
+        piece: SnapshotResponse,
+        out: &mut Outbox,
+    ) {
+        if self.is_syncing() && self.pieces < PIECES_MAX {
+            self.pieces += 1;
+            out.state(StateTask::ReceivePiece { now, from, piece });
+        }
+    }
+
+    pub(crate) fn piece_taken(&mut self) {
+        self.pieces -= 1;
+    }
+
+    /// To be called only while the replica is not current.
+    pub(crate) fn poll(&mut self, now: Time, ledger: &Ledger, certifier: &Certifier, out: &mut Outbox) {
+        if now < self.ask_at {
+            return;
+        }
+        self.ask_at = now + ASK_PACE;
+        out.broadcast(PeerMessage::FetchSnapshots);
+
+        let stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= STALL);
+        let target = match self.mode {
+            Mode::Fetching(target) => Some(target),
+            Mode::Needy => self.choose(certifier, |offer| offer.header.height > Height::GENESIS),
+            Mode::Following => self.choose(certifier, |offer| {
+                let far = offer.header.time.since(ledger.executed_time()) > REPLAY_MAX;
+                offer.header.height > ledger.executed_height() && (stalled || far)
+            }),
+        };
+        if let Some(certificate) = target {
+            if self.mode != Mode::Fetching(certificate) {
+                tracing::info!(from = %ledger.executed_height(), to = %certificate.header.height, "fetching a snapshot");
+            }
+            self.mode = Mode::Fetching(certificate);
+            let (attempt, peers) = (self.attempt, self.holders(&certificate));
+            out.state(StateTask::Download { now, attempt, certificate, peers });
+        }
+    }
+
+    /// The newest genuine offer that several peers make, or failing that, any one does. A lone offer comes
+    /// second because a liar could keep making the newest one and never serve it.
+    fn choose(
+        &mut self,
+        certifier: &Certifier,
+        is_useful: impl Fn(&Certificate) -> bool,
+    ) -> Option<Certificate> {
+        loop {
+            let several = self.offers.len().div_ceil(3) + 1;
+            let offers = self.offers.values().flatten().filter(|offer| is_useful(offer));
+            let best =
+                *offers.max_by_key(|offer| (self.holders(offer).len().min(several), offer.header.height))?;
+            if certifier.verifies(&best) {
+                return Some(best);
+            }
+            self.offers.retain(|_, offers| !offers.contains(&best));
+        }
+    }
+
+    fn holders(&self, certificate: &Certificate) -> NodeSet {
+        self.offers.iter().filter(|(_, offers)| offers.contains(certificate)).map(|(peer, _)| *peer).collect()
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.ask_at
+    }
+}

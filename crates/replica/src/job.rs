@@ -1,0 +1,144 @@
+//! The replica's slow work, and what comes of it.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_consensus::{Record, SyncToken};
+use tess_execution::{Executed, Summary};
+use tess_protocol::api::{Response, Tag};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{
+    Batch, CallId, Certificate, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel,
+    SignedCall, Time,
+};
+use tess_routing::ParcelSpan;
+use tess_state::{Checkpoint, SnapshotRequest, SnapshotResponse, Written};
+
+use crate::{ConnectionId, Lane};
+
+/// Work for the [`crate::Worker`] of one lane.
+pub struct Job(pub(crate) Task);
+
+/// A worker's result, for the replica.
+pub struct Done(pub(crate) Report);
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        match self.0 {
+            Task::Log(_) => Lane::Log,
+            Task::Verifier(_) => Lane::Verifier,
+            Task::State(_) => Lane::State,
+            Task::Checkpoint(_) => Lane::Checkpoint,
+        }
+    }
+}
+
+pub(crate) enum Task {
+    Log(LogTask),
+    Verifier(VerifierTask),
+    State(StateTask),
+    Checkpoint(Checkpoint),
+}
+
+/// One record of the log.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Entry {
+    Consensus(Box<Record>),
+    /// A batch that a block at this height names.
+    Batch(Height, Arc<Batch>),
+}
+
+pub(crate) enum LogTask {
+    Append(Vec<Entry>),
+    Sync(SyncToken),
+    PruneBelow(Height),
+}
+
+pub(crate) enum VerifierTask {
+    /// Calls that clients sent to this node.
+    Screen(Vec<(SignedCall, ConnectionId)>),
+    /// Batches that peers sent.
+    Verify(Vec<(NodeIndex, Arc<Batch>)>),
+}
+
+pub(crate) enum StateTask {
+    Execute(FinalizedBlock),
+    /// Prove things under this certificate from now on, and free older versions but the pinned ones.
+    Certified {
+        certificate: Certificate,
+        pinned: Vec<Height>,
+    },
+    Prove(Vec<(ConnectionId, Question)>),
+    Pack {
+        to: NodeId,
+        from_slice: u64,
+    },
+    StartCheckpoint,
+    ContinueCheckpoint(Written),
+    ServePiece(NodeIndex, SnapshotRequest),
+    /// Throw the state away, for it cannot be trusted.
+    Reset,
+    /// Start fetching this state, or turn to it, or just see to it that the fetching goes on.
+    Download {
+        now: Time,
+        attempt: u64,
+        certificate: Certificate,
+        peers: NodeSet,
+    },
+    ReceivePiece {
+        now: Time,
+        from: NodeIndex,
+        piece: SnapshotResponse,
+    },
+}
+
+pub(crate) enum Question {
+    Read(Tag, Vec<KeyRange>),
+    Outcomes(Vec<KeyRange>),
+}
+
+pub(crate) enum Report {
+    Synced(SyncToken),
+    Screened {
+        signed: Vec<(SignedCall, ConnectionId)>,
+        forged: Vec<(SignedCall, ConnectionId)>,
+    },
+    /// For each batch, the spans of its parcels if it is valid.
+    Verified(Vec<(Arc<Batch>, Option<Vec<ParcelSpan>>)>),
+    Executed {
+        header: Header,
+        executed: Box<Executed>,
+        wants_checkpoint: bool,
+    },
+    /// One response for each question, unless the state is being replaced.
+    Proven(Vec<(ConnectionId, Option<Response>)>),
+    /// Parcels, and the slice they end before.
+    Packed {
+        to: NodeId,
+        parcels: Vec<Parcel>,
+        end: u64,
+    },
+    CheckpointPart(Checkpoint),
+    CheckpointWritten(io::Result<Written>),
+    /// With the height that is now durable, unless it came to nothing.
+    CheckpointEnded(Option<Height>),
+    PieceServed(NodeIndex, SnapshotResponse),
+    PiecesWanted(Vec<(NodeIndex, SnapshotRequest)>),
+    PieceTaken,
+    /// No peer is left that serves the state being fetched.
+    Stranded,
+    Downloaded(Box<Restored>),
+    /// The state failed a check.
+    Damaged(String),
+    /// The disk refused a write or a sync.
+    DiskFailed(String),
+}
+
+/// What the replica needs to know of a state that it did not execute itself.
+pub(crate) struct Restored {
+    /// Absent for the empty state.
+    pub(crate) certificate: Option<Certificate>,
+    pub(crate) summary: Summary,
+    pub(crate) outcomes: Vec<(CallId, Height, u32, bool)>,
+}

@@ -1,0 +1,97 @@
+//! The finalized chain on its way to execution.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tess_ingress::Pool;
+use tess_protocol::{Block, FinalizedBlock, Height, Time};
+
+use crate::job::{Entry, StateTask};
+use crate::outbox::Outbox;
+
+/// Few enough that reads get their turn on the state worker during a long replay.
+const EXECUTING_MAX: usize = 4;
+/// How many blocks ahead of execution their batches are fetched.
+const GATHERED_AHEAD: usize = 24;
+
+pub(crate) struct Ledger {
+    /// Executed blocks stay a while, in case the state has to be replaced by an older one.
+    blocks: BTreeMap<Height, Block>,
+    executed: Height,
+    executed_time: Time,
+    /// When each block that is with the state worker was handed over.
+    executing: VecDeque<Time>,
+    /// When the last block came back.
+    progress_at: Time,
+}
+
+impl Ledger {
+    pub(crate) fn new(now: Time) -> Self {
+        Self {
+            blocks: BTreeMap::new(),
+            executed: Height::GENESIS,
+            executed_time: Time::default(),
+            executing: VecDeque::new(),
+            progress_at: now,
+        }
+    }
+
+    pub(crate) fn restart_from(&mut self, now: Time, base: &Block) {
+        (self.executed, self.executed_time, self.progress_at) = (base.height, base.time, now);
+        self.executing.clear();
+    }
+
+    pub(crate) fn executed_height(&self) -> Height {
+        self.executed
+    }
+
+    pub(crate) fn executed_time(&self) -> Time {
+        self.executed_time
+    }
+
+    /// Since when execution has had nothing to do; `None` if it is busy.
+    pub(crate) fn idle_since(&self) -> Option<Time> {
+        self.executing.is_empty().then_some(self.progress_at)
+    }
+
+    pub(crate) fn finalized(&mut self, block: Block) {
+        self.blocks.insert(block.height, block);
+    }
+
+    pub(crate) fn unexecuted(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.range(self.executed.next()..).map(|(_, block)| block)
+    }
+
+    /// Returns how long the block took, not counting its wait behind others.
+    pub(crate) fn executed(&mut self, now: Time, block: &Block) -> Duration {
+        let started = self.executing.pop_front().unwrap_or(now).max(self.progress_at);
+        (self.executed, self.executed_time, self.progress_at) = (block.height, block.time, now);
+        now.since(started)
+    }
+
+    /// Hands over the next blocks whose batches are all here, and has the pool look for those of the rest.
+    pub(crate) fn poll(&mut self, now: Time, pool: &mut Pool, out: &mut Outbox) {
+        let next = |executing: usize| self.executed.plus(executing as u64).next();
+        for (height, block) in self.blocks.range(next(self.executing.len())..).take(GATHERED_AHEAD) {
+            if let Some(batches) = pool.gather(now, &block.payload.batches)
+                && *height == next(self.executing.len())
+                && self.executing.len() < EXECUTING_MAX
+            {
+                keep_batches(block, pool, out);
+                self.executing.push_back(now);
+                out.state(StateTask::Execute(FinalizedBlock { block: block.clone(), batches }));
+            }
+        }
+    }
+
+    pub(crate) fn forget_below(&mut self, height: Height) {
+        self.blocks = self.blocks.split_off(&height);
+    }
+}
+
+/// Keeps a block's batches for peers to fetch, and writes to the log those that are not in it yet.
+pub(crate) fn keep_batches(block: &Block, pool: &mut Pool, out: &mut Outbox) {
+    for batch in block.payload.batches.iter().filter_map(|id| pool.keep(block.height, *id)) {
+        out.append(Entry::Batch(block.height, batch));
+    }
+}

@@ -1,0 +1,88 @@
+//! One replica: the layers joined, with what lies between them (certification, streams, catch-up).
+//!
+//! It is a state machine without sockets, clocks or threads. [`open`] gives a shell the [`Replica`], to drive
+//! through [`Core`], and the [`Worker`]s that do its slow work.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod catch_up;
+mod certifier;
+mod courier;
+mod desk;
+mod draws;
+mod intake;
+mod job;
+mod ledger;
+mod mailroom;
+mod message;
+mod outbox;
+mod outcome_index;
+mod replica;
+mod retention;
+mod shell;
+mod status;
+mod supply;
+mod workers;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tess_disk::{Disk, Log};
+use tess_protocol::{Identity, Network, Time, decode};
+
+pub use job::{Done, Job};
+pub use message::{HeaderShare, PeerMessage};
+pub use replica::Replica;
+pub use shell::{ConnectionId, Core, Effect, Input, Lane, Worker};
+pub use tess_consensus::Timing;
+
+use workers::{CheckpointWorker, LogWorker, StateWorker, VerifierWorker};
+
+pub struct Config {
+    pub network: Arc<Network>,
+    pub identity: Identity,
+    /// How much of the state to keep in memory. The rest stays on disk.
+    pub memory_budget_bytes: usize,
+    /// Where compiled modules are kept, and shared with other nodes of this machine.
+    pub module_cache: Option<PathBuf>,
+    pub timing: Timing,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("these keys are not those of a node in the network file")]
+    Stranger,
+    #[error("the network file holds a bad threshold key: {0}")]
+    Key(#[from] tess_crypto::threshold::Error),
+    #[error(transparent)]
+    Log(#[from] tess_disk::OpenError),
+    #[error(transparent)]
+    State(#[from] tess_state::Error),
+}
+
+pub type Workers = Vec<(Lane, Box<dyn Worker>)>;
+
+/// Starts a replica from whatever its disk holds, be that current, old, damaged or nothing.
+pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, Workers), OpenError> {
+    let Config { network, identity, .. } = &config;
+    let listed =
+        network.member(identity.node).is_some_and(|member| member.voting == identity.voting.public());
+    if identity.network != network.id || !listed {
+        return Err(OpenError::Stranger);
+    }
+
+    let (log, recovered) = Log::open(disk.clone())?;
+    if recovered.damaged {
+        tracing::warn!("the log is damaged; what it lost will be fetched from peers");
+    }
+    let entries = recovered.records.iter().filter_map(|record| decode(record).ok()).collect();
+    let (state, restored) = StateWorker::open(&config, disk)?;
+
+    let workers: Workers = vec![
+        (Lane::Log, Box::new(LogWorker::new(log))),
+        (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet))),
+        (Lane::State, Box::new(state)),
+        (Lane::Checkpoint, Box::new(CheckpointWorker)),
+    ];
+    Ok((Replica::new(config, restored, entries, now)?, workers))
+}

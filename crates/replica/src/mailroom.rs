@@ -1,0 +1,241 @@
+//! The receiving end of the streams: parcels wait here for this node's turn as maker.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_protocol::{BatchId, Network, NodeId, NodeIndex, NodeSet, Parcel, SubnetId, Time};
+use tess_routing::{ParcelSpan, StreamHead};
+
+use crate::PeerMessage;
+use crate::courier::{LEASE, partner};
+use crate::outbox::Outbox;
+use crate::workers::SubnetKeys;
+
+/// What is held from one lane. Past this parcels are dropped, to be sent again once these are acknowledged.
+const LANE_BYTES_MAX: usize = 2 << 20;
+const LANE_PARCELS_MAX: usize = 64;
+/// How long a node that was subscribed to has, to prove itself.
+const TRIAL: Duration = Duration::from_millis(400);
+
+pub(crate) struct Mailroom {
+    network: Arc<Network>,
+    me: NodeId,
+    keys: SubnetKeys,
+    sources: BTreeMap<SubnetId, Source>,
+    /// What the batches in the pool carry.
+    carried: BTreeMap<BatchId, Vec<ParcelSpan>>,
+}
+
+#[derive(Default)]
+struct Source {
+    executed: Progress,
+    lanes: BTreeMap<NodeIndex, Lane>,
+    /// Nodes that have sent a parcel with a false certificate.
+    liars: NodeSet,
+    subscription: Option<Subscription>,
+}
+
+/// How far a stream has got, in each direction.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    received: u64,
+    acknowledged: u64,
+}
+
+#[derive(Default)]
+struct Lane {
+    parcels: VecDeque<(ParcelSpan, Parcel)>,
+    /// The end of the furthest parcel that it has brought.
+    end: u64,
+}
+
+struct Subscription {
+    node: NodeIndex,
+    since: Time,
+    renewed_at: Time,
+}
+
+impl Progress {
+    fn is_advanced_by(&self, span: &ParcelSpan) -> bool {
+        span.slices.contains(&self.received) || span.acknowledges > self.acknowledged
+    }
+
+    fn advance(&mut self, span: &ParcelSpan) {
+        if span.slices.contains(&self.received) {
+            self.received = span.slices.end;
+        }
+        self.acknowledged = self.acknowledged.max(span.acknowledges);
+    }
+}
+
+impl Mailroom {
+    pub(crate) fn new(network: Arc<Network>, me: NodeId) -> Self {
+        let keys = SubnetKeys::new(network.clone());
+        Self { network, me, keys, sources: BTreeMap::new(), carried: BTreeMap::new() }
+    }
+
+    /// Returns whether the parcel only repeats slices that have been taken. Its certificate is left unchecked
+    /// until it is needed, which for most parcels is never.
+    pub(crate) fn receive(&mut self, from: NodeId, parcel: Parcel) -> bool {
+        let Ok(span) = tess_routing::inspect(&parcel, self.me.subnet) else { return false };
+        let source = self.sources.entry(from.subnet).or_default();
+        if span.source != from.subnet || source.liars.contains(from.index) {
+            return false;
+        }
+        let repeats = !span.slices.is_empty() && span.slices.end <= source.executed.received;
+
+        let lane = source.lanes.entry(from.index).or_default();
+        lane.end = lane.end.max(span.slices.end);
+        let bytes: usize = lane.parcels.iter().map(|(_, parcel)| parcel.0.witness.len()).sum();
+        if bytes >= LANE_BYTES_MAX || lane.parcels.len() >= LANE_PARCELS_MAX {
+            if !source.executed.is_advanced_by(&span) {
+                return repeats;
+            }
+            // Those held all lie past a gap, and this one fills it.
+            lane.parcels.pop_back();
+        }
+        let place = lane.parcels.partition_point(|(held, _)| held.slices.start <= span.slices.start);
+        lane.parcels.insert(place, (span, parcel));
+        repeats
+    }
+
+    pub(crate) fn note_carried(&mut self, batch: BatchId, spans: Vec<ParcelSpan>) {
+        if !spans.is_empty() {
+            self.carried.insert(batch, spans);
+        }
+    }
+
+    pub(crate) fn retain_carried(&mut self, is_held: impl Fn(BatchId) -> bool) {
+        self.carried.retain(|batch, _| is_held(*batch));
+    }
+
+    pub(crate) fn executed(
+        &mut self,
+        now: Time,
+        heads: &[(SubnetId, StreamHead)],
+        current: bool,
+        out: &mut Outbox,
+    ) {
+        for (subnet, head) in heads {
+            let source = self.sources.entry(*subnet).or_default();
+            let advanced = head.received > source.executed.received;
+            source.executed = Progress { received: head.received, acknowledged: head.acknowledged };
+            for lane in source.lanes.values_mut() {
+                let is_spent = |span: &ParcelSpan| span.slices.is_empty() || span.slices.end <= head.received;
+                lane.parcels.retain(|(span, _)| !is_spent(span) || span.acknowledges > head.acknowledged);
+            }
+
+            let nodes = self.network.subnet(*subnet).map_or(1, |subnet| subnet.members.len() as u8);
+            let partner = partner(&self.network, self.me.index, *subnet);
+            if advanced
+                && current
+                && let Some(index) = source.node_to_subscribe_to(now, partner, nodes)
+            {
+                out.send_abroad(NodeId { subnet: *subnet, index }, PeerMessage::Subscribe(head.received));
+            }
+        }
+    }
+
+    /// Whether a block on top of `chain` (its batches not yet executed, in order) could bring new messages.
+    pub(crate) fn has_messages(&self, chain: &[BatchId]) -> bool {
+        let progress = self.progress_after(chain);
+        let brings =
+            |(span, _): &(ParcelSpan, Parcel)| span.slices.contains(&progress[&span.source].received);
+        self.sources.values().flat_map(Source::parcels).any(brings)
+    }
+
+    /// Rule L2. The parcels that take each stream on from where `chain` leaves it. Sources take turns, from
+    /// one that changes with `turn`, so that none is always cut off by `bytes_max`.
+    pub(crate) fn pick(
+        &mut self,
+        chain: &[BatchId],
+        turn: usize,
+        bytes_max: usize,
+    ) -> Vec<(ParcelSpan, Parcel)> {
+        loop {
+            let picked = self.pick_unchecked(chain, turn, bytes_max);
+            if self.keys.certify_all(picked.iter().map(|(_, _, parcel)| &parcel.0.certificate)) {
+                return picked.into_iter().map(|(_, span, parcel)| (span, parcel)).collect();
+            }
+            for (lane, span, parcel) in picked {
+                if let Some(source) = self.sources.get_mut(&span.source)
+                    && !source.liars.contains(lane)
+                    && !self.keys.certify_all([&parcel.0.certificate])
+                {
+                    tracing::warn!(subnet = %span.source, node = %lane, "a parcel bears a false certificate");
+                    source.liars.insert(lane);
+                    source.lanes.remove(&lane);
+                }
+            }
+        }
+    }
+
+    fn pick_unchecked(
+        &self,
+        chain: &[BatchId],
+        turn: usize,
+        bytes_max: usize,
+    ) -> Vec<(NodeIndex, ParcelSpan, Parcel)> {
+        let mut waiting: VecDeque<_> = self.progress_after(chain).into_iter().collect();
+        waiting.rotate_left(turn % waiting.len().max(1));
+        let (mut picked, mut bytes) = (Vec::new(), 0);
+        while let Some((subnet, mut progress)) = waiting.pop_front() {
+            let lanes = self.sources[&subnet].lanes.iter();
+            let held = lanes.flat_map(|(node, lane)| lane.parcels.iter().map(move |held| (*node, held)));
+            let best =
+                held.filter(|(_, (span, _))| progress.is_advanced_by(span)).max_by_key(|(_, (span, _))| {
+                    (span.slices.contains(&progress.received).then_some(span.slices.end), span.acknowledges)
+                });
+            if let Some((node, (span, parcel))) = best
+                && bytes + parcel.0.witness.len() <= bytes_max
+            {
+                bytes += parcel.0.witness.len() + size_of::<Parcel>();
+                progress.advance(span);
+                picked.push((node, span.clone(), parcel.clone()));
+                waiting.push_back((subnet, progress));
+            }
+        }
+        picked
+    }
+
+    fn progress_after(&self, chain: &[BatchId]) -> BTreeMap<SubnetId, Progress> {
+        let mut progress: BTreeMap<_, _> =
+            self.sources.iter().map(|(id, source)| (*id, source.executed)).collect();
+        for span in chain.iter().filter_map(|batch| self.carried.get(batch)).flatten() {
+            progress.entry(span.source).and_modify(|progress| progress.advance(span));
+        }
+        progress
+    }
+}
+
+impl Source {
+    fn parcels(&self) -> impl Iterator<Item = &(ParcelSpan, Parcel)> {
+        self.lanes.values().flat_map(|lane| &lane.parcels)
+    }
+
+    /// Rule L3. If other makers have brought slices that the standing lane has not, it is failing. Keep another
+    /// beside it, moving on from each that fails too.
+    fn node_to_subscribe_to(&mut self, now: Time, partner: NodeIndex, nodes: u8) -> Option<NodeIndex> {
+        let keeps_up = |node| self.lanes.get(&node).is_some_and(|lane| lane.end >= self.executed.received);
+        if keeps_up(partner) {
+            return None;
+        }
+        match &mut self.subscription {
+            Some(subscription) if keeps_up(subscription.node) || now.since(subscription.since) < TRIAL => {
+                let due = now.since(subscription.renewed_at) >= LEASE / 2;
+                due.then(|| {
+                    subscription.renewed_at = now;
+                    subscription.node
+                })
+            }
+            subscription => {
+                // A stride of several, because neighbours in the network file often share a machine.
+                let last = subscription.as_ref().map_or(partner, |subscription| subscription.node);
+                let node = NodeIndex((last.0 + 3) % nodes);
+                *subscription = Some(Subscription { node, since: now, renewed_at: now });
+                Some(node)
+            }
+        }
+    }
+}

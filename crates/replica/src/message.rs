@@ -1,0 +1,45 @@
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::threshold::Share;
+use tess_protocol::{Batch, BatchId, Certificate, Header, Height, Parcel};
+use tess_state::{SnapshotRequest, SnapshotResponse};
+
+/// All that nodes say to each other. Only the last two cross between subnets.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Consensus(tess_consensus::Message),
+
+    Batch(Arc<Batch>),
+    FetchBatches(Vec<BatchId>),
+
+    HeaderShare(HeaderShare),
+    /// The sender has waited too long for shares on this height.
+    FetchCertificate(Height),
+    Certificate(Certificate),
+    DrawShare(Height, Share),
+
+    FetchSnapshots,
+    /// The certified states that the sender can serve.
+    Snapshots(Vec<Certificate>),
+    FetchPiece(SnapshotRequest),
+    Piece(SnapshotResponse),
+
+    Parcel(Parcel),
+    /// Asks for a while for the stream to the sender's subnet, from this slice on.
+    Subscribe(u64),
+}
+
+/// One replica's part of a certificate.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HeaderShare {
+    pub header: Header,
+    pub share: Share,
+}
+
+impl PeerMessage {
+    /// Whether the other messages should be allowed to overtake this one.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Piece(_))
+    }
+}

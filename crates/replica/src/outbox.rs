@@ -1,0 +1,91 @@
+use tess_protocol::api::{Rejection, Response};
+use tess_protocol::{CallId, NodeId, NodeIndex, NodeSet, SubnetId};
+
+use crate::job::{Entry, LogTask, StateTask, Task, VerifierTask};
+use crate::{ConnectionId, Effect, Job, PeerMessage};
+
+/// Gathers the effects of one poll.
+pub(crate) struct Outbox {
+    subnet: SubnetId,
+    peers: NodeSet,
+    effects: Vec<Effect>,
+    /// Held back until a sync needs them, to spare the log worker a wake-up.
+    entries: Vec<Entry>,
+}
+
+/// A node that follows without voting asks for no syncs, and must not hoard entries meanwhile.
+const ENTRIES_HELD_MAX: usize = 128;
+
+impl Outbox {
+    pub(crate) fn new(me: NodeId, everyone: NodeSet) -> Self {
+        Self {
+            subnet: me.subnet,
+            peers: everyone.without(me.index),
+            effects: Vec::new(),
+            entries: Vec::new(),
+        }
+    }
+
+    pub(crate) fn take(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    pub(crate) fn send(&mut self, to: NodeSet, message: PeerMessage) {
+        if !to.is_empty() {
+            self.effects.push(Effect::Send { subnet: self.subnet, to, message });
+        }
+    }
+
+    pub(crate) fn tell(&mut self, peer: NodeIndex, message: PeerMessage) {
+        self.send(NodeSet::only(peer), message);
+    }
+
+    pub(crate) fn broadcast(&mut self, message: PeerMessage) {
+        self.send(self.peers, message);
+    }
+
+    pub(crate) fn send_abroad(&mut self, to: NodeId, message: PeerMessage) {
+        self.effects.push(Effect::Send { subnet: to.subnet, to: NodeSet::only(to.index), message });
+    }
+
+    pub(crate) fn respond(&mut self, connection: ConnectionId, response: Response) {
+        self.effects.push(Effect::Respond(connection, response));
+    }
+
+    pub(crate) fn reject(&mut self, connection: ConnectionId, call: CallId, why: Rejection) {
+        self.respond(connection, Response::NotAccepted(call, why));
+    }
+
+    pub(crate) fn append(&mut self, entry: Entry) {
+        self.entries.push(entry);
+        if self.entries.len() >= ENTRIES_HELD_MAX {
+            self.release_entries();
+        }
+    }
+
+    pub(crate) fn log(&mut self, task: LogTask) {
+        self.release_entries();
+        self.work(Task::Log(task));
+    }
+
+    fn release_entries(&mut self) {
+        let entries = std::mem::take(&mut self.entries);
+        self.work(Task::Log(LogTask::Append(entries)));
+    }
+
+    pub(crate) fn verifier(&mut self, task: VerifierTask) {
+        self.work(Task::Verifier(task));
+    }
+
+    pub(crate) fn state(&mut self, task: StateTask) {
+        self.work(Task::State(task));
+    }
+
+    pub(crate) fn work(&mut self, task: Task) {
+        self.effects.push(Effect::Work(Job(task)));
+    }
+
+    pub(crate) fn halt(&mut self, why: String) {
+        self.effects.push(Effect::Halt(why));
+    }
+}

@@ -1,0 +1,60 @@
+//! What a replica needs of the shell around it, be that a real process or the simulator.
+
+use tess_protocol::api::{Request, Response, Status};
+use tess_protocol::{NodeId, NodeSet, SubnetId, Time};
+
+use crate::{Done, Job, PeerMessage};
+
+/// A replica as its shell sees it. `now` is the wall clock, and never goes back.
+pub trait Core {
+    /// Cheap. Feed in everything that is ready, then poll once.
+    fn handle(&mut self, now: Time, input: Input);
+
+    /// Acts on the inputs so far, and on the time.
+    fn poll(&mut self, now: Time) -> Vec<Effect>;
+
+    /// When to poll again, if no input comes sooner.
+    fn deadline(&self) -> Time;
+
+    fn status(&self, now: Time) -> Status;
+}
+
+pub enum Input {
+    /// The link has proven who sent it, and nothing more.
+    Peer(NodeId, PeerMessage),
+    Requests(ConnectionId, Vec<Request>),
+    Closed(ConnectionId),
+    Done(Done),
+}
+
+pub enum Effect {
+    /// Never to the node itself. A link may lose messages, but should keep their order.
+    Send {
+        subnet: SubnetId,
+        to: NodeSet,
+        message: PeerMessage,
+    },
+    Respond(ConnectionId, Response),
+    Work(Job),
+    /// The replica can vouch for nothing more. Show the reason and stop.
+    Halt(String),
+}
+
+/// One client connection. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Which worker a job is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Log,
+    Verifier,
+    State,
+    Checkpoint,
+}
+
+/// Does a replica's slow work, beside it. The replica bounds how many jobs it has out.
+pub trait Worker: Send {
+    /// Takes all the jobs that wait in its lane, in order, and may block.
+    fn run(&mut self, jobs: Vec<Job>) -> Vec<Done>;
+}

@@ -1,0 +1,93 @@
+//! What goes into this node's blocks, and whether another's block deserves its vote.
+
+use std::collections::BTreeSet;
+
+use tess_consensus::{Payloads, Validity};
+use tess_ingress::Holding;
+use tess_protocol::limits::{BATCH_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX, PARCEL_BYTES_MAX};
+use tess_protocol::{Batch, BatchId, Block, Draw, NodeSet, Payload, Time};
+
+use crate::draws::Draws;
+use crate::intake::Intake;
+use crate::ledger::Ledger;
+use crate::mailroom::Mailroom;
+use crate::outbox::Outbox;
+
+/// With more finalized heights than this waiting for a quorum to execute them, blocks shrink.
+const LAG_TOLERATED: u64 = 2;
+/// With more than this, they are empty.
+const LAG_MAX: u64 = 6;
+
+pub(crate) struct Supply<'a> {
+    pub(crate) intake: &'a mut Intake,
+    pub(crate) mailroom: &'a mut Mailroom,
+    pub(crate) draws: &'a Draws,
+    pub(crate) ledger: &'a Ledger,
+    pub(crate) out: &'a mut Outbox,
+    /// How far a quorum's execution is behind finalization.
+    pub(crate) lag: u64,
+    /// Whether messages or timers wait in the state for a block to run in.
+    pub(crate) state_has_work: bool,
+}
+
+impl Payloads for Supply<'_> {
+    fn has_work(&self, unfinalized: &[&Block]) -> bool {
+        let chain = self.unexecuted_batches(unfinalized);
+        self.state_has_work
+            || self.intake.pool.has_candidates(&chain.iter().copied().collect())
+            || self.mailroom.has_messages(&chain)
+            || !self.new_draws(&chain).is_empty()
+    }
+
+    /// Rule H4. When execution lags, blocks shrink; votes are never held back.
+    fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload {
+        if self.lag > LAG_MAX {
+            return Payload::default();
+        }
+        let halvings = self.lag.saturating_sub(LAG_TOLERATED).div_ceil(2);
+        let chain = self.unexecuted_batches(unfinalized);
+
+        // Streams go first: they finish calls that were accepted already.
+        let parcel_bytes_max = ((BATCH_BYTES_MAX * 3 / 4) >> halvings).max(2 * PARCEL_BYTES_MAX);
+        let (spans, parcels): (Vec<_>, Vec<_>) =
+            self.mailroom.pick(&chain, now.0 as usize, parcel_bytes_max).into_iter().unzip();
+        let draws = self.new_draws(&chain);
+        let (mut batches, mut bytes_max) = (Vec::new(), (BLOCK_BYTES_MAX >> halvings).max(BATCH_BYTES_MAX));
+        if !parcels.is_empty() || !draws.is_empty() {
+            let batch = Batch::seal(self.intake.salt(), &[], &parcels, &draws);
+            bytes_max -= batch.size();
+            batches.push(batch.id());
+            self.mailroom.note_carried(batch.id(), spans);
+            self.intake.spread(now, batch, self.out);
+        }
+
+        batches.extend(self.intake.pool.pick(&chain.into_iter().collect(), bytes_max));
+        Payload { batches, gas: BLOCK_GAS_MAX >> halvings }
+    }
+
+    fn check(&mut self, now: Time, payload: &Payload, holders: NodeSet) -> Validity {
+        match self.intake.pool.check(now, &payload.batches, holders) {
+            Holding::Verified => Validity::Valid,
+            Holding::Pending => Validity::Pending,
+            Holding::Invalid => Validity::Invalid,
+        }
+    }
+}
+
+impl Supply<'_> {
+    fn unexecuted_batches(&self, unfinalized: &[&Block]) -> Vec<BatchId> {
+        let blocks = self.ledger.unexecuted().chain(unfinalized.iter().copied());
+        blocks.flat_map(|block| &block.payload.batches).copied().collect()
+    }
+
+    fn new_draws(&self, chain: &[BatchId]) -> Vec<Draw> {
+        let mut draws: Vec<Draw> = self.draws.ready().collect();
+        if !draws.is_empty() {
+            let batches = chain.iter().filter_map(|id| self.intake.pool.get(*id));
+            let carried: BTreeSet<_> =
+                batches.flat_map(|batch| batch.draws()).map(|draw| draw.height).collect();
+            draws.retain(|draw| !carried.contains(&draw.height));
+        }
+        draws
+    }
+}

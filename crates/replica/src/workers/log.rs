@@ -1,0 +1,62 @@
+use std::io;
+
+use tess_consensus::SyncToken;
+use tess_disk::Log;
+use tess_protocol::encode;
+
+use crate::job::{Entry, LogTask, Report, Task};
+use crate::{Done, Job, Worker};
+
+/// A node that follows without voting asks for no syncs, so one is made when this much has gathered.
+const UNSYNCED_BYTES_MAX: usize = 4 << 20;
+
+pub(crate) struct LogWorker {
+    log: Log,
+    unsynced_bytes: usize,
+}
+
+impl LogWorker {
+    pub(crate) fn new(log: Log) -> Self {
+        Self { log, unsynced_bytes: 0 }
+    }
+
+    /// One sync serves all the jobs that ask for one. Returns the last of those.
+    fn write(&mut self, jobs: Vec<Job>) -> io::Result<Option<SyncToken>> {
+        let (mut sync, mut prune) = (None, None);
+        for job in jobs {
+            match job.0 {
+                Task::Log(LogTask::Append(entries)) => entries.iter().for_each(|entry| self.append(entry)),
+                Task::Log(LogTask::Sync(token)) => sync = Some(token),
+                Task::Log(LogTask::PruneBelow(height)) => prune = Some(height),
+                _ => {}
+            }
+        }
+        if sync.is_some() || self.unsynced_bytes >= UNSYNCED_BYTES_MAX {
+            self.log.sync()?;
+            self.unsynced_bytes = 0;
+        }
+        if let Some(height) = prune {
+            self.log.prune(height.0)?;
+        }
+        Ok(sync)
+    }
+
+    fn append(&mut self, entry: &Entry) {
+        let height = match entry {
+            Entry::Consensus(record) => record.height(),
+            Entry::Batch(height, _) => *height,
+        };
+        let record = encode(entry);
+        self.unsynced_bytes += record.len();
+        self.log.append(height.0, &record);
+    }
+}
+
+impl Worker for LogWorker {
+    fn run(&mut self, jobs: Vec<Job>) -> Vec<Done> {
+        match self.write(jobs) {
+            Ok(synced) => synced.map(|token| Done(Report::Synced(token))).into_iter().collect(),
+            Err(error) => vec![Done(Report::DiskFailed(format!("could not write the log: {error}")))],
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! The four workers. Each ignores jobs of another lane, which no shell gives it.
+
+mod checkpoint;
+mod log;
+mod state;
+mod verifier;
+
+pub(crate) use checkpoint::CheckpointWorker;
+pub(crate) use log::LogWorker;
+pub(crate) use state::StateWorker;
+pub(crate) use verifier::{SubnetKeys, VerifierWorker};
