@@ -51,7 +51,7 @@ pub trait Payloads {
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload;
 
     /// Asked at every poll for as long as the answer is [`Validity::Pending`]. `holders` have voted for the payload,
-    /// so the honest ones among them have what it names.
+    /// so the honest ones among them have what it names. What is fetched for a check should count as work from then on.
     fn check(&mut self, now: Time, payload: &Payload, holders: NodeSet) -> Validity;
 }
 

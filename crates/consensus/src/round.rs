@@ -28,6 +28,10 @@ impl Round {
         self.candidates.iter().find(|candidate| candidate.hash == hash)
     }
 
+    pub(crate) fn candidate_mut(&mut self, hash: BlockHash) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.hash == hash)
+    }
+
     pub(crate) fn made_by(&self, maker: NodeIndex) -> impl Iterator<Item = &Candidate> {
         self.candidates.iter().filter(move |candidate| candidate.proposal.block.maker == maker)
     }

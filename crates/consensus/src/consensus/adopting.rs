@@ -39,11 +39,14 @@ impl Consensus {
 
     pub(super) fn on_chain(&mut self, from: NodeIndex, chain: Chain) {
         self.relay.proved(from, chain.quorum.ballot);
-        let Some(chain) = self.unknown_part(chain) else { return };
+        let Some(chain) = self.unknown_part(chain).filter(|_| self.relay.is_heeded(from, self.now)) else {
+            return;
+        };
         if chain.is_linked() && self.committee.accepts(&chain.quorum) {
             self.adopt_and_log(chain);
         } else {
             self.liars.insert(from);
+            self.relay.forged_chain(from, self.now);
         }
     }
 

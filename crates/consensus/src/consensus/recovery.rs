@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tess_protocol::{Height, NodeIndex, Time};
 
 use super::Consensus;
-use crate::{Proposal, Record, Report, Vote};
+use crate::{Ballot, Proposal, Record, Report, Vote};
 
 /// How many of the least rank delays to wait for the remaining peers, once enough have reported.
 const STRAGGLER_DELAYS: u32 = 3;
@@ -82,18 +82,20 @@ impl Consensus {
 
         // Rule R3. Even a late report may hold a vote that this node has forgotten.
         for proposal in report.your_proposals {
-            if proposal.block.maker != self.committee.me || !self.is_own(&proposal.vote()) {
-                self.liars.insert(from);
-                return;
+            if proposal.block.maker == self.committee.me && self.is_forgotten(proposal.vote().ballot) {
+                if !self.is_own(&proposal.vote()) {
+                    return;
+                }
+                self.remember_proposal(proposal);
             }
-            self.remember_proposal(proposal);
         }
         for vote in report.your_votes {
-            if !self.is_own(&vote) {
-                // Most votes are held unchecked, so this does not show that the reporter lies.
-                return;
+            if self.is_forgotten(vote.ballot) {
+                if !self.is_own(&vote) {
+                    return;
+                }
+                self.remember(Record::Voted(vote));
             }
-            self.remember(Record::Voted(vote));
         }
     }
 
@@ -127,14 +129,17 @@ impl Consensus {
 
     /// Binds this node to a vote from an earlier life, unless that round is past.
     fn remember(&mut self, record: Record) {
-        let Some(Vote { ballot, .. }) = record.vote() else { return };
-        let is_known = self.rounds.get(&ballot.height).is_some_and(|round| round.promises.includes(ballot));
-        if !is_known && ballot.height >= self.notarized().max(self.lowest_open()) {
-            if ballot.height == self.round() {
-                self.clock.voted = Some(self.now);
-            }
-            self.promise(record);
+        let Some(vote) = record.vote().filter(|vote| self.is_forgotten(vote.ballot)) else { return };
+        if vote.ballot.height == self.round() {
+            self.clock.voted = Some(self.now);
         }
+        self.promise(record);
+    }
+
+    /// Whether a vote on `ballot` would be news to this node, in a round where it may still sign something.
+    fn is_forgotten(&self, ballot: Ballot) -> bool {
+        let is_known = self.rounds.get(&ballot.height).is_some_and(|round| round.promises.includes(ballot));
+        !is_known && ballot.height >= self.notarized().max(self.lowest_open())
     }
 
     fn is_own(&self, vote: &Vote) -> bool {

@@ -14,6 +14,9 @@ use crate::{Ask, Ballot, Chain, Message, Position, Report, Step};
 /// A peer is answered at most this often, and must also wait a microsecond for each byte of chain it was sent.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(20);
 
+/// A forged chain costs far more to refute than to send, so its sender's next ones are ignored for this long.
+const FORGER_INTERVAL: Duration = Duration::from_millis(100);
+
 pub(super) struct Relay {
     peers: BTreeMap<NodeIndex, Peer>,
     /// Since when some peer has seemed to have what this node lacks, and at what heights this node then was.
@@ -30,6 +33,7 @@ struct Peer {
     is_alive: bool,
     question: Option<Ask>,
     answer_from: Time,
+    heeded_from: Time,
 }
 
 impl Relay {
@@ -61,6 +65,14 @@ impl Relay {
         if ballot.step == Step::Finalize {
             position.finalized = position.finalized.max(ballot.height);
         }
+    }
+
+    pub(super) fn forged_chain(&mut self, from: NodeIndex, now: Time) {
+        self.peer(from).heeded_from = now + FORGER_INTERVAL;
+    }
+
+    pub(super) fn is_heeded(&mut self, from: NodeIndex, now: Time) -> bool {
+        self.peer(from).heeded_from <= now
     }
 
     pub(super) fn peers_beyond(&self, height: Height) -> NodeSet {

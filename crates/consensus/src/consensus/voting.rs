@@ -16,6 +16,9 @@ const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
 /// A block whose time is further behind is stale.
 const BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 
+/// With more unfinalized heights than this, a slow network or a wrong clock may be making every block look stale.
+const LAGGING_HEIGHTS: u64 = 3;
+
 /// A block that could win the current round. The better sorts first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Contender {
@@ -25,11 +28,9 @@ struct Contender {
 
 impl Consensus {
     /// Rule M1. When rank 0 should make its block, as this node sees it. The other ranks' turns count from then.
-    pub(super) fn round_opens(&mut self, payloads: &impl Payloads) -> Time {
-        let unfinalized = self.tree.unfinalized(self.tree.tip());
-        // Taking a maker's word that there is work starts the clocks of those who know of none.
-        let is_offered = self.current().candidates.iter().any(|made| !made.proposal.block.payload.is_empty());
-        let has_work = is_offered || payloads.has_work(&unfinalized);
+    pub(super) fn round_opens(&mut self, payloads: &mut impl Payloads) -> Time {
+        let has_work =
+            payloads.has_work(&self.tree.unfinalized(self.tree.tip())) || self.is_offered_work(payloads);
         self.clock.work_since = has_work.then(|| self.clock.work_since.unwrap_or(self.now));
 
         let entered = self.clock.entered;
@@ -38,11 +39,19 @@ impl Consensus {
         if let Some(work_since) = self.clock.work_since {
             opens = opens.min(work_since.max(parent_time + self.timing.busy_pace));
         }
-        if !unfinalized.is_empty() {
+        if self.notarized() > self.finalized() {
             // If the votes to finalize fell short, only another round can make up for it.
             opens = opens.min(entered + self.rank_delay.one());
         }
         opens.max(entered)
+    }
+
+    /// A maker's word that there is work starts this node's clock too. Checking the payload fetches that work, so
+    /// that a better rank can take it up.
+    fn is_offered_work(&mut self, payloads: &mut impl Payloads) -> bool {
+        let offer = self.current().candidates.iter().find(|made| !made.proposal.block.payload.is_empty());
+        let Some(hash) = offer.map(|offer| offer.hash) else { return false };
+        self.check_payload(hash, payloads) != Validity::Invalid
     }
 
     /// Rules M2 and N2. Goes down the ranks whose turn has come, and backs the first valid block. If it gets to this
@@ -54,7 +63,7 @@ impl Consensus {
         }
         let ranking = Ranking::new(shuffle, self.tree.tip_block());
         let own_rank = self.current().promises.may_propose().then(|| ranking.rank(self.committee.me));
-        let own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.rank_delay.of(rank));
+        let own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.own_delay(rank));
 
         let contenders = self.contenders();
         let best = contenders.iter().copied().find(|contender| {
@@ -78,6 +87,13 @@ impl Consensus {
                 }
             }
         }
+    }
+
+    /// Rule M2. If f + 1 ranks pass in silence, an honest one knows of no work. A block is the way to tell it.
+    fn own_delay(&self, rank: Rank) -> Duration {
+        let past_an_honest_maker = Rank(self.committee.faults as u8 + 1);
+        let is_silent = self.current().candidates.is_empty();
+        self.rank_delay.of(if is_silent { rank.min(past_an_honest_maker) } else { rank })
     }
 
     /// Rules F1 and R2.
@@ -177,27 +193,33 @@ impl Consensus {
     fn is_valid(&mut self, hash: BlockHash, opens: Time, payloads: &mut impl Payloads) -> bool {
         let block = &self.candidate(hash).proposal.block;
         let fits = block.payload.is_empty() || self.has_room_after(parent_of(block));
-        if !(fits && self.has_come(self.timely_from(hash, opens))) {
-            return false;
+        fits && self.has_come(self.timely_from(hash, opens))
+            && self.check_payload(hash, payloads) == Validity::Valid
+    }
+
+    fn check_payload(&mut self, hash: BlockHash, payloads: &mut impl Payloads) -> Validity {
+        let holders = self.backers(hash).without(self.committee.me);
+        let round = self.rounds.get_mut(&self.round());
+        let Some(candidate) = round.and_then(|round| round.candidate_mut(hash)) else {
+            return Validity::Invalid;
+        };
+        if candidate.payload == Validity::Pending {
+            candidate.payload = payloads.check(self.now, &candidate.proposal.block.payload, holders);
         }
-        let (height, holders) = (self.round(), self.backers(hash).without(self.committee.me));
-        let candidates = self.rounds.entry(height).or_default().candidates.iter_mut();
-        candidates.filter(|candidate| candidate.hash == hash).any(|candidate| {
-            if candidate.payload == Validity::Pending {
-                candidate.payload = payloads.check(self.now, &candidate.proposal.block.payload, holders);
-            }
-            candidate.payload == Validity::Valid
-        })
+        candidate.payload
     }
 
     /// Rule N4. An early block waits for its time. A stale one waits until honest makers have had their chance to
     /// beat it, and no longer: after an outage every block is stale, and no maker may make another.
     fn timely_from(&self, hash: BlockHash, opens: Time) -> Time {
         let Candidate { proposal: Proposal { block, .. }, seen, .. } = self.candidate(hash);
-        let is_backed = self.backers(hash).contains(self.committee.me) || self.has_honest_backer(hash);
-        match self.now.since(block.time) > BLOCK_AGE_MAX && !is_backed {
-            true => opens.max(*seen) + self.patience(),
-            false => block.time - CLOCK_SKEW_MAX,
+        let is_finalizing = self.notarized().above(self.finalized()) <= LAGGING_HEIGHTS;
+        if self.backers(hash).contains(self.committee.me) || self.has_honest_backer(hash) {
+            self.now
+        } else if self.now.since(block.time) > BLOCK_AGE_MAX && is_finalizing {
+            opens.max(*seen) + self.patience()
+        } else {
+            block.time - CLOCK_SKEW_MAX
         }
     }
 

@@ -1,0 +1,9 @@
+//! Subnets of bare consensus nodes on a seeded network. All times are simulated.
+
+mod catching_up;
+mod hostile_peers;
+mod net;
+mod old_disks;
+mod pace;
+mod seeds;
+mod weak_makers;

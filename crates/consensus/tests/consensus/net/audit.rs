@@ -1,0 +1,112 @@
+//! Watches all that is sent and finalized, from outside the nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tess_consensus::{Ballot, Message, Step};
+use tess_protocol::{Block, BlockHash, Height, NodeIndex, NodeSet, Time};
+
+use super::process::{FORGED, Process, WITHHELD, calls_through};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Violation {
+    Fork,
+    /// A finalized block does not follow the one before it, in height, hash or time.
+    BrokenChain,
+    BadPayloadFinalized,
+    VoteNotOnDisk,
+    /// A node has voted to finalize one block and has voted for another at that height.
+    BrokenPromise,
+}
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    pub(crate) violations: BTreeSet<Violation>,
+    /// Nodes whose votes may conflict.
+    pub(crate) excused: NodeSet,
+    /// Each finalized block, and when it was first finalized.
+    pub(crate) chain: Vec<(Block, Time)>,
+    pub(crate) highest_vote: Height,
+    pub(crate) votes: BTreeMap<(NodeIndex, Height), BTreeSet<Ballot>>,
+    pub(crate) proposed: BTreeMap<BlockHash, Block>,
+    pub(super) calls: Vec<Time>,
+    /// For each call that is in the chain, how long it took to get there.
+    waits: Vec<Duration>,
+}
+
+impl Audit {
+    pub(crate) fn height(&self) -> Height {
+        Height(self.chain.len() as u64)
+    }
+
+    /// A percentile of the waits of the calls that arrived since `start`. Those still waiting count too.
+    pub(crate) fn wait(&self, percentile: usize, start: Time, now: Time) -> Duration {
+        let calls = self.calls.iter().enumerate().filter(|(_, arrived)| **arrived >= start);
+        let mut waits: Vec<_> = calls
+            .map(|(call, arrived)| self.waits.get(call).copied().unwrap_or(now.since(*arrived)))
+            .collect();
+        waits.sort();
+        waits[(waits.len() - 1) * percentile / 100]
+    }
+
+    pub(crate) fn longest_pause(&self, start: Time, now: Time) -> Duration {
+        let finalized = self.chain.iter().map(|(_, at)| *at).filter(|at| *at >= start);
+        let times: Vec<_> = [start].into_iter().chain(finalized).chain([now]).collect();
+        times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap_or_default()
+    }
+
+    pub(crate) fn benched(&self) -> Vec<u8> {
+        let benched = self.chain.last().into_iter().flat_map(|(block, _)| &block.standings.benched);
+        benched.map(|node| node.0).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub(super) fn time_of(&self, block: BlockHash) -> Time {
+        self.proposed.get(&block).map_or(Time(0), |block| block.time)
+    }
+
+    pub(super) fn sent(&mut self, process: &Process, message: &Message) {
+        let vote = match message {
+            Message::Vote(vote) => *vote,
+            Message::Proposal(proposal) => {
+                self.proposed.insert(proposal.block.hash(), proposal.block.clone());
+                if proposal.block.maker != process.node {
+                    return;
+                }
+                proposal.vote()
+            }
+            _ => return,
+        };
+        self.highest_vote = self.highest_vote.max(vote.ballot.height);
+        let ballots = self.votes.entry((process.node, vote.ballot.height)).or_default();
+        if !ballots.insert(vote.ballot) || self.excused.contains(process.node) {
+            return;
+        }
+        let durable = &process.disk.log[..process.disk.durable];
+        if !durable.iter().rev().any(|record| record.vote() == Some(vote)) {
+            self.violations.insert(Violation::VoteNotOnDisk);
+        }
+        let has_finalized = ballots.iter().any(|ballot| ballot.step == Step::Finalize);
+        if has_finalized && ballots.iter().any(|ballot| ballot.block != vote.ballot.block) {
+            self.violations.insert(Violation::BrokenPromise);
+        }
+    }
+
+    pub(super) fn finalized(&mut self, now: Time, process: &Process, block: &Block) {
+        let parent = &process.state.block;
+        if (block.height, block.parent) != (parent.height.next(), parent.hash()) || block.time <= parent.time
+        {
+            self.violations.insert(Violation::BrokenChain);
+        }
+        if block.payload.batches.iter().any(|batch| [WITHHELD, FORGED].contains(batch)) {
+            self.violations.insert(Violation::BadPayloadFinalized);
+        } else if let Some((first, _)) = self.chain.get(block.height.0 as usize - 1) {
+            if first != block {
+                self.violations.insert(Violation::Fork);
+            }
+        } else {
+            self.chain.push((block.clone(), now));
+            let included = self.calls.iter().take(calls_through(&block.payload)).skip(self.waits.len());
+            self.waits.extend(included.map(|arrived| now.since(*arrived)));
+        }
+    }
+}

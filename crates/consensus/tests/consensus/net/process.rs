@@ -1,0 +1,187 @@
+//! One node's process and disk, and a stand-in for the layers around consensus.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_consensus::{Consensus, Message, Output, Payloads, Record, SyncToken, Timing, Validity};
+use tess_crypto::Hash;
+use tess_protocol::{BatchId, Block, Identity, Network, NodeIndex, NodeSet, Payload, Time};
+
+use super::{Lie, ms};
+
+const CHECKPOINT_HEIGHTS: u64 = 16;
+
+#[derive(Clone, Default)]
+pub(crate) struct Disk {
+    pub(crate) checkpoint: State,
+    pub(crate) log: Vec<Record>,
+    /// How much of the log would outlive a power cut.
+    pub(crate) durable: usize,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct State {
+    pub(crate) block: Block,
+    calls_done: usize,
+}
+
+pub(crate) struct Process {
+    pub(crate) node: NodeIndex,
+    pub(crate) consensus: Option<Consensus>,
+    pub(crate) disk: Disk,
+    pub(crate) state: State,
+    pub(crate) lie: Option<Lie>,
+    /// Added to all that it sends.
+    pub(crate) delay: Duration,
+    /// It runs for only 25 ms of each 100.
+    pub(crate) is_throttled: bool,
+    pub(crate) clock_ahead: Duration,
+    /// It is never told of calls, but learns of those that it is asked to check.
+    pub(crate) is_uninformed: bool,
+    calls_known: usize,
+    pub(super) life: u32,
+    pub(super) wakes_at: Time,
+}
+
+impl Process {
+    pub(super) fn new(node: NodeIndex) -> Self {
+        Self {
+            node,
+            consensus: None,
+            disk: Disk::default(),
+            state: State::default(),
+            lie: None,
+            delay: Duration::ZERO,
+            is_throttled: false,
+            clock_ahead: Duration::ZERO,
+            is_uninformed: false,
+            calls_known: 0,
+            life: 0,
+            wakes_at: Time::NEVER,
+        }
+    }
+
+    /// Replaces the state with a peer's, as a snapshot would.
+    pub(crate) fn jump(&mut self, now: Time, state: State) {
+        self.consensus.as_mut().expect("it is running").jump(now + self.clock_ahead, state.block.clone());
+        (self.disk.checkpoint, self.state) = (state.clone(), state);
+        self.wake(now);
+    }
+
+    pub(super) fn start(&mut self, network: Arc<Network>, identity: &Identity, timing: Timing, now: Time) {
+        if self.consensus.is_none() {
+            self.state = self.disk.checkpoint.clone();
+            let (base, records) = (self.state.block.clone(), self.disk.log.clone());
+            self.consensus =
+                Some(Consensus::new(network, identity, timing, base, records, now + self.clock_ahead));
+            self.wake(now);
+        }
+    }
+
+    pub(super) fn power_off(&mut self, rng: &mut fastrand::Rng) {
+        self.disk.durable = rng.usize(self.disk.durable..=self.disk.log.len());
+        self.disk.log.truncate(self.disk.durable);
+        (self.consensus, self.wakes_at, self.life) = (None, Time::NEVER, self.life + 1);
+    }
+
+    pub(super) fn heal(&mut self) {
+        (self.lie, self.delay, self.is_throttled) = (None, Duration::ZERO, false);
+    }
+
+    pub(super) fn wake(&mut self, time: Time) {
+        let phase = (time.0 + u64::from(self.node.0) * 7_000) % 100_000;
+        let frozen = if self.is_throttled && phase >= 25_000 { 100_000 - phase } else { 0 };
+        if self.consensus.is_some() {
+            self.wakes_at = self.wakes_at.min(time + Duration::from_micros(frozen));
+        }
+    }
+
+    pub(super) fn handle(&mut self, now: Time, from: NodeIndex, message: Message) {
+        if let Some(consensus) = &mut self.consensus {
+            consensus.handle(now + self.clock_ahead, from, message);
+        }
+        self.wake(now);
+    }
+
+    pub(super) fn synced(&mut self, now: Time, life: u32, token: SyncToken, records: usize) {
+        if let Some(consensus) = self.consensus.as_mut().filter(|_| life == self.life) {
+            self.disk.durable = self.disk.durable.max(records);
+            consensus.synced(token);
+            self.wake(now);
+        }
+    }
+
+    pub(super) fn poll(&mut self, now: Time, calls: Calls) -> Vec<Output> {
+        let known = if self.is_uninformed { self.calls_known } else { calls.0.len() };
+        let mut pool = Pool { known, done: self.state.calls_done, lie: self.lie };
+        let consensus = self.consensus.as_mut().expect("only running nodes wake");
+        let outputs = consensus.poll(now + self.clock_ahead, &mut pool);
+        self.calls_known = pool.known;
+        let deadline = consensus.deadline() - self.clock_ahead;
+        assert!(deadline > now || !outputs.is_empty(), "node {} would spin", self.node);
+        assert!(deadline < now + ms(60_000), "node {} would sleep for ever", self.node);
+        self.wakes_at = Time::NEVER;
+        self.wake(deadline);
+        outputs
+    }
+
+    pub(super) fn log(&mut self, record: Record) {
+        self.disk.log.push(record);
+    }
+
+    pub(super) fn apply(&mut self, block: Block) {
+        self.state = State { calls_done: self.state.calls_done.max(calls_through(&block.payload)), block };
+        // A checkpoint is synced after the log that leads up to it.
+        if self.state.block.height.0.is_multiple_of(CHECKPOINT_HEIGHTS) {
+            (self.disk.checkpoint, self.disk.durable) = (self.state.clone(), self.disk.log.len());
+        }
+    }
+}
+
+/// When each call arrived.
+pub(super) struct Calls<'a>(pub(super) &'a [Time]);
+
+/// A payload is one batch, whose id is the number of calls that had arrived when it was made.
+pub(super) fn calls_through(payload: &Payload) -> usize {
+    let count =
+        |batch: &BatchId| usize::from_le_bytes(*batch.0.0.first_chunk().expect("a hash is long enough"));
+    payload.batches.first().map_or(0, count)
+}
+
+/// Ids that stand for batches which nobody can fetch, and for ones that fail their checks.
+pub(super) const WITHHELD: BatchId = BatchId(Hash([0xee; 32]));
+pub(super) const FORGED: BatchId = BatchId(Hash([0xff; 32]));
+
+struct Pool {
+    known: usize,
+    done: usize,
+    lie: Option<Lie>,
+}
+
+impl Payloads for Pool {
+    fn has_work(&self, unfinalized: &[&Block]) -> bool {
+        let proposed =
+            unfinalized.iter().map(|block| calls_through(&block.payload)).fold(self.done, usize::max);
+        self.known > proposed && self.lie != Some(Lie::Dawdle)
+    }
+
+    fn make(&mut self, _: Time, unfinalized: &[&Block]) -> Payload {
+        if !self.has_work(unfinalized) || self.lie == Some(Lie::Mute) {
+            return Payload::default();
+        }
+        let mut id = [0; 32];
+        id[..size_of::<usize>()].copy_from_slice(&self.known.to_le_bytes());
+        Payload { batches: vec![BatchId(Hash(id))], gas: 1 }
+    }
+
+    fn check(&mut self, _: Time, payload: &Payload, _: NodeSet) -> Validity {
+        match payload.batches[..] {
+            [WITHHELD] => Validity::Pending,
+            [FORGED] => Validity::Invalid,
+            _ => {
+                self.known = self.known.max(calls_through(payload));
+                Validity::Valid
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Good rounds: how often they come, what they cost, and what time they tell.
+
+use std::time::Duration;
+
+use tess_consensus::{Message, Step, Timing, UNFINALIZED_PAYLOADS_MAX};
+
+use crate::net::{Lie, Net, Traffic, ms, secs};
+
+fn heights_in(net: &mut Net, duration: Duration) -> u64 {
+    let before = net.audit.height();
+    net.run(duration);
+    net.audit.height().above(before)
+}
+
+#[test]
+fn subnets_of_every_size_keep_the_busy_pace() {
+    for nodes in [1, 4, 7, 13] {
+        assert!((48..=50).contains(&heights_in(&mut Net::busy(nodes), secs(6))), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn an_idle_subnet_ticks_slowly_but_takes_a_call_at_once() {
+    let mut net = Net::subnet_of(13);
+    assert_eq!(heights_in(&mut net, secs(15)), 10);
+
+    net.run(ms(500));
+    let called = net.now;
+    net.call();
+    net.run(secs(1));
+
+    assert!(net.audit.wait(100, called, net.now) < ms(70));
+    assert_eq!(net.audit.benched(), []);
+}
+
+#[test]
+fn unpaced_rounds_go_as_fast_as_the_network() {
+    let mut net = Net::new(4, 0, Timing { busy_pace: Duration::ZERO, ..Timing::default() });
+    net.load(ms(5));
+    net.run(secs(1));
+
+    assert!(heights_in(&mut net, secs(4)) > 100);
+}
+
+#[test]
+fn a_good_round_costs_two_frames_a_link_busy_or_idle() {
+    for mut net in [Net::busy(13), Net::subnet_of(13)] {
+        net.expect_progress(secs(2));
+        net.traffic = Traffic::default();
+        let end = net.audit.height().plus(20);
+        net.run_until(secs(60), |net| net.audit.height() == end);
+
+        assert!(net.traffic.frames <= 20 * 13 * 12 * 2, "{:?}", net.traffic);
+    }
+}
+
+#[test]
+fn a_call_that_one_node_knows_of_does_not_split_the_votes() {
+    let mut net = Net::subnet_of(13);
+    net.processes[1..].iter_mut().for_each(|process| process.is_uninformed = true);
+    let start = net.now;
+
+    for _ in 0..10 {
+        net.call();
+        net.run(secs(3));
+    }
+
+    assert!(net.audit.wait(100, start, net.now) < ms(1200));
+    for ((voter, height), ballots) in &net.audit.votes {
+        let backed = ballots.iter().filter(|ballot| ballot.step == Step::Notarize).count();
+        assert!(backed == 1 || voter.0 == 0, "node {voter} backed {backed} blocks at height {height}");
+    }
+}
+
+#[test]
+fn rounds_go_on_without_finalization_but_stop_carrying_payloads() {
+    let mut net = Net::busy(4);
+    net.censor(|_, _, message| matches!(message, Message::Vote(vote) if vote.ballot.step == Step::Finalize));
+    net.run(secs(1));
+    let stuck = net.audit.height();
+
+    net.run(secs(20));
+
+    assert_eq!(net.audit.height(), stuck);
+    assert!(net.node(0).notarized() > stuck.plus(100));
+    let carrying =
+        net.audit.proposed.values().filter(|block| block.height > stuck && !block.payload.is_empty());
+    assert_eq!(carrying.count(), UNFINALIZED_PAYLOADS_MAX);
+
+    net.heal();
+    net.expect_progress(secs(1));
+}
+
+#[test]
+fn delays_stretch_to_fit_a_slow_network_and_shrink_back() {
+    let mut net = Net::busy(4);
+    net.power_off([3]);
+    net.processes.iter_mut().for_each(|process| process.delay = ms(1200));
+    net.expect_progress(secs(120));
+
+    net.heal();
+    net.start([3]);
+    net.run(secs(15));
+    net.power_off([0]);
+    let start = net.now;
+    net.run(secs(10));
+
+    assert!(net.audit.longest_pause(start, net.now) < ms(350));
+}
+
+#[test]
+fn lying_makers_cannot_move_block_time_far_from_real_time() {
+    for lie in [Lie::Backdate, Lie::Postdate] {
+        for mut net in [Net::subnet_of(13), Net::busy(13)] {
+            let honest = net.audit.chain.len();
+            net.lie(0..4, lie);
+            net.run(secs(30));
+
+            assert!(net.audit.chain.len() > honest + 15);
+            for (block, finalized) in &net.audit.chain[honest..] {
+                assert!(
+                    block.time < *finalized && finalized.since(block.time) < ms(1200),
+                    "{lie:?}: {block:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn clocks_that_disagree_by_seconds_only_slow_a_subnet_down() {
+    let mut net = Net::busy(4);
+    net.power_off([3]);
+    net.processes[0].clock_ahead = secs(3);
+    net.processes[1].clock_ahead = ms(1500);
+
+    assert!(heights_in(&mut net, secs(30)) > 10);
+}

@@ -1,0 +1,153 @@
+//! Four of thirteen makers fail under load. `--nocapture` prints the figures that the journal quotes.
+
+use tess_protocol::{NodeIndex, NodeSet};
+
+use crate::net::{Lie, Net, Traffic, ms, secs};
+
+/// Lets the fault strike at twenty points of the beacon's sequence, and judges the ten seconds after each.
+#[track_caller]
+fn check(name: &str, fault: impl Fn(&mut Net)) {
+    let (mut p50s, mut p99s, mut pause) = (Vec::new(), Vec::new(), ms(0));
+    let (mut heights, mut frames, mut bytes) = (0, 0, 0);
+    for trial in 0..20 {
+        let mut net = Net::busy(13);
+        net.run(ms(370) * trial);
+        let (start, height) = (net.now, net.audit.height());
+        net.traffic = Traffic::default();
+
+        fault(&mut net);
+        net.run(secs(10));
+
+        p50s.push(net.audit.wait(50, start, net.now));
+        p99s.push(net.audit.wait(99, start, net.now));
+        pause = pause.max(net.audit.longest_pause(start, net.now));
+        heights += net.audit.height().above(height) as usize;
+        (frames, bytes) = (frames + net.traffic.frames, bytes + net.traffic.bytes);
+    }
+    p50s.sort();
+    p99s.sort();
+    let (p50, p99, worst, frames, kib) =
+        (p50s[10], p99s[10], p99s[19], frames / heights, bytes / heights / 1024);
+    println!(
+        "{name}: p50 {p50:.0?}, p99 {p99:.0?} (worst {worst:.0?}), pause {pause:.0?}, {frames} frames {kib} KiB"
+    );
+    assert!(worst < ms(800) && pause < secs(1));
+}
+
+#[test]
+fn none() {
+    check("none", |_| {});
+}
+
+#[test]
+fn crashed() {
+    check("crashed", |net| net.power_off(0..4));
+}
+
+#[test]
+fn crashed_on_a_lossy_network() {
+    let mut net = Net::busy(13);
+    let start = net.now;
+    net.power_off(0..4);
+    net.loss_percent = 1;
+    net.run(secs(60));
+
+    let (p99, pause) = (net.audit.wait(99, start, net.now), net.audit.longest_pause(start, net.now));
+    println!(
+        "crashed, 1% lost: p50 {:.0?}, p99 {p99:.0?}, pause {pause:.0?}",
+        net.audit.wait(50, start, net.now)
+    );
+    assert!(pause < secs(2));
+}
+
+#[test]
+fn slow() {
+    check("slow", |net| {
+        for process in &mut net.processes[..4] {
+            (process.delay, process.is_throttled) = (ms(200), true);
+        }
+    });
+}
+
+#[test]
+fn late_by_about_the_rank_delay() {
+    check("late", |net| (0..4).for_each(|node| net.processes[node].delay = ms(140 + 8 * node as u64)));
+}
+
+#[test]
+fn equivocating() {
+    check("equivocating", |net| net.lie(0..4, Lie::Equivocate));
+}
+
+#[test]
+fn mute() {
+    check("mute", |net| net.lie(0..4, Lie::Mute));
+}
+
+#[test]
+fn dawdling() {
+    check("dawdling", |net| net.lie(0..4, Lie::Dawdle));
+}
+
+#[test]
+fn withholding() {
+    check("withholding", |net| net.lie(0..4, Lie::Withhold));
+}
+
+#[test]
+fn corrupt() {
+    check("corrupt", |net| net.lie(0..4, Lie::Corrupt));
+}
+
+#[test]
+fn crashed_while_the_others_stumble() {
+    let mut net = Net::busy(13);
+    net.power_off(0..4);
+    net.run(secs(10));
+    let start = net.now;
+
+    for _ in 0..120 {
+        let stumbler = net.rng.usize(4..13);
+        net.processes[stumbler].delay = ms(200);
+        net.run(ms(120));
+        net.heal();
+        net.run(ms(380));
+    }
+
+    let by_the_dead = net.audit.chain.iter().filter(|(block, at)| {
+        *at > start && (0..4).any(|dead| !block.standings.benched.contains(&NodeIndex(dead)))
+    });
+    let (p99, exposed) = (net.audit.wait(99, start, net.now), by_the_dead.count());
+    println!(
+        "stumbling: p99 {p99:.0?}, {exposed} of {} heights had a dead maker off the bench",
+        net.audit.height()
+    );
+    assert!(p99 < ms(800));
+}
+
+#[test]
+fn failing_makers_are_benched_and_come_back_one_at_a_time() {
+    let mut net = Net::busy(13);
+    net.power_off(0..4);
+    net.run(secs(10));
+    assert_eq!(net.audit.benched(), [0, 1, 2, 3]);
+
+    net.start(0..4);
+
+    for left in (0..4).rev() {
+        assert!(net.run_until(secs(5), |net| net.audit.benched().len() == left));
+    }
+}
+
+#[test]
+fn an_equivocator_is_remembered_across_a_restart() {
+    let mut net = Net::busy(4);
+    net.lie([2], Lie::Equivocate);
+    net.run(secs(5));
+    net.heal();
+
+    net.power_off([0]);
+    net.start([0]);
+
+    assert_eq!(net.node(0).liars(), NodeSet::only(NodeIndex(2)));
+}
