@@ -1,0 +1,154 @@
+//! Each subnet's chain, as far as outcomes, reads and certificates show it: P2, P7, P13 and P14.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use rayon::prelude::*;
+
+use crate::findings::{Findings, broken};
+use crate::health::Health;
+use crate::load::Record;
+use crate::record::{Asked, Reply, Run};
+
+/// How far block time may be from real time.
+pub(crate) const SKEW_US: u64 = 2_000_000;
+/// How long a subnet that has a quorum may go without finalizing.
+const STALL_US: u64 = 5_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Block {
+    subnet: u16,
+    height: u64,
+    time: u64,
+}
+
+pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
+    check_certificates(record, health, findings);
+    check_real_time(record, findings);
+
+    let blocks = blocks_seen(record);
+    for pair in blocks.windows(2).filter(|pair| pair[0].subnet == pair[1].subnet) {
+        let (Block { subnet, height, time }, next) = (pair[0], pair[1]);
+        if height == next.height {
+            broken!(findings, OneChain, "subnet {subnet} has times {time} and {} at {height}", next.time);
+        } else if next.time < time {
+            let back = time - next.time;
+            broken!(findings, TimeRises, "subnet {subnet}: {} is {back} us before {height}", next.height);
+        }
+    }
+    check_finalizing(record, &blocks, health, findings);
+}
+
+/// Sorted, and each once.
+fn blocks_seen(record: &Record) -> Vec<Block> {
+    let world = &record.run.world;
+    let steps = record.calls.par_iter().flat_map_iter(|call| call.steps());
+    let answers = record.reads.par_iter().filter_map(|read| Some(&read.answer.as_ref()?.at));
+    let reads = answers.chain(record.finals.par_iter().map(|last| last.at()));
+    let certified = record.asked.par_iter().filter_map(|asked| match asked.reply {
+        Reply::Certified { height, time, .. } => Some(Block { subnet: asked.subnet, height, time }),
+        _ => None,
+    });
+    let mut blocks: Vec<Block> = steps
+        .map(|step| Block { subnet: world.subnet_of(step.cell), height: step.height, time: step.time })
+        .chain(reads.map(|at| Block { subnet: at.subnet, height: at.height, time: at.time }))
+        .chain(certified)
+        .fold(HashSet::new, |mut seen, block| {
+            seen.insert(block);
+            seen
+        })
+        .flatten_iter()
+        .collect();
+    blocks.par_sort_unstable();
+    blocks.dedup();
+    blocks
+}
+
+fn check_certificates(record: &Record, health: &Health, findings: &Findings) {
+    let mut first_seen = HashMap::new();
+    for &Asked { subnet, node, height: wanted, asked_us, answered_us, ref reply } in &record.asked {
+        match *reply {
+            Reply::Certified { height, block, root, .. } => {
+                let (other, first) = *first_seen.entry((subnet, height)).or_insert((node, (block, root)));
+                if first != (block, root) {
+                    let what = if first.0 == block { "roots" } else { "blocks" };
+                    broken!(
+                        findings,
+                        OneChain,
+                        "subnet {subnet}, {height}: nodes {other} and {node} show two {what}"
+                    );
+                }
+                if wanted.is_some_and(|wanted| wanted != height) {
+                    broken!(
+                        findings,
+                        WholeRecord,
+                        "height {height} was recorded as the answer for {wanted:?}"
+                    );
+                }
+            }
+            Reply::Invalid if !health.was_lying(subnet, node, asked_us..=answered_us) => {
+                broken!(
+                    findings,
+                    OneChain,
+                    "honest node {subnet}.{node} gave a false certificate at {asked_us} us"
+                );
+            }
+            Reply::Invalid | Reply::Nothing | Reply::Silent => {}
+        }
+    }
+}
+
+/// A block was made after the calls that it runs were sent, and before anyone verified it.
+fn check_real_time(record: &Record, findings: &Findings) {
+    let run = &record.run;
+    record.calls.par_iter().for_each(|call| {
+        let Some(outcome) = &call.outcome else { return };
+        for step in &outcome.steps {
+            let behind = run.start_unix_us.saturating_add(call.sent_us).saturating_sub(step.time);
+            if behind > SKEW_US {
+                broken!(findings, TimeIsReal, "{call} ran in {}, {behind} us before it was sent", step.cell);
+            }
+            if let Some(ahead) = too_far_ahead(run, step.time, outcome.verified_us) {
+                broken!(
+                    findings,
+                    TimeIsReal,
+                    "{call} ran in {}, {ahead} us after it was verified",
+                    step.cell
+                );
+            }
+        }
+    });
+    record.reads.par_iter().for_each(|read| {
+        if let Some(ahead) = read.answer.as_ref().and_then(|a| too_far_ahead(run, a.at.time, a.verified_us)) {
+            broken!(findings, TimeIsReal, "event {} read a block {ahead} us in the future", read.event);
+        }
+    });
+    for asked in &record.asked {
+        if let Reply::Certified { height, time, .. } = asked.reply
+            && let Some(ahead) = too_far_ahead(run, time, asked.answered_us)
+        {
+            broken!(findings, TimeIsReal, "subnet {} certified {height} {ahead} us early", asked.subnet);
+        }
+    }
+}
+
+fn too_far_ahead(run: &Run, time: u64, verified_us: u64) -> Option<u64> {
+    Some(run.driver_us(time).saturating_sub(verified_us)).filter(|ahead| *ahead > SKEW_US)
+}
+
+/// Whenever the driver asked a subnet that had long had a quorum, the record must show a recent block.
+fn check_finalizing(record: &Record, blocks: &[Block], health: &Health, findings: &Findings) {
+    let times: BTreeSet<(u16, u64)> =
+        blocks.iter().map(|b| (b.subnet, record.run.driver_us(b.time))).collect();
+    let mut stalls = BTreeSet::new();
+    for asked in record.asked.iter().filter(|asked| asked.height.is_none()) {
+        let Some(from_us) = asked.asked_us.checked_sub(STALL_US + SKEW_US) else { continue };
+        let (subnet, until_us) = (asked.subnet, asked.answered_us.max(asked.asked_us));
+        let newest = times.range((subnet, 0)..=(subnet, until_us)).next_back().map_or(0, |(_, time)| *time);
+        if newest < from_us
+            && health.had_quorum(subnet, from_us..=until_us)
+            && stalls.insert((subnet, newest))
+        {
+            broken!(findings, Finalizing, "subnet {subnet} shows no block from {newest} us to {until_us} us");
+        }
+    }
+}
