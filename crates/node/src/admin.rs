@@ -1,0 +1,147 @@
+//! The operator's port: metrics for Prometheus, and probes for whatever supervises the node.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::fmt::Write;
+use std::future;
+use std::rc::Rc;
+
+use hyper::StatusCode;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tess_protocol::api::{Phase, Status};
+use tokio::net::TcpListener;
+
+use crate::api::{Reply, reply};
+use crate::crowd::Crowd;
+use crate::link::Links;
+use crate::listen;
+use crate::shell::Shell;
+
+const CONNECTIONS_MAX: usize = 32;
+const HEAD_BYTES_MAX: usize = 16 << 10;
+
+#[derive(Default)]
+pub(crate) struct Counter(Cell<u64>);
+
+impl Counter {
+    pub(crate) fn add(&self, amount: usize) {
+        self.0.update(|count| count + amount as u64);
+    }
+}
+
+macro_rules! counters {
+    ($($name:ident),* $(,)?) => {
+        /// Each is exported as `tess_NAME_total`.
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $(pub(crate) $name: Counter,)*
+        }
+
+        impl Counters {
+            fn samples(&self) -> impl Iterator<Item = (&'static str, u64)> {
+                [$((concat!("tess_", stringify!($name), "_total"), self.$name.0.get())),*].into_iter()
+            }
+        }
+    };
+}
+
+counters!(
+    polls,
+    peer_writes,
+    peer_sent_messages,
+    peer_sent_bytes,
+    peer_received_messages,
+    peer_received_bytes,
+    peer_dropped_messages,
+    peer_refused_connections,
+    client_sent_frames,
+    client_sent_bytes,
+    client_received_frames,
+    client_received_bytes,
+);
+
+pub(crate) struct Admin {
+    pub(crate) shell: Rc<Shell>,
+    pub(crate) links: Links,
+    pub(crate) clients: Rc<Crowd>,
+}
+
+impl Admin {
+    pub(crate) async fn serve(self, listener: TcpListener) {
+        let (admin, crowd) = (Rc::new(self), Crowd::new(CONNECTIONS_MAX, usize::MAX));
+        loop {
+            let (socket, _) = listen::accept(&admin.shell, &listener).await;
+            let admin = admin.clone();
+            let service = service_fn(move |request| {
+                future::ready(Ok::<_, Infallible>(admin.answer(request.uri().path())))
+            });
+            let mut http = http1::Builder::new();
+            crowd
+                .admit(|_| http.max_buf_size(HEAD_BYTES_MAX).serve_connection(TokioIo::new(socket), service));
+        }
+    }
+
+    fn answer(&self, path: &str) -> Reply {
+        let text = |status, text: &'static str| reply(status, "text/plain", text);
+        match path {
+            "/metrics" => reply(StatusCode::OK, "text/plain; version=0.0.4", self.metrics()),
+            // This thread is the core's, so an answer shows that the core is not stuck.
+            "/livez" => text(StatusCode::OK, "alive\n"),
+            "/readyz" => match self.shell.status().phase {
+                Phase::Serving => text(StatusCode::OK, "serving\n"),
+                Phase::Syncing => text(StatusCode::SERVICE_UNAVAILABLE, "fetching a snapshot\n"),
+                Phase::Behind => text(StatusCode::SERVICE_UNAVAILABLE, "behind, or without a quorum\n"),
+            },
+            _ => text(StatusCode::NOT_FOUND, "this port has /metrics, /livez and /readyz\n"),
+        }
+    }
+
+    fn metrics(&self) -> String {
+        let connections = [
+            ("tess_peer_connections", self.links.connected() as u64),
+            ("tess_client_connections", self.clients.len() as u64),
+            ("tess_client_evicted_connections_total", self.clients.evicted()),
+        ];
+        let own = self.shell.counters.samples().chain(connections).map(|(name, value)| (name.into(), value));
+        exposition(own.chain(replica_samples(self.shell.status())).collect())
+    }
+}
+
+fn replica_samples(status: Status) -> impl Iterator<Item = (String, u64)> {
+    let gauges = [
+        ("tess_serving", u64::from(status.phase == Phase::Serving)),
+        ("tess_syncing", u64::from(status.phase == Phase::Syncing)),
+        ("tess_notarized_height", status.notarized.0),
+        ("tess_finalized_height", status.finalized.0),
+        ("tess_executed_height", status.executed.0),
+        ("tess_certified_height", status.certificate.map_or(0, |certificate| certificate.header.height.0)),
+        ("tess_proven_liars", status.liars.len() as u64),
+    ];
+    let backlog = |(to, slices)| (format!("tess_stream_backlog_slices{{to=\"{to}\"}}"), slices);
+    let gauges = gauges.into_iter().map(|(name, value)| (name.into(), value));
+    gauges.chain(status.backlogs.into_iter().map(backlog)).chain(status.metrics)
+}
+
+/// Prometheus's text format, which wants the samples of a family together, under one type.
+fn exposition(mut samples: Vec<(String, u64)>) -> String {
+    fn family(name: &str) -> &str {
+        name.split_once('{').map_or(name, |(family, _)| family)
+    }
+    samples.sort_by(|(a, _), (b, _)| (family(a), a).cmp(&(family(b), b)));
+    samples.dedup_by(|(a, _), (b, _)| a == b);
+    let mut text = String::new();
+    for samples in samples.chunk_by(|(a, _), (b, _)| family(a) == family(b)) {
+        let family = family(&samples[0].0);
+        let _ = writeln!(
+            text,
+            "# TYPE {family} {}",
+            if family.ends_with("_total") { "counter" } else { "gauge" }
+        );
+        for (name, value) in samples {
+            let _ = writeln!(text, "{name} {value}");
+        }
+    }
+    text
+}

@@ -1,0 +1,177 @@
+//! The configuration file, and the two files that it names. `node.toml`, beside this crate's manifest,
+//! explains each setting.
+
+use std::fs;
+use std::num::NonZero;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use tess_protocol::{Identity, Network};
+use tess_replica::Timing;
+
+const MEMORY_BUDGET_MIB: usize = 512;
+const CLIENTS_MAX: NonZero<usize> = NonZero::new(4096).unwrap();
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub network: PathBuf,
+    pub identity: PathBuf,
+    pub data: PathBuf,
+    #[serde(default = "default_memory_budget_mib")]
+    pub memory_budget_mib: usize,
+    pub module_cache: Option<PathBuf>,
+    #[serde(default)]
+    pub listen: Listen,
+    pub api_tls: Option<ApiTls>,
+    #[serde(default)]
+    pub pace: Pace,
+    #[serde(default)]
+    pub log: Log,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Listen {
+    pub peer: Option<String>,
+    pub api: Option<String>,
+    pub admin: Option<String>,
+    pub clients_max: NonZero<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// Each that is set overrides its part of the replica's [`Timing`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pace {
+    pub busy_ms: Option<u64>,
+    pub idle_ms: Option<u64>,
+    pub rank_delay_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    pub level: String,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+fn default_memory_budget_mib() -> usize {
+    MEMORY_BUDGET_MIB
+}
+
+impl Default for Listen {
+    fn default() -> Self {
+        Self { peer: None, api: None, admin: None, clients_max: CLIENTS_MAX }
+    }
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { level: "info".into(), format: LogFormat::Text }
+    }
+}
+
+impl Config {
+    pub fn new(network: impl Into<PathBuf>, identity: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
+        Self {
+            network: network.into(),
+            identity: identity.into(),
+            data: data.into(),
+            memory_budget_mib: MEMORY_BUDGET_MIB,
+            module_cache: None,
+            listen: Listen::default(),
+            api_tls: None,
+            pace: Pace::default(),
+            log: Log::default(),
+        }
+    }
+
+    pub fn read(file: &Path) -> Result<Self> {
+        let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        // The parser's error shows the line, and what it expected there.
+        let mut config: Self =
+            toml::from_str(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
+        let tls = config.api_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        let paths = [&mut config.network, &mut config.identity, &mut config.data];
+        for path in paths.into_iter().chain(&mut config.module_cache).chain(tls) {
+            *path = file.with_file_name("").join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Reads the network and the identity, and checks that they belong together.
+    pub fn replica(&self) -> Result<tess_replica::Config> {
+        let network = read_network(&self.network)?;
+        let identity = self.read_identity(&network);
+        let identity =
+            identity.with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
+        Ok(tess_replica::Config {
+            network: Arc::new(network),
+            identity,
+            memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
+            module_cache: self.module_cache.clone(),
+            timing: self.pace.timing(),
+        })
+    }
+
+    fn read_identity(&self, network: &Network) -> Result<Identity> {
+        let file = self.identity.canonicalize()?;
+        let shared = fs::metadata(&file)?.permissions().mode() & 0o077 != 0;
+        ensure!(!shared, "other users can reach it; run `chmod 600 {}`", file.display());
+        let among_data = self.data.canonicalize().is_ok_and(|data| file.starts_with(data));
+        ensure!(!among_data, "it is in the data folder, which may be wiped or copied; move it out");
+
+        // The parser's own message might quote a key.
+        let identity: Identity = serde_json::from_slice(&fs::read(file)?)
+            .map_err(|error| anyhow!("it is damaged at line {}, column {}", error.line(), error.column()))?;
+        ensure!(
+            identity.network == network.id,
+            "it is of network {}, not of {}",
+            identity.network,
+            network.id
+        );
+        let keys = (identity.voting.public(), identity.link.public());
+        let listed = network.member(identity.node).is_some_and(|member| (member.voting, member.link) == keys);
+        ensure!(listed, "its keys are not those of node {} in the network file", identity.node);
+        Ok(identity)
+    }
+}
+
+impl Pace {
+    fn timing(self) -> Timing {
+        let usual = Timing::default();
+        Timing {
+            busy_pace: self.busy_ms.map_or(usual.busy_pace, Duration::from_millis),
+            idle_pace: self.idle_ms.map_or(usual.idle_pace, Duration::from_millis),
+            rank_delay: self.rank_delay_ms.map_or(usual.rank_delay, Duration::from_millis),
+            ..usual
+        }
+    }
+}
+
+pub fn read_network(file: &Path) -> Result<Network> {
+    let read = || {
+        let network: Network = serde_json::from_slice(&fs::read(file)?)?;
+        network.validate()?;
+        anyhow::Ok(network)
+    };
+    read().with_context(|| format!("cannot use the network file {}", file.display()))
+}

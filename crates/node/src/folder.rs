@@ -1,0 +1,131 @@
+//! The real disk: a folder that belongs to one node of one network, and to one process at a time.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tess_disk::{Disk, File};
+use tess_protocol::{NetworkId, NodeId};
+
+const MARKER: &str = "owner.json";
+const MARKER_DRAFT: &str = "owner.json.new";
+
+/// Raised whenever a folder written by the last version can no longer be read.
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    format: u32,
+    network: NetworkId,
+    node: NodeId,
+}
+
+#[derive(Debug)]
+pub struct DataFolder {
+    path: PathBuf,
+    /// Holds the lock, which the system releases however the process ends.
+    directory: fs::File,
+}
+
+impl DataFolder {
+    /// Creates the folder if need be.
+    pub fn open(path: &Path, network: NetworkId, node: NodeId) -> Result<Self> {
+        Self::lock(path)
+            .and_then(|folder| folder.claim(&Marker { format: FORMAT, network, node }).map(|()| folder))
+            .with_context(|| format!("cannot use the data folder {}", path.display()))
+    }
+
+    fn lock(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path)?;
+        let directory = fs::File::open(path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), directory }),
+            Err(TryLockError::WouldBlock) => bail!("another process is using it; stop that one first"),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    fn claim(&self, ours: &Marker) -> Result<()> {
+        let text = match fs::read(self.path.join(MARKER)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return self.mark(ours),
+            text => text?,
+        };
+        let mend = "give this node its own folder, or an empty one";
+        let Marker { format, network, node } =
+            serde_json::from_slice(&text).with_context(|| format!("its {MARKER} is damaged; {mend}"))?;
+        ensure!(format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}; {mend}");
+        ensure!(network == ours.network, "it belongs to network {network}, not to {}; {mend}", ours.network);
+        ensure!(node == ours.node, "it belongs to node {node}, not to {}; {mend}", ours.node);
+        Ok(())
+    }
+
+    fn mark(&self, ours: &Marker) -> Result<()> {
+        if let Some(name) = self.list()?.first() {
+            bail!("it holds `{name}` but no {MARKER}, so it is not a node's; give this node an empty folder");
+        }
+        let draft = self.path.join(MARKER_DRAFT);
+        fs::write(&draft, serde_json::to_vec(ours)?)?;
+        fs::File::open(&draft)?.sync_all()?;
+        fs::rename(draft, self.path.join(MARKER))?;
+        self.directory.sync_all()?;
+        // The folder's own name may be just as new.
+        Ok(fs::File::open(self.path.join(".."))?.sync_all()?)
+    }
+}
+
+impl Disk for DataFolder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            // The root of a file system has a `lost+found`.
+            if !entry.file_type()?.is_dir() && name != MARKER && name != MARKER_DRAFT {
+                names.push(name);
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        let file = options.read(true).write(true).create(true).truncate(false).open(self.path.join(name))?;
+        // Even for a file that was there: the process that made it may have been killed before this line.
+        self.directory.sync_all()?;
+        Ok(Arc::new(DataFile(file)))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))?;
+        self.directory.sync_all()
+    }
+}
+
+struct DataFile(fs::File);
+
+impl File for DataFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.0.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}

@@ -1,0 +1,212 @@
+//! Links to other nodes: one connection for each pair, which either end may open. Those within the subnet are
+//! kept up; others are opened when there is something to send.
+
+mod handshake;
+mod pieces;
+mod session;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use tess_protocol::limits::FRAME_BYTES_MAX;
+use tess_protocol::{Identity, Network, NodeId, NodeSet, SubnetId, encode};
+use tess_replica::PeerMessage;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::{self, AbortHandle};
+
+use self::handshake::{Greeter, Stream};
+use self::pieces::Outbox;
+use self::session::Session;
+use crate::crowd::Crowd;
+use crate::listen;
+use crate::shell::Shell;
+
+const REDIAL_MIN: Duration = Duration::from_millis(25);
+const REDIAL_MAX: Duration = Duration::from_millis(400);
+
+/// Past this the kernel would back off, and be slow to notice that a partition has ended.
+const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+const HANDSHAKES_MAX: usize = 256;
+
+/// Two connections made within this time of each other mean that both ends dialled at once.
+const RACE: Duration = Duration::from_secs(1);
+
+/// How long a link may be quiet before the kernel probes it.
+const NEIGHBOUR_QUIET_MAX: Duration = Duration::from_secs(2);
+const FOREIGN_QUIET_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub(crate) struct Links(Rc<Shared>);
+
+struct Shared {
+    shell: Rc<Shell>,
+    network: Arc<Network>,
+    me: NodeId,
+    greeter: Greeter,
+    peers: RefCell<BTreeMap<NodeId, Rc<Peer>>>,
+}
+
+struct Peer {
+    id: NodeId,
+    outbox: Outbox,
+    /// The connection that we write to.
+    current: RefCell<Option<Connection>>,
+    /// The one before it, which may still have something to read.
+    lingering: Cell<Option<AbortHandle>>,
+    lost: Notify,
+}
+
+struct Connection {
+    since: Instant,
+    /// Whether the lower of the two nodes dialled it. Both ends settle a race by this.
+    wins_races: bool,
+    replaced: Rc<Notify>,
+    task: AbortHandle,
+}
+
+impl Links {
+    pub(crate) fn start(
+        shell: Rc<Shell>,
+        network: Arc<Network>,
+        identity: &Identity,
+        listener: TcpListener,
+    ) -> Result<Self> {
+        let (me, greeter) = (identity.node, Greeter::new(network.clone(), identity)?);
+        let links = Self(Rc::new(Shared { shell, network, me, greeter, peers: RefCell::default() }));
+        for neighbour in links.0.network.nodes().filter(|node| node.subnet == me.subnet) {
+            links.peer(neighbour);
+        }
+        task::spawn_local(links.clone().accept(listener));
+        Ok(links)
+    }
+
+    pub(crate) fn connected(&self) -> usize {
+        self.0.peers.borrow().values().filter(|peer| peer.current.borrow().is_some()).count()
+    }
+
+    pub(crate) fn send(&self, due: Instant, subnet: SubnetId, to: NodeSet, message: &PeerMessage) {
+        let (shell, bytes) = (&self.0.shell, Bytes::from(encode(message)));
+        if bytes.len() > FRAME_BYTES_MAX {
+            return tracing::error!(bytes = bytes.len(), "a message is too large for any peer to accept");
+        }
+        let reachable = to.iter().map(|index| NodeId { subnet, index }).filter(|&id| shell.wire.reaches(id));
+        for peer in reachable.filter_map(|id| self.peer(id)) {
+            let dropped = peer.outbox.push(due, bytes.clone(), message.is_bulk());
+            shell.counters.peer_dropped_messages.add(dropped);
+        }
+    }
+
+    fn peer(&self, id: NodeId) -> Option<Rc<Peer>> {
+        let mut peers = self.0.peers.borrow_mut();
+        if let Some(peer) = peers.get(&id) {
+            return Some(peer.clone());
+        }
+        let address = self.0.network.member(id).filter(|_| id != self.0.me)?.addresses.peer.clone();
+        let (outbox, current, lingering, lost) = Default::default();
+        let peer = Rc::new(Peer { id, outbox, current, lingering, lost });
+        peers.insert(id, peer.clone());
+        task::spawn_local(self.clone().keep_up(peer.clone(), address));
+        Some(peer)
+    }
+
+    async fn keep_up(self, peer: Rc<Peer>, address: String) {
+        let Shell { clock, counters, .. } = &*self.0.shell;
+        let mut pause = REDIAL_MIN;
+        loop {
+            let began = Instant::now();
+            counters.peer_dropped_messages.add(peer.outbox.expire(began));
+            if peer.id.subnet != self.0.me.subnet && peer.outbox.is_empty() {
+                peer.outbox.ready(clock).await;
+            }
+            if peer.current.borrow().is_none() {
+                // Boxed, so that a link that is up does not keep a handshake's worth of memory.
+                match Box::pin(self.dial(peer.id, &address)).await {
+                    Ok(Some(stream)) => self.adopt(&peer, stream, self.0.me),
+                    Ok(None) => {}
+                    Err(error) => self.0.shell.complain(&error.context(format!("no link to {address}"))),
+                }
+            }
+            while peer.current.borrow().is_some() {
+                peer.lost.notified().await;
+            }
+            pause = if began.elapsed() > REDIAL_MAX { REDIAL_MIN } else { (pause * 2).min(REDIAL_MAX) };
+            // Pauses differ, so that two ends rarely race twice.
+            clock.sleep(if self.0.me < peer.id { pause / 2 } else { pause }).await;
+        }
+    }
+
+    /// `None` if the peer is down or silent, which is no news.
+    async fn dial(&self, peer: NodeId, address: &str) -> Result<Option<Stream>> {
+        let clock = &self.0.shell.clock;
+        let Some(Ok(socket)) = clock.within(CONNECT_TIME_MAX, TcpStream::connect(address)).await else {
+            return Ok(None);
+        };
+        socket.set_nodelay(true)?;
+        clock.within(HANDSHAKE_TIME_MAX, self.0.greeter.call(socket, peer)).await.transpose()
+    }
+
+    async fn accept(self, listener: TcpListener) {
+        // A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
+        let lobby = Crowd::new(HANDSHAKES_MAX, usize::MAX);
+        loop {
+            let (socket, from) = listen::accept(&self.0.shell, &listener).await;
+            let links = self.clone();
+            lobby.admit(|_| async move {
+                if let Err(error) = links.answer(socket).await {
+                    links.0.shell.counters.peer_refused_connections.add(1);
+                    links.0.shell.complain(&error.context(format!("refused {from} on the peer port")));
+                }
+            });
+        }
+    }
+
+    async fn answer(&self, socket: TcpStream) -> Result<()> {
+        let answered = self.0.shell.clock.within(HANDSHAKE_TIME_MAX, self.0.greeter.answer(socket));
+        let (id, stream) = answered.await.context("its handshake took too long")??;
+        self.adopt(&self.peer(id).context("it is no peer of ours")?, stream, id);
+        Ok(())
+    }
+
+    /// A new connection replaces the old, which may lead to a machine that is gone, unless it lost a race.
+    fn adopt(&self, peer: &Rc<Peer>, stream: Stream, dialler: NodeId) {
+        let replaced = Rc::new(Notify::new());
+        let task = task::spawn_local(self.clone().converse(peer.clone(), stream, replaced.clone()));
+        let wins_races = dialler == self.0.me.min(peer.id);
+        let new = Connection { since: Instant::now(), wins_races, replaced, task: task.abort_handle() };
+
+        let mut current = peer.current.borrow_mut();
+        let retired = match &*current {
+            Some(old) if old.wins_races && !new.wins_races && old.since.elapsed() < RACE => Some(new),
+            _ => current.replace(new),
+        };
+        let Some(retired) = retired else { return tracing::debug!(peer = %peer.id, "linked") };
+        retired.replaced.notify_one();
+        if let Some(older) = peer.lingering.replace(Some(retired.task)) {
+            older.abort();
+        }
+    }
+
+    async fn converse(self, peer: Rc<Peer>, stream: Stream, replaced: Rc<Notify>) {
+        let shell = &*self.0.shell;
+        let quiet_max =
+            if peer.id.subnet == self.0.me.subnet { NEIGHBOUR_QUIET_MAX } else { FOREIGN_QUIET_MAX };
+        let session = Session { shell, peer: peer.id, outbox: &peer.outbox, stream: RefCell::new(stream) };
+        match session.run(quiet_max, &replaced).await {
+            Err(error) if !error.is::<io::Error>() => {
+                shell.complain(&error.context(format!("closed the link to node {}", peer.id)));
+            }
+            ended => tracing::debug!(peer = %peer.id, ?ended, "a connection ended"),
+        }
+        if peer.current.borrow_mut().take_if(|current| Rc::ptr_eq(&current.replaced, &replaced)).is_some() {
+            peer.lost.notify_one();
+        }
+    }
+}

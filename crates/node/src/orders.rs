@@ -1,0 +1,47 @@
+//! What a launcher tells a node that it supervises: one line of JSON on standard input, at the start and
+//! whenever something changes. Each line replaces the last.
+
+use serde::{Deserialize, Serialize};
+use tess_protocol::NodeIndex;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Orders {
+    pub conditions: Conditions,
+    pub sabotage: Sabotage,
+}
+
+/// How to make loopback behave like a real network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Conditions {
+    /// Half is added to all that the node sends, and half to what clients send it.
+    pub rtt_us: u32,
+    /// Added to all that the node sends.
+    pub delay_ms: u32,
+    /// Nothing passes between the node and these members of its subnet, and neither end is told.
+    pub cut_off: Vec<NodeIndex>,
+    /// The same for every node of every other subnet.
+    pub isolated: bool,
+    /// A cap on all that the node sends.
+    pub bandwidth_mbit_s: Option<u32>,
+}
+
+/// What only the test build can do. A real node that is asked for any of it stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sabotage {
+    pub lie: Option<Lie>,
+    pub fail_syncs: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    /// Makes conflicting blocks for different peers, and signs every block it sees.
+    Equivocate,
+    /// Accepts calls and drops them, and makes empty blocks.
+    Mute,
+    /// Alters the shares, snapshots, stream messages and replies that it serves, or serves old ones.
+    Corrupt,
+}

@@ -1,0 +1,217 @@
+//! A node from its command line to its exit.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::{env, future, panic};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{self, Resource, Rlimit, Signal};
+use tess_disk::Disk;
+use tess_protocol::Time;
+use tess_replica::Core;
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::net::unix::pipe;
+use tokio::runtime::{self, LocalOptions};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Notify, mpsc};
+use tokio::task;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::admin::Admin;
+use crate::clock::Clock;
+use crate::crowd::Crowd;
+use crate::link::Links;
+use crate::shell::Shell;
+use crate::workers::Workers;
+use crate::{Config, DataFolder, Log, LogFormat, Orders, Sabotage, api, listen};
+
+const PANIC_EXIT_CODE: i32 = 101;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Take link conditions from standard input, and stop when the launcher does (for local networks)
+    #[arg(long)]
+    pub supervised: bool,
+}
+
+pub type Opened = (Box<dyn Core>, tess_replica::Workers);
+
+/// What goes inside the shell. Tests put in liars, frail disks and stand-ins.
+pub trait Build {
+    fn open(&self, config: tess_replica::Config, disk: Arc<dyn Disk>, now: Time) -> Result<Opened>;
+
+    /// Called with every line of orders; with the first, before [`Build::open`].
+    fn sabotage(&self, sabotage: Sabotage) -> Result<()> {
+        ensure!(sabotage == Sabotage::default(), "only the test build, tess-rogue, can do {sabotage:?}");
+        Ok(())
+    }
+}
+
+struct Honest;
+
+impl Build for Honest {
+    fn open(&self, config: tess_replica::Config, disk: Arc<dyn Disk>, now: Time) -> Result<Opened> {
+        let (replica, workers) = tess_replica::open(config, disk, now)?;
+        Ok((Box::new(replica), workers))
+    }
+}
+
+/// Makes this process a node, until it is told to stop. Call it outside any async runtime.
+pub fn run(args: &Args) -> Result<()> {
+    run_build(args, &Honest)
+}
+
+pub fn run_build(args: &Args, build: &dyn Build) -> Result<()> {
+    let config = Config::read(&args.config)?;
+    start_logging(&config.log)?;
+    exit_on_panic();
+    let mut orders = None;
+    if args.supervised {
+        // The end of standard input tells us too, but a paused process would not see it.
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        orders = Some(io::stdin().as_fd().try_clone_to_owned()?);
+    }
+    block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        operate(&config, build, orders, stop).await
+    })
+}
+
+/// Runs a node on this thread until the pipe of `orders` is closed. It leaves signals and logging alone.
+pub fn serve(config: &Config, build: &dyn Build, orders: OwnedFd) -> Result<()> {
+    block_on(operate(config, build, Some(orders), future::pending()))
+}
+
+/// Raises this process's limit on open files as far as it may, and returns the limit.
+pub fn raise_open_files() -> u64 {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    // Some systems name a hard limit that they will not grant; the soft one then stands.
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+fn block_on(node: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = runtime::Builder::new_current_thread().enable_io().build_local(LocalOptions::default())?;
+    runtime.block_on(node)
+}
+
+async fn operate(
+    config: &Config,
+    build: &dyn Build,
+    orders: Option<OwnedFd>,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let mut orders = orders.map(OrderPipe::new).transpose()?;
+    let first = match &mut orders {
+        Some(orders) => orders.next().await?.context("the launcher left before giving any orders")?,
+        None => Orders::default(),
+    };
+    build.sabotage(first.sabotage)?;
+
+    let replica = config.replica()?;
+    let (network, identity) = (replica.network.clone(), replica.identity.clone());
+    let published = &network.member(identity.node).context("the network has no such node")?.addresses;
+    // We keep a handle of our own, for the folder's lock lasts only as long as one does.
+    let folder = Arc::new(DataFolder::open(&config.data, network.id, identity.node)?);
+    let tls = config.api_tls.as_ref().map(api::tls_acceptor).transpose()?;
+
+    // Recovery comes before listening, so that clients and peers are refused at once rather than kept waiting.
+    let clock = Clock::new()?;
+    let (core, workers) = build.open(replica, folder.clone(), clock.now())?;
+    let peer_port = listen::bind(config.listen.peer.as_ref().unwrap_or(&published.peer), "peer").await?;
+    let api_port = listen::bind(config.listen.api.as_ref().unwrap_or(&published.api), "api").await?;
+    tracing::info!(
+        node = %identity.node, network = %network.id, peer = %peer_port.local_addr()?, api = %api_port.local_addr()?,
+        "listening"
+    );
+
+    let shell = Rc::new(Shell::new(identity.node, clock, core));
+    shell.wire.impose(first.conditions);
+    let links = Links::start(shell.clone(), network, &identity, peer_port)?;
+    // Clients may have half of the files, so that they can never keep us from our peers or our disk.
+    let clients_max = (config.listen.clients_max.get() as u64).min(raise_open_files() / 2);
+    let clients = Crowd::new(clients_max as usize, api::BUFFERS_BYTES_MAX);
+    task::spawn_local(api::serve(shell.clone(), clients.clone(), api_port, tls));
+    if let Some(address) = &config.listen.admin {
+        let admin = Admin { shell: shell.clone(), links: links.clone(), clients };
+        task::spawn_local(admin.serve(listen::bind(address, "admin").await?));
+    }
+    let timer = shell.clone();
+    task::spawn_local(async move { timer.clock.run().await });
+
+    let (report, reports) = mpsc::unbounded_channel();
+    let workers = Workers::start(workers, &report)?;
+    let stopping = Rc::new(Notify::new());
+    let mut driver = task::spawn_local(shell.clone().drive(links, workers, reports, stopping.clone()));
+    tokio::select! {
+        halted = &mut driver => return halted?,
+        () = stop => {}
+        ended = obey(orders, &shell, build) => ended?,
+    }
+    tracing::info!("stopping");
+    stopping.notify_one();
+    driver.await?
+}
+
+async fn obey(orders: Option<OrderPipe>, shell: &Shell, build: &dyn Build) -> Result<()> {
+    let Some(mut orders) = orders else { return future::pending().await };
+    while let Some(orders) = orders.next().await? {
+        tracing::info!(?orders, "new orders");
+        build.sabotage(orders.sabotage)?;
+        shell.wire.impose(orders.conditions);
+    }
+    Ok(())
+}
+
+struct OrderPipe(Lines<BufReader<pipe::Receiver>>);
+
+impl OrderPipe {
+    fn new(pipe: OwnedFd) -> Result<Self> {
+        let pipe =
+            pipe::Receiver::from_owned_fd(pipe).context("--supervised needs a pipe on standard input")?;
+        Ok(Self(BufReader::with_capacity(1024, pipe).lines()))
+    }
+
+    async fn next(&mut self) -> Result<Option<Orders>> {
+        let Some(line) = self.0.next_line().await? else { return Ok(None) };
+        serde_json::from_str(&line).map(Some).with_context(|| format!("cannot follow the orders `{line}`"))
+    }
+}
+
+/// A node with one dead task or worker would look alive. Stopping is always safe.
+fn exit_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(PANIC_EXIT_CODE);
+    }));
+}
+
+fn start_logging(log: &Log) -> Result<()> {
+    let levels = env::var("TESS_LOG").unwrap_or_else(|_| log.level.clone());
+    let targets: Targets =
+        levels.parse().with_context(|| format!("`{levels}` is not a log level; try `info`"))?;
+    let (registry, lines) = (tracing_subscriber::registry().with(targets), tracing_subscriber::fmt::layer());
+    match log.format {
+        LogFormat::Text => registry.with(lines.with_writer(io::stderr)).try_init()?,
+        LogFormat::Json => {
+            registry.with(lines.json().flatten_event(true).with_writer(io::stderr)).try_init()?
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! The core, what every task shares in order to feed it, and the loop that carries out its effects.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::FutureExt;
+use tess_protocol::NodeId;
+use tess_protocol::api::Status;
+use tess_replica::{Core, Done, Effect, Input};
+use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task;
+
+use crate::admin::Counters;
+use crate::api::Clients;
+use crate::clock::Clock;
+use crate::link::Links;
+use crate::wire::Wire;
+use crate::workers::Workers;
+
+/// Bounds how long a jump of the wall clock goes unnoticed.
+const SLEEP_MAX: Duration = Duration::from_secs(1);
+
+/// How much one socket may feed the core before every other gets a turn.
+const TURN_BYTES: usize = 64 << 10;
+
+/// Strangers must not be able to fill the log.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Shell {
+    pub(crate) clock: Clock,
+    pub(crate) wire: Wire,
+    pub(crate) clients: Clients,
+    pub(crate) counters: Counters,
+    core: RefCell<Box<dyn Core>>,
+    fed: Notify,
+    quiet_until: Cell<Instant>,
+}
+
+impl Shell {
+    pub(crate) fn new(me: NodeId, clock: Clock, core: Box<dyn Core>) -> Self {
+        Self {
+            clock,
+            wire: Wire::new(me),
+            clients: Clients::default(),
+            counters: Counters::default(),
+            core: RefCell::new(core),
+            fed: Notify::new(),
+            quiet_until: Cell::new(Instant::now()),
+        }
+    }
+
+    /// There is no queue in front of the core, so a sender that outruns it is held back by its own socket.
+    /// The poll joins the end of the run queue, behind every socket that was ready with this one.
+    pub(crate) fn feed(&self, input: Input) {
+        self.core.borrow_mut().handle(self.clock.now(), input);
+        self.fed.notify_one();
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.core.borrow().status(self.clock.now())
+    }
+
+    /// Logs trouble that others can cause at will.
+    pub(crate) fn complain(&self, trouble: &anyhow::Error) {
+        if self.quiet_until.get() <= Instant::now() {
+            self.quiet_until.set(Instant::now() + COMPLAINT_INTERVAL);
+            tracing::warn!("{trouble:#}");
+        }
+    }
+
+    /// Polls the core until `stop` is signalled, or the replica cannot go on.
+    pub(crate) async fn drive(
+        self: Rc<Self>,
+        links: Links,
+        mut workers: Workers,
+        mut reports: UnboundedReceiver<Vec<Done>>,
+        stop: Rc<Notify>,
+    ) -> Result<()> {
+        loop {
+            self.poll(&links, &mut workers)?;
+            let wait = self.core.borrow().deadline().since(self.clock.now()).min(SLEEP_MAX);
+            tokio::select! {
+                biased;
+                () = stop.notified() => break,
+                Some(done) = reports.recv() => self.collect(done),
+                () = self.fed.notified() => {}
+                () = self.clock.sleep(wait), if !wait.is_zero() => {}
+                () = task::yield_now(), if wait.is_zero() => {}
+            }
+            while let Ok(done) = reports.try_recv() {
+                self.collect(done);
+            }
+            // The coming poll covers all that has been fed so far.
+            self.fed.notified().now_or_never();
+        }
+        drop(reports);
+        workers.finish();
+        Ok(())
+    }
+
+    fn collect(&self, done: Vec<Done>) {
+        let (now, mut core) = (self.clock.now(), self.core.borrow_mut());
+        done.into_iter().for_each(|done| core.handle(now, Input::Done(done)));
+    }
+
+    fn poll(&self, links: &Links, workers: &mut Workers) -> Result<()> {
+        self.counters.polls.add(1);
+        let effects = self.core.borrow_mut().poll(self.clock.now());
+        let departure = self.wire.departure();
+        for effect in effects {
+            match effect {
+                Effect::Send { subnet, to, message } => links.send(departure, subnet, to, &message),
+                Effect::Respond(connection, response) => {
+                    self.clients.respond(departure, connection, &response)
+                }
+                Effect::Work(job) => workers.assign(job),
+                Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
+            }
+        }
+        self.clients.end_frames(departure);
+        workers.dispatch();
+        Ok(())
+    }
+}
+
+/// Keeps a socket that is always readable from starving the others.
+#[derive(Default)]
+pub(crate) struct Turn {
+    bytes: usize,
+}
+
+impl Turn {
+    pub(crate) async fn spend(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        if self.bytes >= TURN_BYTES {
+            self.bytes = 0;
+            task::yield_now().await;
+        }
+    }
+}

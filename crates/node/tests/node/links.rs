@@ -1,0 +1,176 @@
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use tess_crypto::SecretKey;
+use tess_node::Conditions;
+use tess_protocol::limits::WIRE_VERSION;
+use tess_protocol::{NetworkId, NodeIndex, encode};
+use tess_replica::Effect;
+
+use crate::rig::{Net, Node, bulk, connect, eventually, id, note, read_until_closed};
+
+#[test]
+fn a_broadcast_reaches_each_neighbour_in_order_and_in_one_write() {
+    let net = Net::new();
+    let [first, others @ ..] = [0, 1, 2, 3].map(|index| net.start(id(0, index)));
+    others.iter().for_each(|other| first.reach(other));
+    let writes_before = first.metric("tess_peer_writes_total");
+
+    let (subnet, to) = (first.id.subnet, others.iter().map(|other| other.id.index).collect());
+    first.act((0..100).map(|number| Effect::Send { subnet, to, message: note(number) }));
+
+    for other in &others {
+        (0..100).for_each(|number| assert_eq!(other.next_note(), (first.id, number)));
+    }
+    assert_eq!(first.metric("tess_peer_writes_total") - writes_before, 3);
+}
+
+#[test]
+fn another_subnet_is_dialled_only_when_there_is_something_to_say() {
+    let net = Net::new();
+    let (here, there) = (net.start(id(0, 0)), net.start(id(1, 2)));
+    assert_eq!(here.metric("tess_peer_connections"), 0);
+
+    here.reach(&there);
+    there.reach(&here);
+
+    assert_eq!(here.metric("tess_peer_connections"), 1);
+}
+
+#[test]
+fn a_node_that_comes_back_at_a_new_address_is_reached_again() {
+    let net = Net::new();
+    let (stayer, mover) = (net.start(id(0, 0)), net.start(id(0, 1)));
+    stayer.reach(&mover);
+    drop(mover);
+
+    let mut config = net.config(id(0, 1));
+    config.listen.peer = Some(format!("{}:7999", net.host));
+    let mover = Node::start(config).unwrap();
+
+    stayer.reach(&mover);
+}
+
+#[test]
+fn an_urgent_message_overtakes_bulk_which_arrives_whole() {
+    let net = Net::new();
+    let (sender, receiver) = (net.start(id(0, 0)), net.start(id(0, 1)));
+    sender.reach(&receiver);
+
+    sender.send(&receiver, [bulk(3 << 20), note(7)]);
+
+    assert_eq!(receiver.next_note(), (sender.id, 7));
+    assert!(encode(&receiver.next_message().1) == encode(&bulk(3 << 20)));
+}
+
+#[test]
+fn what_waits_for_an_absent_peer_is_bounded_and_then_goes_stale() {
+    let net = Net::new();
+    let (sender, absent) = (net.start(id(0, 0)), net.start(id(0, 1)));
+    let (subnet, to) = (absent.id.subnet, [absent.id.index].into_iter().collect());
+    drop(absent);
+    eventually(|| sender.metric("tess_peer_connections") == 0);
+
+    sender.act((0..20).map(|_| Effect::Send { subnet, to, message: bulk(1 << 20) }));
+    eventually(|| sender.metric("tess_peer_dropped_messages_total") >= 5);
+
+    sender.act([Effect::Send { subnet, to, message: note(1) }]);
+    eventually(|| sender.metric("tess_peer_dropped_messages_total") >= 6);
+}
+
+#[test]
+fn strangers_on_the_peer_port_get_a_hello_and_no_more() {
+    let net = Net::new();
+    let node = net.start(id(0, 0));
+    let hello = |version: u16, network, from| encode(&(b"tess", version, network, from));
+    let strangers = [
+        b"GET / HTTP/1.1\r\n\r\n"[..17].to_vec(),
+        hello(WIRE_VERSION + 1, net.network.id, id(0, 1)),
+        hello(WIRE_VERSION, NetworkId([7; 8]), id(0, 1)),
+        hello(WIRE_VERSION, net.network.id, id(0, 200)),
+        hello(WIRE_VERSION, net.network.id, node.id),
+    ];
+
+    for stranger in &strangers {
+        let mut socket = connect(&net.addresses(node.id).peer);
+        socket.write_all(stranger).unwrap();
+        assert_eq!(read_until_closed(&mut socket), hello(WIRE_VERSION, net.network.id, node.id));
+    }
+
+    assert_eq!(node.metric("tess_peer_refused_connections_total"), strangers.len() as u64);
+    net.start(id(0, 1)).reach(&node);
+}
+
+#[test]
+fn an_impostor_without_the_link_key_is_refused_whoever_dials() {
+    let mut net = Net::new();
+    let node = net.start(id(0, 0));
+    let forged = SecretKey::from_seed([1; 32]);
+    net.network.subnets[0].members[1].link = forged.public();
+    net.identities[1].link = forged;
+
+    let impostor = net.start(id(0, 1));
+
+    eventually(|| node.metric("tess_peer_refused_connections_total") > 0);
+    eventually(|| impostor.metric("tess_peer_refused_connections_total") > 0);
+    assert_eq!(node.metric("tess_peer_connections"), 0);
+}
+
+#[test]
+fn stalled_handshakes_are_bounded_and_do_not_keep_a_peer_out() {
+    let net = Net::new();
+    let node = net.start(id(0, 0));
+
+    let mut stalled: Vec<_> = (0..300).map(|_| connect(&net.addresses(node.id).peer)).collect();
+
+    read_until_closed(&mut stalled[0]);
+    net.start(id(0, 1)).reach(&node);
+}
+
+#[test]
+fn a_cut_loses_messages_both_ways_until_it_is_lifted() {
+    let net = Net::new();
+    let (mut cut, other) = (net.start(id(0, 0)), net.start(id(0, 1)));
+    cut.reach(&other);
+    cut.impose(Conditions { cut_off: vec![NodeIndex(1)], ..Conditions::default() });
+    let read = cut.metric("tess_peer_received_bytes_total");
+
+    cut.send(&other, [note(1)]);
+    other.send(&cut, [note(1)]);
+    eventually(|| cut.metric("tess_peer_received_bytes_total") > read);
+    let polls = cut.metric("tess_polls_total");
+    eventually(|| cut.metric("tess_polls_total") > polls);
+    cut.impose(Conditions::default());
+    cut.send(&other, [note(2)]);
+    other.send(&cut, [note(2)]);
+
+    assert_eq!((cut.next_note().1, other.next_note().1), (2, 2));
+}
+
+#[test]
+fn delays_add_up() {
+    let net = Net::new();
+    let (mut slow, other) = (net.start(id(0, 0)), net.start(id(0, 1)));
+    slow.reach(&other);
+    slow.impose(Conditions { rtt_us: 200_000, delay_ms: 200, ..Conditions::default() });
+
+    let sent = Instant::now();
+    slow.send(&other, [note(1)]);
+    other.next_note();
+
+    assert!(sent.elapsed() >= Duration::from_millis(299));
+}
+
+#[test]
+fn a_bandwidth_cap_is_shared_by_all_links() {
+    let net = Net::new();
+    let [mut capped, others @ ..] = [0, 1, 2].map(|index| net.start(id(0, index)));
+    others.iter().for_each(|other| capped.reach(other));
+    capped.impose(Conditions { bandwidth_mbit_s: Some(8), ..Conditions::default() });
+
+    let sent = Instant::now();
+    others.iter().for_each(|other| capped.send(other, [bulk(250_000)]));
+    others.iter().for_each(|other| drop(other.next_message()));
+
+    assert!(sent.elapsed() >= Duration::from_millis(495));
+}

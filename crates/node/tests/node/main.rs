@@ -1,0 +1,6 @@
+//! The shell on real sockets and folders, around a puppet that stands in for the replica.
+
+mod clients;
+mod links;
+mod rig;
+mod startup;
