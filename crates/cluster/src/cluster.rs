@@ -1,0 +1,255 @@
+//! A running network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use tess_node::Conditions;
+use tess_protocol::api::{Phase, Status};
+use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
+
+use crate::fault::Ailments;
+use crate::folder::split;
+use crate::keeper::{Kept, Step};
+use crate::probe::Probe;
+use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Usage, limits, needs_rogue, usage};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PROBES_AT_ONCE: usize = 128;
+
+/// Dropping it stops the nodes and waits for them.
+pub struct Cluster {
+    folder: Folder,
+    is_rogue: bool,
+    healthy: Conditions,
+    /// The nodes of this host.
+    nodes: BTreeMap<NodeId, Kept>,
+    faults: Mutex<Faults>,
+}
+
+/// As of the last fault applied, which the keepers may not have reached yet.
+#[derive(Default)]
+struct Faults {
+    ailments: Ailments,
+    stopped: BTreeSet<NodeId>,
+    saved: BTreeSet<NodeId>,
+}
+
+impl Cluster {
+    /// Deals a new network's keys and starts its nodes.
+    pub fn create(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        Self::launch(Folder::create(dir, &options)?, options)
+    }
+
+    /// Starts the nodes of a network that exists, on the disks that they left.
+    pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        Self::launch(Folder::open(dir)?, options)
+    }
+
+    fn launch(folder: Folder, options: Options) -> Result<Self> {
+        let mut here = Vec::new();
+        for node in folder.network().nodes() {
+            let (host, _) = split(&folder.addresses(node)?.peer)?;
+            if options.only_host.as_ref().is_none_or(|only| only == host) {
+                here.push(node);
+            }
+        }
+        ensure!(!here.is_empty(), "the network has no nodes on `{}`", options.only_host.unwrap_or_default());
+        limits::check(&folder, &here)?;
+
+        let rtt_us = options.rtt.as_micros().try_into().context("the round trip is too long")?;
+        let healthy =
+            Conditions { rtt_us, bandwidth_mbit_s: options.bandwidth_mbit_s, ..Conditions::default() };
+        let (mut faults, mut nodes) = (Faults::default(), BTreeMap::new());
+        for node in here {
+            folder.configure(node, &options)?;
+            let orders = faults.ailments.orders(folder.network(), node, &healthy);
+            nodes.insert(node, Kept::new(node, folder.clone(), options.binary.clone(), orders)?);
+            faults.saved.extend(folder.saved_data(node).exists().then_some(node));
+        }
+        let is_rogue = options.binary.ends_with(Binary::Rogue.name());
+        let cluster = Self { folder, is_rogue, healthy, nodes, faults: Mutex::new(faults) };
+        cluster.nodes.values().for_each(|kept| kept.order(Step::Start));
+        cluster.settle();
+        Ok(cluster)
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        self.folder.network()
+    }
+
+    /// Blocks until every running node has been seen serving. `progress` is told how many have, of how many.
+    pub fn wait_ready(&self, timeout: Duration, mut progress: impl FnMut(usize, usize)) -> Result<()> {
+        self.settle();
+        let stopped = self.faults().stopped.clone();
+        let mut waiting: Vec<_> = self.nodes.keys().copied().filter(|node| !stopped.contains(node)).collect();
+        let (began, total) = (Instant::now(), waiting.len());
+        loop {
+            waiting = waiting.chunks(PROBES_AT_ONCE).flat_map(|nodes| self.not_serving(nodes)).collect();
+            progress(total - waiting.len(), total);
+            let Some(&node) = waiting.first() else { return Ok(()) };
+
+            let mut dead = waiting.iter().map(|node| &self.nodes[node]).filter(|kept| kept.pid().is_none());
+            if let Some(exit) = dead.find_map(|kept| kept.exits().pop()) {
+                bail!("{exit}");
+            }
+            if began.elapsed() > timeout {
+                let state = self.status(node).map_or("not answering".into(), |it| format!("{:?}", it.phase));
+                let (count, log) = (waiting.len(), self.folder.log(node));
+                bail!(
+                    "after {timeout:?}, {count} of {total} nodes are not serving; node {node} is {}; see {}",
+                    state.to_lowercase(),
+                    log.display()
+                );
+            }
+            thread::sleep(PROBE_INTERVAL);
+        }
+    }
+
+    /// Returns at once. Faults on one node happen in the order given, and never wait for another node's.
+    pub fn apply(&self, subnet: SubnetId, nodes: NodeSet, fault: Fault) -> Result<()> {
+        let everyone =
+            self.network().subnet(subnet).with_context(|| format!("there is no subnet {subnet}"))?;
+        let everyone = everyone.everyone();
+        ensure!(nodes.minus(everyone).is_empty(), "subnet {subnet} has no nodes {:?}", nodes.minus(everyone));
+        ensure!(
+            self.is_rogue || !needs_rogue(&fault),
+            "{fault:?} needs the test build, {}",
+            Binary::Rogue.name()
+        );
+        let here = |nodes: NodeSet| {
+            nodes.iter().filter_map(|index| self.nodes.get_key_value(&NodeId { subnet, index }))
+        };
+
+        let mut faults = self.faults();
+        if let Some((node, _)) =
+            here(nodes).find(|(node, _)| fault == Fault::Rewind && !faults.saved.contains(node))
+        {
+            bail!("node {node} cannot rewind, because its disk was never saved");
+        }
+        faults.ailments.add(subnet, nodes, fault);
+        // A partition changes whom the rest of the subnet can reach as well.
+        let told = if matches!(fault, Fault::Partition | Fault::Heal) { everyone } else { nodes };
+        for (&node, kept) in here(told) {
+            let orders = faults.ailments.orders(self.network(), node, &self.healthy);
+            kept.order(Step::Impose { orders, cpu_percent: faults.ailments.cpu_percent(node) });
+        }
+        for (&node, kept) in here(nodes) {
+            for step in steps(fault) {
+                match step {
+                    Step::Kill => _ = faults.stopped.insert(node),
+                    Step::Start => _ = faults.stopped.remove(&node),
+                    Step::SaveDisk => _ = faults.saved.insert(node),
+                    _ => {}
+                }
+                kept.order(step);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies each fault at its time after `start`, by the wall clock, so that the launchers of several hosts
+    /// act together without a word between them. Blocks until the last.
+    pub fn follow(&self, start: SystemTime, schedule: &[Scheduled]) -> Result<()> {
+        for Scheduled { at_us, subnet, nodes, fault } in schedule {
+            let due = start + Duration::from_micros(*at_us);
+            thread::sleep(due.duration_since(SystemTime::now()).unwrap_or_default());
+            self.apply(*subnet, nodes.iter().copied().map(NodeIndex).collect(), *fault)?;
+        }
+        Ok(())
+    }
+
+    /// Blocks until the launcher has done its part in every fault applied so far.
+    pub fn settle(&self) {
+        let (mark, marks_dropped) = mpsc::channel();
+        self.nodes.values().for_each(|kept| kept.order(Step::Mark(mark.clone())));
+        drop(mark);
+        let _ = marks_dropped.recv();
+    }
+
+    /// The nodes that have a live process, paused ones included.
+    pub fn running(&self) -> Vec<NodeId> {
+        let stopped = self.faults().stopped.clone();
+        let running =
+            self.nodes.iter().filter(|(node, kept)| !stopped.contains(node) && kept.pid().is_some());
+        running.map(|(&node, _)| node).collect()
+    }
+
+    pub fn pid(&self, node: NodeId) -> Option<u32> {
+        self.nodes.get(&node)?.pid()
+    }
+
+    /// Blocks for a round trip.
+    pub fn status(&self, node: NodeId) -> Result<Status> {
+        self.probe(node).and_then(Probe::status).with_context(|| format!("node {node} gave no status"))
+    }
+
+    pub fn usage(&self) -> Vec<Usage> {
+        self.nodes.values().map(Kept::usage).collect()
+    }
+
+    /// Saves [`Cluster::usage`] as JSON, for a driver on another machine.
+    pub fn write_usage(&self, file: &Path) -> Result<()> {
+        let json = serde_json::to_string_pretty(&self.usage())?;
+        fs::write(file, json).with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    pub fn disk_bytes(&self, node: NodeId) -> u64 {
+        usage::folder_bytes(&self.folder.data(node))
+    }
+
+    pub fn unexpected_exits(&self) -> Vec<Exit> {
+        self.nodes.values().flat_map(Kept::exits).collect()
+    }
+
+    /// Stops every node and blocks until they are gone. Their usage can still be read.
+    pub fn stop(&self) {
+        self.faults().stopped.extend(self.nodes.keys());
+        self.nodes.values().for_each(|kept| kept.order(Step::Stop));
+        self.settle();
+    }
+
+    fn probe(&self, node: NodeId) -> Result<Probe> {
+        Probe::send(&self.folder.addresses(node)?.api)
+    }
+
+    fn not_serving(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> + use<> {
+        let probes: Vec<_> = nodes.iter().map(|&node| (node, self.probe(node))).collect();
+        probes.into_iter().filter_map(|(node, probe)| {
+            let serving = probe.and_then(Probe::status).is_ok_and(|status| status.phase == Phase::Serving);
+            (!serving).then_some(node)
+        })
+    }
+
+    fn faults(&self) -> MutexGuard<'_, Faults> {
+        self.faults.lock().expect("nothing panics while holding this")
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+fn steps(fault: Fault) -> Vec<Step> {
+    match fault {
+        // The test build keeps unsynced writes in its own memory, so they die with it.
+        Fault::Kill | Fault::PowerOff => vec![Step::Kill],
+        Fault::Start => vec![Step::Start],
+        Fault::Wipe => vec![Step::Kill, Step::EraseDisk, Step::Start],
+        Fault::SaveDisk => vec![Step::SaveDisk],
+        Fault::Rewind => vec![Step::Kill, Step::RestoreDisk, Step::Start],
+        Fault::Pause => vec![Step::Pause(true)],
+        Fault::Resume => vec![Step::Pause(false)],
+        Fault::Partition | Fault::Isolate | Fault::Delay { .. } | Fault::Throttle { .. } => Vec::new(),
+        Fault::Lie { .. } | Fault::FailSyncs | Fault::Heal => Vec::new(),
+    }
+}

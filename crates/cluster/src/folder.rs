@@ -1,0 +1,181 @@
+//! A network's folder:
+//!
+//! ```text
+//! network.json    what clients trust
+//! operator.key    the seed of the operator's key, in hex
+//! modules/        compiled cells, shared by the nodes
+//! nodes/0.3/      node.toml, identity.json, log, data/, and saved/ once its disk has been copied
+//! ```
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::net::{IpAddr, Ipv4Addr};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{self, Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tess_crypto::SecretKey;
+use tess_node::{Config, Listen};
+use tess_protocol::limits::SUBNET_NODES_MAX;
+use tess_protocol::{Addresses, Network, NodeId};
+
+use crate::Options;
+
+const NETWORK_FILE: &str = "network.json";
+const OPERATOR_FILE: &str = "operator.key";
+const IDENTITY_FILE: &str = "identity.json";
+
+const SECRET: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
+const PORTS_PER_NODE: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+    network: Arc<Network>,
+}
+
+impl Folder {
+    pub fn exists(path: impl AsRef<Path>) -> bool {
+        path.as_ref().join(NETWORK_FILE).exists()
+    }
+
+    /// Deals a new network's keys, all on this machine, and starts nothing.
+    pub fn create(path: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        let (path, nodes) = (path::absolute(path)?, usize::from(options.nodes));
+        ensure!(!Self::exists(&path), "{} holds a network already; resume it, or delete it", path.display());
+        ensure!(options.subnets > 0, "a network needs at least one subnet");
+        ensure!(
+            nodes % 3 == 1 && nodes <= SUBNET_NODES_MAX,
+            "a subnet cannot have {nodes} nodes; it has 1, 4, 7, 10, 13 and so on, up to {SUBNET_NODES_MAX}"
+        );
+        let hosts = if options.hosts.is_empty() { vec![private_host()?] } else { options.hosts.clone() };
+        let ports = PORTS_PER_NODE * (usize::from(options.subnets) * nodes).div_ceil(hosts.len());
+        let base_port = usize::from(options.base_port);
+        ensure!(base_port + ports <= 1 << 16, "each host needs {ports} ports; lower the first, {base_port}");
+
+        let addresses = |node: NodeId| {
+            let place = usize::from(node.subnet.0) * nodes + usize::from(node.index.0);
+            let (host, port) =
+                (&hosts[place % hosts.len()], base_port + place / hosts.len() * PORTS_PER_NODE);
+            Addresses { peer: format!("{host}:{port}"), api: format!("{host}:{}", port + 1) }
+        };
+        let operator = SecretKey::from_seed(random()?);
+        let (network, identities) =
+            Network::deal(random()?, operator.public(), options.subnets, options.nodes, addresses);
+
+        let folder = Self { path, network: Arc::new(network) };
+        for identity in identities {
+            let home = folder.home(identity.node);
+            fs::create_dir_all(&home).with_context(|| format!("cannot create {}", home.display()))?;
+            write_durably(&home.join(IDENTITY_FILE), SECRET, &serde_json::to_string_pretty(&identity)?)?;
+            folder.configure(identity.node, options)?;
+        }
+        write_durably(&folder.path.join(OPERATOR_FILE), SECRET, &hex::encode(operator.seed()))?;
+        // Last, so that a folder left half made does not count as a network.
+        write_durably(&folder.network_file(), PUBLIC, &serde_json::to_string_pretty(&*folder.network)?)?;
+        Ok(folder)
+    }
+
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path::absolute(path)?;
+        let network = Arc::new(tess_node::read_network(&path.join(NETWORK_FILE))?);
+        Ok(Self { path, network })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn network_file(&self) -> PathBuf {
+        self.path.join(NETWORK_FILE)
+    }
+
+    pub fn operator(&self) -> Result<SecretKey> {
+        let file = self.path.join(OPERATOR_FILE);
+        let read = || anyhow::Ok(hex::FromHex::from_hex(fs::read_to_string(&file)?.trim())?);
+        read().map(SecretKey::from_seed).with_context(|| format!("cannot read {}", file.display()))
+    }
+
+    pub fn config_file(&self, node: NodeId) -> PathBuf {
+        self.home(node).join("node.toml")
+    }
+
+    pub fn data(&self, node: NodeId) -> PathBuf {
+        self.home(node).join("data")
+    }
+
+    pub fn log(&self, node: NodeId) -> PathBuf {
+        self.home(node).join("log")
+    }
+
+    pub(crate) fn saved_data(&self, node: NodeId) -> PathBuf {
+        self.home(node).join("saved")
+    }
+
+    pub(crate) fn addresses(&self, node: NodeId) -> Result<&Addresses> {
+        Ok(&self.network.member(node).with_context(|| format!("there is no node {node}"))?.addresses)
+    }
+
+    /// Paths in the file are relative, so that the folder can be copied to other machines.
+    pub(crate) fn configure(&self, node: NodeId, options: &Options) -> Result<()> {
+        let addresses = self.addresses(node)?;
+        let ((host, peer_port), (_, api_port)) = (split(&addresses.peer)?, split(&addresses.api)?);
+        // A machine's name for itself need not be the address at which others know it.
+        let host = if is_loopback(host) { host } else { "0.0.0.0" };
+        let listen = Listen {
+            peer: Some(format!("{host}:{peer_port}")),
+            api: Some(format!("{host}:{api_port}")),
+            admin: options.admin.then(|| format!("{host}:{}", u32::from(api_port) + 1)),
+            ..Listen::default()
+        };
+        let mut config = Config::new(Path::new("../..").join(NETWORK_FILE), IDENTITY_FILE, "data");
+        config.module_cache = Some("../../modules".into());
+        config.memory_budget_mib = options.memory_budget_mib.unwrap_or(config.memory_budget_mib);
+        (config.listen, config.pace) = (listen, options.pace);
+        let text =
+            format!("# The launcher writes this file anew at each start.\n{}", toml::to_string(&config)?);
+        Ok(fs::write(self.config_file(node), text)?)
+    }
+
+    fn home(&self, node: NodeId) -> PathBuf {
+        self.path.join("nodes").join(node.to_string())
+    }
+}
+
+pub(crate) fn split(address: &str) -> Result<(&str, u16)> {
+    let split = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    split.with_context(|| format!("`{address}` is not of the form host:port"))
+}
+
+pub(crate) fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+/// One of 16 million, clear of 127.0.x.y, which systems use, and of the broadcast address.
+fn private_host() -> Result<String> {
+    let [x, y, z] = random()?;
+    Ok(Ipv4Addr::new(127, 1 + x % 254, y, 1 + z % 254).to_string())
+}
+
+fn random<const N: usize>() -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Keys cannot be fetched again, so they must outlast a power cut that comes a moment later.
+fn write_durably(path: &Path, mode: u32, text: &str) -> Result<()> {
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
+        writeln!(file, "{text}")?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

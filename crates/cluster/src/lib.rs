@@ -1,0 +1,23 @@
+//! Starts a network's nodes as processes, measures them, and breaks them.
+//!
+//! Nothing here needs an async runtime, and only methods that say so block. The nodes die with the launcher,
+//! however it ends.
+
+mod binary;
+mod cluster;
+mod fault;
+mod folder;
+mod keeper;
+mod limits;
+mod options;
+mod probe;
+mod usage;
+
+pub use binary::Binary;
+pub use cluster::Cluster;
+pub use fault::{Fault, Scheduled, needs_rogue};
+pub use folder::Folder;
+pub use keeper::Exit;
+pub use options::Options;
+pub use tess_node::{Lie, Pace};
+pub use usage::Usage;

@@ -1,0 +1,50 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tess_node::Pace;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Run as `BINARY node --config FILE --supervised`. See [`crate::Binary`].
+    pub binary: PathBuf,
+
+    /// This and the next three shape a new network. One that exists keeps its own.
+    pub subnets: u16,
+    /// In each subnet.
+    pub nodes: u8,
+    /// Nodes are dealt over these in turn. With none, the network gets a loopback address of its own, so
+    /// that any number of networks can start at once on the same ports.
+    pub hosts: Vec<String>,
+    /// Each node takes three ports from here up: peer, API and admin.
+    pub base_port: u16,
+
+    /// Between any two nodes, and between a client and a node. The nodes add all of it.
+    pub rtt: Duration,
+    /// A cap on what each node sends.
+    pub bandwidth_mbit_s: Option<u32>,
+    pub memory_budget_mib: Option<usize>,
+    pub pace: Pace,
+    /// Whether nodes serve metrics and probes, on the port after their API's.
+    pub admin: bool,
+    /// Starts only this host's nodes. Faults on the others are left to their own launchers.
+    pub only_host: Option<String>,
+}
+
+impl Options {
+    /// One subnet of four nodes, on this machine, with no delay.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            subnets: 1,
+            nodes: 4,
+            hosts: Vec::new(),
+            base_port: 7100,
+            rtt: Duration::ZERO,
+            bandwidth_mbit_s: None,
+            memory_budget_mib: None,
+            pace: Pace::default(),
+            admin: false,
+            only_host: None,
+        }
+    }
+}

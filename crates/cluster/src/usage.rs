@@ -1,0 +1,56 @@
+//! What a node has used, as the operating system counts it.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tess_protocol::NodeId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub node: NodeId,
+    /// User and system time of every process that the node has been, killed ones included.
+    pub cpu: Duration,
+    /// Zero while it is stopped.
+    pub rss_bytes: u64,
+    pub peak_rss_bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn none(node: NodeId) -> Self {
+        Self { node, cpu: Duration::ZERO, rss_bytes: 0, peak_rss_bytes: 0 }
+    }
+
+    /// Adds one process. Once it has exited its CPU time can still be read, but not its memory.
+    pub(crate) fn with_process(self, pid: u32) -> Self {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let bytes = |field| kib_field(&status, field).unwrap_or(0) << 10;
+        Self {
+            node: self.node,
+            cpu: self.cpu + cpu(pid).unwrap_or_default(),
+            rss_bytes: bytes("VmRSS"),
+            peak_rss_bytes: self.peak_rss_bytes.max(bytes("VmHWM")),
+        }
+    }
+}
+
+fn cpu(pid: u32) -> Option<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // utime and stime are the 12th and 13th fields after the program's name, which may hold anything.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
+}
+
+/// Finds a line such as `VmRSS:   1234 kB`.
+pub(crate) fn kib_field(text: &str, name: &str) -> Option<u64> {
+    let line = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
+    line.split_whitespace().next()?.parse().ok()
+}
+
+/// Files may come and go while they are counted.
+pub(crate) fn folder_bytes(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
