@@ -100,29 +100,31 @@ fn corrupt() {
 }
 
 #[test]
-fn crashed_while_the_others_stumble() {
-    let mut net = Net::busy(13);
-    net.power_off(0..4);
-    net.run(secs(10));
-    let start = net.now;
+fn honest_makers_that_stumble_seldom_free_the_bad_ones() {
+    let (mut p99s, mut exposed, mut all) = (Vec::new(), 0, 0);
+    for seed in 0..9 {
+        let mut net = Net::busy(13);
+        net.rng.seed(seed);
+        net.lie(0..4, Lie::Withhold);
+        net.run(secs(10));
+        let start = net.now;
 
-    for _ in 0..120 {
-        let stumbler = net.rng.usize(4..13);
-        net.processes[stumbler].delay = ms(200);
-        net.run(ms(120));
-        net.heal();
-        net.run(ms(380));
+        for _ in 0..80 {
+            let stumbler = net.rng.usize(4..13);
+            net.processes[stumbler].delay = ms(200);
+            net.run(ms(500));
+            net.processes[stumbler].delay = ms(0);
+        }
+
+        for (block, _) in net.audit.chain.iter().filter(|(_, at)| *at > start) {
+            exposed += usize::from((0..4).any(|bad| !block.standings.benched.contains(&NodeIndex(bad))));
+            all += 1;
+        }
+        p99s.push(net.audit.wait(99, start, net.now));
     }
-
-    let by_the_dead = net.audit.chain.iter().filter(|(block, at)| {
-        *at > start && (0..4).any(|dead| !block.standings.benched.contains(&NodeIndex(dead)))
-    });
-    let (p99, exposed) = (net.audit.wait(99, start, net.now), by_the_dead.count());
-    println!(
-        "stumbling: p99 {p99:.0?}, {exposed} of {} heights had a dead maker off the bench",
-        net.audit.height()
-    );
-    assert!(p99 < ms(800));
+    p99s.sort();
+    println!("stumbling: p99 {p99s:.0?}, {exposed} of {all} heights had a bad maker off the bench");
+    assert!(p99s[4] < ms(800) && exposed < all / 2);
 }
 
 #[test]

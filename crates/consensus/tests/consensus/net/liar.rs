@@ -56,7 +56,9 @@ impl Lie {
             }
             (Self::Corrupt, Message::Vote(vote)) => vote.signature.0[40] ^= 1,
             (Self::Corrupt, Message::BeaconShare(_, share)) => share.0[40] ^= 1,
-            (Self::Corrupt, Message::Chain(chain)) => chain.blocks[0].payload.gas += 1,
+            (Self::Corrupt, Message::Chain(chain)) => {
+                chain.blocks.iter_mut().for_each(|block| block.payload.gas += 1)
+            }
             (Self::Corrupt, Message::Report(report)) => report.position.notarized = Height(u64::MAX),
             _ => {}
         }
