@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use tess_protocol::{Block, NodeIndex, Rank, Standings, Time};
 
-use crate::Flaw;
-
 /// At every height that is a multiple of this, one benched maker gets rank 0, to show whether it has recovered.
 const TRIAL_HEIGHTS: u64 = 32;
 
@@ -22,27 +20,18 @@ pub(crate) struct Ranking {
     /// The first is the first to make room.
     benched: Vec<NodeIndex>,
     busy_at: Time,
-    seats: usize,
 }
 
 impl Ranking {
-    pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block, flaw: Option<Flaw>) -> Self {
-        let seats = match flaw {
-            Some(Flaw::NoBench) => 0,
-            Some(Flaw::SmallBench) => shuffle.len() / 3,
-            _ => 2 * (shuffle.len() / 3),
-        };
+    pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block) -> Self {
         let Standings { mut benched, mut busy_at } = parent.standings.clone();
         if !parent.payload.batches.is_empty() {
             busy_at = parent.time;
-        } else if parent.height.0 > 0
-            && parent.time.since(busy_at) < MUTE_WITHIN
-            && flaw != Some(Flaw::NoMuteRule)
-        {
+        } else if parent.height.0 > 0 && parent.time.since(busy_at) < MUTE_WITHIN {
             // This is weaker evidence than a lost round, so it displaces at most one maker that lost one.
-            make_room(&mut benched, 1, seats);
+            make_room(&mut benched, 1, shuffle.len());
             benched.insert(0, parent.maker);
-            make_room(&mut benched, 0, seats);
+            make_room(&mut benched, 0, shuffle.len());
         }
 
         let height = parent.height.next().0;
@@ -50,7 +39,7 @@ impl Ranking {
             .then(|| benched[(height / TRIAL_HEIGHTS) as usize % benched.len()]);
         let mut makers = shuffle.to_vec();
         makers.sort_by_key(|maker| (Some(*maker) != on_trial, benched.contains(maker)));
-        Self { makers, benched, busy_at, seats }
+        Self { makers, benched, busy_at }
     }
 
     pub(crate) fn rank(&self, maker: NodeIndex) -> Rank {
@@ -66,7 +55,7 @@ impl Ranking {
         let mut benched = self.benched.clone();
         benched.retain(|node| *node != maker);
         benched.extend(self.ahead_of(maker).filter(|loser| !self.benched.contains(loser)));
-        make_room(&mut benched, 0, self.seats);
+        make_room(&mut benched, 0, self.makers.len());
         Standings { benched, busy_at: self.busy_at }
     }
 
@@ -76,6 +65,7 @@ impl Ranking {
 }
 
 /// The bench seats 2f. That leaves an honest maker off it, and lets an honest one stumble without freeing a dead one.
-fn make_room(benched: &mut Vec<NodeIndex>, seats_wanted: usize, seats: usize) {
+fn make_room(benched: &mut Vec<NodeIndex>, seats_wanted: usize, nodes: usize) {
+    let seats = 2 * (nodes / 3);
     benched.drain(..benched.len().saturating_sub(seats.saturating_sub(seats_wanted)));
 }

@@ -37,14 +37,6 @@ pub enum Flaw {
     NoFinalizationRule,
     /// Votes leave without a sync.
     NoSyncBeforeVoting,
-    /// For comparison: ranks are the beacon's alone.
-    NoBench,
-    /// For comparison: the bench seats f.
-    SmallBench,
-    /// For comparison: only lost rounds lead to the bench.
-    NoMuteRule,
-    /// For comparison: every node relays the blocks that it backs and every quorum.
-    EagerRelay,
 }
 
 /// Rule T1. The rank delay in force, which follows how rounds are going.

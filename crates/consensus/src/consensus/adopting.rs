@@ -6,7 +6,7 @@ use tess_protocol::{Block, NodeIndex};
 use super::{Consensus, RoundClock};
 use crate::ranking::Ranking;
 use crate::tree::{Place, parent_of};
-use crate::{Ballot, Chain, Flaw, Message, Quorum, Record, Step};
+use crate::{Ballot, Chain, Quorum, Record, Step};
 
 /// How many ended rounds [`Consensus::rounds`] shows.
 const ROUNDS_SHOWN: usize = 16;
@@ -72,9 +72,6 @@ impl Consensus {
     fn adopt_and_log(&mut self, chain: Chain) {
         // This needs no sync of its own: the next vote's covers it, which is all that rule R2 relies on.
         self.outbox.log(Record::Adopted(chain.clone()));
-        if self.timing.flaw == Some(Flaw::EagerRelay) {
-            self.outbox.send(self.committee.peers, Message::Chain(chain.clone()));
-        }
         self.adopt(chain);
     }
 
@@ -134,12 +131,7 @@ impl Consensus {
         let candidates = round.into_iter().flat_map(|round| &round.candidates);
         RoundStatus {
             height,
-            ranking: Ranking::new(
-                round.map_or(&[], |round| round.beacon.shuffle()),
-                parent,
-                self.timing.flaw,
-            )
-            .into_makers(),
+            ranking: Ranking::new(round.map_or(&[], |round| round.beacon.shuffle()), parent).into_makers(),
             proposed: candidates.map(|candidate| candidate.proposal.block.maker).collect(),
             winner: winner.map(|block| block.maker),
             time: winner.map_or(self.clock.entered, |block| block.time),

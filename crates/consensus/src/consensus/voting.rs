@@ -61,7 +61,7 @@ impl Consensus {
         if shuffle.is_empty() {
             return;
         }
-        let ranking = Ranking::new(shuffle, self.tree.tip_block(), self.timing.flaw);
+        let ranking = Ranking::new(shuffle, self.tree.tip_block());
         let own_rank = self.current().promises.may_propose().then(|| ranking.rank(self.committee.me));
         let own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.own_delay(rank));
 
@@ -137,10 +137,6 @@ impl Consensus {
                 self.outbox.send(peers, Message::Proposal(proposal.clone()));
                 self.add_candidate(proposal);
             }
-            Record::Backed(proposal, _) if self.timing.flaw == Some(Flaw::EagerRelay) => {
-                self.outbox.send(peers, Message::Proposal(proposal));
-                self.outbox.send(peers, Message::Vote(vote));
-            }
             _ => self.outbox.send(peers, Message::Vote(vote)),
         }
         if vote.ballot.step == Step::Notarize {
@@ -183,7 +179,7 @@ impl Consensus {
         let round = self.current();
         let contender = |Candidate { proposal: Proposal { block, .. }, hash, .. }: &Candidate| {
             let parent = self.tree.get(parent_of(block))?;
-            let ranking = Ranking::new(round.beacon.shuffle(), parent, self.timing.flaw);
+            let ranking = Ranking::new(round.beacon.shuffle(), parent);
             let follows = block.time > parent.time && block.standings == ranking.standings_after(block.maker);
             (follows && round.promises.may_back(*hash))
                 .then(|| Contender { rank: ranking.rank(block.maker), hash: *hash })

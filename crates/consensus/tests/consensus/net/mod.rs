@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Consensus, Flaw, Message, Output, SyncToken, Timing};
+use tess_consensus::{Consensus, Message, Output, SyncToken, Timing};
 use tess_crypto::{SecretKey, memo};
 use tess_protocol::{Addresses, Identity, Network, NodeIndex, NodeSet, Time, encode};
 
@@ -63,9 +63,7 @@ enum Event {
 impl Net {
     /// Started, and past its first rounds.
     pub(crate) fn subnet_of(nodes: u8) -> Self {
-        let designs = [Flaw::NoBench, Flaw::SmallBench, Flaw::NoMuteRule, Flaw::EagerRelay];
-        let flaw = designs.into_iter().find(|design| std::env::var("DESIGN") == Ok(format!("{design:?}")));
-        let mut net = Self::new(nodes, 0, Timing { flaw, ..Timing::default() });
+        let mut net = Self::new(nodes, 0, Timing::default());
         net.run(secs(2));
         net
     }
