@@ -39,9 +39,12 @@ impl Consensus {
         if let Some(work_since) = self.clock.work_since {
             opens = opens.min(work_since.max(parent_time + self.timing.busy_pace));
         }
-        if self.notarized() > self.finalized() {
-            // If the votes to finalize fell short, only another round can make up for it.
-            opens = opens.min(entered + self.rank_delay.one());
+        // If the votes to finalize fell short, only another round can make up for it. Learned delays differ between
+        // nodes, so once that has happened twice they all open the round by the same one.
+        match self.notarized().above(self.finalized()) {
+            0 => {}
+            1 => opens = opens.min(entered + self.rank_delay.one()),
+            _ => opens = opens.min(entered + self.timing.rank_delay),
         }
         opens.max(entered)
     }

@@ -113,6 +113,11 @@ fn every_storm_leaves_one_chain_that_goes_on() {
 }
 
 #[test]
+fn a_maker_with_a_long_delay_is_not_overtaken_round_after_round() {
+    storm_then_calm(9366);
+}
+
+#[test]
 fn one_seed_gives_one_history() {
     assert_eq!(storm_then_calm(5).audit.chain, storm_then_calm(5).audit.chain);
 }
