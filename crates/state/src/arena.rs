@@ -105,6 +105,8 @@ pub(crate) struct Arena {
     places: Vec<Box<[Place; CHUNK_NODES]>>,
     vacant: Vec<NodeId>,
     releasing: VecDeque<NodeId>,
+    /// The node that the trie's path starts from, until that is freed or anything is evicted.
+    pub(crate) path_top: Option<NodeId>,
     /// Where the eviction sweep is.
     hand: usize,
     pub(crate) budget_bytes: usize,
@@ -121,6 +123,7 @@ impl Default for Arena {
             places: Vec::new(),
             vacant: Vec::new(),
             releasing: VecDeque::new(),
+            path_top: None,
             hand: 0,
             budget_bytes: usize::MAX,
             resident_bytes: 0,
@@ -229,6 +232,7 @@ impl Arena {
             }
             self.resident_bytes -= bytes;
             self.unsaved_bytes -= if saved { 0 } else { bytes };
+            self.path_top.take_if(|top| *top == id);
             self.vacant.push(id);
         }
     }

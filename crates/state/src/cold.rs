@@ -47,6 +47,7 @@ impl Arena {
     }
 
     fn sweep(&mut self, steps: usize) {
+        self.path_top = None;
         for _ in 0..steps {
             let id = self.advance_hand();
             let node = &mut self[id];

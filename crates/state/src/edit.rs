@@ -172,12 +172,14 @@ impl Trie {
             self.nodes.set_status(self.path[depth].id, status);
         }
         let old = self.link(root, self.path.len(), new);
+        self.nodes.path_top = self.nodes.path_top.and(*root);
         self.release(old);
     }
 
     /// Hangs `new` below the first `depth` steps of `path`, and returns what hung there.
     fn link(&mut self, root: &mut Root, depth: usize, new: NodeId) -> Root {
-        let Some(above) = self.path[..depth].last() else { return root.replace(new) };
+        let Some(above) = self.path[..depth].last_mut() else { return root.replace(new) };
+        above.branch.children[above.side] = new;
         match &mut self.nodes[above.id].body {
             Body::Branch(branch) => Some(std::mem::replace(&mut branch.children[above.side], new)),
             _ => unreachable!("a path is made of branches"),

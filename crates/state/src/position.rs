@@ -20,7 +20,9 @@ impl Position {
 
     /// The first bit at which two keys differ, unless they agree as far as any stored key can go.
     pub(crate) fn parting(a: &[u8], b: &[u8]) -> Option<Self> {
-        let byte = a.iter().zip(b).take_while(|(a, b)| a == b).count();
+        let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
+        let skipped = 8 * words.take_while(|(a, b)| a == b).count();
+        let byte = skipped + a[skipped..].iter().zip(&b[skipped..]).take_while(|(a, b)| a == b).count();
         let differing = nine_bits(a, byte) ^ nine_bits(b, byte);
         (differing != 0 && byte < KEY_BYTES_MAX)
             .then(|| Self(16 * byte as u16 + differing.leading_zeros() as u16 - 7))

@@ -19,6 +19,8 @@ pub(crate) struct Trie {
     pub(crate) segments: Segments,
     /// The way that the last descent took.
     pub(crate) path: Vec<Step>,
+    /// The key that it was for.
+    path_key: Vec<u8>,
 }
 
 /// `None` is the empty trie.
@@ -53,8 +55,17 @@ impl Trie {
     }
 
     /// The only leaf that could hold `key`. Sets `path`.
+    ///
+    /// A write usually follows a read of its key, and a cell's rows share a long prefix, so it
+    /// keeps as much of the last path as the two keys have in common.
     pub(crate) fn descend(&mut self, mut id: NodeId, key: &[u8]) -> Result<NodeId, Error> {
-        self.path.clear();
+        if self.nodes.path_top.replace(id) != Some(id) {
+            self.path.clear();
+        } else if let Some(parting) = Position::parting(&self.path_key, key) {
+            self.path.truncate(self.path.partition_point(|step| step.branch.position < parting));
+        }
+        key.clone_into(&mut self.path_key);
+        id = self.path.last().map_or(id, |step| step.branch.children[step.side]);
         while let Some(branch) = self.open(id)? {
             let side = branch.position.side(key);
             self.path.push(Step { id, branch, side });

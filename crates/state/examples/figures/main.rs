@@ -44,16 +44,22 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Each write follows a read of its key, as in a cell.
+/// Each write follows a read of its key, as in a cell. A put's time is the pair's less a get's.
 fn run_blocks(world: &mut World, blocks: usize, even: bool) {
     let rng = &mut Rng::with_seed(world.version);
-    let [mut gets, mut puts, mut commits, mut proving, mut checking] = [Duration::ZERO; 5];
+    let [mut gets, mut updates, mut commits, mut proving, mut checking] = [Duration::ZERO; 5];
     let mut witness_bytes = 0;
     for _ in 0..blocks {
-        for _ in 0..100 {
-            let keys: Vec<_> = (0..GETS / 100).map(|_| world.draw(rng, even)).collect();
-            timed(&mut gets, || keys.iter().for_each(|key| assert!(world.state.get(key).is_some())));
-            timed(&mut puts, || keys[..WRITES / 100].iter().for_each(|key| world.write(key)));
+        let keys: Vec<_> = (0..GETS).map(|_| world.draw(rng, even)).collect();
+        let (written, read) = keys.split_at(WRITES);
+        for (written, read) in written.chunks(40).zip(read.chunks(20)) {
+            timed(&mut gets, || read.iter().for_each(|key| assert!(world.state.get(key).is_some())));
+            timed(&mut updates, || {
+                for key in written {
+                    assert!(world.state.get(key).is_some());
+                    world.write(key);
+                }
+            });
         }
         timed(&mut commits, || world.commit());
         for _ in 0..WITNESSES {
@@ -68,12 +74,12 @@ fn run_blocks(world: &mut World, blocks: usize, even: bool) {
         }
     }
     let each = |total: Duration, count| total.as_secs_f64() * 1e6 / (blocks * count) as f64;
+    let get = each(gets, GETS - WRITES);
     println!(
-        "µs: get {:.2}, write {:.2} (put {:.2}, commit and release {:.2}), witness {:.2}, check {:.2}; \
+        "µs: get {get:.2}, write {:.2} (put {:.2}, commit and release {:.2}), witness {:.2}, check {:.2}; \
          witness {} B; resident {} MB",
-        each(gets, GETS),
-        each(puts + commits, WRITES),
-        each(puts, WRITES),
+        each(updates + commits, WRITES) - get,
+        each(updates, WRITES) - get,
         each(commits, WRITES),
         each(proving, WITNESSES),
         each(checking, WITNESSES),

@@ -41,6 +41,7 @@ impl Trie {
     /// The node at the end of `turns`, if the trie goes that far. Sets `path`.
     pub(super) fn follow(&mut self, mut id: NodeId, turns: &[bool]) -> Result<Option<NodeId>, Error> {
         self.path.clear();
+        self.nodes.path_top = None;
         for side in turns.iter().copied().map(usize::from) {
             let Some(branch) = self.open(id)? else { return Ok(None) };
             self.path.push(Step { id, branch, side });

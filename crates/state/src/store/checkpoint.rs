@@ -11,9 +11,11 @@ use crate::trie::{Root, Trie};
 use crate::wire::Tip;
 use crate::{Error, State, Version};
 
-const PART_BYTES: usize = 1 << 20;
+/// Within these, a part is a 64th of the memory budget.
+const PART_BYTES_MIN: usize = 16 << 10;
+const PART_BYTES_MAX: usize = 1 << 20;
 /// When memory is short, keeping up matters more than a short pause.
-const HURRIED_PART_BYTES: usize = 8 << 20;
+const HURRY: usize = 8;
 
 #[derive(Debug)]
 #[must_use]
@@ -151,7 +153,8 @@ impl State {
 impl Job {
     /// Encodes nodes for `offset` of the segment in `slot`, children first.
     fn encode_part(&mut self, trie: &mut Trie, slot: usize, offset: u64) -> Result<Vec<u8>, Error> {
-        let bytes_max = if trie.nodes.is_pressed() { HURRIED_PART_BYTES } else { PART_BYTES };
+        let usual = (trie.nodes.budget_bytes / 64).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
+        let bytes_max = if trie.nodes.is_pressed() { HURRY * usual } else { usual };
         let mut records = Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096));
         while records.len() < bytes_max {
             let id = match self.pending.pop() {

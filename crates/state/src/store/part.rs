@@ -55,7 +55,9 @@ impl Checkpoint {
         for number in ending.retired {
             recovery::remove(&*self.disk, &segments::file_name(number))?;
         }
-        let root = ending.manifest.saved.and_then(|saved| saved.root);
+        // What a download has spilled would pass for garbage.
+        let Manifest { saved, drafts, .. } = ending.manifest;
+        let root = saved.and_then(|saved| saved.root).filter(|_| drafts.is_empty());
         let victims = root.map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place));
         Ok(Written { slot: self.slot, file, victims: Some(victims) })
     }

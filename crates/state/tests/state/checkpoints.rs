@@ -36,7 +36,7 @@ fn a_power_cut_at_any_moment_leaves_the_last_checkpoint_or_the_one_being_written
             assert_holds(&mut state, version, &model);
             let pinned = (version, model.clone());
 
-            disk.fail_after(rng.u64(0..70));
+            disk.fail_after(rng.u64(0..if budget == ROOMY { 70 } else { 400 }));
             let mut next = None;
             loop {
                 version += 1;
@@ -102,6 +102,19 @@ fn a_state_many_times_the_budget_is_written_and_read_within_it() {
         let key = index.reverse_bits().to_be_bytes();
         assert_eq!(state.get(&key), Some(&model[&key[..]][..]));
         assert!(state.resident_bytes() < BUDGET * 11 / 10);
+    }
+}
+
+#[test]
+fn a_read_finds_its_key_though_the_way_there_was_just_evicted() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(6));
+    let model: Model = (0..64).map(|index| (vec![index], vec![index; 20_000])).collect();
+    let mut state = saved_world(&disk, 0, &model);
+    for _ in 0..2000 {
+        let key = [rng.u8(0..64)];
+        for _ in 0..2 {
+            assert_eq!(state.get(&key), Some(&model[&key[..]][..]));
+        }
     }
 }
 
