@@ -23,7 +23,7 @@ const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 /// How long a node gets to stop by itself.
 const GRACE: Duration = Duration::from_secs(3);
 
-const LOG_TAIL_BYTES: u64 = 2048;
+const LOG_TAIL_BYTES: u64 = 4096;
 
 /// A node that stopped, or could not start, when no fault said so.
 #[derive(Clone, Debug)]
@@ -226,6 +226,8 @@ impl Keeper {
         let log = OpenOptions::new().create(true).append(true).open(folder.log(*node))?;
         let mut command = Command::new(&self.binary);
         command.args(["node", "--supervised", "--config"]).arg(folder.config_file(*node));
+        // Panics keep their backtraces. Those of errors would only push the reason out of the log's tail.
+        command.env("RUST_LIB_BACKTRACE", "0");
         // In a group of its own, so that Ctrl-C reaches only the launcher.
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let mut child = command.spawn().with_context(|| format!("starting {}", self.binary.display()))?;
