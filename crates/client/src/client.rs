@@ -152,11 +152,6 @@ impl Client {
 }
 
 impl ClientState {
-    /// Keeps only the heights seen. For a key that other programs use too, whose saved nonces would be stale.
-    pub fn without_nonces(self) -> Self {
-        Self { seen: self.seen, ..Self::default() }
-    }
-
     fn next_nonce(&self, cell: CellId) -> Option<Nonce> {
         match self.nonces.binary_search_by_key(&cell, |(cell, _)| *cell) {
             Ok(index) => Some(self.nonces[index].1),

@@ -10,7 +10,7 @@ use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Tenant, UPGRA
 use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
 
 use crate::cell::summary_of;
-use crate::{Client, Error, Gateway, Receipt};
+use crate::{Client, Error, Gateway, Page, Receipt};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
@@ -88,8 +88,7 @@ impl Manager {
         let prefix = keys::cell_name(self.cell.tenant, "");
         let (mut names, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
         while let Some(range) = unread {
-            let page =
-                self.gateway.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0);
+            let page = self.page(range).await?;
             for (key, number) in page.entries {
                 names.push((
                     String::from_utf8_lossy(&key[prefix.len()..]).into(),
@@ -99,6 +98,25 @@ impl Manager {
             unread = page.rest;
         }
         Ok(names)
+    }
+
+    /// All of the tenant's cells, named or not. Their rows lie among their stores, so this reads up to a page for each.
+    pub async fn cells(&self) -> Result<Vec<(CellId, CellSummary)>, Error> {
+        let (mut cells, mut unread) = (Vec::new(), KeyRange::under(keys::cells_of(self.cell.tenant)));
+        let mut next = Some(1);
+        while let Some(first) = next {
+            unread.start = keys::cell(self.cell(first));
+            let page = self.page(unread.clone()).await?;
+            for (key, value) in &page.entries {
+                let Some(number) = keys::parse_cell_number(key) else { continue };
+                if *key == keys::cell(self.cell(number)) {
+                    cells.push((self.cell(number), summary_of(value)?));
+                }
+                next = number.checked_add(1);
+            }
+            next = page.rest.and(next);
+        }
+        Ok(cells)
     }
 
     /// `None` if the tenant has no cell with this number.
@@ -116,9 +134,11 @@ impl Manager {
     }
 
     async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>, Error> {
-        let mut reading =
-            self.gateway.read(Some(&self.client), self.cell.subnet, vec![KeyRange::only(key)]).await?;
-        Ok(reading.pages.remove(0).entries.pop().map(|(_, value)| value))
+        Ok(self.page(KeyRange::only(key)).await?.entries.pop().map(|(_, value)| value))
+    }
+
+    async fn page(&self, range: KeyRange) -> Result<Page, Error> {
+        Ok(self.gateway.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0))
     }
 
     async fn call(&self, method: &str, args: &[u8]) -> Result<Receipt, Error> {

@@ -71,6 +71,17 @@ pub fn cell(cell: CellId) -> Vec<u8> {
     in_cell(cell, 0, &[])
 }
 
+/// All that concerns the tenant's cells is under this prefix, cell by cell, each one's row first.
+pub fn cells_of(tenant: TenantId) -> Vec<u8> {
+    [&[CELLS][..], &tenant.0.to_be_bytes()].concat()
+}
+
+/// The number of the cell to which a key under [`cells_of`] belongs.
+pub fn parse_cell_number(key: &[u8]) -> Option<u32> {
+    let (_tenant, rest) = key.strip_prefix(&[CELLS])?.split_first_chunk::<2>()?;
+    rest.first_chunk().copied().map(u32::from_be_bytes)
+}
+
 /// An entry of the cell's own store.
 pub fn cell_data(cell: CellId, key: &[u8]) -> Vec<u8> {
     in_cell(cell, 1, key)

@@ -1,0 +1,52 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tess_crypto::Hash;
+use tess_protocol::limits::MODULE_BYTES_MAX;
+
+use crate::Globals;
+use crate::output::{Exit, Output};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The cell's crate
+    #[arg(default_value = ".")]
+    source: PathBuf,
+    /// Where to put the module [default: NAME.wasm, in the crate's folder]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit> {
+    let module = module(&source, globals.output())?;
+    let out = out.unwrap_or(source.join(format!("{}.wasm", name_of(&source)?)));
+    fs::write(&out, &module).with_context(|| format!("cannot write {}", out.display()))?;
+    let (bytes, hash) = (module.len(), Hash::of(&module));
+    globals.output().result(
+        json!({ "file": out, "bytes": bytes, "module": hash }),
+        format!("Built {}: {bytes} bytes, module {hash:?}.", out.display()),
+    );
+    Ok(Exit::Done)
+}
+
+/// Builds a crate, or reads a module that is built already.
+pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
+    let module = if source.is_dir() {
+        output.remark(format!("Building {}.", name_of(source)?));
+        tess_build::build_cell(source)?
+    } else {
+        fs::read(source).with_context(|| format!("cannot read {}", source.display()))?
+    };
+    let bytes = module.len();
+    ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
+    Ok(module)
+}
+
+/// The name of a crate's folder, or of a module's file without its extension.
+pub(crate) fn name_of(source: &Path) -> Result<String> {
+    let path = source.canonicalize().with_context(|| format!("cannot find {}", source.display()))?;
+    let name = if path.is_dir() { path.file_name() } else { path.file_stem() };
+    Ok(name.unwrap_or_default().to_string_lossy().into())
+}

@@ -1,0 +1,149 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tess_client::Manager;
+use tess_crypto::Hash;
+use tess_interface::Interface;
+use tess_protocol::manager::{Create, Upgrade};
+use tess_protocol::{CellId, SubnetId};
+
+use crate::Globals;
+use crate::commands::build;
+use crate::output::{Exit, count};
+use crate::session::Session;
+use crate::values;
+
+#[derive(clap::Args)]
+#[group(id = "deploy")]
+pub(crate) struct Args {
+    /// A cell's crate, or a WebAssembly module
+    #[arg(default_value = ".")]
+    pub(crate) source: PathBuf,
+    /// The cell's name, or the id of one to upgrade [default: the name of the crate's folder or the module's file]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where a new cell is to live
+    #[arg(long, default_value_t = 0)]
+    subnet: u16,
+    /// The arguments of the module's `init`, as for `tess call`
+    #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
+    init: Vec<String>,
+    /// The arguments of the module's `upgrade`
+    #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
+    upgrade: Vec<String>,
+    /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one
+    #[arg(long)]
+    all: bool,
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    deploy(&args, globals).await.map(|()| Exit::Done)
+}
+
+pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
+    let session = Session::open(globals)?;
+    let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
+    let module = build::module(&args.source, session.output)?;
+    let interface =
+        Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
+
+    let _turn = session.home.take_turn(session.client.public())?;
+    let existing = if name.parse::<CellId>().is_ok() {
+        Some(session.cell(&name).await?)
+    } else {
+        session.find(&name).await?
+    };
+    let deployment = Deployment { session: &session, name: &name, module: &module };
+    match existing {
+        Some(cell) => {
+            deployment
+                .upgrade(cell, values::handler_args(interface.upgrade(), &args.upgrade)?, args.all)
+                .await
+        }
+        None => {
+            ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
+            deployment
+                .create(SubnetId(args.subnet), values::handler_args(interface.init(), &args.init)?)
+                .await
+        }
+    }
+}
+
+struct Deployment<'a> {
+    session: &'a Session,
+    name: &'a str,
+    module: &'a [u8],
+}
+
+impl Deployment<'_> {
+    async fn create(&self, subnet: SubnetId, args: Vec<u8>) -> Result<()> {
+        let (manager, tenant) = (self.session.manager(subnet), self.session.tenant);
+        let admitted = manager.tenant().await?;
+        ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. Ask its operator to admit you");
+        let module = manager.deploy(self.module).await?;
+        let create =
+            Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };
+        let cell = manager.create(&create).await?;
+        self.report("created", cell, module, 1, format!("Created {}, cell {cell}.", self.name))
+    }
+
+    async fn upgrade(&self, cell: CellId, args: Vec<u8>, all: bool) -> Result<()> {
+        let Session { gateway, client, .. } = self.session;
+        let (old, module) =
+            (gateway.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
+        if old == module {
+            return self.report(
+                "unchanged",
+                cell,
+                module,
+                0,
+                format!("{} runs this module already.", self.name),
+            );
+        }
+        let upgrade = |number| Upgrade { number, module, args: args.clone() };
+        let mut upgraded = 1;
+        for subnet in gateway.network().subnet_ids().filter(|_| all) {
+            self.session.catch_up(subnet).await?;
+            let manager = gateway.manager(client, subnet, cell.tenant);
+            let mut others = manager.cells().await?;
+            others.retain(|(other, summary)| summary.module == old && *other != cell);
+            if !others.is_empty() {
+                manager.deploy(self.module).await?;
+                let upgrades = others.iter().map(|(other, _)| upgrade(other.number));
+                let outcome = manager.upgrade_all(upgrades, |_| upgraded += 1).await;
+                outcome.context("only some cells were upgraded; run the same command again for the rest")?;
+            }
+        }
+        // Last, so that after a failure the same command still finds the old module's cells by this one.
+        let manager = gateway.manager(client, cell.subnet, cell.tenant);
+        manager.deploy(self.module).await?;
+        manager.upgrade(&upgrade(cell.number)).await?;
+        let others = if all { format!(", and {}", count(upgraded - 1, "other")) } else { String::new() };
+        self.report(
+            "upgraded",
+            cell,
+            module,
+            upgraded,
+            format!("Upgraded {}, cell {cell}{others}.", self.name),
+        )
+    }
+
+    fn report(&self, action: &str, cell: CellId, module: Hash, cells: usize, text: String) -> Result<()> {
+        self.session.remember_heights()?;
+        let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells });
+        self.session.output.result(json, text);
+        Ok(())
+    }
+}
+
+/// Strides double, so a tenant with thousands of unnamed cells costs a few reads.
+async fn free_number(manager: &Manager) -> Result<u32> {
+    let named = manager.names().await?.iter().map(|(_, cell)| cell.number).max().unwrap_or(0);
+    for number in (0..u32::BITS).filter_map(|power| named.checked_add(1 << power)) {
+        if manager.summary(number).await?.is_none() {
+            return Ok(number);
+        }
+    }
+    anyhow::bail!("found no free cell number above {named}")
+}

@@ -1,0 +1,50 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tess_protocol::decode;
+use tess_protocol::keys::{self, KeyRange, LogLine};
+use tokio::time::sleep;
+
+use crate::Globals;
+use crate::output::Exit;
+use crate::session::Session;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A name, or an id such as 0.1.1
+    cell: String,
+    /// Keep showing new lines as they are certified
+    #[arg(long, short)]
+    follow: bool,
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    let session = Session::open(globals)?;
+    let Session { gateway, client, output, .. } = &session;
+    let cell = session.cell(&args.cell).await?;
+    // A cell that does not exist has no lines either, but deserves an error.
+    gateway.read_cell(client, cell, &[]).await?;
+
+    let mut unread = KeyRange::under(keys::cell_logs(cell));
+    loop {
+        let page = gateway.read(Some(client), cell.subnet, vec![unread.clone()]).await?.pages.remove(0);
+        for (key, line) in page.entries {
+            let LogLine { height, seq, text } = decode(&line)?;
+            // A cell's text is a stranger's, and a terminal obeys control characters.
+            let shown = text.replace(|it: char| it.is_control() && it != '\n', "\u{fffd}");
+            output.result(
+                json!({ "height": height, "seq": seq, "text": text }),
+                format!("{height:>8}  {shown}"),
+            );
+            unread.start = KeyRange::only(key.into()).end;
+        }
+        match (page.rest, args.follow) {
+            (Some(rest), _) => unread = rest,
+            (None, true) => sleep(POLL_INTERVAL).await,
+            (None, false) => return session.remember_heights().map(|()| Exit::Done),
+        }
+    }
+}

@@ -1,0 +1,11 @@
+pub(crate) mod build;
+pub(crate) mod call;
+pub(crate) mod completions;
+pub(crate) mod deploy;
+pub(crate) mod dev;
+pub(crate) mod logs;
+pub(crate) mod new;
+pub(crate) mod read;
+pub(crate) mod resend;
+pub(crate) mod status;
+pub(crate) mod up;

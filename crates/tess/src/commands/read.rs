@@ -1,0 +1,53 @@
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tess_client::{CellReading, Keys};
+
+use crate::Globals;
+use crate::output::{Exit, certified};
+use crate::session::Session;
+use crate::values::Selection;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A name, or an id such as 0.1.1
+    cell: String,
+    /// One of the cell's values or maps. Leave it out to read them all
+    item: Option<String>,
+    /// One key of that map, as JSON. A string needs no quotes
+    #[arg(allow_negative_numbers = true, id = "entry", value_name = "KEY")]
+    key: Option<String>,
+    /// Read the keys that start with these bytes, as bytes, whatever the cell's interface says
+    #[arg(long, conflicts_with = "item", value_name = "PREFIX")]
+    hex: Option<String>,
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    let session = Session::open(globals)?;
+    let cell = session.cell(&args.cell).await?;
+
+    let (reading, value) = if let Some(prefix) = args.hex {
+        let prefix = hex::decode(prefix).context("--hex takes hex digits")?;
+        let reading = session.gateway.read_cell(&session.client, cell, &[Keys::Prefix(&prefix)]).await?;
+        let entries =
+            reading.entries.iter().map(|(key, value)| (hex::encode(key), hex::encode(value).into()));
+        let value = Value::Object(entries.collect());
+        (reading, value)
+    } else {
+        let interface = session.interface(cell).await?;
+        let selection = Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?;
+        let reading = session.gateway.read_cell(&session.client, cell, &[selection.keys()]).await?;
+        let value = selection.show(&reading);
+        (reading, value)
+    };
+    session.remember_heights()?;
+
+    let CellReading { certificate, summary, .. } = reading;
+    let (height, time) = (certificate.header.height, certificate.header.time);
+    let json = json!({
+        "value": value, "cell": cell.to_string(),
+        "height": height, "time_us": time, "seq": summary.seq, "certificate": certificate,
+    });
+    session.output.result(json, format!("{value:#}"));
+    session.output.remark(format!("({})", certified(&certificate)));
+    Ok(Exit::Done)
+}

@@ -1,0 +1,74 @@
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use serde_json::json;
+use tess_client::Error;
+use tess_protocol::api::{Phase, Status};
+use tess_protocol::{NodeId, Subnet, SubnetId};
+
+use crate::Globals;
+use crate::output::Exit;
+use crate::session::Session;
+
+/// A frozen node should not keep the user from seeing the others.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+type Report = (NodeId, Result<Status, Error>);
+
+/// Fails if any subnet has fewer nodes serving than its quorum.
+pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
+    let session = Session::open(globals)?;
+    let gateway = session.gateway.with_timeout(PATIENCE.min(session.gateway.timeout()));
+    let network = gateway.network();
+    let reports = join_all(network.nodes().map(async |node| (node, gateway.status(node).await))).await;
+
+    let mut exit = Exit::Done;
+    let subnets = reports.chunk_by(|(one, _), (other, _)| one.subnet == other.subnet);
+    for ((id, subnet), reports) in network.subnet_ids().zip(&network.subnets).zip(subnets) {
+        let is_serving = |(_, status): &&Report| status.as_ref().is_ok_and(|it| it.phase == Phase::Serving);
+        let serving = reports.iter().filter(is_serving).count();
+        if serving < subnet.quorum() {
+            exit = Exit::Error;
+        }
+        let nodes = reports.iter().map(|(node, status)| match status {
+            Ok(status) => json!(status),
+            Err(error) => json!({ "node": node, "error": reason(error) }),
+        });
+        let json = json!({ "subnet": id, "serving": serving, "quorum": subnet.quorum(), "nodes": Vec::from_iter(nodes) });
+        session.output.result(json, table(id, subnet, serving, reports)?);
+    }
+    Ok(exit)
+}
+
+fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> Result<String> {
+    let mut text = format!("subnet {id}: {serving} of {} nodes serving", reports.len());
+    if serving < subnet.quorum() {
+        write!(text, ". It needs {}, and takes no calls until it has them", subnet.quorum())?;
+    }
+    write!(text, "\n  node   phase    notarized  finalized  certified  root")?;
+    for (node, status) in reports {
+        write!(text, "\n  {:<7}", node.to_string())?;
+        match status {
+            Ok(Status { phase, notarized, finalized, certificate, .. }) => {
+                write!(text, "{:<7}{notarized:>11}{finalized:>11}", format!("{phase:?}").to_lowercase())?;
+                if let Some(header) = certificate.map(|it| it.header) {
+                    write!(text, "{:>11}  {:?}", header.height, header.root)?;
+                }
+            }
+            Err(error) => text += &reason(error),
+        }
+    }
+    Ok(text)
+}
+
+fn reason(error: &Error) -> String {
+    match error {
+        Error::ReadTimedOut { trouble: tess_client::Trouble::Unreachable(_), .. } => {
+            "cannot be reached".into()
+        }
+        Error::ReadTimedOut { .. } => "does not answer".into(),
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,132 @@
+use std::env;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tess_client::Client;
+use tess_cluster::{Cluster, Folder, Options};
+use tess_protocol::TenantId;
+use tess_protocol::manager::{Quotas, Tenant};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+use crate::Globals;
+use crate::output::{Exit, Output, count};
+use crate::session::Session;
+
+pub(crate) const DEV_TENANT: TenantId = TenantId(1);
+
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[group(id = "up")]
+pub(crate) struct Args {
+    /// How many subnets a new network has [default: 1]
+    #[arg(long)]
+    subnets: Option<u16>,
+    /// How many nodes each has: 1, 4, 7, 10, 13 and so on [default: 4]
+    #[arg(long)]
+    nodes: Option<u8>,
+    /// A round trip to add between any two nodes, and between a client and a node
+    #[arg(long, default_value_t = 0, value_name = "MS")]
+    rtt: u16,
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    let cluster = start(&args, globals).await?;
+    supervise(&cluster, globals.output()).await
+}
+
+/// Returns once every node serves and the user can deploy.
+pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<Cluster> {
+    let (dir, output) = (globals.dir(), globals.output());
+    let mut options = Options::new(env::current_exe()?);
+    options.rtt = Duration::from_millis(args.rtt.into());
+
+    let cluster = if Folder::exists(&dir) {
+        let network = Folder::open(&dir)?.network().clone();
+        let (subnets, nodes) =
+            (network.subnets.len(), network.subnets.first().map_or(0, |it| it.members.len()));
+        ensure!(
+            args.subnets.is_none_or(|it| usize::from(it) == subnets)
+                && args.nodes.is_none_or(|it| usize::from(it) == nodes),
+            "{} holds {} of {}. Leave out --subnets and --nodes to resume it, or choose another --dir",
+            dir.display(),
+            count(subnets, "subnet"),
+            count(nodes, "node"),
+        );
+        output.remark(format!("Resuming the network in {}.", dir.display()));
+        Cluster::open(&dir, options)?
+    } else {
+        options.subnets = args.subnets.unwrap_or(options.subnets);
+        options.nodes = args.nodes.unwrap_or(options.nodes);
+        let cluster = Cluster::create(&dir, options)?;
+        output.remark(format!(
+            "Dealt a new network's keys, all on this machine. Whoever can read {} can sign for every subnet.",
+            dir.display()
+        ));
+        cluster
+    };
+
+    let bar = if output.is_json { ProgressBar::hidden() } else { ProgressBar::no_length() };
+    bar.set_style(ProgressStyle::with_template("{bar:40} {pos} of {len} nodes serving, {elapsed}")?);
+    let ready = cluster.wait_ready(READY_TIMEOUT, |serving, nodes| {
+        bar.set_length(nodes as u64);
+        bar.set_position(serving as u64);
+    });
+    bar.finish_and_clear();
+    ready?;
+
+    admit_user(&cluster, &Session::open(globals)?).await?;
+    let network = cluster.network();
+    let (subnets, nodes) = (network.subnets.len(), network.nodes().count());
+    output.result(
+        json!({ "ready": true, "network": network.id, "dir": dir, "subnets": subnets, "nodes": nodes }),
+        format!("Ready: {} in {}. Ctrl-C stops them.", count(nodes, "node"), count(subnets, "subnet")),
+    );
+    Ok(cluster)
+}
+
+async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
+    let operator = Client::new(cluster.folder().operator()?);
+    let tenant = Tenant { name: "dev".into(), owner: session.client.public(), quotas: Quotas::default() };
+    let admit = async |subnet| {
+        session.catch_up(subnet).await?;
+        if session.gateway.manager(&session.client, subnet, DEV_TENANT).tenant().await?.is_none() {
+            session
+                .gateway
+                .manager(&operator, subnet, TenantId::OPERATOR)
+                .admit(DEV_TENANT, tenant.clone())
+                .await?;
+        }
+        anyhow::Ok(())
+    };
+    try_join_all(cluster.network().subnet_ids().map(admit)).await?;
+    Ok(())
+}
+
+/// Reports nodes that die, until the user asks to stop. Were this process killed instead, they would die with it.
+pub(crate) async fn supervise(cluster: &Cluster, output: Output) -> Result<Exit> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut reported = Vec::new();
+    loop {
+        tokio::select! {
+            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break,
+            () = sleep(WATCH_INTERVAL) => {}
+        }
+        for exit in cluster.unexpected_exits() {
+            if !reported.contains(&exit.node) {
+                reported.push(exit.node);
+                output.result(json!({ "exited": exit.node.to_string(), "reason": exit.reason }), &exit);
+            }
+        }
+        ensure!(!cluster.running().is_empty(), "no node is left running");
+    }
+    cluster.stop();
+    output.remark("Stopped. `tess up` resumes the network.");
+    Ok(Exit::Done)
+}

@@ -1,0 +1,114 @@
+//! What the command keeps beside a network's file:
+//!
+//! ```text
+//! user.key        the seed of the user's key, in hex
+//! client/NETWORK/ seen.json, the newest heights seen; calls/, those that timed out; and locks
+//! ```
+//!
+//! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::{env, process};
+
+use anyhow::{Context, Result};
+use hex::FromHex;
+use tess_crypto::{PublicKey, SecretKey};
+use tess_protocol::{CallId, Height, NetworkId, SignedCall};
+
+use crate::Globals;
+
+const DEFAULT_DIR: &str = ".tess";
+
+impl Globals {
+    pub(crate) fn dir(&self) -> PathBuf {
+        let nearest = || {
+            let here = env::current_dir().ok()?;
+            here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(|dir| dir.is_dir())
+        };
+        self.dir.clone().or_else(nearest).unwrap_or_else(|| DEFAULT_DIR.into())
+    }
+
+    pub(crate) fn key(&self) -> Result<SecretKey> {
+        let file = self.key.clone().unwrap_or_else(|| self.dir().join("user.key"));
+        let read = || {
+            if !file.exists() {
+                make_key(&file)?;
+            }
+            anyhow::Ok(FromHex::from_hex(fs::read_to_string(&file)?.trim())?)
+        };
+        let mend = "it should hold 64 hex digits";
+        read()
+            .map(SecretKey::from_seed)
+            .with_context(|| format!("cannot use the key {}; {mend}", file.display()))
+    }
+}
+
+/// Written aside and then linked, so that of two runs that race, both end up with the same whole key.
+fn make_key(file: &Path) -> io::Result<()> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed)?;
+    let draft = file.with_extension(format!("new.{}", process::id()));
+    let mut written = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    writeln!(written, "{}", hex::encode(seed))?;
+    written.sync_all()?;
+    let linked = fs::hard_link(&draft, file);
+    fs::remove_file(draft)?;
+    linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })
+}
+
+/// The user's memory of one network.
+pub(crate) struct Home(PathBuf);
+
+impl Home {
+    pub(crate) fn open(dir: &Path, network: NetworkId) -> Result<Self> {
+        let path = dir.join("client").join(network.to_string());
+        fs::create_dir_all(path.join("calls"))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self(path))
+    }
+
+    /// Two runs that signed with one key at once would pick the same nonce.
+    pub(crate) fn take_turn(&self, signer: PublicKey) -> io::Result<File> {
+        self.lock(&signer.to_string())
+    }
+
+    /// For each subnet in turn.
+    pub(crate) fn seen(&self) -> Result<Vec<Height>> {
+        let file = self.0.join("seen.json");
+        match fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            text => serde_json::from_slice(&text?).with_context(|| format!("{} is damaged", file.display())),
+        }
+    }
+
+    pub(crate) fn raise_seen(&self, mut heights: Vec<Height>) -> Result<()> {
+        let _lock = self.lock("seen")?;
+        heights.iter_mut().zip(self.seen()?).for_each(|(height, saved)| *height = saved.max(*height));
+        let mut draft = File::create(self.0.join("seen.json.new"))?;
+        draft.write_all(&serde_json::to_vec(&heights)?)?;
+        draft.sync_all()?;
+        Ok(fs::rename(self.0.join("seen.json.new"), self.0.join("seen.json"))?)
+    }
+
+    /// Returns the name to ask for it by.
+    pub(crate) fn keep_call(&self, call: &SignedCall) -> io::Result<String> {
+        let CallId(id) = call.id();
+        let name = hex::encode(&id.0[..8]);
+        fs::write(self.0.join("calls").join(&name), call.bytes())?;
+        Ok(name)
+    }
+
+    pub(crate) fn kept_call(&self, name: &str) -> Result<SignedCall> {
+        let bytes = fs::read(self.0.join("calls").join(name));
+        Ok(SignedCall::parse(bytes.with_context(|| format!("no call named {name} timed out here"))?.into())?)
+    }
+
+    fn lock(&self, name: &str) -> io::Result<File> {
+        let file = File::create(self.0.join(name).with_extension("lock"))?;
+        file.lock()?;
+        Ok(file)
+    }
+}

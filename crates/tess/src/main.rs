@@ -1,0 +1,120 @@
+//! The `tess` command. Each subcommand is a module under `commands`.
+
+mod commands;
+mod home;
+mod output;
+mod session;
+mod values;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+
+use crate::commands::{build, call, completions, deploy, dev, logs, new, read, resend, status, up};
+use crate::output::{Exit, Output};
+
+const AFTER_HELP: &str = "\
+From nothing to a certified reply:
+  tess up                      in a terminal of its own
+  tess new counter
+  tess deploy counter
+  tess call counter add 5
+
+Exit codes:
+  0  done
+  1  an error
+  2  a mistake on the command line
+  3  a certified no: the cell refused the call, or its handler failed
+  4  no certified outcome in time: the call may have run, or may yet";
+
+/// Tessellate Commons: a replicated computer for small stateful programs, called cells
+#[derive(Parser)]
+#[command(name = "tess", version, after_help = AFTER_HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    globals: Globals,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Options for every command")]
+struct Globals {
+    /// The folder with network.json and your key [default: the nearest .tess, here or above]
+    #[arg(long, global = true, env = "TESS_DIR")]
+    dir: Option<PathBuf>,
+    /// A file with the key to sign with, made if it is missing [default: DIR/user.key]
+    #[arg(long, global = true, env = "TESS_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Whose cells to deploy, and to look for by name
+    #[arg(long, global = true, env = "TESS_TENANT", default_value_t = up::DEV_TENANT.0, value_name = "ID")]
+    tenant: u16,
+    /// How long to keep trying each request
+    #[arg(long, global = true, env = "TESS_TIMEOUT", default_value_t = 20, value_name = "SECONDS")]
+    timeout: u32,
+    /// Print results and errors as JSON, one object a line
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole network on this machine, or resume the one in the folder
+    Up(up::Args),
+    /// Run a network on this machine, and deploy a cell whenever its source changes
+    Dev(dev::Args),
+    /// Start a crate for a new cell
+    New(new::Args),
+    /// Compile a cell to WebAssembly
+    Build(build::Args),
+    /// Create a cell from a crate or a module, or upgrade the one that has its name
+    Deploy(deploy::Args),
+    /// Sign a call, and wait for its certified outcome
+    Call(call::Args),
+    /// Send a call that timed out again, to learn its outcome
+    Resend(resend::Args),
+    /// Read a cell's store, with proof
+    Read(read::Args),
+    /// Show a cell's newest log lines, with proof
+    Logs(logs::Args),
+    /// Show how every node is doing
+    Status,
+    /// Run one node
+    Node(tess_node::Args),
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Args),
+}
+
+fn main() -> ExitCode {
+    let Cli { command, globals } = Cli::parse();
+    run(command, &globals).unwrap_or_else(|error| globals.output().error(&error)).into()
+}
+
+fn run(command: Command, globals: &Globals) -> Result<Exit> {
+    match command {
+        Command::Up(args) => block_on(up::run(args, globals)),
+        Command::Dev(args) => block_on(dev::run(args, globals)),
+        Command::New(args) => new::run(args, globals),
+        Command::Build(args) => build::run(args, globals),
+        Command::Deploy(args) => block_on(deploy::run(args, globals)),
+        Command::Call(args) => block_on(call::run(args, globals)),
+        Command::Resend(args) => block_on(resend::run(args, globals)),
+        Command::Read(args) => block_on(read::run(args, globals)),
+        Command::Logs(args) => block_on(logs::run(args, globals)),
+        Command::Status => block_on(status::run(globals)),
+        Command::Node(args) => tess_node::run(&args).map(|()| Exit::Done),
+        Command::Completions(args) => completions::run(args),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+impl Globals {
+    fn output(&self) -> Output {
+        Output { is_json: self.json }
+    }
+}

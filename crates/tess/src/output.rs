@@ -1,0 +1,68 @@
+//! Results go to standard output, for people or as JSON. Remarks go to standard error, and only to people.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::{self, ExitCode};
+
+use serde_json::{Value, json};
+use tess_client::Error;
+use tess_protocol::Certificate;
+
+/// Listed in `tess --help`. Clap exits with 2 by itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Exit {
+    Done = 0,
+    Error = 1,
+    CertifiedNo = 3,
+    Unknown = 4,
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        Self::from(exit as u8)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Output {
+    pub(crate) is_json: bool,
+}
+
+impl Output {
+    pub(crate) fn result(self, json: Value, text: impl Display) {
+        let written =
+            if self.is_json { writeln!(io::stdout(), "{json}") } else { writeln!(io::stdout(), "{text}") };
+        // As when `head` has had enough.
+        if written.is_err() {
+            process::exit(Exit::Error as i32);
+        }
+    }
+
+    pub(crate) fn remark(self, text: impl Display) {
+        if !self.is_json {
+            eprintln!("{text}");
+        }
+    }
+
+    pub(crate) fn error(self, error: &anyhow::Error) -> Exit {
+        if self.is_json {
+            self.result(json!({ "error": format!("{error:#}") }), "");
+        } else {
+            eprintln!("error: {error:#}");
+        }
+        match error.downcast_ref() {
+            Some(Error::CallTimedOut { .. } | Error::VerdictTimedOut { .. }) => Exit::Unknown,
+            Some(Error::ManagerDenied(_)) => Exit::CertifiedNo,
+            _ => Exit::Error,
+        }
+    }
+}
+
+pub(crate) fn certified(certificate: &Certificate) -> String {
+    format!("certified by subnet {} at height {}", certificate.header.subnet, certificate.header.height)
+}
+
+/// "1 node", "4 nodes".
+pub(crate) fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}

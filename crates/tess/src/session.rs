@@ -1,0 +1,95 @@
+//! A user connected to a network: what every command that talks to one starts from.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tess_client::{Client, Gateway, Manager, Options};
+use tess_cluster::Folder;
+use tess_interface::Interface;
+use tess_protocol::{CellId, SubnetId, TenantId};
+
+use crate::Globals;
+use crate::home::Home;
+use crate::output::Output;
+
+pub(crate) struct Session {
+    pub(crate) gateway: Gateway,
+    pub(crate) client: Client,
+    pub(crate) tenant: TenantId,
+    pub(crate) home: Home,
+    pub(crate) output: Output,
+}
+
+impl Session {
+    pub(crate) fn open(globals: &Globals) -> Result<Self> {
+        let dir = globals.dir();
+        ensure!(
+            Folder::exists(&dir),
+            "there is no network in {}. Start one with `tess up`, or put a network's network.json there",
+            dir.display()
+        );
+        let network = Folder::open(&dir)?.network().clone();
+        let (home, client) = (Home::open(&dir, network.id)?, Client::new(globals.key()?));
+        for (subnet, height) in network.subnet_ids().zip(home.seen()?) {
+            client.see(subnet, height);
+        }
+        let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
+        let gateway = Gateway::new(network, options)?;
+        Ok(Self { gateway, client, tenant: TenantId(globals.tenant), home, output: globals.output() })
+    }
+
+    /// To be called before a result is shown, so that no later run can show an older one.
+    pub(crate) fn remember_heights(&self) -> Result<()> {
+        let seen = self.gateway.network().subnet_ids().map(|subnet| self.client.seen(subnet));
+        self.home.raise_seen(seen.collect()).context("cannot save the heights seen")
+    }
+
+    /// Time has passed since the last run, so what it saw is too low a bar for a replica to clear.
+    pub(crate) async fn catch_up(&self, subnet: SubnetId) -> Result<()> {
+        self.client.see(subnet, self.gateway.newest_certificate(subnet).await?.header.height);
+        Ok(())
+    }
+
+    pub(crate) fn manager(&self, subnet: SubnetId) -> Manager {
+        self.gateway.manager(&self.client, subnet, self.tenant)
+    }
+
+    /// A cell by its id, or by its name among the tenant's.
+    pub(crate) async fn cell(&self, name_or_id: &str) -> Result<CellId> {
+        if let Ok(cell) = name_or_id.parse::<CellId>() {
+            self.catch_up(cell.subnet).await?;
+            return Ok(cell);
+        }
+        let missing =
+            || format!("tenant {} has no cell named `{name_or_id}`. `tess deploy` makes one", self.tenant);
+        self.find(name_or_id).await?.with_context(missing)
+    }
+
+    /// Asks all subnets at once, so one that is down holds up only the names that no other has.
+    pub(crate) async fn find(&self, name: &str) -> Result<Option<CellId>> {
+        let search = async |subnet| {
+            self.catch_up(subnet).await?;
+            Ok(self.manager(subnet).find(name).await?)
+        };
+        let mut searches: FuturesUnordered<_> = self.gateway.network().subnet_ids().map(search).collect();
+        let mut nothing = Ok(None);
+        while let Some(found) = searches.next().await {
+            match found {
+                Ok(Some(_)) => return found,
+                Ok(None) => {}
+                Err(_) => nothing = found,
+            }
+        }
+        nothing
+    }
+
+    /// From the module that the cell runs now, so it is as well certified as anything else.
+    pub(crate) async fn interface(&self, cell: CellId) -> Result<Interface> {
+        let summary = self.gateway.read_cell(&self.client, cell, &[]).await?.summary;
+        let module =
+            self.gateway.manager(&self.client, cell.subnet, cell.tenant).module(&summary.module).await?;
+        Ok(Interface::of(&module.with_context(|| format!("cell {cell} has just been upgraded; try again"))?)?)
+    }
+}

@@ -1,0 +1,143 @@
+//! Words on the command line to a cell's bytes, and its bytes back to JSON, by the cell's own interface.
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use tess_client::{CellReading, Keys};
+use tess_interface::{Handler, Interface, Item, StoredMap, Type};
+
+pub(crate) fn methods(interface: &Interface) -> Vec<String> {
+    let methods = interface.items.iter().filter_map(|item| match item {
+        Item::Call(handler) => Some(format!("{} -> {}", signature(handler), handler.reply)),
+        _ => None,
+    });
+    methods.collect()
+}
+
+pub(crate) fn call_args(interface: &Interface, method: &str, words: &[String]) -> Result<Vec<u8>> {
+    match interface.call(method) {
+        Some(handler) => handler_args(Some(handler), words),
+        None if interface.items.is_empty() => {
+            bail!("the cell describes no interface, so nothing was sent. Use --hex")
+        }
+        None => bail!(
+            "the cell has no method `{method}`, so nothing was sent. It has:\n  {}",
+            methods(interface).join("\n  ")
+        ),
+    }
+}
+
+/// One word for each parameter. Those at the end may be left out if they can be empty.
+pub(crate) fn handler_args(handler: Option<&Handler>, words: &[String]) -> Result<Vec<u8>> {
+    let Some(handler) = handler else {
+        ensure!(words.is_empty(), "the module has no handler for these arguments, so nothing was sent");
+        return Ok(Vec::new());
+    };
+    let encode = || {
+        let parameters = parameters(handler);
+        ensure!(words.len() <= parameters.len(), "there are {} arguments", words.len());
+        let mut bytes = Vec::new();
+        for (index, (name, kind)) in parameters.iter().enumerate() {
+            bytes.extend(match (words.get(index), kind) {
+                (Some(word), _) => {
+                    parse(word, |json| kind.encode(json)).with_context(|| format!("`{name}`"))?
+                }
+                (None, Type::Raw) => Vec::new(),
+                (None, _) => {
+                    kind.encode(&Value::Null).ok().with_context(|| format!("`{name}` is missing"))?
+                }
+            });
+        }
+        Ok(bytes)
+    };
+    encode()
+        .with_context(|| format!("nothing was sent, because the arguments do not fit {}", signature(handler)))
+}
+
+/// Falls back on hex: a certified answer is worth showing even if the cell has misdescribed it.
+pub(crate) fn show(kind: Option<&Type>, bytes: &[u8]) -> Value {
+    kind.and_then(|kind| kind.decode(bytes).ok()).unwrap_or_else(|| hex::encode(bytes).into())
+}
+
+/// As JSON if that fits, and otherwise as a string, so that `14C` and `"14C"` mean the same.
+fn parse<E>(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, E>) -> Result<Vec<u8>, E> {
+    let as_string = || encode(&word.into());
+    match serde_json::from_str(word) {
+        Ok(json) => encode(&json).or_else(|error| as_string().map_err(|_| error)),
+        Err(_) => as_string(),
+    }
+}
+
+fn parameters(handler: &Handler) -> &[(String, Type)] {
+    if let Type::Struct(fields) = &handler.args { fields } else { &[] }
+}
+
+fn signature(handler: &Handler) -> String {
+    let parameters: Vec<_> =
+        parameters(handler).iter().map(|(name, kind)| format!("{name}: {kind}")).collect();
+    format!("{}({})", handler.name, parameters.join(", "))
+}
+
+/// What `tess read` was asked for.
+pub(crate) enum Selection<'a> {
+    Everything(&'a Interface),
+    One { key: Vec<u8>, kind: &'a Type },
+    Map { prefix: Vec<u8>, map: &'a StoredMap },
+}
+
+impl<'a> Selection<'a> {
+    pub(crate) fn new(interface: &'a Interface, item: Option<&str>, key: Option<&str>) -> Result<Self> {
+        let Some(name) = item else { return Ok(Self::Everything(interface)) };
+        Ok(match (interface.value(name), interface.map(name), key) {
+            (Some(value), _, None) => Self::One { key: name.into(), kind: &value.value },
+            (Some(_), _, Some(_)) => bail!("`{name}` is one value, not a map, so it takes no key"),
+            (_, Some(map), None) => Self::Map { prefix: map.prefix(), map },
+            (_, Some(map), Some(key)) => {
+                let key = parse(key, |json| map.encode_key(json));
+                Self::One {
+                    key: key.with_context(|| format!("that is no key of `{name}`"))?,
+                    kind: &map.value,
+                }
+            }
+            (None, None, _) => {
+                let names: Vec<_> = stored(interface).map(|(name, _)| name).collect();
+                bail!(
+                    "the cell describes nothing named `{name}`, only [{}]. --hex reads any keys",
+                    names.join(", ")
+                )
+            }
+        })
+    }
+
+    pub(crate) fn keys(&self) -> Keys<'_> {
+        match self {
+            Self::Everything(_) => Keys::Prefix(&[]),
+            Self::One { key, .. } => Keys::One(key),
+            Self::Map { prefix, .. } => Keys::Prefix(prefix),
+        }
+    }
+
+    /// What is absent is `null`. A map is a list of pairs, since its keys need not be strings.
+    pub(crate) fn show(&self, reading: &CellReading) -> Value {
+        match self {
+            Self::Everything(interface) => {
+                stored(interface).map(|(name, selection)| (name, selection.show(reading))).collect()
+            }
+            Self::One { key, kind } => reading.get(key).map(|bytes| show(Some(kind), bytes)).into(),
+            Self::Map { prefix, map } => {
+                let entries = reading.entries.iter().filter(|(key, _)| key.starts_with(prefix));
+                let key_of = |key| map.decode_key(key).unwrap_or_else(|_| show(None, key));
+                entries.map(|(key, value)| json!([key_of(key), show(Some(&map.value), value)])).collect()
+            }
+        }
+    }
+}
+
+fn stored(interface: &Interface) -> impl Iterator<Item = (&str, Selection<'_>)> {
+    interface.items.iter().filter_map(|item| match item {
+        Item::Value(value) => {
+            Some((&*value.name, Selection::One { key: value.name.clone().into(), kind: &value.value }))
+        }
+        Item::Map(map) => Some((&*map.name, Selection::Map { prefix: map.prefix(), map })),
+        _ => None,
+    })
+}
