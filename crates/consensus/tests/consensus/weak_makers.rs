@@ -142,6 +142,14 @@ fn failing_makers_are_benched_and_come_back_one_at_a_time() {
 }
 
 #[test]
+fn makers_of_empty_blocks_are_benched_though_they_win_their_rounds() {
+    let mut net = Net::busy(13);
+    net.lie(0..4, Lie::Mute);
+
+    assert!(net.run_until(secs(10), |net| net.audit.benched() == [0, 1, 2, 3]));
+}
+
+#[test]
 fn an_equivocator_is_remembered_across_a_restart() {
     let mut net = Net::busy(4);
     net.lie([2], Lie::Equivocate);
