@@ -4,10 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::manager::Tenant;
 use tess_protocol::{Height, Time};
 
-use crate::bounds::{
-    GAS_MEMORY_BLOCKS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR, TENANT_CONGESTED_GAS,
-    TENANT_CONGESTED_MESSAGES,
-};
+use crate::backlogs::GasEstimate;
+use crate::bounds::{GAS_MEMORY_BLOCKS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR};
 use crate::quotas::Unanswered;
 
 #[derive(Debug)]
@@ -29,6 +27,7 @@ pub struct Usage {
     /// In all of the tenant's inboxes.
     pub(crate) waiting: u64,
     pub(crate) unanswered: Unanswered,
+    /// Stands in for the estimate of a cell that has yet to run.
     pub(crate) message_gas: GasEstimate,
     /// Fades with each block.
     pub(crate) recent_gas: u64,
@@ -78,11 +77,6 @@ impl Account {
         STORAGE_OVERDRAFT_BYTES + self.terms.quotas.storage_bytes / STORAGE_OVERDRAFT_DIVISOR
     }
 
-    pub(crate) fn is_congested(&self) -> bool {
-        self.usage.waiting >= TENANT_CONGESTED_MESSAGES
-            || self.usage.message_gas.times(self.usage.waiting) >= TENANT_CONGESTED_GAS
-    }
-
     /// Gas that was used beyond the assured share while nobody else wanted it is not held against the tenant.
     /// A single message that overshot it is, since nobody could be asked once it had started.
     pub(crate) fn wake(&mut self, height: Height) {
@@ -93,20 +87,5 @@ impl Account {
         self.usage.peak_gas = fade(self.usage.peak_gas);
         self.usage.active_at = height;
         self.began_rested = self.strain() < Self::FULL_STRAIN;
-    }
-}
-
-/// A moving average of what a message costs.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct GasEstimate(u32);
-
-impl GasEstimate {
-    pub(crate) fn note(&mut self, gas: u64) {
-        let average = if self.0 == 0 { gas } else { (7 * u64::from(self.0) + gas) / 8 };
-        self.0 = average.try_into().unwrap_or(u32::MAX);
-    }
-
-    pub(crate) fn times(self, messages: u64) -> u64 {
-        messages.saturating_mul(self.0.into())
     }
 }

@@ -3,17 +3,15 @@
 //! The front of an inbox is in the state, left there by earlier blocks. What arrives in this block stays in
 //! memory, and is written only if it is still there at the end.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_protocol::CellId;
-use tess_protocol::keys::{self, CellSummary, KeyRange};
-use tess_state::State;
+use tess_protocol::keys::{self, CellSummary};
 
-use crate::account::GasEstimate;
-use crate::bounds::{CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES};
-use crate::layout::{self, Rows, decode_row, numbered};
+use crate::backlogs::GasEstimate;
+use crate::layout::{self, Rows, numbered};
 use crate::quotas::Unanswered;
 use crate::{Body, Message, Traffic};
 
@@ -26,18 +24,13 @@ pub struct CellRow {
     /// The numbers of the stored messages are `front..back`.
     front: u64,
     back: u64,
-    message_gas: GasEstimate,
+    pub(crate) message_gas: GasEstimate,
     pub(crate) unanswered: Unanswered,
 }
 
 impl CellRow {
-    fn stored(&self) -> u64 {
+    pub(crate) fn stored(&self) -> u64 {
         self.back - self.front
-    }
-
-    fn is_congested(&self) -> bool {
-        self.stored() >= CELL_CONGESTED_MESSAGES
-            || self.message_gas.times(self.stored()) >= CELL_CONGESTED_GAS
     }
 }
 
@@ -61,34 +54,6 @@ pub(crate) struct OpenCell {
 impl OpenCell {
     pub(crate) fn waiting(&self) -> u64 {
         self.row.stored() + self.arrivals.len() as u64
-    }
-}
-
-/// The cells that have messages stored.
-#[derive(Default)]
-pub(crate) struct Backlogs {
-    pub(crate) cells: BTreeSet<CellId>,
-    pub(crate) congested: BTreeSet<CellId>,
-}
-
-impl Backlogs {
-    pub(crate) fn load(state: &mut State) -> Self {
-        let mut backlogs = Self::default();
-        let KeyRange { mut start, end } = KeyRange::under(layout::inboxes());
-        while let Some(Message { to, .. }) = state.next(&start, &end).map(|(_, value)| decode_row(value)) {
-            if let Some(row) = state.read(&keys::cell(to)) {
-                backlogs.update(to, &row);
-            }
-            start = KeyRange::under(layout::inbox(to)).end;
-        }
-        backlogs
-    }
-
-    fn update(&mut self, cell: CellId, row: &CellRow) {
-        for (set, belongs) in [(&mut self.cells, row.stored() > 0), (&mut self.congested, row.is_congested())]
-        {
-            _ = if belongs { set.insert(cell) } else { set.remove(&cell) };
-        }
     }
 }
 
@@ -227,6 +192,9 @@ impl Traffic {
                 let bytes = self.state.write(&numbered(layout::inbox(cell.id), cell.row.back), message);
                 cell.row.back += 1;
                 self.charge_row(cell.id.tenant, bytes);
+            }
+            if cell.row.stored() > 0 && cell.row.summary.seq == 0 {
+                cell.row.message_gas = self.usage_mut(cell.id.tenant).message_gas;
             }
             self.state.write(&keys::cell(cell.id), &cell.row);
             self.router.backlogs.update(cell.id, &cell.row);

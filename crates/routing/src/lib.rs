@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod account;
+mod backlogs;
 pub mod bounds;
 mod early;
 mod inbox;

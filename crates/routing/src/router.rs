@@ -1,15 +1,14 @@
 //! What routing keeps in memory from one block to the next. All of it is in the state too.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::manager::Tenant;
-use tess_protocol::{CellId, Height, SubnetId, TenantId, Time, keys};
+use tess_protocol::{Height, SubnetId, TenantId, Time, keys};
 use tess_state::State;
 
+use crate::backlogs::Backlogs;
 use crate::early::EarlyCalls;
-use crate::inbox::Backlogs;
 use crate::layout::{self, Rows};
 use crate::{Account, StreamHead};
 
@@ -77,26 +76,6 @@ impl Router {
 
     pub fn outcomes_from(&self) -> Height {
         self.ledger.outcomes_from
-    }
-
-    pub fn has_backlog(&self) -> bool {
-        !self.backlogs.cells.is_empty()
-    }
-
-    /// The first of these cells of the tenant that had messages left after the last block.
-    pub fn first_backlog(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
-        let cell = |number| CellId { subnet: self.here, tenant, number };
-        let first = self.backlogs.cells.range(cell(*numbers.start())..).next();
-        first.copied().filter(|first| *first <= cell(*numbers.end()))
-    }
-
-    /// Rule G5.
-    pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
-        self.backlogs.congested.iter().copied()
-    }
-
-    pub fn is_congested(&self, tenant: TenantId) -> bool {
-        self.account(tenant).is_some_and(Account::is_congested)
     }
 
     /// The subnet that deals with messages for `subnet`. Those for one that does not exist bounce right here,

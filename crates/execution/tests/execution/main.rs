@@ -1,1 +1,11 @@
+mod hostile;
+mod managers;
+mod messages;
+mod net;
+mod nonces;
+mod outcomes;
+mod quotas;
 mod sandbox;
+mod scheduling;
+mod streams;
+mod timers;

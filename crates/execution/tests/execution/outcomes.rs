@@ -1,0 +1,78 @@
+//! What clients are told, and for how long.
+
+use std::time::Duration;
+
+use probe::Op::{Add, Forward, Refuse, Reply, Trap};
+use tess_protocol::limits::{OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME};
+use tess_protocol::{Verdict, keys};
+
+use crate::net::*;
+
+#[test]
+fn a_call_is_accepted_first_only_if_its_verdict_comes_later() {
+    let mut net = Net::of(2);
+    let [wallet, near, far] = net.probes([0, 0, 1]);
+
+    let local = net.send(ALICE, wallet, &[Forward(ask(near, &[Add(1)], 0))]);
+    net.settle();
+    let remote = net.send(ALICE, wallet, &[Forward(ask(far, &[Add(1)], 0))]);
+    net.settle();
+
+    let told =
+        |call| net.outcomes(call).iter().map(|told| (told.seq, told.verdict.clone())).collect::<Vec<_>>();
+    assert_eq!(told(local), [(2, replied(&1u64))]);
+    assert_eq!(told(remote), [(3, Verdict::Accepted), (4, replied(&1u64))]);
+}
+
+#[test]
+fn seq_counts_every_message_whatever_its_ending() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+
+    let calls = [
+        net.send(ALICE, cell, &[Trap]),
+        net.send(ALICE, cell, &[Refuse(vec![])]),
+        net.call(ALICE, cell, "no such method", &[]),
+        net.send(ALICE, cell, &[probe::Op::Note(0)]),
+    ];
+    net.block(0);
+
+    assert_eq!(calls.map(|call| net.outcomes(call)[0].seq), [1, 2, 3, 4]);
+    assert_eq!((net.records(cell)[0].seq, net.summary_of(cell).unwrap().seq), (4, 4));
+}
+
+#[test]
+fn outcomes_lie_in_small_chunks_in_the_order_of_their_calls() {
+    let mut net = Net::of(1);
+    let cells = net.probes([0, 0, 0]);
+
+    let calls: Vec<_> = (0..90).map(|n| net.send(n, cells[n as usize % 3], &[Reply(vec![0; 50])])).collect();
+    let executed = net.block(0);
+
+    assert_eq!(executed.outcomes.iter().map(|(call, ..)| *call).collect::<Vec<_>>(), calls);
+    assert!(
+        net.entries(0, keys::outcomes()).iter().all(|(_, chunk)| chunk.len() < OUTCOME_CHUNK_BYTES + 100)
+    );
+    let height = executed.summary.block.height;
+    let listed: Vec<_> =
+        executed.outcomes.iter().map(|&(call, chunk, last)| (call, height, chunk, last)).collect();
+    assert!(tess_routing::outcomes_in(&mut net.subnets[0].state).ends_with(&listed));
+}
+
+#[test]
+fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let call = net.send(ALICE, cell, &[]);
+    let height = net.block(0).summary.block.height;
+    let is_kept =
+        |net: &mut Net| tess_routing::outcomes_in(&mut net.subnets[0].state).iter().any(|o| o.0 == call);
+
+    net.now = net.now + Duration::from_secs(3_600);
+    net.wait(OUTCOME_LIFETIME.as_secs() - 2);
+    assert!(is_kept(&mut net) && net.subnets[0].summary.outcomes_from <= height);
+    net.wait(2);
+
+    assert_eq!(net.entries(0, keys::outcomes()), []);
+    assert_eq!(net.subnets[0].summary.outcomes_from, height.next());
+}

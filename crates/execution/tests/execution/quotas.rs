@@ -1,0 +1,184 @@
+//! A slow subnet holds up only what is addressed to it, and nothing that was accepted is lost.
+
+use probe::Op::{self, *};
+use tess_protocol::api::Rejection;
+use tess_protocol::manager::Quotas;
+use tess_protocol::{CellId, Failure, SubnetId, Verdict};
+use tess_routing::bounds::{CELL_INBOX_MAX, OVERDRAFT_QUOTAS_MAX};
+
+use crate::net::*;
+
+const BUSY: Verdict = Verdict::Failed(Failure::Busy);
+
+fn net_with_room(subnets: u16, for_a_cell: u32, for_the_tenant: u32) -> Net {
+    let mut net = Net::of(subnets);
+    net.admit(
+        SHOP,
+        Quotas { cell_calls_in_flight: for_a_cell, calls_in_flight: for_the_tenant, ..Quotas::default() },
+    );
+    net
+}
+
+fn buy(from: CellId) -> [Op; 2] {
+    [Add(1), Forward(ask(from, &[Add(1)], 0))]
+}
+
+#[test]
+fn past_its_quota_a_cell_is_busy_towards_that_subnet_alone() {
+    let mut net = net_with_room(3, 2, 100);
+    let [wallet, other_wallet, slow, fast] = net.probes([0, 0, 1, 2]);
+    net.cut_off.insert(1);
+
+    let held = [(); 2].map(|()| net.send(BOB, wallet, &buy(slow)));
+    assert_eq!(net.run(wallet, &buy(slow)), BUSY);
+    assert_eq!(net.count(wallet), 2);
+    assert_eq!(net.run(wallet, &[HasRoom(1)]), replied(&false));
+    assert_eq!(net.run(wallet, &buy(fast)), replied(&1u64));
+    assert_eq!(net.run(other_wallet, &buy(slow)), Verdict::Accepted);
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!(held.map(|call| net.verdict(call)), [replied(&1u64), replied(&2u64)]);
+    assert_eq!(net.run(wallet, &buy(slow)), replied(&4u64));
+}
+
+#[test]
+fn a_tenants_cells_share_a_quota_that_is_theirs_alone() {
+    let mut net = net_with_room(2, 4, 6);
+    net.admit(RIVAL, Quotas::default());
+    let ([first, second, slow], rival) = (net.probes([0, 0, 1]), net.probe(0, RIVAL, 1));
+    net.cut_off.insert(1);
+    let flood = [Flood(ask(slow, &[], 0), 10)];
+
+    net.run(first, &[flood[0].clone(), Trap]);
+
+    assert_eq!([first, second, rival].map(|cell| net.run(cell, &flood)), [4u32, 2, 10].map(|n| replied(&n)));
+}
+
+#[test]
+fn inventing_subnets_wins_no_room() {
+    let mut net = net_with_room(1, 3, 100);
+    let [cell] = net.probes([0]);
+    let to = |subnet| Flood(ask(CellId { subnet: SubnetId(subnet), ..cell }, &[], 0), 3);
+
+    assert_eq!(net.run(cell, &[to(7), to(8)]), replied(&0u32));
+    assert_eq!(net.run(cell, &[to(9)]), replied(&3u32));
+}
+
+#[test]
+fn later_steps_overdraw_until_the_backstop_stops_new_chains() {
+    let mut net = net_with_room(3, 2, 100);
+    let [wallet, section, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    let give = [Forward(ask(section, &[], 0).then(&[Forward(ask(slow, &[Add(1)], 1))]))];
+    let accepted = 2 + 2 * OVERDRAFT_QUOTAS_MAX;
+
+    for _ in 0..accepted {
+        assert_eq!(net.run(wallet, &give), Verdict::Accepted);
+    }
+    assert_eq!(net.run(wallet, &give), BUSY);
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!(net.run(wallet, &give), replied(&(accepted + 1)));
+}
+
+#[test]
+fn cells_that_call_each_other_in_a_circle_never_deadlock() {
+    let mut net = net_with_room(3, 1, 1);
+    let cells = net.probes([0, 1, 2]);
+    net.gas = 1;
+    let twice_round = |start: usize| {
+        (1..=6).rev().fold(vec![Add(1)], |ops, step| vec![Forward(ask(cells[(start + step) % 3], &ops, 0))])
+    };
+
+    net.cut_off.extend([0, 1, 2]);
+    let calls = [0, 1, 2].map(|start| net.send(BOB, cells[start], &twice_round(start)));
+    for (start, cell) in cells.into_iter().enumerate() {
+        assert_eq!(net.run(cell, &twice_round(start)), BUSY);
+    }
+    net.cut_off.clear();
+    net.settle();
+
+    assert_eq!(calls.map(|call| net.verdict(call)), [(); 3].map(|()| replied(&1u64)));
+    assert_eq!(net.run(cells[0], &[HasRoom(1)]), replied(&true));
+}
+
+#[test]
+fn an_answer_gets_into_a_full_inbox_and_frees_a_full_quota() {
+    let mut net = net_with_room(2, 1, 1);
+    let [wallet, section] = net.probes([0, 1]);
+    let purchase = net.send(ALICE, wallet, &buy(section));
+    net.block(0);
+
+    net.gas = 0;
+    let crowd: Vec<_> = (0..=CELL_INBOX_MAX).map(|_| net.send(BOB, wallet, &[])).collect();
+    net.block(0);
+    assert_eq!(net.rejection(crowd[crowd.len() - 1]), Some(Rejection::Overloaded));
+    net.gas = u64::MAX;
+    net.block(1);
+    net.gas = 0;
+    net.block(0);
+    assert_eq!(net.head(0, 1).received, 1);
+
+    net.gas = u64::MAX;
+    net.settle();
+    assert_eq!(net.verdict(purchase), replied(&1u64));
+    assert_eq!(net.run(wallet, &buy(section)), replied(&2u64));
+}
+
+/// Leaves no room for even one more small row.
+fn fill_storage(net: &mut Net, cell: CellId) {
+    net.admit(SHOP, Quotas { storage_bytes: PROBE.len() as u64 + 20_000, ..Quotas::default() });
+    net.run(cell, &[Put(b"ballast".into(), vec![0; 1_000])]);
+    for bytes in [1_000, 0] {
+        while net.run(cell, &[Fill { values: 1, bytes }]) == replied(&()) {}
+    }
+}
+
+#[test]
+fn a_full_tenant_cannot_grow_but_can_carry_on_and_shrink() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    fill_storage(&mut net, cell);
+    let newcomer = net.sign(BOB, cell, 0, &[]);
+
+    for growth in [Put(b"new".into(), vec![0; 50]), SetTimer { at_us: 0, script: vec![] }] {
+        assert!(matches!(net.run(cell, &[growth]), Verdict::Failed(Failure::OverQuota(_))));
+    }
+    net.submit(&newcomer);
+    assert_eq!(net.run(cell, &[Put(b"ballast".into(), vec![1; 1_000])]), replied(&()));
+    assert_eq!(net.rejection(newcomer.id()), Some(Rejection::TenantFull));
+
+    net.run(cell, &[Delete(b"ballast".into())]);
+    net.submit(&newcomer);
+    net.block(0);
+    assert_eq!(net.verdict(newcomer.id()), replied(&()));
+}
+
+#[test]
+fn a_purchase_under_way_outlives_the_storage_filling_up() {
+    let mut net = Net::of(2);
+    let [wallet, section] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+    let record_tickets = [Fill { values: 8, bytes: 100 }];
+    let purchase = net.send(BOB, wallet, &[Forward(ask(section, &[], 0).then(&record_tickets))]);
+
+    fill_storage(&mut net, wallet);
+    net.cut_off.clear();
+    net.settle();
+
+    assert_eq!(net.verdict(purchase), replied(&()));
+}
+
+#[test]
+fn new_chains_stop_before_the_storage_overdraft_runs_out() {
+    let mut net = Net::of(1);
+    let [wallet, section] = net.probes([0, 0]);
+    fill_storage(&mut net, wallet);
+    let purchase = [Forward(ask(section, &[], 0).then(&[Fill { values: 1, bytes: 50_000 }]))];
+
+    let verdicts = (0..30).map(|_| net.run(wallet, &purchase));
+
+    assert_eq!(verdicts.into_iter().find(|verdict| *verdict != replied(&())), Some(BUSY));
+}

@@ -1,0 +1,124 @@
+//! Between subnets: exactly once and in order, whatever a maker does with the parcels.
+
+use probe::Op::{Flood, Note, Put, Send};
+use tess_protocol::limits::PARCEL_BYTES_MAX;
+use tess_protocol::{CellId, Parcel, SubnetId, keys};
+use tess_routing::{BadParcel, StreamHead, inspect};
+
+use crate::net::*;
+
+/// Three notes from subnet 0 to subnet 1, each in a slice and a parcel of its own. None has arrived.
+fn three_parcels(net: &mut Net) -> (CellId, [Parcel; 3]) {
+    let [sender, receiver] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+    let parcels = [0, 1, 2].map(|n| {
+        net.send(ALICE, sender, &[Send(ask(receiver, &[Note(n), Put(vec![], vec![0; 2_000])], n))]);
+        net.block(0);
+        net.parcel(0, 1, n)
+    });
+    (receiver, parcels)
+}
+
+fn deliver(net: &mut Net, subnet: u16, parcels: &[&Parcel]) {
+    net.subnets[usize::from(subnet)].parcels.extend(parcels.iter().copied().cloned());
+    net.block(subnet);
+}
+
+#[test]
+fn slices_are_taken_only_in_order_and_only_once() {
+    let mut net = Net::of(2);
+    let (receiver, [first, second, third]) = three_parcels(&mut net);
+
+    deliver(&mut net, 1, &[&third, &second]);
+    assert!(net.tags(receiver).is_empty());
+    deliver(&mut net, 1, &[&first, &first, &third]);
+    assert_eq!(net.tags(receiver), [0]);
+    deliver(&mut net, 1, &[&first, &second, &third, &second]);
+    assert_eq!(net.tags(receiver), [0, 1, 2]);
+}
+
+#[test]
+fn without_deduplication_a_message_would_run_twice() {
+    let mut net = Net::of(2);
+    let (receiver, [first, ..]) = three_parcels(&mut net);
+    net.subnets[1].twin = None;
+    net.subnets[1].executor.stop_deduplicating();
+
+    deliver(&mut net, 1, &[&first, &first]);
+
+    assert_eq!(net.tags(receiver), [0, 0]);
+}
+
+#[test]
+fn a_parcel_means_nothing_to_any_subnet_but_its_own() {
+    let mut net = Net::of(3);
+    let (_, [mut parcel, ..]) = three_parcels(&mut net);
+
+    for stranger in [0, 2] {
+        assert_eq!(inspect(&parcel, SubnetId(stranger)), Err(BadParcel::NotForUs));
+        deliver(&mut net, stranger, &[&parcel]);
+        assert_eq!(net.head(stranger, 0), StreamHead::default());
+    }
+
+    let mut altered = parcel.0.witness.to_vec();
+    let inside_the_slice = altered.windows(500).position(|run| run == [0; 500]).unwrap() + 250;
+    altered[inside_the_slice] = 1;
+    parcel.0.witness = altered.into();
+    assert_eq!(inspect(&parcel, SubnetId(1)), Err(BadParcel::WrongRoot));
+}
+
+#[test]
+fn acknowledged_slices_are_freed_and_then_the_streams_fall_silent() {
+    let mut net = Net::of(2);
+    let (_, [old, ..]) = three_parcels(&mut net);
+    assert_eq!(net.entries(0, keys::stream(SubnetId(1))).len(), 1 + 3);
+
+    net.cut_off.clear();
+    net.settle();
+    deliver(&mut net, 1, &[&old]);
+
+    assert_eq!(net.head(0, 1), StreamHead { sent: 3, acknowledged: 3, received: 1 });
+    assert_eq!(net.head(1, 0), StreamHead { sent: 1, acknowledged: 1, received: 3 });
+    assert_eq!(net.entries(0, keys::stream(SubnetId(1))).len(), 1);
+    assert!(net.make_block(0).batches[0].parcels().is_empty());
+}
+
+#[test]
+fn a_long_backlog_arrives_in_parcels_that_fit() {
+    let mut net = Net::of(2);
+    let [sender, receiver] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+    for n in 0..200 {
+        let bytes = [10, 15_000, 900, 10, 10][n as usize % 5];
+        net.send(ALICE, sender, &[Flood(ask(receiver, &[Note(n), Put(vec![], vec![0; bytes])], 0), 2)]);
+        if n < 100 {
+            net.block(0);
+        }
+    }
+    net.settle();
+
+    for from_slice in 0..=net.head(0, 1).sent {
+        assert!(net.parcel(0, 1, from_slice).0.witness.len() <= PARCEL_BYTES_MAX);
+    }
+    net.cut_off.clear();
+    net.settle();
+
+    assert_eq!(net.tags(receiver), Vec::from_iter((0..400).map(|n| n / 2)));
+    assert_eq!(net.records(sender).len(), 400);
+}
+
+#[test]
+fn a_subnet_without_gas_still_takes_and_acknowledges_slices() {
+    let mut net = Net::of(2);
+    let (receiver, _) = three_parcels(&mut net);
+    net.cut_off.clear();
+
+    net.gas = 0;
+    assert_eq!(net.block(1).messages, 0);
+    net.block(0);
+    assert_eq!(net.head(0, 1).acknowledged, 3);
+
+    net.gas = 1;
+    net.settle();
+    assert_eq!(net.tags(receiver), [0, 1, 2]);
+}

@@ -1,0 +1,84 @@
+//! Which cells had messages left after the last block, and which have too many (rule G5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, TenantId};
+use tess_state::State;
+
+use crate::bounds::{
+    CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
+};
+use crate::layout::{self, Rows, decode_row};
+use crate::{CellRow, Message, Router};
+
+/// A moving average of what a message costs.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GasEstimate(u32);
+
+impl GasEstimate {
+    pub(crate) fn note(&mut self, gas: u64) {
+        let average = if self.0 == 0 { gas } else { (7 * u64::from(self.0) + gas) / 8 };
+        self.0 = average.try_into().unwrap_or(u32::MAX);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Backlogs {
+    /// With the gas that each cell's is expected to take.
+    cells: BTreeMap<CellId, u64>,
+    /// The sum of that. The tenant's average message would not do: fair turns run mostly the cheap ones, and
+    /// leave the costly.
+    tenant_gas: BTreeMap<TenantId, u64>,
+    congested: BTreeSet<CellId>,
+}
+
+impl Backlogs {
+    pub(crate) fn load(state: &mut State) -> Self {
+        let mut backlogs = Self::default();
+        let KeyRange { mut start, end } = KeyRange::under(layout::inboxes());
+        while let Some(Message { to, .. }) = state.next(&start, &end).map(|(_, value)| decode_row(value)) {
+            if let Some(row) = state.read(&keys::cell(to)) {
+                backlogs.update(to, &row);
+            }
+            start = KeyRange::under(layout::inbox(to)).end;
+        }
+        backlogs
+    }
+
+    pub(crate) fn update(&mut self, cell: CellId, row: &CellRow) {
+        let gas = row.stored() * u64::from(row.message_gas.0);
+        let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
+        let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
+        *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
+        if row.stored() >= CELL_CONGESTED_MESSAGES || gas >= CELL_CONGESTED_GAS {
+            self.congested.insert(cell);
+        } else {
+            self.congested.remove(&cell);
+        }
+    }
+}
+
+impl Router {
+    pub fn has_backlog(&self) -> bool {
+        !self.backlogs.cells.is_empty()
+    }
+
+    /// The first of these cells of the tenant that has a backlog.
+    pub fn first_backlog(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
+        let cell = |number| CellId { subnet: self.here, tenant, number };
+        let (first, _) = self.backlogs.cells.range(cell(*numbers.start())..).next()?;
+        (*first <= cell(*numbers.end())).then_some(*first)
+    }
+
+    pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
+        self.backlogs.congested.iter().copied()
+    }
+
+    pub fn is_congested(&self, tenant: TenantId) -> bool {
+        self.account(tenant).is_some_and(|account| account.usage.waiting >= TENANT_CONGESTED_MESSAGES)
+            || self.backlogs.tenant_gas.get(&tenant).is_some_and(|gas| *gas >= TENANT_CONGESTED_GAS)
+    }
+}
