@@ -4,8 +4,9 @@ use std::time::Instant;
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
+use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
-use tess_protocol::{CellId, Certificate, Malformed};
+use tess_protocol::{CellId, Certificate, Malformed, NodeId, NodeIndex};
 
 use crate::{Answer, Client, Error, Gateway, Reading};
 
@@ -49,17 +50,33 @@ impl Gateway {
         keys: &[Keys],
         done: impl FnOnce(Result<CellReading, Error>) + Send + 'static,
     ) {
-        let reader = Reader {
-            gateway: self.clone(),
-            client: client.clone(),
-            cell,
-            started: Instant::now(),
-            asked: keys.iter().map(|keys| keys.range(cell)).collect(),
-            so_far: None,
-            done,
-        };
+        let reader = Reader::new(self, client, cell, keys, done);
         let ranges = reader.with_row(reader.asked.iter().cloned());
         reader.turn_page(self, ranges);
+    }
+
+    /// The same from one replica, which is asked once for each page.
+    pub async fn read_cell_from(
+        &self,
+        index: NodeIndex,
+        client: &Client,
+        cell: CellId,
+        keys: &[Keys<'_>],
+    ) -> Result<CellReading, Error> {
+        let (node, mut reader) =
+            (NodeId { subnet: cell.subnet, index }, Reader::new(self, client, cell, keys, drop));
+        let mut ranges = reader.with_row(reader.asked.iter().cloned());
+        loop {
+            let reading = self.read_from(node, client.seen(cell.subnet), ranges).await?;
+            let at = reading.certificate.header.height;
+            if !client.see(cell.subnet, at) {
+                return Err(Error::Declined(node, Rejection::Stale { at, seen: client.seen(cell.subnet) }));
+            }
+            match reader.absorb(reading)? {
+                Progress::Whole(reading) => return Ok(reading),
+                Progress::More(rest) => ranges = rest,
+            }
+        }
     }
 }
 
@@ -92,6 +109,12 @@ enum Progress {
 }
 
 impl<F: FnOnce(Result<CellReading, Error>) + Send + 'static> Reader<F> {
+    fn new(gateway: &Gateway, client: &Client, cell: CellId, keys: &[Keys], done: F) -> Self {
+        let (gateway, client) = (gateway.clone(), client.clone());
+        let asked = keys.iter().map(|keys| keys.range(cell)).collect();
+        Self { gateway, client, cell, started: Instant::now(), asked, so_far: None, done }
+    }
+
     fn turn_page(mut self, gateway: &Gateway, ranges: Vec<KeyRange>) {
         let client = self.client.clone();
         gateway.read_then(Some(&client), self.cell.subnet, ranges, move |reading| {

@@ -33,6 +33,9 @@ pub enum Error {
     NonceUnknown(CellId),
     #[error("{}", describe_denial(.0))]
     ManagerDenied(Verdict),
+    /// From the one replica that was asked.
+    #[error("replica {0} said: {1}")]
+    Declined(NodeId, Rejection),
     #[error("replica {0} sent {1}. Ask another")]
     Lie(NodeId, Invalid),
     #[error(transparent)]

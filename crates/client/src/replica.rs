@@ -2,12 +2,13 @@
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tess_protocol::api::{Response, Status};
+use tess_protocol::api::{Read, Response, Status};
+use tess_protocol::keys::KeyRange;
 use tess_protocol::{Certificate, Height, NodeId, SubnetId};
 use tokio::time::{Instant, sleep};
 
 use crate::dispatch::{Job, Question};
-use crate::{Answer, Error, Gateway, Invalid, Trouble};
+use crate::{Answer, Error, Gateway, Invalid, Reading, Trouble};
 
 const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
 
@@ -40,6 +41,27 @@ impl Gateway {
             self.check(node, certificate)?;
         }
         Ok(*status)
+    }
+
+    /// Asks the node once for a verified read at `height_min` or later.
+    pub async fn read_from(
+        &self,
+        node: NodeId,
+        height_min: Height,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Reading, Error> {
+        let question = Question::Read(Read { height_min, ranges: ranges.clone() });
+        match self.ask(node, question).await? {
+            Response::Read(_, Ok(proof)) if proof.certificate.header.height < height_min => {
+                Err(Error::Lie(node, Invalid::Height))
+            }
+            Response::Read(_, Ok(proof)) => self
+                .verifier()
+                .reading(node.subnet, &proof, &ranges)
+                .map_err(|invalid| Error::Lie(node, invalid)),
+            Response::Read(_, Err(rejection)) => Err(Error::Declined(node, rejection)),
+            _ => Err(Error::Lie(node, Invalid::Answer)),
+        }
     }
 
     /// The newest certificate of the first 2f + 1 replicas to show one, or of all that do if they are fewer.

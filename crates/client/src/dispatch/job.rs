@@ -37,8 +37,9 @@ impl Job {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Question {
+    Read(Read),
     Certificate(Option<Height>),
     Status,
 }
@@ -158,6 +159,7 @@ impl Work {
                 Request::Read(tag, Read { height_min: seen.max(*height_min), ranges: ranges.clone() })
             }
             Self::Ask { question: Question::Certificate(height), .. } => Request::Certificate(tag, *height),
+            Self::Ask { question: Question::Read(read), .. } => Request::Read(tag, read.clone()),
             Self::Ask { question: Question::Status, .. } => Request::Status(tag),
         }
     }

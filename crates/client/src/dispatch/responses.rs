@@ -20,6 +20,7 @@ impl Dispatcher {
             Response::Certificate(tag, _) | Response::Status(tag, _) => {
                 return self.told(from, tag, response);
             }
+            Response::Read(tag, _) if self.was_asked(from, tag) => return self.told(from, tag, response),
             _ if self.health.is_shunned(from) => return,
             Response::Outcomes(proof) => self.outcomes(now, from, &proof),
             Response::Read(tag, Ok(proof)) => self.read(now, from, tag, &proof),
@@ -43,10 +44,15 @@ impl Dispatcher {
         }
     }
 
+    fn was_asked(&self, replica: NodeIndex, tag: Tag) -> bool {
+        let pending = self.pending.get(&tag);
+        pending.is_some_and(|pending| {
+            matches!(pending.work, Work::Ask { .. }) && pending.tried.contains(replica)
+        })
+    }
+
     fn told(&mut self, from: NodeIndex, tag: Tag, response: Response) {
-        let was_asked =
-            |pending: &Pending| matches!(pending.work, Work::Ask { .. }) && pending.tried.contains(from);
-        if self.pending.get(&tag).is_some_and(was_asked)
+        if self.was_asked(from, tag)
             && let Some(Pending { work: Work::Ask { done, .. }, .. }) = self.pending.remove(&tag)
         {
             done(Ok(response));
