@@ -1,6 +1,7 @@
 //! The project's chores, one module for each.
 
 mod cargo;
+mod onsale;
 mod test;
 
 use clap::Parser;
@@ -11,10 +12,22 @@ use clap::Parser;
 enum Task {
     /// Check formatting and lints, then run every test
     Test,
+    /// Watch a small on-sale, sized to this machine
+    #[command(disable_help_flag = true)]
+    Demo(onsale::Words),
+    /// Run an on-sale on real nodes, check its record and report on it
+    #[command(disable_help_flag = true)]
+    Onsale(onsale::Words),
+    /// Check the record of an on-sale again
+    #[command(disable_help_flag = true)]
+    Check(onsale::Words),
 }
 
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
+        Task::Demo(words) => onsale::run("demo", words),
+        Task::Onsale(words) => onsale::run("onsale", words),
+        Task::Check(words) => onsale::run("check", words),
     }
 }

@@ -1,0 +1,94 @@
+//! A section: a grid of seats, which clients hold and release, and which only wallets can sell or transfer.
+
+#![no_std]
+
+mod chart;
+mod page;
+
+use chart::Chart;
+use gatehouse_house::{Ballast, Holder, Refusal, Seat, Stamp, TERMS, Terms, require, require_owner};
+pub use page::{Claim, PAGE_SEATS, Page};
+use tess_cell::prelude::*;
+
+/// A look reads these. The name sorts first, next to the row that holds the cell's `seq`.
+#[stored]
+pub const PAGES: Map<u32, Raw> = Map::new("chart");
+
+#[data]
+pub struct Sale {
+    pub stamp: Stamp,
+    /// All that were asked for, or none.
+    pub seats: Vec<Seat>,
+}
+
+#[init]
+fn open(terms: Terms, ballast: Ballast) {
+    TERMS.set(&terms);
+    ballast.store();
+}
+
+/// For more ballast than one message has gas for.
+#[call]
+fn load(ballast: Ballast) -> Result<(), Refusal> {
+    require_owner().map(|()| ballast.store())
+}
+
+#[call]
+pub fn hold(seats: Vec<Seat>) -> Result<(), Refusal> {
+    let (holder, terms) = (Holder::calling()?, Terms::get());
+    terms.require_party(&seats)?;
+    let mut chart = Chart::of(&terms);
+    require(seats.iter().all(|seat| chart.is_open_to(*seat, holder)), Refusal::Taken)?;
+
+    let until_us = cell::time_us().saturating_add(terms.hold_us);
+    let fresh: Vec<Seat> = seats.into_iter().filter(|seat| chart.claim(*seat).is_none()).collect();
+    require(chart.held_by(holder) + fresh.len() as u32 <= terms.limit, Refusal::Limit)?;
+    for seat in fresh {
+        chart.set(seat, Some(Claim::Held { holder, until_us }));
+    }
+    chart.save();
+    Ok(())
+}
+
+#[call]
+pub fn release(seats: Vec<Seat>) -> Result<(), Refusal> {
+    let (holder, terms) = (Holder::calling()?, Terms::get());
+    terms.require_party(&seats)?;
+    let mut chart = Chart::of(&terms);
+    for seat in seats {
+        if chart.claim(seat).is_some_and(|claim| claim.is_held_by(holder)) {
+            chart.set(seat, None);
+        }
+    }
+    chart.save();
+    Ok(())
+}
+
+/// The wallet vouches that `holder` is `user`, and has checked the party.
+#[call]
+pub fn sell(user: u32, holder: Holder, mut seats: Vec<Seat>) -> Result<Sale, Refusal> {
+    let terms = Terms::get();
+    terms.require_wallet_of(user)?;
+    let mut chart = Chart::of(&terms);
+    if !seats.iter().all(|seat| chart.is_open_to(*seat, holder)) {
+        seats.clear();
+    }
+    for seat in &seats {
+        chart.set(*seat, Some(Claim::Sold { user }));
+    }
+    chart.save();
+    Ok(Sale { stamp: Stamp::now(), seats })
+}
+
+/// Passes a seat between `giver` and `to`. It goes from `to` only when the giver's wallet is undoing a gift.
+#[call]
+pub fn transfer(seat: Seat, giver: u32, to: u32, undo: bool) -> Result<Stamp, Refusal> {
+    let terms = Terms::get();
+    terms.require_wallet_of(giver)?;
+    let (from, to) = if undo { (to, giver) } else { (giver, to) };
+    let mut chart = Chart::of(&terms);
+    require(chart.claim(seat) == Some(Claim::Sold { user: from }), Refusal::NotOwner)?;
+    chart.set(seat, Some(Claim::Sold { user: to }));
+    chart.save();
+    Ok(Stamp::now())
+}

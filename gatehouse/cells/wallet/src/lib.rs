@@ -1,0 +1,210 @@
+//! A wallet: the money and tickets of some users. It leads each buy and give from first step to last.
+//!
+//! Other messages run between the steps, so the first step takes away what it is about to spend: the money,
+//! the room under the limit, the ticket. A later step either completes the deal or puts that back.
+
+#![no_std]
+
+use gatehouse_house::{Ballast, Holder, Refusal, Seat, Stamp, TERMS, Terms, require, require_owner};
+use gatehouse_section::{Sale, sell, transfer};
+use tess_cell::prelude::*;
+
+/// By user. The name sorts first, next to the row that holds the cell's `seq`.
+#[stored]
+pub const ACCOUNTS: Map<u32, Account> = Map::new("accounts");
+
+/// So many fit in one stored value. The step that records a sale must never find its account full.
+const TICKETS_MAX: u32 = 8_000;
+
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    pub holder: Holder,
+    /// Wide enough that no number of top-ups can overflow it.
+    pub balance: u128,
+    /// Seats paid for, whose section has yet to answer.
+    pub buying: u32,
+    pub tickets: Vec<Ticket>,
+}
+
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
+    pub section: u32,
+    pub seat: Seat,
+}
+
+/// Users of one wallet, `wallets` apart, from `first` on.
+#[data]
+pub struct Newcomers {
+    pub first: u32,
+    pub holders: Vec<Holder>,
+}
+
+impl Account {
+    /// A call names its user, which saves a look-up by key. The signature decides whether it is believed.
+    fn of_caller(user: u32) -> Result<Self, Refusal> {
+        let holder = Holder::calling()?;
+        ACCOUNTS.get(&user).filter(|account| account.holder == holder).ok_or(Refusal::Forbidden)
+    }
+
+    fn change(user: u32, change: impl FnOnce(&mut Self)) {
+        let mut account = ACCOUNTS.get(&user).expect("an earlier step found this account");
+        change(&mut account);
+        ACCOUNTS.insert(&user, &account);
+    }
+
+    fn seats(&self) -> u32 {
+        self.tickets.len() as u32 + self.buying
+    }
+}
+
+#[init]
+fn open(terms: Terms, ballast: Ballast, newcomers: Newcomers) {
+    TERMS.set(&terms);
+    ballast.store();
+    open_accounts(&terms, newcomers);
+}
+
+/// For more ballast than one message has gas for.
+#[call]
+fn load(ballast: Ballast) -> Result<(), Refusal> {
+    require_owner().map(|()| ballast.store())
+}
+
+/// For more users than one message has gas for.
+#[call]
+fn enrol(newcomers: Newcomers) -> Result<(), Refusal> {
+    require_owner().map(|()| open_accounts(&Terms::get(), newcomers))
+}
+
+fn open_accounts(terms: &Terms, newcomers: Newcomers) {
+    let users = (newcomers.first..terms.users).step_by(terms.wallets as usize);
+    for (user, holder) in users.zip(newcomers.holders) {
+        let account = Account { holder, balance: terms.balance.into(), buying: 0, tickets: Vec::new() };
+        ACCOUNTS.insert(&user, &account);
+    }
+}
+
+/// Replies with the new balance.
+#[call]
+pub fn topup(user: u32, amount: u64) -> Result<u128, Refusal> {
+    let mut account = Account::of_caller(user)?;
+    account.balance += u128::from(amount);
+    ACCOUNTS.insert(&user, &account);
+    Ok(account.balance)
+}
+
+/// What a buy remembers while the section decides.
+#[data]
+struct Order {
+    user: u32,
+    section: u32,
+    seats: u32,
+    price: u64,
+    paid: Stamp,
+}
+
+impl Order {
+    fn cost(&self) -> u128 {
+        u128::from(self.price) * u128::from(self.seats)
+    }
+}
+
+#[call]
+pub fn buy(user: u32, section: u32, seats: Vec<Seat>) -> Step<[Stamp; 2], Refusal> {
+    let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
+    require(section < terms.sections, Refusal::Invalid)?;
+    terms.require_party(&seats)?;
+
+    let order = Order { user, section, seats: seats.len() as u32, price: terms.price, paid: Stamp::now() };
+    require(account.seats() + order.seats <= terms.limit.min(TICKETS_MAX), Refusal::Limit)?;
+    account.balance = account.balance.checked_sub(order.cost()).ok_or(Refusal::Funds)?;
+    account.buying += order.seats;
+    ACCOUNTS.insert(&user, &account);
+
+    let section = terms.section(cell::id().tenant, section);
+    sell::call(section, &user, &account.holder, &seats).forward(bought::with(&order))
+}
+
+#[answer]
+fn bought(order: Order, answer: Answer<Sale, Refusal>) -> Step<[Stamp; 2], Refusal> {
+    let (seats, ending) = match answer {
+        Answer::Reply(Sale { stamp, seats }) if seats.is_empty() => {
+            (seats, Err(Refusal::Refunded([order.paid, stamp])))
+        }
+        Answer::Reply(Sale { stamp, seats }) => (seats, Ok([order.paid, stamp])),
+        Answer::Refused(_) | Answer::Failed(_) => (Vec::new(), Err(Refusal::Undone)),
+    };
+    Account::change(order.user, |account| {
+        account.buying -= order.seats;
+        account.tickets.extend(seats.into_iter().map(|seat| Ticket { section: order.section, seat }));
+        if ending.is_err() {
+            account.balance += order.cost();
+        }
+    });
+    ending.map_err(Stop::CommitThenRefuse)
+}
+
+#[data]
+struct Gift {
+    giver: u32,
+    to: u32,
+    ticket: Ticket,
+}
+
+/// The giver's wallet asks the section and then the other wallet itself. Were the section to pass the gift on,
+/// a slow subnet of wallets would tie up room that buyers need to reach a healthy section.
+#[call]
+pub fn give(user: u32, ticket: Ticket, to: u32) -> Step<[Stamp; 4], Refusal> {
+    let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
+    require(to < terms.users, Refusal::Invalid)?;
+    let owned = account.tickets.iter().position(|owned| *owned == ticket).ok_or(Refusal::NotOwner)?;
+    // A later step is never turned away, so this is the last moment to say that its subnet has no room.
+    let tenant = cell::id().tenant;
+    if !cell::has_room(terms.wallet_of(tenant, to).subnet) {
+        return Err(Stop::Busy);
+    }
+    account.tickets.swap_remove(owned);
+    ACCOUNTS.insert(&user, &account);
+
+    transfer::call(terms.section(tenant, ticket.section), &ticket.seat, &user, &to, &false)
+        .forward(transferred::with(&Gift { giver: user, to, ticket }, &Stamp::now()))
+}
+
+#[answer]
+fn transferred(gift: Gift, removed: Stamp, answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
+    let Answer::Reply(changed) = answer else { return take_back(gift) };
+    let wallet = Terms::get().wallet_of(cell::id().tenant, gift.to);
+    receive::call(wallet, &gift.giver, &gift.to, &gift.ticket)
+        .forward(given::with(&gift, &[removed, changed, Stamp::now()]))
+}
+
+#[call]
+pub fn receive(giver: u32, to: u32, ticket: Ticket) -> Result<Stamp, Refusal> {
+    Terms::get().require_wallet_of(giver)?;
+    let mut account = ACCOUNTS.get(&to).ok_or(Refusal::Invalid)?;
+    require(account.seats() < TICKETS_MAX, Refusal::Limit)?;
+    account.tickets.push(ticket);
+    ACCOUNTS.insert(&to, &account);
+    Ok(Stamp::now())
+}
+
+#[answer]
+fn given(gift: Gift, earlier: [Stamp; 3], answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
+    if let Answer::Reply(received) = answer {
+        return Ok([earlier[0], earlier[1], earlier[2], received]);
+    }
+    let section = Terms::get().section(cell::id().tenant, gift.ticket.section);
+    transfer::call(section, &gift.ticket.seat, &gift.giver, &gift.to, &true).forward(returned::with(&gift))
+}
+
+#[answer]
+fn returned(gift: Gift, _answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
+    take_back(gift)
+}
+
+fn take_back(gift: Gift) -> Step<[Stamp; 4], Refusal> {
+    Account::change(gift.giver, |account| account.tickets.push(gift.ticket));
+    Err(Stop::CommitThenRefuse(Refusal::Undone))
+}

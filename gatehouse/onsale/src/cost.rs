@@ -1,0 +1,31 @@
+//! CPU time, as the operating system counts it.
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use ed25519_dalek::{Signer, SigningKey, Verifier};
+use rustix::time::{ClockId, clock_gettime};
+
+pub(crate) fn process_cpu() -> Duration {
+    cpu(ClockId::ProcessCPUTime)
+}
+
+/// The CPU time of one unbatched verification: the median of some rounds, since one may be interrupted.
+pub(crate) fn yardstick() -> Duration {
+    const ROUND: u32 = 200;
+    let (key, message) = (SigningKey::from_bytes(&[7; 32]), [9; 32]);
+    let (public, signature) = (key.verifying_key(), key.sign(&message));
+    let mut rounds = [(); 15].map(|()| {
+        let before = cpu(ClockId::ThreadCPUTime);
+        for _ in 0..ROUND {
+            assert!(black_box(&public).verify(black_box(&message), black_box(&signature)).is_ok());
+        }
+        (cpu(ClockId::ThreadCPUTime) - before) / ROUND
+    });
+    rounds.sort_unstable();
+    rounds[rounds.len() / 2]
+}
+
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is never negative")
+}

@@ -1,0 +1,58 @@
+//! The on-sale driver. `docs/onsale.md` says what it is for.
+//!
+//! A [`Trace`](trace::Trace), drawn from the [`Standard`] on-sale or read from a file, is prepared as a [`Script`].
+//! A [`Stage`] starts the nodes and lays out the [`Shop`]. A [`Sale`](sale::Sale) plays the script and writes the
+//! [`Record`], and [`conclude`] has it checked and makes the [`Report`]. Each step is public, so that a drill can
+//! change the nodes, add faults, or do something else beside the sale:
+//!
+//! ```no_run
+//! # use gatehouse_onsale::{Progress, Script, Stage, Standard, conclude, sale};
+//! # fn drill(out: &std::path::Path) -> anyhow::Result<()> {
+//! let script = Script::prepare(Standard { scale: 0.05, ..Standard::default() }.trace()?, out)?;
+//! let stage = Stage::set(&script, Stage::cluster_options(&script)?, out, Progress::Log)?;
+//! stage.play(&script, &sale::Options::default(), |_clock| Ok(()))?;
+//! drop(stage);
+//! assert!(conclude(out)?.violations.is_empty());
+//! # Ok(()) }
+//! ```
+
+mod cost;
+mod progress;
+pub mod record;
+pub mod report;
+pub mod sale;
+mod script;
+pub mod shop;
+mod stage;
+mod standard;
+pub mod tape;
+pub mod trace;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+pub use progress::Progress;
+pub use record::Record;
+pub use report::Report;
+pub use script::Script;
+pub use shop::Shop;
+pub use stage::Stage;
+pub use standard::{Schedule, Standard};
+
+/// Checks the record in a run's folder, and writes both reports beside it.
+pub fn conclude(out: &Path) -> Result<Report> {
+    let record = Record::within(out);
+    let found = gatehouse_checker::check(record.dir()).context("could not check the record")?;
+    let violations = found
+        .into_iter()
+        .map(|found| report::Violation { promise: found.promise, evidence: found.evidence })
+        .collect();
+    let report = Report::of(&record, violations)?;
+    report.write(out).context("could not write the reports")?;
+    Ok(report)
+}
+
+/// For all but the lanes, which have a thread each.
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
+}

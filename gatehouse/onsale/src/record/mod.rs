@@ -1,0 +1,90 @@
+//! The record of a run: all that its clients sent and got back. `docs/record.md` is its specification.
+
+mod entry;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+pub use entry::*;
+use serde::{Deserialize, Serialize};
+use tess_cluster::Scheduled;
+
+use crate::tape;
+use crate::trace::World;
+
+/// An event that is not answered this long after the trace ends has waited for ever.
+pub const GRACE_US: u64 = 30_000_000;
+
+/// `run.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub version: u32,
+    pub world: World,
+    pub start_unix_us: u64,
+    pub end_us: u64,
+    pub events: u64,
+    pub section_seq: Vec<u64>,
+    pub wallet_seq: Vec<u64>,
+    pub faults: Vec<Applied>,
+    pub measured: Measured,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Applied {
+    #[serde(flatten)]
+    pub scheduled: Scheduled,
+    pub began_us: u64,
+    pub applied_us: u64,
+    pub repair: bool,
+}
+
+/// What the run cost. This is for the report; the checker has no use for it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measured {
+    pub cores: usize,
+    pub replica_cpu_s: f64,
+    pub driver_cpu_s: f64,
+    pub node_peak_rss_mib: f64,
+    pub yardstick_us: f64,
+    pub layout_s: f64,
+    /// Nodes that stopped without being told to.
+    pub crashes: Vec<String>,
+}
+
+/// The folder that holds one record.
+#[derive(Clone, Debug)]
+pub struct Record(PathBuf);
+
+impl Record {
+    pub const VERSION: u32 = 1;
+
+    /// `dir` is a run's folder, or the record's own.
+    pub fn within(dir: &Path) -> Self {
+        Self(if dir.join("run.json").exists() { dir.to_owned() } else { dir.join("record") })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn writer(&self, name: &str) -> Result<tape::Writer<Entry>> {
+        tape::Writer::create(self.0.join(name).with_extension("rec"))
+    }
+
+    pub fn readers(&self) -> Result<Vec<tape::Reader<Entry>>> {
+        let paths = fs::read_dir(&self.0)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
+        let tapes = paths.into_iter().filter(|path| path.extension().is_some_and(|ending| ending == "rec"));
+        tapes.map(tape::Reader::open).collect()
+    }
+
+    pub fn run(&self) -> Result<Run> {
+        let path = self.0.join("run.json");
+        let json = fs::read(&path).with_context(|| format!("no finished run has left {}", path.display()))?;
+        serde_json::from_slice(&json).with_context(|| format!("could not read {}", path.display()))
+    }
+
+    pub fn finish(&self, run: &Run) -> Result<()> {
+        Ok(fs::write(self.0.join("run.json"), serde_json::to_vec(run)?)?)
+    }
+}

@@ -1,0 +1,271 @@
+//! `report.json` and `report.html`. Both are made from the record alone, so any saved record can be reported on.
+
+mod chart;
+mod html;
+mod tally;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fmt, fs};
+
+use anyhow::Result;
+use serde::Serialize;
+use tally::{OpTally, Tally};
+use tess_cluster::Fault;
+pub use waits::{Spread, Wait};
+
+use crate::record::{self, Applied, Measured, Record, Run};
+use crate::trace::{Kind, World};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub world: World,
+    pub seconds: u64,
+    pub ops: BTreeMap<Kind, OpReport>,
+    pub answered_calls_per_s: f64,
+    pub answered_reads_per_s: f64,
+    pub fresh_reads_percent: f64,
+    #[serde(flatten)]
+    pub measured: Measured,
+    /// Replica CPU for each answered call and replica. `None` if no call was answered.
+    pub yardsticks_per_call: Option<f64>,
+    pub answered_calls_per_s_per_core: f64,
+    /// From when an event was due until the driver sent it. This is part of every wait.
+    pub driver_lateness: Spread,
+    pub target: Target,
+    pub bot_events: u64,
+    pub bot_calls_run: u64,
+    pub forged_calls: u64,
+    pub faults: Vec<Applied>,
+    pub catch_ups: Vec<CatchUp>,
+    pub violations: Vec<Violation>,
+    /// By subnet and second: the lowest and the highest of its nodes' certified heights.
+    #[serde(skip)]
+    pub heights: BTreeMap<(u16, u64), (u64, u64)>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct OpReport {
+    pub count: u64,
+    pub succeeded: u64,
+    pub refused: u64,
+    /// Of those refused.
+    pub busy: u64,
+    pub unanswered: u64,
+    #[serde(flatten)]
+    pub waits: Spread,
+    pub p50_ms_each_second: Vec<Option<Wait>>,
+    pub p99_ms_each_second: Vec<Option<Wait>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Target {
+    /// Whether the run had faults or bots, and so is held to the second row.
+    pub second_row_applies: bool,
+    pub first_row_met: bool,
+    pub second_row_met: bool,
+    pub freshness_allowance_ms: u32,
+    pub freshness_met: bool,
+    pub catch_up_met: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CatchUp {
+    pub subnet: u16,
+    pub node: u8,
+    pub at_us: u64,
+    #[serde(flatten)]
+    pub after: Fault,
+    /// `None` if it had not served a current read when it was struck again, or the run ended.
+    pub seconds: Option<f64>,
+    pub late: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub promise: String,
+    pub evidence: String,
+}
+
+/// The first row of the target. The second allows twice as long.
+pub fn first_row_ms(kind: Kind) -> u64 {
+    match kind {
+        Kind::Look | Kind::Tickets => 250,
+        Kind::Hold | Kind::Release | Kind::Topup => 500,
+        Kind::Buy => 1_000,
+        Kind::Give => 2_000,
+    }
+}
+
+impl Report {
+    pub fn of(record: &Record, violations: Vec<Violation>) -> Result<Self> {
+        let run = record.run()?;
+        let mut tally = Tally::of(record, &run)?;
+        let seconds = run.end_us.div_ceil(1_000_000).max(1);
+        let ops: BTreeMap<_, _> = Kind::ALL.into_iter().zip(tally.ops.iter_mut().map(OpReport::of)).collect();
+        let total = |reads, of: fn(&OpReport) -> u64| {
+            ops.iter().filter(|(kind, _)| kind.is_read() == reads).map(|(_, op)| of(op)).sum::<u64>() as f64
+        };
+        let (calls, reads) = (total(false, OpReport::answered), total(true, |op| op.count));
+
+        let has_faults = run.faults.iter().any(|fault| !fault.repair);
+        let freshness_allowance_ms = if has_faults { 2_000 } else { 1_000 };
+        let stale_reads = reads - tally.fresh_reads(freshness_allowance_ms) as f64;
+        let fresh_reads_percent = 100.0 - 100.0 * stale_reads / reads.max(1.0);
+        let mut catch_ups: Vec<_> = tally.catch_ups.iter().map(|entry| CatchUp::of(entry, &run)).collect();
+        catch_ups.sort_by_key(|catch_up| (catch_up.at_us, catch_up.subnet, catch_up.node));
+        let meets = |factor| ops.iter().all(|(kind, op)| op.meets(factor * first_row_ms(*kind)));
+
+        let Run { world, measured, faults, .. } = run;
+        let replica_us_per_call = measured.replica_cpu_s * 1e6 / calls / f64::from(world.nodes);
+        Ok(Self {
+            world,
+            seconds,
+            answered_calls_per_s: calls / seconds as f64,
+            answered_reads_per_s: total(true, OpReport::answered) / seconds as f64,
+            fresh_reads_percent,
+            yardsticks_per_call: Some(replica_us_per_call / measured.yardstick_us)
+                .filter(|cost| cost.is_finite()),
+            answered_calls_per_s_per_core: calls / measured.replica_cpu_s,
+            measured,
+            driver_lateness: tally.lateness.spread(),
+            target: Target {
+                second_row_applies: has_faults || tally.bot_events > 0,
+                first_row_met: meets(1),
+                second_row_met: meets(2),
+                freshness_allowance_ms,
+                freshness_met: fresh_reads_percent >= 99.0,
+                catch_up_met: catch_ups.iter().all(|catch_up| !catch_up.late),
+            },
+            ops,
+            bot_events: tally.bot_events,
+            bot_calls_run: tally.bot_calls_run,
+            forged_calls: tally.forged_calls,
+            faults,
+            catch_ups,
+            violations,
+            heights: tally.heights,
+        })
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        fs::write(dir.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        Ok(fs::write(dir.join("report.html"), html::page(self).into_string())?)
+    }
+
+    pub fn unanswered(&self) -> u64 {
+        self.ops.values().map(|op| op.unanswered).sum()
+    }
+
+    /// The p99 that this run is held to.
+    pub fn target_ms(&self, kind: Kind) -> u64 {
+        first_row_ms(kind) * if self.target.second_row_applies { 2 } else { 1 }
+    }
+
+    fn yardsticks(&self) -> String {
+        self.yardsticks_per_call.map_or("no".to_owned(), |cost| format!("{cost:.2}"))
+    }
+
+    /// Whether the waits owe enough to the driver that a reader should be told.
+    fn driver_fell_behind(&self) -> bool {
+        self.driver_lateness.worst_window_p99_ms > Wait::from_us(25_000)
+    }
+}
+
+impl OpReport {
+    fn of(tally: &mut OpTally) -> Self {
+        let (count, OpTally { succeeded, refused, busy, .. }) = (tally.waits.count(), &*tally);
+        Self {
+            count,
+            succeeded: *succeeded,
+            refused: *refused,
+            busy: *busy,
+            unanswered: count - succeeded - refused,
+            waits: tally.waits.spread(),
+            p50_ms_each_second: tally.waits.each_second(50),
+            p99_ms_each_second: tally.waits.each_second(99),
+        }
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.succeeded + self.refused
+    }
+
+    pub fn meets(&self, target_ms: u64) -> bool {
+        self.waits.worst_window_p99_ms <= Wait::from_us(target_ms * 1_000)
+    }
+}
+
+impl CatchUp {
+    fn of(entry: &record::CatchUp, run: &Run) -> Self {
+        let Applied { scheduled, began_us, .. } = &run.faults[entry.fault as usize];
+        let since = |us: u64| us.saturating_sub(*began_us) as f64 / 1e6;
+        let allowed_s = if matches!(scheduled.fault, Fault::Wipe | Fault::Rewind) { 30.0 } else { 10.0 };
+        Self {
+            subnet: entry.subnet,
+            node: entry.node,
+            at_us: scheduled.at_us,
+            after: scheduled.fault,
+            seconds: entry.served_us.map(since),
+            late: since(entry.served_us.unwrap_or(entry.until_us)) > allowed_s,
+        }
+    }
+}
+
+impl Target {
+    pub fn waits_met(&self) -> bool {
+        if self.second_row_applies { self.second_row_met } else { self.first_row_met }
+    }
+
+    fn row(&self) -> &'static str {
+        if self.second_row_applies { "second" } else { "first" }
+    }
+}
+
+/// A table, and then the whole run in one line.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "op           count  succeeded    refused unanswered    p50    p99  worst    max target (ms)"
+        )?;
+        for (kind, OpReport { count, succeeded, refused, unanswered, waits, .. }) in &self.ops {
+            let Spread { p50_ms, p99_ms, worst_window_p99_ms: worst, max_ms } = waits;
+            write!(f, "{:7} {count:10} {succeeded:10} {refused:10} {unanswered:10}", kind.name())?;
+            writeln!(f, " {p50_ms:>6} {p99_ms:>6} {worst:>6} {max_ms:>6} {:6}", self.target_ms(*kind))?;
+        }
+        let Measured { replica_cpu_s, driver_cpu_s, node_peak_rss_mib, crashes, .. } = &self.measured;
+        let [replica_cores, driver_cores] = [replica_cpu_s, driver_cpu_s].map(|s| s / self.seconds as f64);
+        write!(f, "replicas used {replica_cores:.1} cores and at most {node_peak_rss_mib:.0} MiB each; ")?;
+        let late = self.driver_lateness.worst_window_p99_ms;
+        writeln!(f, "the driver used {driver_cores:.1} cores and ran {late} ms late (worst p99)")?;
+        if let Some(slowest) = self.catch_ups.iter().filter_map(|catch_up| catch_up.seconds).reduce(f64::max)
+        {
+            let late = self.catch_ups.iter().filter(|catch_up| catch_up.late).count();
+            writeln!(f, "{} catch-ups, {late} late; the slowest took {slowest:.1} s", self.catch_ups.len())?;
+        }
+        crashes.iter().try_for_each(|crash| writeln!(f, "crash: {crash}"))?;
+        for Violation { promise, evidence } in self.violations.iter().take(20) {
+            writeln!(f, "violation: {promise}: {evidence}")?;
+        }
+
+        write!(f, "worst-window p99 ms:")?;
+        self.ops
+            .iter()
+            .try_for_each(|(kind, op)| write!(f, " {} {}", kind.name(), op.waits.worst_window_p99_ms))?;
+        let verdict = if self.target.waits_met() { "met" } else { "missed" };
+        write!(f, "; {} row {verdict} at rtt {} ms", self.target.row(), self.world.rtt_ms)?;
+        write!(f, "; {:.0} calls/s; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
+        write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
+        write!(f, "; {} violations", self.violations.len())
+    }
+}
+
+/// That element, after growing the list to have it.
+fn slot<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+    if list.len() <= index {
+        list.resize_with(index + 1, T::default);
+    }
+    &mut list[index]
+}

@@ -1,0 +1,176 @@
+//! The course of a sale, from its first second to its final reads. The lanes do the sending.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::{join_all, try_join_all};
+use tess_client::Gateway;
+use tess_protocol::Time;
+use tokio::sync::oneshot;
+
+use super::audit::audit;
+use super::ledger::{Counts, Ledger};
+use super::unheard::{Position, Unheard};
+use super::watch::Watch;
+use super::{Clock, Sale};
+use crate::cost;
+use crate::record::{Applied, GRACE_US, Measured};
+
+/// After the repairs, how long each further stage may take before the record is closed as it stands.
+const STAGE_US_MAX: u64 = 45_000_000;
+/// No outcome for this long means that no call is still queued anywhere.
+const QUIET: Duration = Duration::from_secs(4);
+
+pub(super) struct Director<'a> {
+    sale: &'a Sale<'a>,
+    clock: Clock,
+    gateway: Gateway,
+    watch: Watch,
+    notes: &'a Ledger,
+    lanes: &'a [Arc<Ledger>],
+    /// Empty unless there are calls whose outcomes this driver would not otherwise hear of.
+    logs: &'a [Unheard],
+}
+
+impl<'a> Director<'a> {
+    pub(super) fn new(
+        sale: &'a Sale<'a>,
+        notes: &'a Arc<Ledger>,
+        lanes: &'a [Arc<Ledger>],
+        unheard: &'a [Unheard],
+    ) -> Self {
+        let gateway = sale.gateway();
+        let watch = Watch::new(&gateway, notes.clone(), sale.cluster.clone());
+        let logs = if sale.script.has_unheard_calls { unheard } else { &[] };
+        Self { sale, clock: notes.clock, gateway, watch, notes, lanes, logs }
+    }
+
+    pub(super) async fn direct(
+        &self,
+        sent: Vec<oneshot::Receiver<Result<()>>>,
+    ) -> Result<(Vec<Applied>, Measured)> {
+        let subnets = || self.gateway.network().subnet_ids();
+        let leads = self.sale.options.part.leads();
+        let background = async {
+            let polls = join_all(subnets().filter(|_| leads).map(|subnet| self.watch.poll(subnet)));
+            let logs = subnets().zip(self.logs).map(async |(subnet, log)| {
+                self.clock.until(0).await;
+                log.follow(&self.gateway, subnet).await;
+            });
+            tokio::join!(polls, join_all(logs), std::future::pending::<()>())
+        };
+        let course = async {
+            let faults = if leads { &self.sale.script.faults[..] } else { &[] };
+            let ((), measured) = tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
+            self.wind_up().await?;
+            Ok((self.watch.applied(), Measured { crashes: self.crashes(), ..measured }))
+        };
+        let mut earlier = (0, Counts::default());
+        tokio::select! {
+            ended = self.sale.options.progress.during(course, || self.progress_line(&mut earlier)) => ended,
+            _ = background => unreachable!("it never ends"),
+        }
+    }
+
+    /// The trace itself, and the wait for its last answers.
+    async fn trade(&self, sent: Vec<oneshot::Receiver<Result<()>>>) -> Result<Measured> {
+        let lanes = try_join_all(sent.into_iter().map(async |sent| sent.await.context("a lane has died")?));
+        let (_, measured) = tokio::try_join!(lanes, async { Ok(self.measure().await) })?;
+        self.wait(self.sale.script.end_us + GRACE_US, || self.counts().waiting == 0).await;
+        Ok(measured)
+    }
+
+    async fn measure(&self) -> Measured {
+        let usage = || self.sale.cluster.as_ref().map(|cluster| cluster.usage()).unwrap_or_default();
+        let cpu_s =
+            |usage: &[tess_cluster::Usage]| usage.iter().map(|node| node.cpu.as_secs_f64()).sum::<f64>();
+        self.clock.until(0).await;
+        let (before, driver_before) = (usage(), cost::process_cpu());
+        self.clock.until(self.sale.script.end_us).await;
+        let (after, driver_after) = (usage(), cost::process_cpu());
+        let peak_rss_bytes = after.iter().map(|node| node.peak_rss_bytes).max().unwrap_or(0);
+        Measured {
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            replica_cpu_s: cpu_s(&after) - cpu_s(&before),
+            driver_cpu_s: (driver_after - driver_before).as_secs_f64(),
+            node_peak_rss_mib: peak_rss_bytes as f64 / f64::from(1 << 20),
+            ..Measured::default()
+        }
+    }
+
+    /// Brings every call that has started to its end, so that the record accounts for the final state. A stage
+    /// that fails leaves a hole in the record, which is for the checker to find.
+    async fn wind_up(&self) -> Result<()> {
+        self.watch.repair().await?;
+        self.wait_a_stage(|| self.counts().waiting == 0).await;
+        self.wait_a_stage(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
+
+        let part = self.sale.options.part;
+        if !part.leads() {
+            return Ok(());
+        }
+        if part.count > 1 {
+            // The other parts cannot be asked whether they are done, but by then they are.
+            self.clock.until(self.sale.script.end_us + GRACE_US).await;
+        }
+        if let Err(error) = audit(self.sale, &self.gateway, self.notes).await {
+            eprintln!("\nwarning: the final reads are incomplete: {error:#}");
+        }
+        let verifier = self.gateway.verifier();
+        let audited: Vec<_> =
+            self.gateway.network().subnet_ids().map(|subnet| verifier.newest(subnet)).collect();
+        self.wait_a_stage(|| self.logs.iter().zip(&audited).all(|(log, at)| log.position().read_below > *at))
+            .await;
+        Ok(())
+    }
+
+    fn is_at_rest(&self, log: Position) -> bool {
+        let at = |us: u64| Time(self.clock.start_unix_us + us);
+        let quiet_since = log.latest.max(at(self.sale.script.end_us));
+        log.is_caught_up && log.under_way == 0 && at(self.clock.now_us()).since(quiet_since) >= QUIET
+    }
+
+    async fn wait_a_stage(&self, is_done: impl Fn() -> bool) {
+        self.wait(self.clock.now_us() + STAGE_US_MAX, is_done).await;
+    }
+
+    async fn wait(&self, until_us: u64, is_done: impl Fn() -> bool) {
+        while !is_done() && self.clock.now_us() < until_us {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    fn counts(&self) -> Counts {
+        self.lanes.iter().map(|lane| lane.counts()).sum()
+    }
+
+    fn crashes(&self) -> Vec<String> {
+        self.sale
+            .cluster
+            .iter()
+            .flat_map(|cluster| cluster.unexpected_exits())
+            .map(|exit| exit.to_string())
+            .collect()
+    }
+
+    fn progress_line(&self, earlier: &mut (u64, Counts)) -> String {
+        let (now_us, now) = (self.clock.now_us(), self.counts());
+        let (then_us, then) = std::mem::replace(earlier, (now_us, now));
+        let (second, seconds) = (now_us / 1_000_000, self.sale.script.end_us.div_ceil(1_000_000));
+        if now_us == 0 {
+            return "the sale is about to open".into();
+        } else if now_us > self.sale.script.end_us && now.waiting == 0 {
+            return format!("{second:3} s: winding up");
+        }
+        let (calls, reads) = (now.calls - then.calls, now.reads - then.reads);
+        let [calls_per_s, reads_per_s] =
+            [calls, reads].map(|count| count * 1_000_000 / (now_us - then_us).max(1));
+        let wait_ms = (now.waited_us - then.waited_us) / (calls + reads).max(1) / 1_000;
+        let (waiting, faults) = (now.waiting, self.watch.applied().len());
+        format!(
+            "{second:3} of {seconds} s: {calls_per_s:6} calls/s, {reads_per_s:6} reads/s, mean wait {wait_ms:4} ms, \
+             {waiting:6} waiting, {faults} faults"
+        )
+    }
+}

@@ -1,0 +1,195 @@
+//! One thread's share of the events: those for one subnet, from some of the users.
+//!
+//! A cell is on one subnet, so each user's calls to it still leave in trace order. And a node hears from a few
+//! threads, not from all of them, so it gets fewer and fuller frames.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use rustc_hash::FxHashMap;
+use tess_client::{CellReading, Error, Gateway, Receipt};
+use tess_crypto::{PublicKey, SecretKey};
+use tess_protocol::{NodeId, NodeIndex, SignedCall, SubnetId};
+
+use super::ledger::{Ledger, Open};
+use super::unheard::Unheard;
+use super::{Part, Sale};
+use crate::record::{Answer, Call, Read, Resend};
+use crate::script::{Cue, Deed};
+use crate::shop::{self, Request};
+use crate::trace::{Op, Sender};
+
+/// Waking for each event would cost more than sending it. What this adds to the waits is reported as lateness.
+const TICK_US: u64 = 1_000;
+/// A lane that has fallen behind stops this often to let its gateway send and receive.
+const EVENTS_A_TURN: usize = 128;
+/// A bot's read is asked once, and forgotten after this.
+const BOT_PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) struct Lane<'a> {
+    sale: &'a Sale<'a>,
+    subnet: SubnetId,
+    users: Part,
+    gateway: Gateway,
+    ledger: Arc<Ledger>,
+    unheard: &'a Unheard,
+    /// The calls that a later event sends again, by their own event.
+    kept: FxHashMap<u64, (SignedCall, Op)>,
+    forger: SecretKey,
+}
+
+impl<'a> Lane<'a> {
+    /// Must be called inside the runtime that will play it.
+    pub(super) fn new(
+        sale: &'a Sale<'a>,
+        (subnet, users): (SubnetId, Part),
+        ledger: Arc<Ledger>,
+        unheard: &'a Unheard,
+    ) -> Self {
+        let (gateway, forger) = (sale.gateway(), SecretKey::from_seed([0xf0; 32]));
+        Self { sale, subnet, users, gateway, ledger, unheard, kept: FxHashMap::default(), forger }
+    }
+
+    /// Returns when the last event has been sent. The gateway works on while its runtime does.
+    pub(super) async fn play(&mut self) -> Result<()> {
+        self.connect().await;
+        let (clock, mut in_turn) = (self.ledger.clock, 0);
+        clock.until(0).await;
+        for cue in self.sale.script.cues(self.subnet)? {
+            let cue = cue?;
+            if !self.users.has(cue.user) {
+                continue;
+            }
+            if cue.at_us > clock.now_us() {
+                clock.until(cue.at_us.next_multiple_of(TICK_US)).await;
+                in_turn = 0;
+            } else if in_turn == EVENTS_A_TURN {
+                tokio::task::yield_now().await;
+                in_turn = 0;
+            }
+            in_turn += 1;
+            match cue.deed {
+                Deed::Read(section) => self.read(&cue, section),
+                Deed::Call(ref op) => self.call(&cue, op.clone())?,
+                Deed::Resend { of } => self.resend(&cue, of)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the sockets, as a buyer's browser would have before the sale.
+    async fn connect(&self) {
+        let gateway = self.gateway.with_timeout(super::WARM_UP / 2);
+        join_all((0..self.ledger.world.nodes).map(|index| gateway.certificate(self.node(index), None))).await;
+    }
+
+    fn read(&self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, section: Option<u32>) {
+        let (client, shelf) = (self.sale.shop.user(user), self.sale.shop.shelf(user, section));
+        // In this order, so that all it had seen had been verified by the time it was sent.
+        let (seen_height, sent_us) = (client.seen(self.subnet).0, self.ledger.clock.now_us());
+        let read = Read { event, user, sender, section, due_us, sent_us, seen_height, answer: None };
+        let open = self.ledger.open(sender, due_us, read);
+        if sender == Sender::Person {
+            self.gateway
+                .read_cell_then(client, shelf.cell, &shelf.keys(), |reading| note_reading(open, reading));
+        } else {
+            let node = self.node(fastrand::u8(..self.ledger.world.nodes));
+            let (gateway, client) = (self.gateway.with_timeout(BOT_PATIENCE), client.clone());
+            tokio::spawn(async move {
+                note_reading(
+                    open,
+                    gateway.read_cell_from(node.index, &client, shelf.cell, &shelf.keys()).await,
+                );
+            });
+        }
+    }
+
+    fn call(&mut self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, op: Op) -> Result<()> {
+        let (client, network) = (self.sale.shop.user(user), self.gateway.network().id);
+        let Request { cell, method, args } = self.sale.shop.request(user, &op);
+        let signed = if sender == Sender::Forger {
+            let nonce = client.next_nonce(cell).context("every user is a newcomer")?;
+            forge(
+                &tess_protocol::Call { network, cell, nonce, method, args: &args },
+                client.public(),
+                &self.forger,
+            )?
+        } else {
+            client.sign(network, cell, method, &args)?
+        };
+        if self.sale.script.is_resent(event) {
+            self.kept.insert(event, (signed.clone(), op.clone()));
+        }
+
+        let (key, nonce, sent_us) =
+            (shop::key_tag(&client.public()), signed.nonce().0, self.ledger.clock.now_us());
+        let call =
+            Call { event, user, key, sender, op, nonce, due_us, sent_us, accepted: false, outcome: None };
+        let open = self.ledger.open(sender, due_us, call);
+        if sender == Sender::Person {
+            if self.sale.script.has_unheard_calls {
+                self.unheard.supersede(signed.id());
+            }
+            self.gateway.send_then(client, signed, |receipt| note_receipt(open, receipt));
+        } else {
+            self.unheard.expect(signed.id(), open);
+            self.gateway.send_once(signed);
+        }
+        Ok(())
+    }
+
+    fn resend(&self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, of: u64) -> Result<()> {
+        let (signed, op) = self.kept.get(&of).context("a resend came before its call")?.clone();
+        let sent_us = self.ledger.clock.now_us();
+        let resend = Resend { event, user, sender, of, kind: op.kind(), due_us, sent_us, outcome: None };
+        let mut open = self.ledger.open(sender, due_us, resend);
+        if sender == Sender::Person {
+            self.gateway.resend_then(self.sale.shop.user(user), signed, move |receipt| {
+                let (resend, ledger) = open.parts();
+                let outcome =
+                    |receipt| shop::outcome(&ledger.world, user, &op, &receipt, ledger.clock.now_us());
+                resend.outcome = receipt.ok().map(outcome);
+            });
+        } else {
+            self.gateway.send_once(signed);
+        }
+        Ok(())
+    }
+
+    fn node(&self, index: u8) -> NodeId {
+        NodeId { subnet: self.subnet, index: NodeIndex(index) }
+    }
+}
+
+fn note_reading(mut open: Open<Read>, reading: Result<CellReading, Error>) {
+    let (Ok(reading), (read, ledger)) = (reading, open.parts()) else { return };
+    let verified_us = ledger.clock.now_us();
+    match shop::view(&reading, read.section.is_some()) {
+        Ok(view) => read.answer = Some(Answer { verified_us, at: (&reading).into(), view }),
+        Err(error) => ledger.fail(error.context(format!("event {} read nonsense", read.event))),
+    }
+}
+
+pub(super) fn note_receipt(mut open: Open<Call>, receipt: Result<Receipt, Error>) {
+    let (call, ledger) = open.parts();
+    match receipt {
+        Ok(receipt) => {
+            call.outcome =
+                Some(shop::outcome(&ledger.world, call.user, &call.op, &receipt, ledger.clock.now_us()));
+        }
+        Err(error) => call.accepted = matches!(error, Error::VerdictTimedOut { .. }),
+    }
+}
+
+/// The call as its victim would send it, but under the forger's signature.
+fn forge(call: &tess_protocol::Call, victim: PublicKey, forger: &SecretKey) -> Result<SignedCall> {
+    let own = call.sign(forger)?;
+    let rest = &own.bytes()[size_of_val(&own.signature()) + size_of_val(&victim)..];
+    let under = |signature: tess_crypto::Signature| {
+        SignedCall::parse([&signature.0[..], &victim.0, rest].concat().into())
+    };
+    let id = under(own.signature())?.id();
+    Ok(under(forger.sign(SignedCall::NAMESPACE, &id.0.0))?)
+}

@@ -1,0 +1,157 @@
+//! Playing a script against a shop that has been laid out, and writing the record.
+
+mod audit;
+mod clock;
+mod director;
+mod lane;
+mod ledger;
+mod part;
+mod unheard;
+mod watch;
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+pub use clock::Clock;
+use director::Director;
+use lane::Lane;
+use ledger::Ledger;
+pub use part::Part;
+use tess_client::{Gateway, Policy};
+use tess_cluster::Cluster;
+use tess_protocol::SubnetId;
+use tokio::sync::{oneshot, watch as signal};
+use unheard::Unheard;
+
+use crate::cost;
+use crate::progress::Progress;
+use crate::record::{Measured, Record, Run};
+use crate::script::Script;
+use crate::shop::Shop;
+use crate::trace::Cell;
+
+/// From starting the threads to the first event.
+const WARM_UP: Duration = Duration::from_millis(1_500);
+/// About a third of a core, which leaves a lane room to catch up after the scheduler has kept it waiting.
+const EVENTS_PER_S_A_LANE: u64 = 25_000;
+
+pub struct Sale<'a> {
+    pub shop: &'a Shop,
+    pub script: &'a Script,
+    /// `None` if the nodes are someone else's to start, strike and measure.
+    pub cluster: Option<Arc<Cluster>>,
+    pub options: &'a Options,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub policy: Policy,
+    /// How long requests for one subnet gather before they are sent together. It is part of every wait.
+    pub linger: Duration,
+    pub part: Part,
+    /// When the first event is due, if not as soon as possible. The drivers of all parts must agree on it.
+    pub start: Option<SystemTime>,
+    pub progress: Progress,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let (policy, part, start, progress) = Default::default();
+        Self { policy, linger: Duration::from_millis(10), part, start, progress }
+    }
+}
+
+impl Sale<'_> {
+    /// Writes this part's entries, and returns the rest of the record for the caller to finish. `beside` gets a
+    /// thread and the sale's clock, for whatever else should happen meanwhile.
+    pub fn play(&self, record: &Record, beside: impl FnOnce(Clock) -> Result<()> + Send) -> Result<Run> {
+        let (world, part) = (self.script.world, self.options.part);
+        let yardstick = cost::yardstick();
+        let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
+        let clock =
+            Clock::starting_at(start).context("the time to start passed before this driver was ready")?;
+
+        let ledger = |name: String| record.writer(&name).map(|tape| Ledger::new(tape, clock, world));
+        let shares = self.lanes();
+        let ledgers = (0..shares.len()).map(|lane| ledger(format!("events-{}-{lane}", part.index)));
+        let (ledgers, notes) =
+            (ledgers.collect::<Result<Vec<_>>>()?, ledger(format!("nodes-{}", part.index))?);
+        let unheard: Vec<_> = (0..world.subnets).map(|_| Unheard::default()).collect();
+
+        let (faults, measured) = thread::scope(|scope| {
+            let beside = scope.spawn(move || beside(clock));
+            // The lanes work until this is dropped, whether the director ends well or badly.
+            let (playing, _) = signal::channel(());
+            let mut sent = Vec::new();
+            for (share, ledger) in shares.into_iter().zip(&ledgers) {
+                let (tell, told) = oneshot::channel();
+                let (unheard, playing) = (&unheard[usize::from(share.0.0)], playing.subscribe());
+                let lane = move || self.run_lane(share, ledger.clone(), unheard, tell, playing);
+                thread::Builder::new().name(format!("lane-{}", share.0)).spawn_scoped(scope, lane)?;
+                sent.push(told);
+            }
+            let directed = crate::runtime()?
+                .block_on(async { Director::new(self, &notes, &ledgers, &unheard).direct(sent).await });
+            drop(playing);
+            beside.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            directed
+        })?;
+        drop(unheard);
+        ledgers.iter().chain([&notes]).try_for_each(|ledger| ledger.close())?;
+
+        let seqs =
+            |cell: fn(u32) -> Cell, count| (0..count).map(|n| self.shop.opening_seq(cell(n))).collect();
+        Ok(Run {
+            version: Record::VERSION,
+            world,
+            start_unix_us: clock.start_unix_us,
+            end_us: self.script.end_us,
+            events: self.script.events,
+            section_seq: seqs(Cell::Section, world.sections),
+            wallet_seq: seqs(Cell::Wallet, world.wallets),
+            faults,
+            measured: Measured { yardstick_us: yardstick.as_secs_f64() * 1e6, ..measured },
+        })
+    }
+
+    fn lanes(&self) -> Vec<(SubnetId, Part)> {
+        let part = self.options.part;
+        let lanes =
+            |peak_per_s: &u64| (peak_per_s / u64::from(part.count)).div_ceil(EVENTS_PER_S_A_LANE) as u32;
+        let subnets = self.shop.network().subnet_ids().zip(&self.script.peak_per_s);
+        subnets
+            .flat_map(|(subnet, peak)| part.split(lanes(peak).clamp(1, 16)).map(move |users| (subnet, users)))
+            .collect()
+    }
+
+    /// Tells `sent` when its last event has gone, and listens for answers until `playing` closes.
+    fn run_lane(
+        &self,
+        share: (SubnetId, Part),
+        ledger: Arc<Ledger>,
+        unheard: &Unheard,
+        sent: oneshot::Sender<Result<()>>,
+        mut playing: signal::Receiver<()>,
+    ) {
+        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Err(error) => _ = sent.send(Err(error.into())),
+            Ok(runtime) => runtime.block_on(async {
+                let mut lane = Lane::new(self, share, ledger, unheard);
+                tokio::select! {
+                    played = lane.play() => drop(sent.send(played)),
+                    _ = playing.changed() => {}
+                }
+                _ = playing.changed().await;
+            }),
+        }
+    }
+
+    /// It never gives up on a request: the director decides when the sale is over.
+    fn gateway(&self) -> Gateway {
+        let timeout = Duration::from_micros(self.script.end_us) + Duration::from_secs(3_600);
+        let Options { policy, linger, .. } = *self.options;
+        Gateway::sharing(self.shop.verifier.clone(), tess_client::Options { policy, linger, timeout })
+    }
+}

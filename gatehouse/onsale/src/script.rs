@@ -1,0 +1,143 @@
+//! A trace made ready to play: read to its end, so that a bad line is found before any node starts, and sorted
+//! into one compact file for each subnet, so that playing it costs little.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tess_cluster::Scheduled;
+use tess_protocol::SubnetId;
+
+use crate::tape;
+use crate::trace::{Action, Cell, Event, Line, Op, Sender, Trace, World};
+
+/// Its files go when it does.
+pub struct Script {
+    pub world: World,
+    pub faults: Vec<Scheduled>,
+    pub events: u64,
+    /// When the last line is due.
+    pub end_us: u64,
+    /// Whether any call comes from a bot or a forger, who will not listen for its outcome.
+    pub(crate) has_unheard_calls: bool,
+    /// For each subnet, the most events due in any one second.
+    pub(crate) peak_per_s: Vec<u64>,
+    pub(crate) named_sections: Vec<bool>,
+    pub(crate) named_users: Vec<bool>,
+    /// The calls that are sent again later, in order.
+    resent: Vec<u64>,
+    dir: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Cue {
+    pub(crate) event: u64,
+    pub(crate) at_us: u64,
+    pub(crate) user: u32,
+    pub(crate) sender: Sender,
+    pub(crate) deed: Deed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Deed {
+    /// Of a section, or else of the user's tickets.
+    Read(Option<u32>),
+    Call(Op),
+    Resend {
+        of: u64,
+    },
+}
+
+impl Script {
+    /// `out` is the run's folder.
+    pub fn prepare(Trace { world, lines }: Trace, out: &Path) -> Result<Self> {
+        let subnets = usize::from(world.subnets);
+        let mut script = Self {
+            world,
+            faults: Vec::new(),
+            events: 0,
+            end_us: 0,
+            has_unheard_calls: false,
+            peak_per_s: vec![0; subnets],
+            named_sections: vec![false; world.sections as usize],
+            named_users: vec![false; world.users as usize],
+            resent: Vec::new(),
+            dir: out.join("script"),
+        };
+        let tapes = (0..world.subnets).map(|subnet| tape::Writer::create(script.path(SubnetId(subnet))));
+        let mut tapes = tapes.collect::<Result<Vec<_>>>()?;
+        let mut latest_calls = vec![None; world.users as usize];
+        let mut this_second = vec![0; subnets];
+
+        for line in lines {
+            let line = line?;
+            if line.at_us() / 1_000_000 != script.end_us / 1_000_000 {
+                this_second.fill(0);
+            }
+            script.end_us = line.at_us();
+            match line {
+                Line::Fault(fault) => script.faults.push(fault),
+                Line::Event(event) => {
+                    let latest_call = &mut latest_calls[event.user as usize];
+                    let (cell, cue) = script.cue(event, latest_call)?;
+                    let subnet = usize::from(world.subnet_of(cell).0);
+                    tapes[subnet].push(&cue)?;
+                    this_second[subnet] += 1;
+                    script.peak_per_s[subnet] = script.peak_per_s[subnet].max(this_second[subnet]);
+                }
+            }
+        }
+        tapes.iter_mut().try_for_each(tape::Writer::flush)?;
+        script.resent.sort_unstable();
+        Ok(script)
+    }
+
+    fn cue(&mut self, event: Event, latest_call: &mut Option<(u64, Cell)>) -> Result<(Cell, Cue)> {
+        let (Event { at_us, user, sender, action }, event) = (event, self.events);
+        self.events += 1;
+        self.named_users[user as usize] = true;
+        if let Some(section) = action.section() {
+            self.named_sections[section as usize] = true;
+        }
+        let (cell, deed) = match action {
+            Action::Look { section } => (Cell::Section(section), Deed::Read(Some(section))),
+            Action::Tickets => (self.world.wallet_of(user), Deed::Read(None)),
+            Action::Resend => {
+                let (of, cell) = latest_call.with_context(|| format!("user {user} has no call to resend"))?;
+                self.resent.push(of);
+                (cell, Deed::Resend { of })
+            }
+            Action::Call(op) => {
+                let cell = op.cell(&self.world, user);
+                if let Op::Give { to, .. } = op {
+                    self.named_users[to as usize] = true;
+                }
+                if sender != Sender::Forger {
+                    *latest_call = Some((event, cell));
+                }
+                self.has_unheard_calls |= sender != Sender::Person;
+                (cell, Deed::Call(op))
+            }
+        };
+        Ok((cell, Cue { event, at_us, user, sender, deed }))
+    }
+
+    pub(crate) fn cues(&self, subnet: SubnetId) -> Result<tape::Reader<Cue>> {
+        tape::Reader::open(self.path(subnet))
+    }
+
+    pub(crate) fn is_resent(&self, event: u64) -> bool {
+        self.resent.binary_search(&event).is_ok()
+    }
+
+    fn path(&self, subnet: SubnetId) -> PathBuf {
+        self.dir.join(subnet.to_string())
+    }
+}
+
+impl Drop for Script {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.dir);
+    }
+}

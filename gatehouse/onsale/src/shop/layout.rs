@@ -1,0 +1,128 @@
+//! Laying out a world, through the calls that any tenant would make.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use gatehouse_house::{Ballast, Holder};
+use gatehouse_wallet::Newcomers;
+use tess_client::Gateway;
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::manager::{Create, Quotas, Tenant};
+use tess_protocol::{SubnetId, TenantId, Verdict, encode};
+
+use super::{Request, Shop, TENANT};
+use crate::progress::Progress;
+use crate::trace::Cell;
+
+// What one message is given to do. Each is a small part of its gas, and the users fit in its arguments.
+const BALLAST_KIB_A_MESSAGE: u32 = 128;
+const USERS_A_MESSAGE: u32 = 500;
+const INSTALMENTS_UNDER_WAY: usize = 128;
+
+struct Modules {
+    section: Vec<u8>,
+    wallet: Vec<u8>,
+}
+
+impl Shop {
+    /// Admits the tenant and creates its cells, each with its ballast and users.
+    pub fn lay_out(&self, progress: Progress) -> Result<()> {
+        progress.show("building the cells");
+        let build =
+            |cell| tess_build::build_cell(Path::new(env!("CARGO_MANIFEST_DIR")).join("../cells").join(cell));
+        let modules = Modules { section: build("section")?, wallet: build("wallet")? };
+
+        let (created, cells) = (AtomicU64::new(0), self.world.cells().count());
+        crate::runtime()?.block_on(async {
+            let options = tess_client::Options { timeout: Duration::from_secs(180), ..Default::default() };
+            let gateway = Gateway::sharing(self.verifier.clone(), options);
+            let subnets = self.network().subnet_ids().map(async |subnet| {
+                let laid_out = self.lay_out_subnet(&gateway, subnet, &modules, &created).await;
+                laid_out.with_context(|| format!("could not lay out subnet {subnet}"))
+            });
+            let line =
+                || format!("laying out the world: {} of {cells} cells", created.load(Ordering::Relaxed));
+            progress.during(try_join_all(subnets), line).await.map(drop)
+        })
+    }
+
+    /// How many messages it takes to lay out the cell, and so its `seq` when the sale opens.
+    pub fn opening_seq(&self, cell: Cell) -> u64 {
+        let later = |instalments: u32| u64::from(instalments.saturating_sub(1));
+        later(self.ballast_instalments()) + later(self.user_instalments(cell))
+    }
+
+    async fn lay_out_subnet(
+        &self,
+        gateway: &Gateway,
+        subnet: SubnetId,
+        modules: &Modules,
+        created: &AtomicU64,
+    ) -> Result<()> {
+        let cells = || self.world.cells().filter(move |cell| self.world.subnet_of(*cell) == subnet);
+        let quotas =
+            Quotas { cells: cells().count() as u32, assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
+        let tenant = Tenant { name: "gatehouse".into(), owner: self.owner.public(), quotas };
+        gateway.manager(&self.operator, subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+
+        let manager = gateway.manager(&self.owner, subnet, TENANT);
+        let (section, wallet) =
+            tokio::try_join!(manager.deploy(&modules.section), manager.deploy(&modules.wallet))?;
+        let create = |cell| {
+            let (module, args) = match cell {
+                Cell::Section(_) => (section, encode(&(self.terms, self.ballast(0)))),
+                Cell::Wallet(number) => {
+                    (wallet, encode(&(self.terms, self.ballast(0), self.newcomers(number, 0))))
+                }
+            };
+            Create { number: self.cell(cell).number, name: None, module, args }
+        };
+        manager.create_all(cells().map(create), |_| _ = created.fetch_add(1, Ordering::Relaxed)).await?;
+
+        let instalments = stream::iter(cells().flat_map(|cell| self.later_instalments(cell)));
+        let calls = instalments.map(async |Request { cell, method, args }| {
+            let verdict = gateway.call(&self.owner, cell, method, &args).await?.verdict;
+            ensure!(
+                matches!(verdict, Verdict::Replied(_)),
+                "cell {cell} answered `{method}` with {verdict:?}"
+            );
+            Ok(())
+        });
+        calls.buffered(INSTALMENTS_UNDER_WAY).try_collect().await
+    }
+
+    /// The first instalment of each kind goes with the cell's creation.
+    fn later_instalments(&self, cell: Cell) -> impl Iterator<Item = Request> {
+        let request = move |method, args| Request { cell: self.cell(cell), method, args };
+        let (Cell::Section(number) | Cell::Wallet(number)) = cell;
+        let loads =
+            (1..self.ballast_instalments()).map(move |index| request("load", encode(&self.ballast(index))));
+        let enrol = move |index| request("enrol", encode(&self.newcomers(number, index)));
+        loads.chain((1..self.user_instalments(cell)).map(enrol))
+    }
+
+    fn ballast_instalments(&self) -> u32 {
+        self.world.cell_kib.div_ceil(BALLAST_KIB_A_MESSAGE)
+    }
+
+    fn ballast(&self, instalment: u32) -> Ballast {
+        let first_kib = instalment * BALLAST_KIB_A_MESSAGE;
+        Ballast { first_kib, kib: BALLAST_KIB_A_MESSAGE.min(self.world.cell_kib - first_kib) }
+    }
+
+    fn user_instalments(&self, cell: Cell) -> u32 {
+        let Cell::Wallet(wallet) = cell else { return 0 };
+        self.world.users.saturating_sub(wallet).div_ceil(self.world.wallets).div_ceil(USERS_A_MESSAGE)
+    }
+
+    fn newcomers(&self, wallet: u32, instalment: u32) -> Newcomers {
+        let first = wallet + instalment * USERS_A_MESSAGE * self.world.wallets;
+        let users =
+            (first..self.world.users).step_by(self.world.wallets as usize).take(USERS_A_MESSAGE as usize);
+        Newcomers { first, holders: users.map(|user| Holder::of(&self.user(user).public().0)).collect() }
+    }
+}

@@ -1,0 +1,116 @@
+//! Gatehouse as its clients see it: whose keys are whose, where the cells are, and what to say to them.
+
+mod answers;
+mod layout;
+
+use std::sync::Arc;
+
+pub use answers::{account, claims, outcome, view};
+use anyhow::{Result, ensure};
+use gatehouse_house::Terms;
+use gatehouse_section::PAGES;
+use gatehouse_wallet::{ACCOUNTS, Ticket};
+use rayon::prelude::*;
+use tess_client::{Client, Keys, Verifier};
+use tess_cluster::Folder;
+use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_protocol::{CellId, Network, TenantId, encode};
+
+use crate::trace::{Cell, Op, World};
+
+pub const TENANT: TenantId = TenantId(1);
+
+pub struct Shop {
+    pub world: World,
+    pub verifier: Arc<Verifier>,
+    terms: Terms,
+    operator: Client,
+    owner: Client,
+    users: Vec<Client>,
+}
+
+/// A call, but for its signature and nonce.
+pub struct Request {
+    pub cell: CellId,
+    pub method: &'static str,
+    pub args: Vec<u8>,
+}
+
+impl Shop {
+    /// Every key follows from the operator's, so any machine with the network's folder can play any user.
+    /// Deriving one costs as much as a signature, which is why all are derived now.
+    pub fn new(folder: &Folder, world: World) -> Result<Self> {
+        let (network, operator) = (folder.network(), folder.operator()?);
+        let fits = |subnet: &tess_protocol::Subnet| subnet.members.len() == usize::from(world.nodes);
+        ensure!(
+            network.subnets.len() == usize::from(world.subnets) && network.subnets.iter().all(fits),
+            "the network does not have the world's {} subnets of {} nodes",
+            world.subnets,
+            world.nodes
+        );
+        let seed = operator.seed();
+        let key = |role: &str, number: u32| SecretKey::from_seed(Hash::of(&encode(&(seed, role, number))).0);
+        Ok(Self {
+            world,
+            verifier: Arc::new(Verifier::new(network.clone())?),
+            terms: world.terms(),
+            operator: Client::new(operator),
+            owner: Client::newcomer(key("owner", 0)),
+            users: (0..world.users).into_par_iter().map(|user| Client::newcomer(key("user", user))).collect(),
+        })
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        self.verifier.network()
+    }
+
+    pub fn owner(&self) -> &Client {
+        &self.owner
+    }
+
+    pub fn user(&self, user: u32) -> &Client {
+        &self.users[user as usize]
+    }
+
+    pub fn cell(&self, cell: Cell) -> CellId {
+        let number = match cell {
+            Cell::Section(section) => self.terms.section(TENANT.0, section).number,
+            Cell::Wallet(wallet) => self.terms.wallet(TENANT.0, wallet).number,
+        };
+        CellId { subnet: self.world.subnet_of(cell), tenant: TENANT, number }
+    }
+
+    pub fn request(&self, user: u32, op: &Op) -> Request {
+        let args = match *op {
+            Op::Hold { ref seats, .. } | Op::Release { ref seats, .. } => encode(seats),
+            Op::Topup { amount } => encode(&(user, amount)),
+            Op::Buy { section, ref seats } => encode(&(user, section, seats)),
+            Op::Give { section, seat, to } => encode(&(user, Ticket { section, seat }, to)),
+        };
+        Request { cell: self.cell(op.cell(&self.world, user)), method: op.kind().name(), args }
+    }
+
+    /// Where a look at the section, or else the user's tickets, are read: a cell, and the start of its keys.
+    pub fn shelf(&self, user: u32, section: Option<u32>) -> Shelf {
+        match section {
+            Some(section) => Shelf { cell: self.cell(Cell::Section(section)), prefix: PAGES.prefix() },
+            None => Shelf { cell: self.cell(self.world.wallet_of(user)), prefix: ACCOUNTS.key(&user) },
+        }
+    }
+}
+
+pub struct Shelf {
+    pub cell: CellId,
+    pub prefix: Vec<u8>,
+}
+
+impl Shelf {
+    pub fn keys(&self) -> [Keys<'_>; 1] {
+        [Keys::Prefix(&self.prefix)]
+    }
+}
+
+/// How the record names a key.
+pub fn key_tag(key: &PublicKey) -> u64 {
+    answers::holder_tag(gatehouse_house::Holder::of(&key.0))
+}

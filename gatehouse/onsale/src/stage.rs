@@ -1,0 +1,122 @@
+//! A network on this machine with a shop laid out on it, ready for one sale.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use tess_cluster::{Binary, Cluster};
+
+use crate::progress::Progress;
+use crate::record::{Measured, Record, Run};
+use crate::sale::{Clock, Options, Sale};
+use crate::script::Script;
+use crate::shop::Shop;
+
+const READY_WITHIN: Duration = Duration::from_secs(240);
+const QUIET_WITHIN: Duration = Duration::from_secs(20);
+/// An idle node uses well under this share of a core; one that is writing a checkpoint, far more.
+const QUIET_CORES_A_NODE: f64 = 0.04;
+
+/// Dropping it stops the nodes and deletes their disks. Their logs are kept.
+pub struct Stage {
+    pub cluster: Arc<Cluster>,
+    pub shop: Shop,
+    layout: Duration,
+    nodes: Nodes,
+}
+
+struct Nodes {
+    cluster: Arc<Cluster>,
+    out: PathBuf,
+}
+
+impl Stage {
+    /// The nodes that the script needs, which a caller may want to adjust. Builds their program.
+    pub fn cluster_options(script: &Script) -> Result<tess_cluster::Options> {
+        let needs_rogue = script.faults.iter().any(|scheduled| tess_cluster::needs_rogue(&scheduled.fault));
+        let binary = if needs_rogue { Binary::Rogue } else { Binary::Tess }.build()?;
+        let (world, mut options) = (script.world, tess_cluster::Options::new(binary));
+        (options.subnets, options.nodes, options.rtt) =
+            (world.subnets, world.nodes, Duration::from_millis(world.rtt_ms));
+        Ok(options)
+    }
+
+    /// `out` is the run's folder. What an earlier run left there is replaced.
+    pub fn set(
+        script: &Script,
+        options: tess_cluster::Options,
+        out: &Path,
+        progress: Progress,
+    ) -> Result<Self> {
+        for stale in
+            ["network", "record", "logs"].map(|name| out.join(name)).iter().filter(|dir| dir.exists())
+        {
+            fs::remove_dir_all(stale).with_context(|| format!("could not clear {}", stale.display()))?;
+        }
+        for stale in ["report.json", "report.html"] {
+            let _ = fs::remove_file(out.join(stale));
+        }
+        progress.show("starting the nodes");
+        let cluster = Arc::new(Cluster::create(out.join("network"), options)?);
+        let nodes = Nodes { cluster: cluster.clone(), out: out.to_owned() };
+        cluster.wait_ready(READY_WITHIN, |ready, of| {
+            if progress == Progress::Terminal {
+                progress.show(&format!("starting the nodes: {ready} of {of}"));
+            }
+        })?;
+
+        let started = Instant::now();
+        let shop = Shop::new(cluster.folder(), script.world)?;
+        let laid_out = shop.lay_out(progress);
+        let crashes: Vec<_> = cluster.unexpected_exits().iter().map(ToString::to_string).collect();
+        ensure!(crashes.is_empty(), "nodes stopped while the world was laid out:\n{}", crashes.join("\n"));
+        laid_out.map(|()| Self { cluster, shop, layout: started.elapsed(), nodes })
+    }
+
+    /// Plays the script and finishes its record. See [`Sale::play`] for `beside`.
+    pub fn play(
+        &self,
+        script: &Script,
+        options: &Options,
+        beside: impl FnOnce(Clock) -> Result<()> + Send,
+    ) -> Result<()> {
+        options.progress.show("waiting for the nodes to go quiet");
+        self.wait_for_quiet();
+        let record = Record::within(&self.nodes.out);
+        let sale = Sale { shop: &self.shop, script, cluster: Some(self.cluster.clone()), options };
+        let run = sale.play(&record, beside)?;
+        record.finish(&Run {
+            measured: Measured { layout_s: self.layout.as_secs_f64(), ..run.measured },
+            ..run
+        })
+    }
+
+    /// What the layout left them to do must not be charged to the sale.
+    fn wait_for_quiet(&self) {
+        const SAMPLE: Duration = Duration::from_millis(500);
+        let cpu = || self.cluster.usage().iter().map(|node| node.cpu).sum::<Duration>();
+        let allowed = SAMPLE.mul_f64(QUIET_CORES_A_NODE * self.cluster.running().len() as f64);
+        let started = Instant::now();
+        while started.elapsed() < QUIET_WITHIN {
+            let before = cpu();
+            thread::sleep(SAMPLE);
+            if cpu().saturating_sub(before) <= allowed {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for Nodes {
+    fn drop(&mut self) {
+        self.cluster.stop();
+        let (folder, logs) = (self.cluster.folder(), self.out.join("logs"));
+        let _ = fs::create_dir_all(&logs);
+        for node in folder.network().nodes() {
+            let _ = fs::rename(folder.log(node), logs.join(format!("{node}.log")));
+        }
+        let _ = fs::remove_dir_all(self.out.join("network"));
+    }
+}

@@ -1,0 +1,103 @@
+//! The standard on-sale of `docs/onsale.md`, drawn from a seed.
+
+mod crowd;
+mod faults;
+mod skew;
+
+use crowd::{Crowd, Venue};
+use fastrand::Rng;
+pub use faults::Schedule;
+
+use crate::trace::{Line, Sender, Trace, World};
+
+const CALLS_PER_S: f64 = 60_000.0;
+const READS_PER_S: f64 = 120_000.0;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Standard {
+    /// Multiplies rates, users and cells. 1 is the launch.
+    #[arg(long, default_value_t = 1.0, value_parser = positive)]
+    pub scale: f64,
+    /// Spreads the same load over this many subnets.
+    #[arg(long, default_value_t = World::LAUNCH.subnets)]
+    pub subnets: u16,
+    /// In each subnet.
+    #[arg(long, default_value_t = World::LAUNCH.nodes)]
+    pub nodes: u8,
+    /// The round trip, in milliseconds.
+    #[arg(long = "rtt", value_name = "MS", default_value_t = World::LAUNCH.rtt_ms)]
+    pub rtt_ms: u64,
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Strikes as many nodes of every subnet as it must tolerate.
+    #[arg(long)]
+    pub faults: Option<Schedule>,
+    /// Adds twice the call rate, from 1% of the users.
+    #[arg(long)]
+    pub bots: bool,
+    /// Makes every section, and so every subnet, equally popular.
+    #[arg(long)]
+    pub even: bool,
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0).ok_or("not a number above 0")
+}
+
+impl Default for Standard {
+    fn default() -> Self {
+        let World { subnets, nodes, rtt_ms, .. } = World::LAUNCH;
+        let (faults, bots, even) = Default::default();
+        Self { scale: 1.0, subnets, nodes, rtt_ms, seconds: 60, seed: 1, faults, bots, even }
+    }
+}
+
+impl Standard {
+    pub fn world(&self) -> World {
+        let scaled = |count: u32| (f64::from(count) * self.scale).round() as u32;
+        World {
+            subnets: self.subnets,
+            nodes: self.nodes,
+            rtt_ms: self.rtt_ms,
+            users: scaled(World::LAUNCH.users).max(100),
+            wallets: scaled(World::LAUNCH.wallets).max(1),
+            sections: scaled(World::LAUNCH.sections).max(1),
+            ..World::LAUNCH
+        }
+    }
+
+    pub fn trace(&self) -> anyhow::Result<Trace> {
+        self.trace_in(self.world())
+    }
+
+    /// The same rates and habits, in some other world.
+    pub fn trace_in(&self, world: World) -> anyhow::Result<Trace> {
+        world.validate()?;
+        let mut rng = Rng::with_seed(self.seed);
+        let (mut fault_rng, end_us) = (rng.fork(), self.seconds * 1_000_000);
+
+        let first_bot = world.users - if self.bots { world.users / 100 } else { 0 };
+        let mut venue = Venue::new(world, self.even);
+        let mut people = Crowd::new(Sender::Person, 0..first_bot);
+        let mut bots = Crowd::new(Sender::Bot, first_bot..world.users);
+        let bot_calls_per_s = if first_bot < world.users { 2.0 * CALLS_PER_S } else { 0.0 };
+        let events_per_s = READS_PER_S + CALLS_PER_S + bot_calls_per_s;
+
+        let (mean_gap_us, mut now_us) = (1e6 / (events_per_s * self.scale), 0.0);
+        let events = std::iter::from_fn(move || {
+            now_us -= mean_gap_us * (1.0 - rng.f64()).ln();
+            let at_us = Some(now_us as u64).filter(|at_us| *at_us < end_us)?;
+            let event = match rng.f64() * events_per_s {
+                draw if draw < READS_PER_S => people.read(at_us, &venue, &mut rng),
+                draw if draw < READS_PER_S + CALLS_PER_S => people.call(at_us, &mut venue, &mut rng),
+                _ => bots.call(at_us, &mut venue, &mut rng),
+            };
+            Some(Ok(Line::Event(event)))
+        });
+
+        let faults = self.faults.map(|schedule| schedule.draw(&world, end_us, &mut fault_rng));
+        Ok(Trace { world, lines: Box::new(events) }.with(faults.into_iter().flatten().map(Line::Fault)))
+    }
+}

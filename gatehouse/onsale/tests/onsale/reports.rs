@@ -1,0 +1,103 @@
+//! Reports on records made up by hand, whose figures can be worked out on paper.
+
+use gatehouse_onsale::record::{Answer, At, Call, Entry, Measured, Outcome, Read, Run, Step, Verdict, View};
+use gatehouse_onsale::trace::{Cell, Op, Sender};
+use gatehouse_onsale::{Record, Report};
+use serde_json::{Value, json};
+
+use crate::VILLAGE;
+
+/// The JSON of a 60 s run.
+fn report(entries: impl IntoIterator<Item = Entry>) -> Value {
+    let out = tempfile::tempdir().unwrap();
+    let record = Record::within(out.path());
+    let mut tapes = ["even", "odd"].map(|name| record.writer(name).unwrap());
+    entries.into_iter().enumerate().for_each(|(index, entry)| tapes[index % 2].push(&entry).unwrap());
+    tapes.iter_mut().for_each(|tape| tape.flush().unwrap());
+    let run = Run {
+        version: Record::VERSION,
+        world: VILLAGE,
+        start_unix_us: 0,
+        end_us: 60_000_000,
+        events: 0,
+        section_seq: Vec::new(),
+        wallet_seq: Vec::new(),
+        faults: Vec::new(),
+        measured: Measured { replica_cpu_s: 3.0, yardstick_us: 50.0, ..Measured::default() },
+    };
+    record.finish(&run).unwrap();
+    Report::of(&record, Vec::new()).unwrap().write(out.path()).unwrap();
+    serde_json::from_slice(&std::fs::read(out.path().join("report.json")).unwrap()).unwrap()
+}
+
+/// It runs at the height of its due second.
+fn hold(sender: Sender, due_ms: u64, wait_ms: Option<u64>) -> Entry {
+    let (due_us, height) = (due_ms * 1_000, due_ms / 1_000);
+    let outcome = wait_ms.map(|wait_ms| Outcome {
+        verified_us: due_us + wait_ms * 1_000,
+        subnet: 0,
+        certified_height: height,
+        verdict: Verdict::Taken,
+        steps: vec![Step { cell: Cell::Section(0), seq: 1, height, time: 0 }],
+    });
+    let op = Op::Hold { section: 0, seats: vec![0] };
+    Call {
+        event: 0,
+        user: 0,
+        key: 0,
+        sender,
+        op,
+        nonce: 0,
+        due_us,
+        sent_us: due_us,
+        accepted: false,
+        outcome,
+    }
+    .into()
+}
+
+fn look(due_ms: u64, height: u64) -> Entry {
+    let (due_us, at) = (due_ms * 1_000, At { subnet: 0, height, time: 0, seq: 0 });
+    let answer = Some(Answer { verified_us: due_us, at, view: View::Seats { digest: 0 } });
+    let sender = Sender::Person;
+    Read { event: 0, user: 0, sender, section: Some(0), due_us, sent_us: due_us, seen_height: 0, answer }
+        .into()
+}
+
+#[test]
+fn a_stall_that_the_overall_p99_hides_shows_in_the_worst_window_wherever_it_falls() {
+    let wait_ms = |due_ms| if (19_920..20_080).contains(&due_ms) { 900 } else { 100 };
+    let report = report((0..60_000).map(|due_ms| hold(Sender::Person, due_ms, Some(wait_ms(due_ms)))));
+
+    let hold = &report["ops"]["hold"];
+    assert_eq!([&hold["p99_ms"], &hold["worst_window_p99_ms"]], [100.0, 900.0]);
+    assert_eq!([&report["target"]["first_row_met"], &report["target"]["second_row_met"]], [false, true]);
+    assert_eq!([&report["answered_calls_per_s"], &report["yardsticks_per_call"]], [1_000.0, 1.0]);
+}
+
+#[test]
+fn an_answer_that_comes_too_late_or_never_is_an_endless_wait() {
+    let report =
+        report([Some(30_000), Some(31_001), None].map(|wait_ms| hold(Sender::Person, 59_000, wait_ms)));
+
+    let hold = &report["ops"]["hold"];
+    assert_eq!([&hold["count"], &hold["refused"], &hold["unanswered"]], [3, 1, 2]);
+    assert_eq!([&hold["p50_ms"], &hold["worst_window_p99_ms"], &hold["max_ms"]], [&json!(null); 3]);
+}
+
+#[test]
+fn bots_and_forgers_are_in_no_count() {
+    let report = report([hold(Sender::Bot, 0, Some(1)), hold(Sender::Forger, 0, None)]);
+
+    assert_eq!(report["ops"]["hold"]["count"], 0);
+    assert_eq!(report["answered_calls_per_s"], 0.0);
+}
+
+#[test]
+fn a_read_is_stale_if_it_misses_what_was_verified_a_second_before_it_was_due() {
+    let verified_at_5100_ms = hold(Sender::Person, 5_000, Some(100));
+    let report =
+        report([verified_at_5100_ms, look(6_050, 4), look(6_150, 4), look(6_150, 5), look(50_000, 5)]);
+
+    assert_eq!(report["fresh_reads_percent"], 75.0);
+}

@@ -1,0 +1,82 @@
+//! Whole sales on real nodes. No wait is judged here.
+
+use gatehouse_onsale::record::{Entry, Verdict};
+use gatehouse_onsale::trace::{Kind, Trace, World};
+use gatehouse_onsale::{Progress, Record, Report, Schedule, Script, Stage, Standard, conclude, sale};
+
+use crate::{VILLAGE, trace};
+
+/// The record must pass the checker, with nothing unanswered.
+fn play(trace: Trace) -> (Report, Vec<Entry>) {
+    let out = tempfile::tempdir().unwrap();
+    let script = Script::prepare(trace, out.path()).unwrap();
+    let stage =
+        Stage::set(&script, Stage::cluster_options(&script).unwrap(), out.path(), Progress::Hidden).unwrap();
+    stage.play(&script, &sale::Options::default(), |_| Ok(())).unwrap();
+    drop(stage);
+
+    let report = conclude(out.path()).unwrap();
+    assert!(report.violations.is_empty() && report.measured.crashes.is_empty(), "{report}");
+    assert_eq!(report.unanswered(), 0, "{report}");
+    let tapes = Record::within(out.path()).readers().unwrap();
+    (report, tapes.into_iter().flatten().map(Result::unwrap).collect())
+}
+
+/// Those of calls and resends, in trace order.
+fn verdicts(entries: Vec<Entry>) -> Vec<Option<Verdict>> {
+    let calls = entries.into_iter().filter_map(|entry| match entry {
+        Entry::Call(call) => Some((call.event, call.outcome)),
+        Entry::Resend(resend) => Some((resend.event, resend.outcome)),
+        _ => None,
+    });
+    let mut calls: Vec<_> = calls.collect();
+    calls.sort_by_key(|(event, _)| *event);
+    calls.into_iter().map(|(_, outcome)| Some(outcome?.verdict)).collect()
+}
+
+#[test]
+fn a_short_standard_sale_keeps_every_promise_through_crashes_and_bots() {
+    let faults = Some(Schedule::Crash);
+    let standard = Standard {
+        scale: 0.002,
+        subnets: 2,
+        nodes: 4,
+        seconds: 6,
+        faults,
+        bots: true,
+        ..Standard::default()
+    };
+    let (report, _) = play(standard.trace().unwrap());
+
+    assert!(report.ops[&Kind::Buy].succeeded > 0 && report.ops[&Kind::Buy].refused > 0, "{report}");
+    assert!(report.bot_calls_run > 0);
+    assert_eq!(report.catch_ups.iter().filter(|catch_up| catch_up.seconds.is_some()).count(), 2, "{report}");
+}
+
+#[test]
+fn an_odd_world_sells_as_well_as_the_usual_one() {
+    // Seats on several pages, holds that lapse, little money, and cells that take several messages to lay out.
+    let world = World { users: 1_300, wallets: 1, sections: 3, rows: 90, letters: 26, limit: 3, ..VILLAGE };
+    let world = World { balance: 70, hold_ms: 700, cell_kib: 300, ..world };
+    let (report, _) =
+        play(Standard { scale: 0.01, seconds: 4, ..Standard::default() }.trace_in(world).unwrap());
+
+    assert!(report.ops[&Kind::Buy].succeeded > 0 && report.ops[&Kind::Buy].refused > 0, "{report}");
+}
+
+#[test]
+fn a_forged_call_neither_runs_nor_takes_its_nonce_and_a_bots_call_is_found() {
+    let lines = r#"
+        {"at_us": 0, "user": 1, "op": "topup", "amount": 500, "forged": true}
+        {"at_us": 0, "user": 1, "op": "topup", "amount": 7, "forged": true}
+        {"at_us": 0, "user": 2, "op": "topup", "amount": 18446744073709551615, "bot": true}
+        {"at_us": 0, "user": 2, "op": "look", "section": 1, "bot": true}
+        {"at_us": 500000, "user": 1, "op": "topup", "amount": 7}
+        {"at_us": 600000, "user": 1, "op": "topup", "amount": 9, "forged": true}
+        {"at_us": 900000, "user": 1, "op": "resend"}"#;
+    let (_, entries) = play(trace(VILLAGE, lines));
+
+    assert!(entries.iter().any(|entry| matches!(entry, Entry::Read(read) if read.answer.is_some())));
+    let balance = |added: u64| Some(Verdict::Balance(1_000 + u128::from(added)));
+    assert_eq!(verdicts(entries), [None, None, balance(u64::MAX), balance(7), None, balance(7)]);
+}

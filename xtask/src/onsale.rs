@@ -1,0 +1,22 @@
+//! `demo`, `onsale` and `check` are Gatehouse's driver, built for speed. It reads their options itself.
+
+use std::env;
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+
+use anyhow::{Context, Result};
+
+use crate::cargo;
+
+#[derive(clap::Args)]
+pub(crate) struct Words {
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    words: Vec<OsString>,
+}
+
+/// Becomes the driver, so that signals and the exit code are its own, and paths mean what the user meant.
+pub(crate) fn run(task: &str, Words { words }: Words) -> Result<()> {
+    let mut command = cargo::command("run --release --package gatehouse-onsale --manifest-path");
+    command.arg(cargo::root().join("Cargo.toml")).args(["--", task]).args(words);
+    Err(command.current_dir(env::current_dir()?).exec()).context("cannot start cargo")
+}
