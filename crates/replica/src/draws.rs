@@ -3,75 +3,65 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_crypto::threshold::Share;
-use tess_crypto::threshold::Shares;
+use tess_crypto::threshold::{Share, Shares};
 use tess_protocol::{Draw, Height, Identity, NetworkId, NodeId, NodeIndex, Time};
 
 use crate::PeerMessage;
 use crate::certifier::Certifier;
 use crate::outbox::Outbox;
 
-/// Signing the heights after the oldest that asked lets cells ask at every height without falling behind.
-const HEIGHTS_AT_ONCE: u64 = 8;
-const AHEAD_MAX: u64 = 32;
 const RESEND: Duration = Duration::from_millis(500);
 
 pub(crate) struct Draws {
     network: NetworkId,
     me: NodeId,
-    executed: Height,
-    wanted: Option<Height>,
-    drawings: BTreeMap<Height, Drawing>,
+    /// Each peer's latest share, which may be for a height that this replica has yet to execute.
+    offered: BTreeMap<NodeIndex, (Height, Share)>,
+    wanted: Option<Drawing>,
 }
 
-#[derive(Default)]
 struct Drawing {
+    height: Height,
     shares: Shares,
-    own: Option<(Share, Time)>,
+    send_at: Time,
     draw: Option<Draw>,
 }
 
 impl Draws {
     pub(crate) fn new(identity: &Identity) -> Self {
-        let (network, me) = (identity.network, identity.node);
-        Self { network, me, executed: Height::GENESIS, wanted: None, drawings: BTreeMap::new() }
+        Self { network: identity.network, me: identity.node, offered: BTreeMap::new(), wanted: None }
     }
 
-    pub(crate) fn executed(&mut self, executed: Height, wanted: Option<Height>) {
-        (self.executed, self.wanted) = (executed, wanted);
-        self.drawings = self.drawings.split_off(&self.lowest());
-    }
-
-    fn lowest(&self) -> Height {
-        self.wanted.unwrap_or(self.executed.next())
+    pub(crate) fn want(&mut self, now: Time, wanted: Option<Height>) {
+        if self.wanted.as_ref().map(|drawing| drawing.height) != wanted {
+            self.wanted =
+                wanted.map(|height| Drawing { height, shares: Shares::default(), send_at: now, draw: None });
+        }
     }
 
     pub(crate) fn receive(&mut self, from: NodeIndex, height: Height, share: Share) {
-        if (self.lowest()..self.lowest().plus(AHEAD_MAX)).contains(&height) {
-            self.drawings.entry(height).or_default().shares.add(from.0.into(), share);
-        }
+        self.offered.insert(from, (height, share));
     }
 
     /// Idle subnets make blocks too, so this needs no deadline of its own to resend by.
     pub(crate) fn poll(&mut self, now: Time, certifier: &mut Certifier, out: &mut Outbox) {
-        let Some(wanted) = self.wanted else { return };
-        for height in (wanted.0..=self.executed.0).take(HEIGHTS_AT_ONCE as usize).map(Height) {
-            let message = Draw::message(self.network, self.me.subnet, height);
-            let drawing = self.drawings.entry(height).or_default();
-            let (share, send_at) = drawing.own.get_or_insert_with(|| (certifier.sign(&message), now));
-            if now >= *send_at {
-                drawing.shares.add(self.me.index.0.into(), *share);
-                out.broadcast(PeerMessage::DrawShare(height, *share));
-                *send_at = now + RESEND;
-            }
-            if drawing.draw.is_none() {
-                let signature = certifier.combine(&message, &mut drawing.shares);
-                drawing.draw = signature.map(|signature| Draw { height, signature });
-            }
+        let Some(Drawing { height, shares, send_at, draw }) = &mut self.wanted else { return };
+        let message = Draw::message(self.network, self.me.subnet, *height);
+        if now >= *send_at {
+            let share = certifier.sign(&message);
+            self.offered.insert(self.me.index, (*height, share));
+            out.broadcast(PeerMessage::DrawShare(*height, share));
+            *send_at = now + RESEND;
+        }
+        for (peer, (_, share)) in self.offered.extract_if(.., |_, (offered, _)| offered == height) {
+            shares.add(peer.0.into(), share);
+        }
+        if draw.is_none() {
+            *draw = certifier.combine(&message, shares).map(|signature| Draw { height: *height, signature });
         }
     }
 
-    pub(crate) fn ready(&self) -> impl Iterator<Item = Draw> {
-        self.drawings.values().filter_map(|drawing| drawing.draw)
+    pub(crate) fn ready(&self) -> Option<Draw> {
+        self.wanted.as_ref()?.draw
     }
 }

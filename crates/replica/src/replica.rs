@@ -393,7 +393,7 @@ impl Replica {
         self.intake.follow(summary);
         self.mailroom.executed(now, &summary.streams, self.phase == Phase::Serving, &mut self.out);
         self.courier.executed(summary.block.height, summary.streams.clone());
-        self.draws.executed(summary.block.height, summary.draw_wanted);
+        self.draws.want(now, summary.draw_wanted);
         self.state_wakes_at =
             if summary.has_backlog { now } else { summary.next_timer.unwrap_or(Time::NEVER) };
     }

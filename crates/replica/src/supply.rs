@@ -1,7 +1,5 @@
 //! What goes into this node's blocks, and whether another's block deserves its vote.
 
-use std::collections::BTreeSet;
-
 use tess_consensus::{Payloads, Validity};
 use tess_ingress::Holding;
 use tess_protocol::limits::{BATCH_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX, PARCEL_BYTES_MAX};
@@ -36,7 +34,7 @@ impl Payloads for Supply<'_> {
         self.state_has_work
             || self.intake.pool.has_candidates(&chain.iter().copied().collect())
             || self.mailroom.has_messages(&chain)
-            || !self.new_draws(&chain).is_empty()
+            || self.new_draw(&chain).is_some()
     }
 
     /// Rule H4. When execution lags, blocks shrink; votes are never held back.
@@ -51,10 +49,10 @@ impl Payloads for Supply<'_> {
         let parcel_bytes_max = ((BATCH_BYTES_MAX * 3 / 4) >> halvings).max(2 * PARCEL_BYTES_MAX);
         let (spans, parcels): (Vec<_>, Vec<_>) =
             self.mailroom.pick(&chain, now.0 as usize, parcel_bytes_max).into_iter().unzip();
-        let draws = self.new_draws(&chain);
+        let draw = self.new_draw(&chain);
         let (mut batches, mut bytes_max) = (Vec::new(), (BLOCK_BYTES_MAX >> halvings).max(BATCH_BYTES_MAX));
-        if !parcels.is_empty() || !draws.is_empty() {
-            let batch = Batch::seal(self.intake.salt(), &[], &parcels, &draws);
+        if !parcels.is_empty() || draw.is_some() {
+            let batch = Batch::seal(self.intake.salt(), &[], &parcels, draw.as_slice());
             bytes_max -= batch.size();
             batches.push(batch.id());
             self.mailroom.note_carried(batch.id(), spans);
@@ -80,14 +78,8 @@ impl Supply<'_> {
         blocks.flat_map(|block| &block.payload.batches).copied().collect()
     }
 
-    fn new_draws(&self, chain: &[BatchId]) -> Vec<Draw> {
-        let mut draws: Vec<Draw> = self.draws.ready().collect();
-        if !draws.is_empty() {
-            let batches = chain.iter().filter_map(|id| self.intake.pool.get(*id));
-            let carried: BTreeSet<_> =
-                batches.flat_map(|batch| batch.draws()).map(|draw| draw.height).collect();
-            draws.retain(|draw| !carried.contains(&draw.height));
-        }
-        draws
+    fn new_draw(&self, chain: &[BatchId]) -> Option<Draw> {
+        let mut batches = chain.iter().filter_map(|id| self.intake.pool.get(*id));
+        self.draws.ready().filter(|draw| !batches.any(|batch| batch.draws().contains(draw)))
     }
 }

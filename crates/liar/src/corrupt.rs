@@ -1,0 +1,114 @@
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tess_consensus::Message;
+use tess_protocol::api::{Request, Response, Tag};
+use tess_protocol::{Parcel, Proof, SubnetId, decode, encode};
+use tess_replica::{ConnectionId, Effect, Input, PeerMessage};
+
+use crate::Tamper;
+
+const REMEMBERED_MAX: usize = 4096;
+
+/// Takes turns between altering what it serves and serving something that was once true.
+#[derive(Default)]
+pub(crate) struct Corrupt {
+    turn: usize,
+    reads: BTreeMap<(ConnectionId, Tag), Vec<u8>>,
+    /// By the ranges that were read.
+    old_proofs: BTreeMap<Vec<u8>, Proof>,
+    old_parcels: BTreeMap<SubnetId, Parcel>,
+    old_share: Option<[u8; 48]>,
+}
+
+impl Tamper for Corrupt {
+    fn input(&mut self, input: Input, _: &mut Vec<Effect>) -> Option<Input> {
+        if let Input::Requests(connection, requests) = &input {
+            for request in requests {
+                if let Request::Read(tag, read) = request {
+                    self.reads.insert((*connection, *tag), encode(&read.ranges));
+                }
+            }
+        }
+        Some(input)
+    }
+
+    fn effect(&mut self, mut effect: Effect, effects: &mut Vec<Effect>) {
+        self.turn += 1;
+        match &mut effect {
+            Effect::Send { subnet, message, .. } => self.message(*subnet, message),
+            Effect::Respond(connection, response) => self.response(*connection, response),
+            Effect::Work(_) | Effect::Halt(_) => {}
+        }
+        effects.push(effect);
+    }
+}
+
+impl Corrupt {
+    fn message(&mut self, subnet: SubnetId, message: &mut PeerMessage) {
+        match message {
+            PeerMessage::Consensus(Message::BeaconShare(_, share)) | PeerMessage::DrawShare(_, share) => {
+                self.share(&mut share.0);
+            }
+            PeerMessage::HeaderShare(signed) if self.turn.is_multiple_of(3) => signed.header.root.0[0] ^= 1,
+            PeerMessage::HeaderShare(signed) => self.share(&mut signed.share.0),
+            PeerMessage::Certificate(certificate) => certificate.header.root.0[0] ^= 1,
+            PeerMessage::Snapshots(offers) if self.turn.is_multiple_of(2) => {
+                offers.iter_mut().for_each(|offer| offer.header.height = offer.header.height.plus(1000));
+            }
+            PeerMessage::Piece(piece) => {
+                if let Ok(altered) = decode(&self.flip(&encode(piece))) {
+                    *piece = altered;
+                }
+            }
+            PeerMessage::Parcel(parcel) if self.turn.is_multiple_of(3) => {
+                *parcel = self.old_parcels.entry(subnet).or_insert_with(|| parcel.clone()).clone();
+            }
+            PeerMessage::Parcel(Parcel(proof)) => self.proof(proof),
+            _ => {}
+        }
+    }
+
+    fn response(&mut self, connection: ConnectionId, response: &mut Response) {
+        match response {
+            Response::Outcomes(proof) => self.proof(proof),
+            Response::Read(tag, result) => {
+                let (Some(ranges), Ok(proof)) = (self.reads.remove(&(connection, *tag)), result) else {
+                    return;
+                };
+                match self.old_proofs.get(&ranges) {
+                    Some(old) if self.turn.is_multiple_of(2) => *proof = old.clone(),
+                    None if self.old_proofs.len() < REMEMBERED_MAX => {
+                        _ = self.old_proofs.insert(ranges, proof.clone())
+                    }
+                    _ => self.proof(proof),
+                }
+            }
+            Response::Certificate(_, Some(certificate)) => certificate.header.root.0[0] ^= 1,
+            _ => {}
+        }
+    }
+
+    /// The share before is a true point on the curve, so only a pairing shows that it is wrong.
+    fn share(&mut self, share: &mut [u8; 48]) {
+        match self.old_share.replace(*share) {
+            Some(old) if self.turn.is_multiple_of(2) && old != *share => *share = old,
+            _ => share[47] ^= 1,
+        }
+    }
+
+    fn proof(&mut self, proof: &mut Proof) {
+        if self.turn % 4 < 2 {
+            proof.witness = self.flip(&proof.witness);
+        } else {
+            proof.certificate.header.height = proof.certificate.header.height.next();
+        }
+    }
+
+    fn flip(&self, bytes: &[u8]) -> Bytes {
+        let mut bytes = bytes.to_vec();
+        let place = self.turn.wrapping_mul(0x9e37_79b9) % bytes.len().max(1);
+        bytes.iter_mut().skip(place).take(1).for_each(|byte| *byte ^= 1);
+        bytes.into()
+    }
+}

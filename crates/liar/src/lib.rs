@@ -1,0 +1,95 @@
+//! Replicas that lie. Each is an honest replica whose inputs and effects are tampered with, so the real node
+//! holds none of this code.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod corrupt;
+mod equivocate;
+mod mute;
+
+use tess_protocol::api::Status;
+use tess_protocol::{Identity, Network, Time};
+use tess_replica::{Core, Effect, Input};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// Makes conflicting blocks for different peers, and signs every block it sees.
+    Equivocate,
+    /// Accepts calls and drops them, and makes empty blocks.
+    Mute,
+    /// Alters the shares, snapshots, stream messages and replies that it serves, or serves old ones.
+    Corrupt,
+}
+
+trait Tamper {
+    /// What the honest replica gets to see of an input, if anything.
+    fn input(&mut self, input: Input, effects: &mut Vec<Effect>) -> Option<Input>;
+
+    /// What the world gets to see of an effect.
+    fn effect(&mut self, effect: Effect, effects: &mut Vec<Effect>);
+}
+
+/// Honest until it is told to lie.
+pub struct Liar<C> {
+    core: C,
+    identity: Identity,
+    peers: tess_protocol::NodeSet,
+    tamper: Option<(Lie, Box<dyn Tamper>)>,
+    effects: Vec<Effect>,
+}
+
+impl<C> Liar<C> {
+    pub fn new(core: C, network: &Network, identity: Identity) -> Self {
+        let everyone =
+            network.subnet(identity.node.subnet).map(|subnet| subnet.everyone()).unwrap_or_default();
+        Self {
+            core,
+            peers: everyone.without(identity.node.index),
+            identity,
+            tamper: None,
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn lie(&mut self, lie: Option<Lie>) {
+        if self.tamper.as_ref().map(|(current, _)| *current) == lie {
+            return;
+        }
+        let identity = self.identity.clone();
+        self.tamper = lie.map(|lie| -> (Lie, Box<dyn Tamper>) {
+            match lie {
+                Lie::Equivocate => (lie, Box::new(equivocate::Equivocate::new(identity, self.peers))),
+                Lie::Mute => (lie, Box::new(mute::Mute { identity })),
+                Lie::Corrupt => (lie, Box::new(corrupt::Corrupt::default())),
+            }
+        });
+    }
+}
+
+impl<C: Core> Core for Liar<C> {
+    fn handle(&mut self, now: Time, input: Input) {
+        let input = match &mut self.tamper {
+            Some((_, tamper)) => tamper.input(input, &mut self.effects),
+            None => Some(input),
+        };
+        input.into_iter().for_each(|input| self.core.handle(now, input));
+    }
+
+    fn poll(&mut self, now: Time) -> Vec<Effect> {
+        for effect in self.core.poll(now) {
+            match &mut self.tamper {
+                Some((_, tamper)) => tamper.effect(effect, &mut self.effects),
+                None => self.effects.push(effect),
+            }
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    fn deadline(&self) -> Time {
+        self.core.deadline()
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.core.status(now)
+    }
+}

@@ -1,0 +1,127 @@
+//! Things to do to nodes. Each takes node numbers, which run on through the subnets.
+
+use std::time::Duration;
+
+use tess_disk::MemoryDisk;
+use tess_liar::Lie;
+
+use crate::Sim;
+use crate::node::Node;
+
+impl Sim {
+    /// Does nothing to a node that is running.
+    pub fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            if self.nodes[number].process.is_none() {
+                self.boot(number);
+            }
+        }
+    }
+
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            self.nodes[number].process = None;
+            let id = self.nodes[number].identity.node;
+            self.dispatchers[usize::from(id.subnet.0)].disconnected(self.now, id.index);
+        }
+    }
+
+    pub fn power_off(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            self.kill([number]);
+            self.nodes[number].disk.power_cut(self.rng.u64(..));
+        }
+    }
+
+    /// Restarts them on empty disks.
+    pub fn wipe(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        nodes.into_iter().for_each(|number| self.restart_on(number, MemoryDisk::new()));
+    }
+
+    pub fn save_disk(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.each(nodes, |node| node.saved_disk = Some(node.disk.fork()));
+    }
+
+    /// Restarts them on the disks that were saved.
+    pub fn rewind(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            let saved = self.nodes[number].saved_disk.as_ref().expect("save the disk first").fork();
+            self.restart_on(number, saved);
+        }
+    }
+
+    /// Restarts them with a byte flipped somewhere on each disk.
+    pub fn damage(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            let disk = self.nodes[number].disk.fork();
+            disk.damage(self.rng.u64(..));
+            self.restart_on(number, disk);
+        }
+    }
+
+    fn restart_on(&mut self, number: usize, disk: MemoryDisk) {
+        self.kill([number]);
+        self.observer.excuse(self.nodes[number].identity.node);
+        self.nodes[number].disk = disk;
+        self.boot(number);
+    }
+
+    pub fn pause(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.each(nodes, |node| {
+            node.process.iter_mut().for_each(|process| _ = process.frozen.get_or_insert_default())
+        });
+    }
+
+    pub fn resume(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            if let Some(process) = &mut self.nodes[number].process {
+                let (life, missed) = (process.life, process.frozen.take().unwrap_or_default());
+                missed.into_iter().for_each(|happening| self.happen(number, life, happening));
+            }
+        }
+    }
+
+    /// They reach each other, but not the rest of their subnet.
+    pub fn partition(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let side = self.rng.u32(1..);
+        self.each(nodes, |node| node.side = side);
+    }
+
+    /// They and other subnets cannot reach each other.
+    pub fn isolate(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.each(nodes, |node| node.isolated = true);
+    }
+
+    pub fn delay(&mut self, nodes: impl IntoIterator<Item = usize>, delay: Duration) {
+        self.each(nodes, |node| node.delay = delay);
+    }
+
+    /// Moves their clocks forward.
+    pub fn skew(&mut self, nodes: impl IntoIterator<Item = usize>, by: Duration) {
+        self.each(nodes, |node| node.skew += by);
+    }
+
+    pub fn lie(&mut self, nodes: impl IntoIterator<Item = usize>, lie: Lie) {
+        self.each(nodes, |node| node.set_lie(Some(lie)));
+    }
+
+    /// Ends partitions, isolation, delays and lies.
+    pub fn heal(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.each(nodes, |node| {
+            (node.side, node.isolated, node.delay) = (0, false, Duration::ZERO);
+            node.set_lie(None);
+        });
+    }
+
+    fn each(&mut self, nodes: impl IntoIterator<Item = usize>, mut change: impl FnMut(&mut Node)) {
+        nodes.into_iter().for_each(|number| change(&mut self.nodes[number]));
+    }
+}
+
+impl Node {
+    fn set_lie(&mut self, lie: Option<Lie>) {
+        self.lie = lie;
+        self.has_lied |= lie.is_some();
+        self.process.iter_mut().for_each(|process| process.core.lie(lie));
+    }
+}

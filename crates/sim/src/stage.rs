@@ -1,0 +1,147 @@
+//! What a story does as a client. Everything goes through the real client's dispatcher, so all of it is verified.
+
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_client::dispatch::{Done, Job};
+use tess_client::{Client, Error, Reading, Receipt};
+use tess_crypto::{Hash, SecretKey};
+use tess_protocol::api::Status;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::manager::{self, Create};
+use tess_protocol::{CellId, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
+use tess_replica::Core;
+
+use crate::{Setup, Sim};
+
+/// How long a client goes on asking.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/probe");
+    tess_build::build_cell(source).expect("the probe cell builds")
+});
+
+/// An answer that may not have come yet.
+pub struct Ticket<T>(Arc<OnceLock<Result<T, Error>>>);
+
+impl<T: Send + Sync + 'static> Ticket<T> {
+    fn new() -> (Self, Done<T>) {
+        let answer = Arc::new(OnceLock::new());
+        (Self(answer.clone()), Box::new(move |result| _ = answer.set(result)))
+    }
+
+    pub fn answer(&self) -> Option<&Result<T, Error>> {
+        self.0.get()
+    }
+}
+
+impl Sim {
+    pub fn subnet_of(nodes: u8) -> Self {
+        Self::new(Setup { nodes, ..Setup::default() })
+    }
+
+    pub fn subnets(subnets: u16, nodes: u8) -> Self {
+        Self::new(Setup { subnets, nodes, ..Setup::default() })
+    }
+
+    pub fn new_client(&mut self) -> Client {
+        Client::newcomer(SecretKey::from_seed(Hash::of(&self.rng.u64(..).to_le_bytes()).0))
+    }
+
+    /// Creates a probe, the cell that does whatever it is told.
+    pub fn install_probe(&mut self, subnet: u16, number: u32) -> CellId {
+        let (operator, manager) =
+            (self.operator.clone(), CellId::manager(SubnetId(subnet), TenantId::OPERATOR));
+        let create = Create { number, name: None, module: Hash::of(&PROBE), args: Vec::new() };
+        for (method, args) in [(manager::DEPLOY, PROBE.clone()), (manager::CREATE, encode(&create))] {
+            let call = self.sign(&operator, manager, method, &args);
+            let ticket = self.send(&operator, call);
+            assert!(matches!(self.wait(&ticket).verdict, Verdict::Replied(_)), "{:?}", ticket.answer());
+        }
+        CellId { number, ..manager }
+    }
+
+    pub fn sign(&self, client: &Client, cell: CellId, method: &str, args: &[u8]) -> SignedCall {
+        client.sign(self.network.id, cell, method, args).expect("the call is within the limits")
+    }
+
+    pub fn send(&mut self, client: &Client, call: SignedCall) -> Ticket<Receipt> {
+        let (ticket, done) = Ticket::new();
+        self.submit(call.cell().subnet, Job::Call { client: client.clone(), call, done });
+        ticket
+    }
+
+    pub fn begin_call(
+        &mut self,
+        client: &Client,
+        cell: CellId,
+        method: &str,
+        args: &impl BorshSerialize,
+    ) -> Ticket<Receipt> {
+        self.send(client, self.sign(client, cell, method, &encode(args)))
+    }
+
+    /// Calls as a new client, and waits for the reply.
+    pub fn call<R: BorshDeserialize>(&mut self, cell: CellId, method: &str, args: &impl BorshSerialize) -> R {
+        let client = self.new_client();
+        let ticket = self.begin_call(&client, cell, method, args);
+        match self.wait(&ticket).verdict {
+            Verdict::Replied(reply) => decode(&reply).expect("the reply has that type"),
+            other => panic!("{method} on {cell} ended in {other:?}"),
+        }
+    }
+
+    pub fn begin_read(
+        &mut self,
+        client: &Client,
+        subnet: SubnetId,
+        ranges: Vec<KeyRange>,
+    ) -> Ticket<Reading> {
+        let (ticket, done) = Ticket::new();
+        self.submit(subnet, Job::Read { client: Some(client.clone()), ranges, done });
+        ticket
+    }
+
+    pub fn read<R: BorshDeserialize>(&mut self, cell: CellId, key: &[u8]) -> Option<R> {
+        // Long enough for the dispatcher to insist on every height that it has seen so far.
+        self.run_for(Duration::from_millis(500));
+        let client = self.new_client();
+        let ticket = self.begin_read(&client, cell.subnet, vec![KeyRange::only(keys::cell_data(cell, key))]);
+        let reading = self.wait(&ticket);
+        reading.pages[0].entries.first().map(|(_, value)| decode(value).expect("the value has that type"))
+    }
+
+    /// # Panics
+    /// If the client gives up.
+    pub fn wait<T: Clone + Send + Sync + 'static>(&mut self, ticket: &Ticket<T>) -> T {
+        self.run_until(PATIENCE * 2, |_| ticket.answer().is_some());
+        match ticket.answer() {
+            Some(Ok(answer)) => answer.clone(),
+            Some(Err(error)) => panic!("{error}\n{}", self.describe()),
+            None => panic!("the client neither got an answer nor gave up"),
+        }
+    }
+
+    /// `None` if the node is not running.
+    pub fn status(&self, number: usize) -> Option<Status> {
+        let node = &self.nodes[number];
+        Some(node.process.as_ref()?.core.status(self.now + node.skew))
+    }
+
+    /// A line for each running node.
+    pub fn describe(&self) -> String {
+        let line = |Status { node, phase, notarized, finalized, executed, certificate, backlogs, .. }| {
+            let certified = certificate.map(|certificate| certificate.header.height);
+            format!(
+                "{node} {phase:?}: notarized {notarized}, finalized {finalized}, executed {executed}, certified {certified:?}, backlogs {backlogs:?}\n"
+            )
+        };
+        (0..self.nodes.len()).filter_map(|number| self.status(number)).map(line).collect()
+    }
+
+    fn submit(&mut self, subnet: SubnetId, job: Job) {
+        self.dispatchers[usize::from(subnet.0)].submit(self.now, job, self.now + PATIENCE);
+    }
+}

@@ -1,0 +1,284 @@
+//! The clock, the network, and the loop that runs everything on them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tess_client::dispatch::Dispatcher;
+use tess_client::{Client, Policy, Verifier};
+use tess_crypto::SecretKey;
+use tess_liar::Liar;
+use tess_protocol::api::{Request, Response};
+use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, decode, encode};
+use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane, Timing};
+
+use crate::node::{Node, Process, Queue};
+use crate::observer::Observer;
+
+/// Some time in 2027.
+const EPOCH: Time = Time(1_800_000_000_000_000);
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub subnets: u16,
+    pub nodes: u8,
+    pub timing: Timing,
+    pub memory_budget_bytes: usize,
+    pub weather: Weather,
+}
+
+/// How the network and the workers behave while nothing is broken on purpose.
+#[derive(Clone, Debug)]
+pub struct Weather {
+    pub latency_us: RangeInclusive<u64>,
+    pub work_us: RangeInclusive<u64>,
+    pub loss_per_mille: u32,
+    /// Whether a link's messages may overtake each other.
+    pub reorders: bool,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        let weather =
+            Weather { latency_us: 14_000..=16_000, work_us: 200..=3_000, loss_per_mille: 0, reorders: false };
+        Self {
+            seed: 0,
+            subnets: 1,
+            nodes: 13,
+            timing: Timing::default(),
+            memory_budget_bytes: 64 << 20,
+            weather,
+        }
+    }
+}
+
+pub struct Sim {
+    pub(crate) setup: Setup,
+    pub(crate) now: Time,
+    pub(crate) rng: Rng,
+    pub(crate) network: Arc<Network>,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) operator: Client,
+    pub(crate) dispatchers: Vec<Dispatcher>,
+    pub(crate) observer: Observer,
+    /// By time, then by order of scheduling.
+    agenda: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+    /// When the last message on each link arrives. The client is `None`.
+    links: BTreeMap<(Option<usize>, Option<usize>), Time>,
+}
+
+enum Event {
+    /// Dropped if that life of the node has ended.
+    Node(usize, ConnectionId, Happening),
+    Client(NodeId, Response),
+}
+
+pub(crate) enum Happening {
+    Peer(NodeId, Arc<Vec<u8>>),
+    Requests(Vec<Request>),
+    Worked(Lane),
+    Wake,
+}
+
+impl Sim {
+    pub fn new(setup: Setup) -> Self {
+        // With the same keys in every run, each beacon is paid for once.
+        tess_crypto::memo::enable();
+        let operator = SecretKey::from_seed([1; 32]);
+        let (network, identities) =
+            Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
+        let network = Arc::new(network);
+        let verifier = Arc::new(Verifier::new(network.clone()).expect("dealt keys are valid"));
+        let dispatcher = |subnet| Dispatcher::new(verifier.clone(), subnet, Policy::default());
+
+        let mut sim = Self {
+            now: EPOCH,
+            rng: Rng::with_seed(setup.seed),
+            nodes: identities.into_iter().map(Node::new).collect(),
+            operator: Client::newcomer(operator),
+            dispatchers: network.subnet_ids().filter_map(dispatcher).collect(),
+            observer: Observer::default(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            links: BTreeMap::new(),
+            network,
+            setup,
+        };
+        sim.start(0..sim.nodes.len());
+        sim
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Returns whether `is_done` came true in time.
+    pub fn run_until(&mut self, limit: Duration, mut is_done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !is_done(self) {
+            self.send_requests();
+            let client_wakes = self.dispatchers.iter().map(Dispatcher::deadline).min().unwrap_or(Time::NEVER);
+            let next = self.agenda.first_key_value().map_or(Time::NEVER, |((time, _), _)| *time);
+            self.now = next.min(client_wakes).clamp(self.now, end);
+            if client_wakes <= self.now {
+                self.dispatchers.iter_mut().for_each(|dispatcher| dispatcher.tick(self.now));
+            } else if next > end {
+                return false;
+            } else if let Some((_, event)) = self.agenda.pop_first() {
+                match event {
+                    Event::Node(node, life, happening) => self.happen(node, life, happening),
+                    Event::Client(from, response) => {
+                        self.dispatchers[usize::from(from.subnet.0)].receive(self.now, from.index, response);
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    /// Nodes are numbered through all subnets: with 13 to a subnet, 13 is the first of subnet 1.
+    pub(crate) fn number(&self, node: NodeId) -> usize {
+        usize::from(node.subnet.0) * usize::from(self.setup.nodes) + usize::from(node.index.0)
+    }
+
+    pub(crate) fn boot(&mut self, number: usize) {
+        let node = &mut self.nodes[number];
+        let config = Config {
+            network: self.network.clone(),
+            identity: node.identity.clone(),
+            memory_budget_bytes: self.setup.memory_budget_bytes,
+            module_cache: None,
+            timing: self.setup.timing,
+        };
+        let opened = tess_replica::open(config, Arc::new(node.disk.clone()), self.now + node.skew);
+        let (replica, workers) =
+            opened.unwrap_or_else(|error| panic!("node {number} would not start: {error}"));
+        let mut core = Liar::new(replica, &self.network, node.identity.clone());
+        core.lie(node.lie);
+
+        let lanes =
+            workers.into_iter().map(|(lane, worker)| (lane, Queue { worker, jobs: Vec::new() })).collect();
+        let life = ConnectionId(self.scheduled);
+        node.process = Some(Process { life, core, lanes, wake_at: Time::NEVER, frozen: None });
+        let id = node.identity.node;
+        self.dispatchers[usize::from(id.subnet.0)].connected(id.index);
+        self.schedule_for(number, self.now, Happening::Wake);
+    }
+
+    pub(crate) fn happen(&mut self, number: usize, life: ConnectionId, happening: Happening) {
+        let now = self.now + self.nodes[number].skew;
+        let Some(process) = self.nodes[number].process.as_mut().filter(|process| process.life == life) else {
+            return;
+        };
+        if let Some(frozen) = &mut process.frozen {
+            return frozen.push(happening);
+        }
+        match happening {
+            Happening::Peer(from, bytes) => {
+                process.core.handle(
+                    now,
+                    Input::Peer(from, decode(&bytes).expect("a node decodes what another encodes")),
+                );
+            }
+            Happening::Requests(requests) => process.core.handle(now, Input::Requests(life, requests)),
+            // Work is done at the last moment, so that a crash before then loses it.
+            Happening::Worked(lane) => {
+                let queue = process.lanes.get_mut(&lane).expect("every lane has a worker");
+                for done in queue.worker.run(std::mem::take(&mut queue.jobs)) {
+                    process.core.handle(now, Input::Done(done));
+                }
+            }
+            Happening::Wake if self.now < process.wake_at && process.wake_at != Time::NEVER => return,
+            Happening::Wake => process.wake_at = Time::NEVER,
+        }
+        let effects = process.core.poll(now);
+        self.set_alarm(number);
+        effects.into_iter().for_each(|effect| self.perform(number, effect));
+    }
+
+    fn set_alarm(&mut self, number: usize) {
+        let node = &mut self.nodes[number];
+        let Some(process) = &mut node.process else { return };
+        let wake_at = (process.core.deadline() - node.skew).max(self.now + Duration::from_micros(100));
+        if wake_at < process.wake_at {
+            process.wake_at = wake_at;
+            self.schedule_for(number, wake_at, Happening::Wake);
+        }
+    }
+
+    fn perform(&mut self, number: usize, effect: Effect) {
+        let id = self.nodes[number].identity.node;
+        let Some(process) = &mut self.nodes[number].process else { return };
+        match effect {
+            Effect::Send { subnet, to, message } => {
+                if !self.nodes[number].has_lied {
+                    self.observer.sent(id, &message);
+                }
+                let bytes = Arc::new(encode(&message));
+                for peer in to.iter().map(|index| self.number(NodeId { subnet, index })).collect::<Vec<_>>() {
+                    let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
+                    if !is_lost && self.nodes[number].reaches(&self.nodes[peer]) {
+                        let arrival = self.arrival(Some(number), Some(peer));
+                        self.schedule_for(peer, arrival, Happening::Peer(id, bytes.clone()));
+                    }
+                }
+            }
+            Effect::Respond(_, response) => {
+                let arrival = self.arrival(Some(number), None);
+                self.schedule(arrival, Event::Client(id, response));
+            }
+            Effect::Work(job) => {
+                let lane = job.lane();
+                let jobs = &mut process.lanes.get_mut(&lane).expect("every lane has a worker").jobs;
+                jobs.push(job);
+                if jobs.len() == 1 {
+                    let takes = Duration::from_micros(self.rng.u64(self.setup.weather.work_us.clone()));
+                    self.schedule_for(number, self.now + takes, Happening::Worked(lane));
+                }
+            }
+            Effect::Halt(_) => self.kill([number]),
+        }
+    }
+
+    fn send_requests(&mut self) {
+        let mut frames = Vec::new();
+        for (subnet, dispatcher) in (0..).map(SubnetId).zip(&mut self.dispatchers) {
+            let outboxes = dispatcher.outboxes();
+            frames.extend(
+                outboxes.map(|(index, requests)| (NodeId { subnet, index }, std::mem::take(requests))),
+            );
+        }
+        for (node, requests) in frames {
+            let number = self.number(node);
+            let arrival = self.arrival(None, Some(number));
+            self.schedule_for(number, arrival, Happening::Requests(requests));
+        }
+    }
+
+    fn arrival(&mut self, from: Option<usize>, to: Option<usize>) -> Time {
+        let latency = Duration::from_micros(self.rng.u64(self.setup.weather.latency_us.clone()));
+        let arrival = self.now + latency + from.map_or(Duration::ZERO, |from| self.nodes[from].delay);
+        let last = self.links.entry((from, to)).or_default();
+        *last = if self.setup.weather.reorders { arrival } else { arrival.max(*last) };
+        *last
+    }
+
+    fn schedule_for(&mut self, number: usize, time: Time, happening: Happening) {
+        if let Some(process) = &self.nodes[number].process {
+            self.schedule(time, Event::Node(number, process.life, happening));
+        }
+    }
+
+    fn schedule(&mut self, time: Time, event: Event) {
+        self.scheduled += 1;
+        self.agenda.insert((time, self.scheduled), event);
+    }
+}
