@@ -41,3 +41,7 @@ of a round. The random schedules add rewinds, twins and liars, then leave a bare
 The schedules are weak at finding forks, which need a rare split. With rule F1 removed, the first version found one only at
 seed 355. We added a fault that hides each block, or all news of its votes, from a random part of the nodes; now it is
 seed 91. A lowered quorum and a missing sync are caught at seed 0.
+
+We then removed nine checks from the code, one at a time, and ran the stories. Seven removals went unnoticed, rule F2 among
+them: whole subnets seldom reach the states in which those checks matter. `one_voter.rs` now puts a single node in each
+state by hand, and catches all seven. The random schedules passed for seeds 0 to 19,999.

@@ -4,6 +4,7 @@ mod catching_up;
 mod hostile_peers;
 mod net;
 mod old_disks;
+mod one_voter;
 mod pace;
 mod seeds;
 mod weak_makers;

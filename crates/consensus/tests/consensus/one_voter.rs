@@ -1,0 +1,159 @@
+//! One node of four hears only what the test tells it. Each story is one rule.
+
+use tess_consensus::{Ballot, Message, Position, Proposal, Record, Report, Step};
+use tess_protocol::{Block, NodeIndex, Time};
+
+use crate::net::{Net, ms, secs};
+
+struct Stage {
+    net: Net,
+    /// The voter is the last.
+    ranking: Vec<NodeIndex>,
+    parent: Block,
+}
+
+impl Stage {
+    fn new() -> Self {
+        Self::after(Net::subnet_of(4))
+    }
+
+    /// Waits for a round to begin, then lets the nodes say where they are and nothing more.
+    fn after(mut net: Net) -> Self {
+        let height = net.node(0).notarized().next();
+        net.run_until(secs(30), |net| net.node(0).notarized() == height);
+        net.run(ms(40));
+        net.censor(|_, _, message| {
+            !matches!(message, Message::Ask(_) | Message::Report(_) | Message::Beacon(..))
+        });
+        let ranking = net.node(0).rounds().pop().expect("there is a current round").ranking;
+        let parent =
+            net.audit.proposed.values().find(|block| block.height == height).expect("it won").clone();
+        Self { net, ranking, parent }
+    }
+
+    fn voter(&self) -> usize {
+        self.ranking[3].0.into()
+    }
+
+    /// What the maker of `rank` would make.
+    fn block(&self, rank: usize) -> Block {
+        let mut standings = self.parent.standings.clone();
+        standings.benched.retain(|benched| *benched != self.ranking[rank]);
+        standings.benched.extend(&self.ranking[..rank]);
+        let (height, parent, maker) = (self.parent.height.next(), self.parent.hash(), self.ranking[rank]);
+        Block { height, parent, maker, time: self.net.now, standings, ..Block::default() }
+    }
+
+    fn show(&mut self, block: &Block) {
+        let proposal = Proposal::sign(block.clone(), &self.net.identities[usize::from(block.maker.0)]);
+        self.net.inject(block.maker.0, self.voter(), Message::Proposal(proposal));
+    }
+
+    fn vote_as(&mut self, rank: usize, block: &Block) {
+        let voter = self.ranking[rank].0;
+        let vote =
+            Ballot::notarize(block.height, block.hash()).sign(&self.net.identities[usize::from(voter)]);
+        self.net.inject(voter, self.voter(), Message::Vote(vote));
+    }
+
+    fn has_voted(&self, step: Step, block: &Block) -> bool {
+        let ballots = self.net.audit.votes.get(&(self.ranking[3], block.height));
+        ballots.is_some_and(|cast| cast.contains(&Ballot { step, height: block.height, block: block.hash() }))
+    }
+
+    fn backs(&mut self, block: &Block) -> bool {
+        self.show(block);
+        self.net.run(secs(4));
+        self.has_voted(Step::Notarize, block)
+    }
+}
+
+fn backs_after(tamper: fn(&mut Block, &Block), mut stage: Stage) -> bool {
+    let mut block = stage.block(0);
+    tamper(&mut block, &stage.parent);
+    stage.backs(&block)
+}
+
+#[test]
+fn a_block_must_follow_its_parent_in_time_and_standings() {
+    assert!(backs_after(|_, _| {}, Stage::new()));
+    assert!(!backs_after(|block, parent| block.time = parent.time, Stage::new()));
+    assert!(!backs_after(|block, _| block.standings.benched.push(NodeIndex(1)), Stage::new()));
+    assert!(!backs_after(|block, parent| block.parent = parent.parent, Stage::new()));
+}
+
+#[test]
+fn a_seventeenth_unfinalized_payload_is_not_backed() {
+    let unfinalized = || {
+        let mut net = Net::busy(4);
+        net.censor(
+            |_, _, message| matches!(message, Message::Vote(vote) if vote.ballot.step == Step::Finalize),
+        );
+        net.run(secs(4));
+        Stage::after(net)
+    };
+
+    assert!(backs_after(|_, _| {}, unfinalized()));
+    assert!(!backs_after(|block, _| block.payload.gas = 1, unfinalized()));
+}
+
+#[test]
+fn a_second_block_disqualifies_its_maker() {
+    let mut stage = Stage::new();
+    let (first, runner_up) = (stage.block(0), stage.block(1));
+    assert!(stage.backs(&first));
+    assert!(!stage.backs(&runner_up));
+
+    stage.show(&stage.block(0));
+
+    assert!(stage.backs(&runner_up));
+}
+
+#[test]
+fn a_stalemate_is_broken_for_a_worse_block_but_without_a_vote_to_finalize() {
+    let mut stage = Stage::new();
+    let (best, worse) = (stage.block(0), stage.block(1));
+    assert!(stage.backs(&best));
+
+    stage.vote_as(2, &worse);
+
+    assert!(stage.backs(&worse));
+    assert_eq!(stage.net.node(stage.ranking[3].0.into()).notarized(), worse.height);
+    assert!(!stage.has_voted(Step::Finalize, &worse));
+}
+
+#[test]
+fn a_logged_vote_to_finalize_bars_every_rival_even_the_nodes_own() {
+    let mut stage = Stage::new();
+    let (rival, promised, voter) = (stage.block(0), stage.block(1), stage.voter());
+    let promise = Ballot::finalize(promised.height, promised.hash()).sign(&stage.net.identities[voter]);
+    let mut disk = stage.net.processes[voter].disk.clone();
+    disk.log.push(Record::Voted(promise));
+
+    stage.net.restart_on(voter, disk);
+    stage.net.run(secs(4));
+
+    assert!(!stage.backs(&rival));
+    assert!(stage.backs(&promised));
+}
+
+#[test]
+fn reports_meant_for_an_earlier_life_do_not_count() {
+    let mut stage = Stage::new();
+    let voter = stage.voter();
+    stage.net.censor(|_, _, _| true);
+    stage.net.power_off([voter]);
+    stage.net.run(ms(100));
+    stage.net.start([voter]);
+    let started = stage.net.now;
+    let mut recovers_on = |started: Time| {
+        let (position, started) = (Position::default(), Some(started));
+        let report = Report { position, started, your_proposals: Vec::new(), your_votes: Vec::new() };
+        (0..4).for_each(|peer| stage.net.inject(peer, voter, Message::Report(report.clone())));
+        stage.net.run(secs(1));
+        stage.net.node(voter).is_caught_up()
+    };
+
+    assert!(!recovers_on(started - ms(1)));
+    assert!(recovers_on(started));
+}
