@@ -1,0 +1,198 @@
+//! `tess`, as a user runs it.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tess_cluster::Folder;
+
+use crate::net::{PATIENCE, PROBE, REGISTRY, TESS, eventually, room};
+
+/// An empty folder to work in.
+struct Desk(TempDir);
+
+/// A `tess` that runs until it is stopped.
+struct Running {
+    child: Child,
+    lines: std::io::Lines<BufReader<std::process::ChildStdout>>,
+}
+
+impl Desk {
+    fn new() -> Self {
+        let desk = Self(TempDir::new().unwrap());
+        fs::create_dir(desk.path(".tess")).unwrap();
+        desk
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(TESS);
+        command
+            .current_dir(&self.0)
+            .args(line.split(' '))
+            .env("TESS_TIMEOUT", PATIENCE.as_secs().to_string());
+        // Kept from one run of the tests to the next, so the SDK is built once.
+        command.env("CARGO_TARGET_DIR", env!("CARGO_TARGET_TMPDIR")).env("CARGO_NET_OFFLINE", "true");
+        command
+    }
+
+    fn start(&self, line: &str) -> Running {
+        let mut child = self.command(line).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
+        let mut running = Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
+        assert_eq!(running.next()["ready"], true);
+        running
+    }
+
+    /// The exit code, and all that was printed.
+    fn run(&self, line: &str) -> (i32, String) {
+        let output = self.command(line).output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
+    #[track_caller]
+    fn json(&self, line: &str) -> Value {
+        let (code, said) = self.run(&format!("{line} --json"));
+        assert_eq!(code, 0, "{said}");
+        serde_json::from_str(&said).unwrap()
+    }
+
+    #[track_caller]
+    fn expect(&self, line: &str, code: i32, words: &str) -> String {
+        let (exited, said) = self.run(line);
+        assert!(exited == code && said.contains(words), "`tess {line}` exited with {exited}: {said}");
+        said
+    }
+
+    fn any_node_listens(&self) -> bool {
+        let folder = Folder::open(self.path(".tess")).unwrap();
+        let mut members = folder.network().subnets.iter().flat_map(|subnet| &subnet.members);
+        members.any(|member| TcpStream::connect(&member.addresses.api).is_ok())
+    }
+}
+
+impl Running {
+    fn next(&mut self) -> Value {
+        serde_json::from_str(&self.lines.next().expect("it ended early").unwrap()).unwrap()
+    }
+
+    fn interrupt(mut self) {
+        assert!(
+            Command::new("sh")
+                .arg("-c")
+                .arg(format!("kill -INT {}", self.child.id()))
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert!(self.child.wait().unwrap().success());
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+#[tokio::test]
+async fn a_network_resumes_from_its_folder_and_leaves_no_process_behind() {
+    let (desk, _room) = (Desk::new(), room().await);
+    fs::write(desk.path("seats.wasm"), &*REGISTRY).unwrap();
+    desk.expect("status", 1, "tess up");
+
+    let up = desk.start("up --subnets 2 --nodes 4 --rtt 10");
+    assert_eq!(desk.json("deploy seats.wasm --subnet 1")["cell"], "1.1.1");
+    desk.expect("call seats claim 14C", 0, "done");
+    desk.expect("status", 0, "subnet 1: ");
+    desk.expect("up", 1, "running already");
+    up.interrupt();
+    assert!(!desk.any_node_listens());
+    desk.expect("status", 1, "0 of 4 nodes serving");
+    desk.expect("up --nodes 7", 1, "2 subnets of 4 nodes");
+
+    let up = desk.start("up");
+    desk.expect("call seats claim 14C --key bob.key", 3, "Taken");
+    assert_eq!(desk.json("read 1.1.1 owners")["value"][0][0], "14C");
+    drop(up);
+    eventually("the nodes of a killed launcher to die", async || (!desk.any_node_listens()).then_some(()))
+        .await;
+}
+
+#[tokio::test]
+async fn a_new_cell_is_deployed_called_and_upgraded_when_its_source_is_saved() {
+    let (desk, _room) = (Desk::new(), room().await);
+    desk.expect("new tally", 0, "tess deploy tally");
+    let mut dev = desk.start("dev tally --nodes 1");
+    assert_eq!(dev.next()["action"], "created");
+    assert_eq!(desk.json("call tally add 5")["value"], 5);
+
+    let source = desk.path("tally/src/lib.rs");
+    let doubling = fs::read_to_string(&source).unwrap().replace("+ n;", "+ 2 * n; cell::log(\"doubled\");");
+    fs::write(desk.path("draft.rs"), doubling).unwrap();
+    fs::rename(desk.path("draft.rs"), source).unwrap();
+    assert_eq!(dev.next()["action"], "upgraded");
+
+    assert_eq!(desk.json("call tally add 5")["value"], 15);
+    assert_eq!(desk.json("read tally")["value"], json!({ "count": 15 }));
+    desk.expect("logs tally", 0, "doubled");
+}
+
+#[tokio::test]
+async fn one_command_upgrades_all_cells_that_share_a_module() {
+    let (desk, _room) = (Desk::new(), room().await);
+    fs::write(desk.path("seats.wasm"), &*REGISTRY).unwrap();
+    fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
+    let _up = desk.start("up --subnets 2 --nodes 1");
+    for (name, subnet) in [("a", 0), ("b", 0), ("c", 1)] {
+        desk.json(&format!("deploy seats.wasm --name {name} --subnet {subnet}"));
+    }
+
+    desk.expect("deploy probe.wasm --name a --key mallory.key", 1, "only the tenant's owner");
+    assert_eq!(desk.json("deploy probe.wasm --name a --all")["cells"], 3);
+
+    assert_eq!(desk.json("call c add 2")["value"], 2);
+}
+
+#[tokio::test]
+async fn mistakes_get_errors_that_say_what_to_do() {
+    let (desk, _room) = (Desk::new(), room().await);
+    fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
+    fs::write(desk.path("junk.wasm"), "junk").unwrap();
+    desk.expect("up --nodes 5", 1, "1, 4, 7");
+    let _up = desk.start("up --nodes 1");
+    desk.json("deploy probe.wasm");
+
+    desk.expect("deploy junk.wasm", 1, "cannot deploy junk.wasm");
+    desk.expect("call nobody add 1", 1, "no cell named `nobody`");
+    desk.expect("call 0.1.9 add 1", 1, "there is no cell 0.1.9");
+    desk.expect("call 5.1.1 add 1", 1, "no subnet 5");
+    desk.expect("call probe subtract 1", 1, "add(n: u64)");
+    desk.expect("call probe subtract --hex 00", 3, "no such method");
+    desk.expect("call probe add many", 1, "expected u64");
+    desk.expect("call probe add", 1, "`n` is missing");
+    desk.expect(r#"call probe run [{"Panic":"oops"}]"#, 3, "oops");
+    desk.expect("read probe total", 1, "count");
+    desk.expect("frobnicate", 2, "Usage");
+
+    assert_eq!(desk.json("read probe count")["value"], Value::Null);
+}
+
+#[tokio::test]
+async fn runs_that_share_a_key_take_turns_with_its_nonces() {
+    let (desk, _room) = (Desk::new(), room().await);
+    fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
+    let _up = desk.start("up");
+    desk.json("deploy probe.wasm");
+
+    std::thread::scope(|scope| (0..6).for_each(|_| drop(scope.spawn(|| desk.json("call probe add 1")))));
+
+    assert_eq!(desk.json("read probe count")["value"], 6);
+}

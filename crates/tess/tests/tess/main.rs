@@ -1,0 +1,7 @@
+//! Real processes, sockets and disks: a subnet of 13 through the client library, and the command as a user runs it.
+
+mod bad_input;
+mod command;
+mod crashes;
+mod net;
+mod subnet;
