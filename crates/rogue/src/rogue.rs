@@ -1,31 +1,68 @@
-//! What goes inside the shell: the real replica, on a frail disk.
+//! What goes inside the shell: the real replica, on a frail disk, behind a liar that is honest until ordered.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tess_disk::Disk;
+use tess_liar::{Liar, Lie};
 use tess_node::{Build, Opened, Sabotage};
 use tess_protocol::Time;
-use tess_replica::Config;
+use tess_protocol::api::Status;
+use tess_replica::{Config, Core, Effect, Input, Replica};
 
 use crate::FrailDisk;
 
 #[derive(Default)]
 pub struct Rogue {
+    lie: Rc<Cell<Option<Lie>>>,
     fail_syncs: Arc<AtomicBool>,
 }
 
 impl Build for Rogue {
     fn open(&self, config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Opened> {
+        let (network, identity) = (config.network.clone(), config.identity.clone());
         let disk = Arc::new(FrailDisk::new(disk, self.fail_syncs.clone()));
         let (replica, workers) = tess_replica::open(config, disk, now)?;
-        Ok((Box::new(replica), workers))
+        let liar = Liar::new(replica, &network, identity);
+        Ok((Box::new(Ordered { liar, lie: self.lie.clone() }), workers))
     }
 
     fn sabotage(&self, sabotage: Sabotage) -> Result<()> {
         self.fail_syncs.store(sabotage.fail_syncs, Ordering::Relaxed);
-        ensure!(sabotage.lie.is_none(), "this build has no liars");
+        self.lie.set(sabotage.lie.map(|lie| match lie {
+            tess_node::Lie::Equivocate => Lie::Equivocate,
+            tess_node::Lie::Mute => Lie::Mute,
+            tess_node::Lie::Corrupt => Lie::Corrupt,
+        }));
         Ok(())
+    }
+}
+
+/// A liar that looks at its latest orders before each move.
+struct Ordered {
+    liar: Liar<Replica>,
+    lie: Rc<Cell<Option<Lie>>>,
+}
+
+impl Core for Ordered {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.liar.lie(self.lie.get());
+        self.liar.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Time) -> Vec<Effect> {
+        self.liar.lie(self.lie.get());
+        self.liar.poll(now)
+    }
+
+    fn deadline(&self) -> Time {
+        self.liar.deadline()
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.liar.status(now)
     }
 }
