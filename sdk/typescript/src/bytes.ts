@@ -1,0 +1,33 @@
+import { concatBytes } from "@noble/hashes/utils.js";
+
+export { bytesToHex as toHex, hexToBytes as fromHex } from "@noble/hashes/utils.js";
+
+/** Joins bytes. Text stands for its UTF-8, with no length. */
+export function join(...parts: (Uint8Array | number[] | string)[]): Uint8Array<ArrayBuffer> {
+  const bytes = parts.map((part) =>
+    typeof part === "string" ? new TextEncoder().encode(part) : Uint8Array.from(part),
+  );
+  return concatBytes(...bytes) as Uint8Array<ArrayBuffer>;
+}
+
+/** Negative if `a` sorts first, as strings of bytes do. */
+export function compare(a: Uint8Array, b: Uint8Array): number {
+  for (let i = 0; i < a.length && i < b.length; i++) {
+    if (a[i] !== b[i]) return a[i] - b[i];
+  }
+  return a.length - b.length;
+}
+
+export function equal(a: Uint8Array, b: Uint8Array): boolean {
+  return compare(a, b) === 0;
+}
+
+/** The low `width` bytes of `value` in two's complement, lowest first. */
+export function littleEndian(value: number | bigint, width: number): Uint8Array {
+  const whole = BigInt(value);
+  return Uint8Array.from({ length: width }, (_, i) => Number((whole >> BigInt(8 * i)) & 0xffn));
+}
+
+export function bigEndian(value: number | bigint, width: number): Uint8Array {
+  return littleEndian(value, width).reverse();
+}

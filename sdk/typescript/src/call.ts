@@ -1,0 +1,69 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { blake3 } from "@noble/hashes/blake3.js";
+import { Reader, utf8 } from "./borsh.ts";
+import { join, littleEndian } from "./bytes.ts";
+import type { CellId } from "./network.ts";
+
+const METHOD_BYTES_MAX = 64;
+const ARGS_BYTES_MAX = 16 * 1024;
+const MANAGER_ARGS_BYTES_MAX = 768 * 1024;
+
+export interface Request {
+  cell: CellId;
+  nonce: number;
+  method: string;
+  args: Uint8Array;
+}
+
+/** A signed call. Sending its bytes again is always safe, and signing it again never is. */
+export interface Call extends Request {
+  id: Uint8Array;
+  bytes: Uint8Array;
+}
+
+export function newSecretKey(): Uint8Array {
+  return ed25519.utils.randomSecretKey();
+}
+
+export function publicKeyOf(secretKey: Uint8Array): Uint8Array {
+  return ed25519.getPublicKey(secretKey);
+}
+
+export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: Request): Call {
+  const { cell, nonce, args } = request;
+  const method = join(request.method);
+  const argsMax = cell.number === 0 ? MANAGER_ARGS_BYTES_MAX : ARGS_BYTES_MAX;
+  if (method.length > METHOD_BYTES_MAX)
+    throw new RangeError(`a method's name has at most ${METHOD_BYTES_MAX} bytes`);
+  if (args.length > argsMax) throw new RangeError(`this cell takes at most ${argsMax} bytes of arguments`);
+
+  const address = join(
+    littleEndian(cell.subnet, 2),
+    littleEndian(cell.tenant, 2),
+    littleEndian(cell.number, 4),
+  );
+  const signed = join(
+    publicKeyOf(secretKey),
+    networkId,
+    address,
+    littleEndian(nonce, 8),
+    [method.length],
+    method,
+    args,
+  );
+  const id = blake3(signed);
+  return { ...request, id, bytes: join(ed25519.sign(join([9], "tess/call", id), secretKey), signed) };
+}
+
+/** Reads back a call that this client signed earlier. */
+export function parseCall(bytes: Uint8Array): Call {
+  const reader = new Reader(bytes.subarray(104));
+  return {
+    cell: { subnet: reader.u16(), tenant: reader.u16(), number: reader.u32() },
+    nonce: reader.u64(),
+    method: utf8(reader.take(reader.u8())),
+    args: reader.take(reader.left),
+    id: blake3(bytes.subarray(64)),
+    bytes,
+  };
+}

@@ -1,0 +1,121 @@
+import { join } from "./bytes.ts";
+import type { CellRead, Client, Patience } from "./client.ts";
+import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
+import { keys, only, under } from "./keys.ts";
+import type { CellId } from "./network.ts";
+import type { Stamp } from "./proof.ts";
+import type { Outcome } from "./wire.ts";
+import type { Entry, KeyRange } from "./witness.ts";
+
+/** The types of a cell's interface, as `tess-types` writes them. */
+export interface Shape {
+  calls: Record<string, { args: unknown; reply: unknown; refusal: unknown }>;
+  values: Record<string, { value: unknown }>;
+  maps: Record<string, { key: unknown; value: unknown }>;
+}
+
+/** An interface whose types the compiler knows. */
+export type Described<S extends Shape> = Declaration[] & { shape?: S };
+
+/** Some part of a cell's store, and how to read it. */
+export interface View<T> {
+  range: KeyRange;
+  decode(entries: Entry[]): T;
+}
+
+/** What some views showed, all after the same `seq` messages. */
+export interface Seen<T> {
+  stamp: Stamp;
+  seq: number;
+  values: T;
+}
+
+type Views<T> = { [K in keyof T]: View<T[K]> };
+type Name<T> = keyof T & string;
+export type OutcomeOf<S extends Shape, M extends Name<S["calls"]>> = Outcome<
+  S["calls"][M]["reply"],
+  S["calls"][M]["refusal"]
+>;
+
+/** One cell, used through its interface. */
+export class Cell<S extends Shape = Shape> {
+  constructor(
+    readonly client: Client,
+    readonly id: CellId,
+    private readonly declarations: Described<S>,
+  ) {}
+
+  async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], patience?: Patience) {
+    const bytes = encode(this.#declared("call", method).args, args);
+    return this.decodeOutcome(method, await this.client.call(this.id, method, bytes, patience));
+  }
+
+  /** For a call from `Client.resume`, as is `decodeOutcome`. */
+  decodeArgs<M extends Name<S["calls"]>>(method: M, args: Uint8Array): S["calls"][M]["args"] {
+    return decode(this.#declared("call", method).args, args);
+  }
+
+  decodeOutcome<M extends Name<S["calls"]>>(method: M, outcome: Outcome): OutcomeOf<S, M> {
+    const { reply, refusal } = this.#declared("call", method);
+    if (outcome.kind === "replied") return { ...outcome, reply: decode(reply, outcome.reply) };
+    if (outcome.kind === "refused") return { ...outcome, refusal: decode(refusal, outcome.refusal) };
+    return outcome;
+  }
+
+  /** A `Value`. Here `undefined` is proof that it is not set. */
+  value<N extends Name<S["values"]>>(name: N): View<S["values"][N]["value"] | undefined> {
+    const type = this.#declared("value", name).value;
+    return {
+      range: only(keys.stored(this.id, name)),
+      decode: ([entry]) => entry && decode(type, entry.value),
+    };
+  }
+
+  /** One entry of a `Map`. */
+  entry<N extends Name<S["maps"]>>(
+    name: N,
+    key: S["maps"][N]["key"],
+  ): View<S["maps"][N]["value"] | undefined> {
+    const map = this.#declared("map", name);
+    const range = only(keys.stored(this.id, join(name, "/", encodeKey(map.key, key))));
+    return { range, decode: ([entry]) => entry && decode(map.value, entry.value) };
+  }
+
+  /** A whole `Map`, in the order of its keys. */
+  map<N extends Name<S["maps"]>>(name: N): View<[S["maps"][N]["key"], S["maps"][N]["value"]][]> {
+    const map = this.#declared("map", name);
+    const prefix = keys.stored(this.id, `${name}/`);
+    return {
+      range: under(prefix),
+      decode: (entries) =>
+        entries.map(({ key, value }) => [
+          decodeKey(map.key, key.subarray(prefix.length)),
+          decode(map.value, value),
+        ]),
+    };
+  }
+
+  async read<T extends unknown[]>(views: [...Views<T>], patience?: Patience): Promise<Seen<T>> {
+    return seen<T>(views, await this.client.readCell(this.id, rangesOf(views), patience));
+  }
+
+  /** As `read`, now and after each certified change, until the signal fires. */
+  async *watch<T extends unknown[]>(views: [...Views<T>], patience?: Patience): AsyncGenerator<Seen<T>> {
+    for await (const read of this.client.watch(this.id, rangesOf(views), patience))
+      yield seen<T>(views, read);
+  }
+
+  #declared<K extends Declaration["kind"]>(kind: K, name: string): Extract<Declaration, { kind: K }> {
+    const found = this.declarations.find((declared) => declared.kind === kind && declared.name === name);
+    if (!found) throw new RangeError(`this cell's interface has no ${kind} named ${name}`);
+    return found as Extract<Declaration, { kind: K }>;
+  }
+}
+
+function rangesOf(views: View<unknown>[]): KeyRange[] {
+  return views.map((view) => view.range);
+}
+
+function seen<T>(views: View<unknown>[], { stamp, seq, ranges }: CellRead): Seen<T> {
+  return { stamp, seq, values: views.map((view, i) => view.decode(ranges[i])) as T };
+}

@@ -1,0 +1,164 @@
+// The description that a cell's module carries (docs/cells.md), and the encodings that it implies.
+
+import { Reader, sized, utf8 } from "./borsh.ts";
+import { bigEndian, join, littleEndian } from "./bytes.ts";
+
+export type Type =
+  | string
+  | { option: Type }
+  | { list: Type }
+  | { array: [Type, number] }
+  | { tuple: Type[] }
+  | { struct: [string, Type][] }
+  | { enum: [string, Type][] };
+
+export type Declaration =
+  | { kind: "call"; name: string; args: Type; reply: Type; refusal: Type }
+  | { kind: "value"; name: string; value: Type }
+  | { kind: "map"; name: string; key: Type; value: Type };
+
+/** What a client can use of a module: its calls, and what it stores. */
+export function interfaceOf(wasm: Uint8Array): Declaration[] {
+  const reader = new Reader(wasm.subarray(8));
+  let text = "";
+  while (reader.left > 0) {
+    const isCustom = reader.u8() === 0;
+    const section = new Reader(reader.take(leb128(reader)));
+    if (isCustom && utf8(section.take(leb128(section))) === "tess.interface")
+      text += utf8(section.take(section.left));
+  }
+  const lines = text.split("\n").filter((line) => line.trim());
+  const declared = lines.map((line): Declaration => JSON.parse(line));
+  const usable = declared.filter(({ kind }) => ["call", "value", "map"].includes(kind));
+  // The linker chooses the order, and may choose another next time.
+  return usable.sort((a, b) => (`${a.kind} ${a.name}` < `${b.kind} ${b.name}` ? -1 : 1));
+}
+
+function leb128(reader: Reader): number {
+  for (let value = 0, scale = 1; ; scale *= 128) {
+    const byte = reader.u8();
+    value += (byte & 127) * scale;
+    if (byte < 128) return value;
+  }
+}
+
+export function integerOf(type: string): { signed: boolean; width: number } | undefined {
+  const match = /^([ui])(8|16|32|64|128)$/.exec(type);
+  return match ? { signed: match[1] === "i", width: Number(match[2]) / 8 } : undefined;
+}
+
+/** A variant with nothing in it is written as its name alone. */
+export function isUnit(type: Type): boolean {
+  return typeof type === "object" && "tuple" in type && type.tuple.length === 0;
+}
+
+/** Borsh. A value that does not fit its type is refused before anything is signed. */
+export function encode(type: Type, value: unknown): Uint8Array {
+  return write(type, value, false);
+}
+
+/** A map's key, written so that bytes sort as keys do. */
+export function encodeKey(type: Type, value: unknown): Uint8Array {
+  return write(type, value, true);
+}
+
+export function decode(type: Type, bytes: Uint8Array): unknown {
+  return Reader.whole(bytes, (reader) => read(type, reader, false));
+}
+
+export function decodeKey(type: Type, bytes: Uint8Array): unknown {
+  return Reader.whole(bytes, (reader) => read(type, reader, true));
+}
+
+function write(type: Type, value: any, asKey: boolean): Uint8Array {
+  const expect = (fits: boolean) => {
+    if (!fits) throw new TypeError(`${String(value)} is not a value of the type ${JSON.stringify(type)}`);
+  };
+  const inner = (type: Type, value: unknown) => write(type, value, asKey);
+
+  if (typeof type === "string") {
+    const integer = integerOf(type);
+    if (integer) {
+      const bits = 8 * integer.width;
+      expect(typeof value === "bigint" || Number.isSafeInteger(value));
+      expect((integer.signed ? BigInt.asIntN : BigInt.asUintN)(bits, BigInt(value)) === BigInt(value));
+      if (!asKey) return littleEndian(value, integer.width);
+      return bigEndian(BigInt(value) + (integer.signed ? 1n << BigInt(bits - 1) : 0n), integer.width);
+    }
+    if (type === "raw") expect(value instanceof Uint8Array);
+    else
+      expect(
+        typeof value === ({ bool: "boolean", string: "string" }[type] ?? "number") && !Number.isNaN(value),
+      );
+    if (type === "raw") return value;
+    if (type === "bool") return join([Number(value)]);
+    if (type === "string") return asKey ? escaped(join(value)) : sized(value);
+    expect(type === "f32" || type === "f64");
+    return new Uint8Array((type === "f32" ? Float32Array : Float64Array).of(value).buffer);
+  }
+  if ("option" in type) return value === null ? join([0]) : join([1], inner(type.option, value));
+  if ("struct" in type) return join(...type.struct.map(([name, field]) => inner(field, value?.[name])));
+  if ("tuple" in type) return join(...type.tuple.map((member, i) => inner(member, value?.[i])));
+  if ("enum" in type) {
+    const [name, contents] =
+      typeof value === "string" ? [value, null] : (Object.entries(value ?? {})[0] ?? []);
+    const index = type.enum.findIndex(([variant]) => variant === name);
+    expect(index >= 0);
+    return join([index], inner(type.enum[index][1], contents));
+  }
+  const [element, length] = "list" in type ? [type.list] : type.array;
+  expect(element === "u8" ? value instanceof Uint8Array : Array.isArray(value));
+  expect(length === undefined || value.length === length);
+  const elements = element === "u8" ? value : join(...value.map((each: unknown) => inner(element, each)));
+  if (length !== undefined) return elements;
+  return asKey ? escaped(elements) : join(littleEndian(value.length, 4), elements);
+}
+
+function read(type: Type, reader: Reader, asKey: boolean): unknown {
+  const inner = (type: Type) => read(type, reader, asKey);
+
+  if (typeof type === "string") {
+    const integer = integerOf(type);
+    if (integer) {
+      const bits = 8 * integer.width;
+      const digits = asKey ? new Reader(join(reader.take(integer.width)).reverse()) : reader;
+      let value = digits.integer(integer.width);
+      if (integer.signed) value = asKey ? value - (1n << BigInt(bits - 1)) : BigInt.asIntN(bits, value);
+      return integer.width > 4 ? value : Number(value);
+    }
+    if (type === "raw") return reader.take(reader.left);
+    if (type === "bool") return reader.bool();
+    if (type === "string") return asKey ? utf8(unescaped(reader)) : reader.string();
+    if (type === "f32") return new Float32Array(join(reader.take(4)).buffer)[0];
+    if (type === "f64") return new Float64Array(join(reader.take(8)).buffer)[0];
+    throw new TypeError(`there is no type ${type}`);
+  }
+  if ("option" in type) return reader.bool() ? inner(type.option) : null;
+  if ("struct" in type) return Object.fromEntries(type.struct.map(([name, field]) => [name, inner(field)]));
+  if ("tuple" in type) return isUnit(type) ? null : type.tuple.map(inner);
+  if ("enum" in type) {
+    const [name, contents] = reader.variant(type.enum);
+    return isUnit(contents) ? name : { [name]: inner(contents) };
+  }
+  if ("list" in type) {
+    if (type.list !== "u8") return reader.list(() => inner(type.list));
+    return asKey ? unescaped(reader) : reader.bytes();
+  }
+  const [element, length] = type.array;
+  return element === "u8" ? reader.take(length) : Array.from({ length }, () => inner(element));
+}
+
+function escaped(bytes: Uint8Array): Uint8Array {
+  return join(
+    [...bytes].flatMap((byte) => (byte === 0 ? [0, 0xff] : [byte])),
+    [0, 0],
+  );
+}
+
+function unescaped(reader: Reader): Uint8Array {
+  for (const bytes: number[] = []; ;) {
+    const byte = reader.u8();
+    if (byte === 0 && reader.u8() === 0) return join(bytes);
+    bytes.push(byte);
+  }
+}

@@ -1,0 +1,29 @@
+// Where things are in a subnet's state.
+
+import { bigEndian, join } from "./bytes.ts";
+import type { CellId } from "./network.ts";
+import type { KeyRange } from "./witness.ts";
+
+function underCell(cell: CellId, kind: number): Uint8Array {
+  return join([2], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4), [kind]);
+}
+
+export const keys = {
+  row: (cell: CellId) => underCell(cell, 0),
+  stored: (cell: CellId, key: Uint8Array | string = "") => join(underCell(cell, 1), key),
+  nonce: (cell: CellId, sender: Uint8Array) => join(underCell(cell, 2), sender),
+  logs: (cell: CellId) => underCell(cell, 3),
+  module: (tenant: number, hash: Uint8Array) => join([1, 1], bigEndian(tenant, 2), hash),
+  name: (tenant: number, name: string) => join([1, 2], bigEndian(tenant, 2), name),
+};
+
+export function only(key: Uint8Array): KeyRange {
+  return { start: key, end: join(key, [0]) };
+}
+
+/** Every key that starts with `prefix`, which must have a byte other than `ff`. */
+export function under(prefix: Uint8Array): KeyRange {
+  const last = prefix.findLastIndex((byte) => byte !== 0xff);
+  if (last < 0) throw new RangeError("no key comes after this prefix");
+  return { start: prefix, end: join(prefix.subarray(0, last), [prefix[last] + 1]) };
+}
