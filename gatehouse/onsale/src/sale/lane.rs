@@ -9,14 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use rustc_hash::FxHashMap;
-use tess_client::{CellReading, Error, Gateway, Receipt};
+use tess_client::{CellReading, Client, Error, Gateway, Receipt};
 use tess_crypto::{PublicKey, SecretKey};
-use tess_protocol::{NodeId, NodeIndex, SignedCall, SubnetId};
+use tess_protocol::{Height, NodeId, NodeIndex, SignedCall, SubnetId};
 
 use super::ledger::{Ledger, Open};
 use super::unheard::Unheard;
 use super::{Part, Sale};
-use crate::record::{Answer, Call, Read, Resend};
+use crate::record::{Answer, Call, Outcome, Read, Resend};
 use crate::script::{Cue, Deed};
 use crate::shop::{self, Request};
 use crate::trace::{Op, Sender};
@@ -132,7 +132,8 @@ impl<'a> Lane<'a> {
             if self.sale.script.has_unheard_calls {
                 self.unheard.supersede(signed.id());
             }
-            self.gateway.send_then(client, signed, |receipt| note_receipt(open, receipt));
+            let sender = client.clone();
+            self.gateway.send_then(client, signed, move |receipt| note_receipt(open, &sender, receipt));
         } else {
             self.unheard.expect(signed.id(), open);
             self.gateway.send_once(signed);
@@ -146,11 +147,10 @@ impl<'a> Lane<'a> {
         let resend = Resend { event, user, sender, of, kind: op.kind(), due_us, sent_us, outcome: None };
         let mut open = self.ledger.open(sender, due_us, resend);
         if sender == Sender::Person {
+            let client = self.sale.shop.user(user).clone();
             self.gateway.resend_then(self.sale.shop.user(user), signed, move |receipt| {
                 let (resend, ledger) = open.parts();
-                let outcome =
-                    |receipt| shop::outcome(&ledger.world, user, &op, &receipt, ledger.clock.now_us());
-                resend.outcome = receipt.ok().map(outcome);
+                resend.outcome = receipt.ok().map(|receipt| learn(&client, ledger, user, &op, &receipt));
             });
         } else {
             self.gateway.send_once(signed);
@@ -172,15 +172,20 @@ fn note_reading(mut open: Open<Read>, reading: Result<CellReading, Error>) {
     }
 }
 
-pub(super) fn note_receipt(mut open: Open<Call>, receipt: Result<Receipt, Error>) {
+fn note_receipt(mut open: Open<Call>, client: &Client, receipt: Result<Receipt, Error>) {
     let (call, ledger) = open.parts();
-    match receipt {
-        Ok(receipt) => {
-            call.outcome =
-                Some(shop::outcome(&ledger.world, call.user, &call.op, &receipt, ledger.clock.now_us()));
-        }
-        Err(error) => call.accepted = matches!(error, Error::VerdictTimedOut { .. }),
+    call.accepted = matches!(receipt, Err(Error::VerdictTimedOut { .. }));
+    call.outcome = receipt.ok().map(|receipt| learn(client, ledger, call.user, &call.op, &receipt));
+}
+
+/// The client library knows only the wallet's height. A buy or give also shows the heights of its steps on other
+/// subnets, and with those the buyer's next look cannot miss the sale.
+fn learn(client: &Client, ledger: &Ledger, user: u32, op: &Op, receipt: &Receipt) -> Outcome {
+    let outcome = shop::outcome(&ledger.world, user, op, receipt, 0);
+    for step in &outcome.steps {
+        client.see(ledger.world.subnet_of(step.cell), Height(step.height));
     }
+    Outcome { verified_us: ledger.clock.now_us(), ..outcome }
 }
 
 /// The call as its victim would send it, but under the forger's signature.

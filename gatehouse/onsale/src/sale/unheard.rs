@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 use tess_client::{Gateway, OutcomeLog, Receipt};
 use tess_protocol::{CallId, Height, SubnetId, Time, Verdict};
 
-use super::lane::note_receipt;
 use super::ledger::Open;
 use crate::record::Call;
+use crate::shop;
 
 const PAUSE: Duration = Duration::from_millis(200);
 
@@ -74,8 +74,10 @@ impl Unheard {
                 position.under_way += 1;
             }
         } else if let Some(mut open) = calls.remove(&receipt.call) {
-            position.under_way -= u64::from(open.parts().0.accepted);
-            note_receipt(*open, Ok(receipt));
+            let (call, ledger) = open.parts();
+            position.under_way -= u64::from(call.accepted);
+            call.outcome =
+                Some(shop::outcome(&ledger.world, call.user, &call.op, &receipt, ledger.clock.now_us()));
         }
     }
 

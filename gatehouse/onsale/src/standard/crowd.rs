@@ -14,7 +14,7 @@ use crate::trace::{Action, Event, Op, Seat, Sender, World};
 /// Twenty equally likely sizes: the median is 2 and the mean 2.45.
 const PARTIES: [u32; 20] = [1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 4, 4, 5, 6];
 /// How many places a party considers before it tries one that is taken.
-const PLACES_CONSIDERED: usize = 3;
+const PLACES_CONSIDERED: usize = 2;
 const BUYS_AFTER_HOLD_PERCENT: u32 = 90;
 /// How long after a hold its buy or release comes, and a gift after its buy.
 const DECIDING_US: Range<u64> = 500_000..5_000_000;
