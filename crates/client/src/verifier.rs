@@ -116,10 +116,7 @@ impl Verifier {
     /// The proof's witness, once it is known to be part of the subnet's certified state.
     pub fn witness<'a>(&self, subnet: SubnetId, proof: &'a Proof) -> Result<Witness<'a>, Invalid> {
         let witness = Witness::parse(&proof.witness).map_err(|_| Invalid::Witness)?;
-        if witness.root() != proof.certificate.header.root {
-            return Err(Invalid::Root);
-        }
-        self.certificate(subnet, &proof.certificate)?;
+        self.check(subnet, &witness, &proof.certificate)?;
         Ok(witness)
     }
 
@@ -145,19 +142,34 @@ impl Verifier {
         Ok(Reading { certificate: proof.certificate, pages })
     }
 
-    /// Every outcome that the proof shows, oldest first, whoever made the call.
+    /// The outcomes that the proof shows of the calls that are wanted, oldest first.
+    ///
+    /// A proof with none of them is not checked. Otherwise a liar could have a pairing spent on each of any number of
+    /// old, true proofs.
     pub fn receipts(
         &self,
         subnet: SubnetId,
         proof: &Proof,
-    ) -> Result<impl Iterator<Item = Receipt>, Invalid> {
-        let witness = self.witness(subnet, proof)?;
+        is_wanted: impl Fn(CallId) -> bool,
+    ) -> Result<Vec<Receipt>, Invalid> {
+        let witness = Witness::parse(&proof.witness).map_err(|_| Invalid::Witness)?;
         let chunks = witness.entries().filter_map(|(key, value)| receipts_in(proof.certificate, key, value));
-        Ok(chunks.collect::<Vec<_>>().into_iter().flatten())
+        let receipts: Vec<_> = chunks.flatten().filter(|receipt| is_wanted(receipt.call)).collect();
+        if !receipts.is_empty() {
+            self.check(subnet, &witness, &proof.certificate)?;
+        }
+        Ok(receipts)
+    }
+
+    fn check(&self, subnet: SubnetId, witness: &Witness, certificate: &Certificate) -> Result<(), Invalid> {
+        if witness.root() != certificate.header.root {
+            return Err(Invalid::Root);
+        }
+        self.certificate(subnet, certificate)
     }
 }
 
-/// `None` unless this certified entry is an outcome chunk. The key decides: a cell can store any value it likes.
+/// `None` unless this entry is an outcome chunk. The key decides: a cell can store any value it likes.
 pub(crate) fn receipts_in(
     certificate: Certificate,
     key: &[u8],

@@ -16,6 +16,10 @@ use tess_crypto::{Hash, SecretKey};
 use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::*;
 
+/// With the system allocator, a fifth of the time went to it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SUBNET: SubnetId = SubnetId(0);
 const TENANT: TenantId = TenantId(1);
 const CELLS: u32 = 1000;

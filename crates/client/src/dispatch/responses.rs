@@ -61,11 +61,8 @@ impl Dispatcher {
 
     /// A proof is as good from one replica as from another, so every call that it speaks of is answered.
     fn outcomes(&mut self, now: Time, from: NodeIndex, proof: &Proof) -> Result<(), Invalid> {
-        if self.calls.is_empty() {
-            return Ok(());
-        }
-        let verifier = self.verifier.clone();
-        for receipt in verifier.receipts(self.subnet, proof)? {
+        for receipt in self.verifier.receipts(self.subnet, proof, |call| self.calls.contains_key(&call))? {
+            self.proved(from, receipt.certificate.header.height);
             let mut tags = self.calls.get(&receipt.call).cloned().unwrap_or_default();
             let Some(last) = tags.pop() else { continue };
             for tag in tags {
@@ -73,7 +70,6 @@ impl Dispatcher {
             }
             self.outcome(now, from, last, receipt);
         }
-        self.proved(from, proof.certificate.header.height);
         Ok(())
     }
 

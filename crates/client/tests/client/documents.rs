@@ -26,7 +26,7 @@ fn the_example_in_the_api_document_is_true() {
     network.subnets[0].certifying.key = GroupKey(key.try_into().unwrap());
     let [Response::Outcomes(proof)] = &decode::<Vec<Response>>(&frame).unwrap()[..] else { panic!() };
     let receipt =
-        Verifier::new(network.into()).unwrap().receipts(SubnetId(0), proof).unwrap().next().unwrap();
+        Verifier::new(network.into()).unwrap().receipts(SubnetId(0), proof, |_| true).unwrap().remove(0);
     assert_eq!((receipt.call, receipt.height, receipt.seq), (signed.id(), Height(9), 4));
     assert_eq!(receipt.verdict, Verdict::Replied(encode(&12u64)));
 }

@@ -63,6 +63,24 @@ fn a_long_range_comes_in_pages_that_leave_nothing_out() {
 }
 
 #[test]
+fn an_outcome_cannot_be_turned_into_another_calls_or_another_verdict() {
+    let mut chain = Chain::new();
+    let outcomes = vec![Outcome { call: CallId::default(), seq: 1, verdict: Verdict::Replied(vec![1]) }];
+    let key = keys::outcome_chunk(Height(2), 0);
+    chain.state.put(&key, &encode(&OutcomeChunk { time: Time(1), outcomes }));
+    chain.certify(Time(1));
+    let bytes = encode(&chain.prove(chain.height(), &[KeyRange::only(key)]));
+    let shown = |bytes: &[u8]| chain.verifier.receipts(SUBNET, &decode(bytes).ok()?, |_| true).ok()?.pop();
+    assert!(shown(&bytes).is_some());
+
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        assert_eq!(shown(&altered), None, "byte {index}");
+    }
+}
+
+#[test]
 fn a_cell_cannot_store_something_that_passes_for_an_outcome() {
     let mut chain = Chain::new();
     let outcomes = vec![Outcome { call: CallId::default(), seq: 1, verdict: Verdict::Replied(Vec::new()) }];
@@ -71,5 +89,5 @@ fn a_cell_cannot_store_something_that_passes_for_an_outcome() {
     chain.certify(Time(1));
 
     let proof = chain.prove(chain.height(), &[KeyRange::only(key)]);
-    assert_eq!(chain.verifier.receipts(SUBNET, &proof).unwrap().count(), 0);
+    assert_eq!(chain.verifier.receipts(SUBNET, &proof, |_| true), Ok(Vec::new()));
 }

@@ -8,7 +8,8 @@ use std::process::{Child, Command, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tess_cluster::Folder;
+use tess_cluster::{Cluster, Fault, Folder, Options};
+use tess_protocol::{NodeIndex, NodeSet, SubnetId};
 
 use crate::net::{PATIENCE, PROBE, REGISTRY, TESS, eventually, room};
 
@@ -183,6 +184,34 @@ async fn mistakes_get_errors_that_say_what_to_do() {
     desk.expect("frobnicate", 2, "Usage");
 
     assert_eq!(desk.json("read probe count")["value"], Value::Null);
+}
+
+#[tokio::test]
+async fn a_call_that_times_out_can_be_sent_again_for_its_outcome() {
+    let (desk, _room) = (Desk::new(), room().await);
+    fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
+    let up = desk.start("up --subnets 2 --nodes 1");
+    desk.json("deploy probe.wasm --name near");
+    desk.json("deploy probe.wasm --name far --subnet 1");
+    up.interrupt();
+    let cluster = Cluster::open(desk.path(".tess"), Options::new(TESS)).unwrap();
+    let far_subnet = |fault| cluster.apply(SubnetId(1), NodeSet::only(NodeIndex(0)), fault).unwrap();
+
+    far_subnet(Fault::Kill);
+    cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    let far = json!({ "subnet": 1, "tenant": 1, "number": 1 });
+    let script = json!([{ "Forward": { "to": far, "method": "add", "args": "0500000000000000", "tag": 1, "then": "" } }]);
+    // On a busy machine the time may run out before anything is signed.
+    let try_to_call = async || {
+        Some(desk.run(&format!("call near run {script} --timeout 2"))).filter(|(code, _)| *code != 1)
+    };
+    let (code, said) = eventually("the call to be sent", try_to_call).await;
+    assert_eq!(code, 4, "{said}");
+
+    far_subnet(Fault::Start);
+    let advice = said.split('`').nth(1).and_then(|advice| advice.strip_prefix("tess ")).unwrap();
+    assert_eq!(desk.json(advice)["value"], "0500000000000000");
+    assert_eq!(desk.json("read far count")["value"], 5);
 }
 
 #[tokio::test]
