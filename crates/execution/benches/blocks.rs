@@ -16,6 +16,9 @@ use tess_crypto::Hash;
 use tess_execution::Executed;
 use tess_protocol::{CellId, encode};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const CELLS: u32 = 5_000;
 const CALLS_A_BLOCK: u32 = 1_500;
 
