@@ -38,9 +38,9 @@ the callee's work would let a callee spin at others' expense. So the caller pays
 ## Knowing when to refuse
 
 A count of waiting messages says little: 2,000 cheap calls are a fraction of a block, and 2,000 that spin are 270 blocks. So
-each cell keeps an average of its messages' gas. The tenant's figure was at first its own average times its count. A story with
-29 spinning calls waiting showed the flaw: fair turns run mostly the cheap messages and leave the costly, so that average says
-least about what is left. It is now the sum over the tenant's cells.
+each cell keeps an average of its messages' gas. The tenant's figure was at first its own average times its count. The flaw came
+out while working through a failed test (which had itself expected too much): fair turns run mostly the cheap messages and leave
+the costly, so that average says least about what is left. It is now the sum over the tenant's cells.
 
 ## What a block costs
 
