@@ -2,6 +2,7 @@
 
 mod cargo;
 mod onsale;
+mod sim;
 mod test;
 
 use clap::Parser;
@@ -21,11 +22,15 @@ enum Task {
     /// Check the record of an on-sale again
     #[command(disable_help_flag = true)]
     Check(onsale::Words),
+    /// Search for broken promises in the simulator, seed by seed
+    #[command(disable_help_flag = true)]
+    Sim(onsale::Words),
 }
 
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
+        Task::Sim(words) => sim::run(words),
         Task::Demo(words) => onsale::run("demo", words),
         Task::Onsale(words) => onsale::run("onsale", words),
         Task::Check(words) => onsale::run("check", words),

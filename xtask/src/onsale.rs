@@ -11,7 +11,7 @@ use crate::cargo;
 #[derive(clap::Args)]
 pub(crate) struct Words {
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
-    words: Vec<OsString>,
+    pub(crate) words: Vec<OsString>,
 }
 
 /// Becomes the driver, so that signals and the exit code are its own, and paths mean what the user meant.

@@ -9,8 +9,8 @@ use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
-use crate::memo;
 use crate::newtype::bytes_newtype;
+use crate::{memo, stand_in};
 
 const VERIFY: &str = "ed25519 verify";
 
@@ -27,6 +27,9 @@ bytes_newtype! {
 impl PublicKey {
     #[must_use]
     pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
+        if let Some(expected) = stand_in::signature(&self.0, namespace, message) {
+            return signature.0 == expected;
+        }
         memo::remember(VERIFY, &[&self.0, namespace, message, &signature.0], || {
             let signature: signing::Signature = decode(&signature.0);
             decode::<VerifyingKey, _>(&self.0).verify(namespace, message, &signature)
@@ -56,6 +59,9 @@ impl SecretKey {
     }
 
     pub fn sign(&self, namespace: &[u8], message: &[u8]) -> Signature {
+        if let Some(signature) = stand_in::signature(&self.public.0, namespace, message) {
+            return Signature(signature);
+        }
         memo::remember("ed25519 sign", &[&self.public.0, namespace, message], || {
             let signature = Signature(encode(&self.key.sign(namespace, message)));
             memo::note(VERIFY, &[&self.public.0, namespace, message, &signature.0], true);

@@ -10,6 +10,8 @@ mod ed25519;
 mod hash;
 pub mod memo;
 mod newtype;
+#[doc(hidden)]
+pub mod stand_in;
 pub mod threshold;
 
 pub use batch::SignatureBatch;

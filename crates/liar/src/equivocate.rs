@@ -28,8 +28,12 @@ impl Equivocate {
         });
     }
 
-    fn sign_everything(&mut self, to: NodeSet, block: &Block, effects: &mut Vec<Effect>) {
-        let (height, hash) = (block.height, block.hash());
+    fn sign_everything(
+        &mut self,
+        to: NodeSet,
+        (height, hash): (Height, BlockHash),
+        effects: &mut Vec<Effect>,
+    ) {
         if self.signed.insert((height, hash)) {
             for ballot in [Ballot::notarize(height, hash), Ballot::finalize(height, hash)] {
                 self.send(to, Message::Vote(ballot.sign(&self.identity)), effects);
@@ -43,9 +47,12 @@ impl Equivocate {
 
 impl Tamper for Equivocate {
     fn input(&mut self, input: Input, effects: &mut Vec<Effect>) -> Option<Input> {
-        if let Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal))) = &input {
-            self.sign_everything(self.peers, &proposal.block, effects);
-        }
+        let ballot = match &input {
+            Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal))) => proposal.vote().ballot,
+            Input::Peer(_, PeerMessage::Consensus(Message::Vote(vote))) => vote.ballot,
+            _ => return Some(input),
+        };
+        self.sign_everything(self.peers, (ballot.height, ballot.block), effects);
         Some(input)
     }
 
@@ -62,13 +69,13 @@ impl Tamper for Equivocate {
                 let twin = Block { time: block.time + Duration::from_micros(1), ..block.clone() };
 
                 self.send(to.minus(half), Message::Proposal(proposal), effects);
-                self.sign_everything(self.peers.minus(half), &block, effects);
+                self.sign_everything(self.peers.minus(half), (block.height, block.hash()), effects);
                 self.send(
                     to.minus(self.peers.minus(half)),
                     Message::Proposal(Proposal::sign(twin.clone(), &self.identity)),
                     effects,
                 );
-                self.sign_everything(half, &twin, effects);
+                self.sign_everything(half, (twin.height, twin.hash()), effects);
             }
             effect => effects.push(effect),
         }

@@ -124,6 +124,7 @@ impl Config {
         let identity =
             identity.with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
         Ok(tess_replica::Config {
+            rigging: Default::default(),
             network: Arc::new(network),
             identity,
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),

@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tess_disk::{Disk, Log};
-use tess_protocol::{Identity, Network, Time, decode};
+use tess_protocol::{Height, Identity, Network, Time, decode};
 
 pub use job::{Done, Job};
 pub use message::{HeaderShare, PeerMessage};
@@ -46,6 +46,19 @@ pub struct Config {
     /// Where compiled modules are kept, and shared with other nodes of this machine.
     pub module_cache: Option<PathBuf>,
     pub timing: Timing,
+    #[doc(hidden)]
+    pub rigging: Rigging,
+}
+
+/// What a simulator changes to reach rare paths, or breaks to show that it would notice. Nodes take the default.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rigging {
+    pub log_segment_bytes: Option<u64>,
+    /// Runs a stream's slices as often as they come.
+    pub repeats_slices: bool,
+    /// Gets the state wrong, once, at the first height from this one on.
+    pub miscomputes_from: Option<Height>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +84,10 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
         return Err(OpenError::Stranger);
     }
 
-    let (log, recovered) = Log::open(disk.clone())?;
+    let (mut log, recovered) = Log::open(disk.clone())?;
+    if let Some(bytes) = config.rigging.log_segment_bytes {
+        log = log.with_segment_bytes(bytes);
+    }
     if recovered.damaged {
         tracing::warn!("the log is damaged; what it lost will be fetched from peers");
     }

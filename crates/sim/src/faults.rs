@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tess_disk::MemoryDisk;
 use tess_liar::Lie;
+use tess_replica::Lane;
 
 use crate::Sim;
 use crate::node::Node;
@@ -22,7 +23,9 @@ impl Sim {
         for number in nodes {
             self.nodes[number].process = None;
             let id = self.nodes[number].identity.node;
-            self.dispatchers[usize::from(id.subnet.0)].disconnected(self.now, id.index);
+            if self.number(id) == number {
+                self.dispatchers[usize::from(id.subnet.0)].disconnected(self.now, id.index);
+            }
         }
     }
 
@@ -59,9 +62,41 @@ impl Sim {
         }
     }
 
+    /// Their disks take that many more writes and syncs, and then none until the node is started again.
+    pub fn fill_disk(&mut self, nodes: impl IntoIterator<Item = usize>, operations: u64) {
+        self.each(nodes, |node| {
+            node.disk.fail_after(operations);
+            node.disk_fails = true;
+        });
+    }
+
+    /// Restarts them, to get the state wrong once, at the first block that is new to the subnet.
+    pub fn miscompute(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            self.kill([number]);
+            let node = &mut self.nodes[number];
+            node.miscomputes_from = Some(self.observer.notarized(node.identity.node.subnet).next());
+            node.may_diverge = true;
+            self.boot(number);
+        }
+    }
+
+    /// Starts a second machine with the node's key and a copy of its disk, and returns its number. Both get what
+    /// is sent to the node, where they can be reached. Clients know only the first.
+    pub fn twin(&mut self, number: usize) -> usize {
+        let twin = self.nodes[number].twin.unwrap_or(self.nodes.len());
+        if twin == self.nodes.len() {
+            self.nodes.push(Node::new(self.nodes[number].identity.clone()));
+        }
+        self.nodes[number].twin = Some(twin);
+        self.each([number, twin], |node| node.is_two_faced = true);
+        self.restart_on(twin, self.nodes[number].disk.fork());
+        twin
+    }
+
     fn restart_on(&mut self, number: usize, disk: MemoryDisk) {
         self.kill([number]);
-        self.observer.excuse(self.nodes[number].identity.node);
+        self.observer.forgot(self.nodes[number].identity.node);
         self.nodes[number].disk = disk;
         self.boot(number);
     }
@@ -99,16 +134,23 @@ impl Sim {
     /// Moves their clocks forward.
     pub fn skew(&mut self, nodes: impl IntoIterator<Item = usize>, by: Duration) {
         self.each(nodes, |node| node.skew += by);
+        self.nodes.iter().for_each(|node| self.observer.allow_skew(node.skew));
+    }
+
+    /// Adds this to every job of one of their workers.
+    pub fn slow(&mut self, nodes: impl IntoIterator<Item = usize>, lane: Lane, by: Duration) {
+        self.each(nodes, |node| _ = node.slowness.insert(lane, by));
     }
 
     pub fn lie(&mut self, nodes: impl IntoIterator<Item = usize>, lie: Lie) {
         self.each(nodes, |node| node.set_lie(Some(lie)));
     }
 
-    /// Ends partitions, isolation, delays and lies.
+    /// Ends partitions, isolation, delays, slowness and lies.
     pub fn heal(&mut self, nodes: impl IntoIterator<Item = usize>) {
         self.each(nodes, |node| {
             (node.side, node.isolated, node.delay) = (0, false, Duration::ZERO);
+            node.slowness.clear();
             node.set_lie(None);
         });
     }
@@ -121,7 +163,7 @@ impl Sim {
 impl Node {
     fn set_lie(&mut self, lie: Option<Lie>) {
         self.lie = lie;
-        self.has_lied |= lie.is_some();
+        self.is_two_faced |= lie.is_some();
         self.process.iter_mut().for_each(|process| process.core.lie(lie));
     }
 }

@@ -1,13 +1,26 @@
 //! Real replicas and the real client's dispatcher, on a seeded clock, network and disk. One seed gives one history.
+//!
+//! A story drives a [`Sim`] by hand. A [`trial`] draws its setup, faults and workload from a seed, and a [`search`]
+//! runs many. A broken promise is a panic whose message starts with the promise's name.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod audit;
 mod faults;
+mod nemesis;
 mod node;
 mod observer;
+mod search;
+mod setup;
 mod stage;
+mod trial;
+mod workload;
 mod world;
 
+pub use search::{Finding, search};
+pub use setup::{Setup, Weather};
 pub use stage::Ticket;
 pub use tess_liar::Lie;
-pub use world::{Setup, Sim, Weather};
+pub use tess_replica::Lane;
+pub use trial::{Control, Passed, trial};
+pub use world::Sim;

@@ -5,19 +5,29 @@ use std::time::Duration;
 
 use tess_disk::MemoryDisk;
 use tess_liar::{Liar, Lie};
-use tess_protocol::{Identity, Time};
+use tess_protocol::{Height, Identity, Time};
 use tess_replica::{ConnectionId, Job, Lane, Replica, Worker};
 
+use crate::observer::Conduct;
 use crate::world::Happening;
 
 pub(crate) struct Node {
     pub(crate) identity: Identity,
     pub(crate) disk: MemoryDisk,
     pub(crate) saved_disk: Option<MemoryDisk>,
+    pub(crate) disk_fails: bool,
     pub(crate) process: Option<Process>,
     pub(crate) lie: Option<Lie>,
-    /// Whether it has ever lied. What such a node says is no evidence against the others.
-    pub(crate) has_lied: bool,
+    /// Whether it has ever lied or had a twin, so that its key has signed what its log does not know.
+    pub(crate) is_two_faced: bool,
+    /// Another machine that runs with its key.
+    pub(crate) twin: Option<usize>,
+    /// For its next start.
+    pub(crate) miscomputes_from: Option<Height>,
+    /// From being made to miscompute until it has been seen to recover.
+    pub(crate) may_diverge: bool,
+    /// Added to each job of a worker.
+    pub(crate) slowness: BTreeMap<Lane, Duration>,
     /// Nodes of a subnet reach each other only on the same side.
     pub(crate) side: u32,
     /// Cut off from other subnets.
@@ -33,6 +43,8 @@ pub(crate) struct Process {
     pub(crate) core: Liar<Replica>,
     pub(crate) lanes: BTreeMap<Lane, Queue>,
     pub(crate) wake_at: Time,
+    /// Polls in a row, without input, after which it was due again at once.
+    pub(crate) spins: u32,
     /// While it is paused: what has happened to it meanwhile.
     pub(crate) frozen: Option<Vec<Happening>>,
 }
@@ -48,13 +60,25 @@ impl Node {
             identity,
             disk: MemoryDisk::new(),
             saved_disk: None,
+            disk_fails: false,
             process: None,
             lie: None,
-            has_lied: false,
+            is_two_faced: false,
+            twin: None,
+            miscomputes_from: None,
+            may_diverge: false,
+            slowness: BTreeMap::new(),
             side: 0,
             isolated: false,
             delay: Duration::ZERO,
             skew: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn conduct(&self) -> Conduct {
+        Conduct {
+            keeps_promises: !self.is_two_faced,
+            computes_truly: self.lie != Some(Lie::Corrupt) && !self.may_diverge,
         }
     }
 

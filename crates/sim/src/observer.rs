@@ -1,53 +1,187 @@
-//! Watches what honest nodes say, and panics at the first broken promise.
+//! Watches all that nodes say, and panics at the first broken promise.
+//!
+//! It counts the votes itself, so it knows of a quorum that exists even if no node has gathered it.
 
 use std::collections::BTreeMap;
+use std::iter;
+use std::time::Duration;
 
-use tess_consensus::{Ballot, Message, Step};
-use tess_protocol::{BlockHash, Header, Height, NodeId, SubnetId};
+use tess_consensus::{Ballot, Message, Step, UNFINALIZED_PAYLOADS_MAX};
+use tess_protocol::{Block, BlockHash, Header, Height, Network, NodeId, NodeIndex, NodeSet, SubnetId, Time};
 use tess_replica::PeerMessage;
 
-#[derive(Default)]
+/// Rule N4.
+const BLOCK_AHEAD_MAX: Duration = Duration::from_millis(100);
+
+/// What a node can be held to.
+#[derive(Clone, Copy)]
+pub(crate) struct Conduct {
+    pub(crate) keeps_promises: bool,
+    pub(crate) computes_truly: bool,
+}
+
 pub(crate) struct Observer {
-    headers: BTreeMap<(SubnetId, Height), Header>,
-    votes: BTreeMap<(NodeId, Height), Vec<Ballot>>,
-    proposals: BTreeMap<(NodeId, Height), BlockHash>,
+    chains: Vec<Chain>,
+    signed: BTreeMap<(NodeId, Height), Vec<Signed>>,
+    /// The furthest that any clock has been ahead.
+    skew_max: Duration,
+}
+
+#[derive(Default)]
+struct Chain {
+    quorum: usize,
+    blocks: BTreeMap<BlockHash, Block>,
+    voters: BTreeMap<Ballot, NodeSet>,
+    notarized: BTreeMap<Height, Vec<BlockHash>>,
+    finalized: BTreeMap<Height, BlockHash>,
+    headers: BTreeMap<Height, Header>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Signed {
+    ballot: Ballot,
+    is_own_block: bool,
+    /// The node has lost its disk since, and no peer has handed this back.
+    is_forgotten: bool,
 }
 
 impl Observer {
-    pub(crate) fn sent(&mut self, from: NodeId, message: &PeerMessage) {
-        match message {
-            PeerMessage::HeaderShare(share) => {
-                let first = self.headers.entry((from.subnet, share.header.height)).or_insert(share.header);
-                assert_eq!(
-                    *first, share.header,
-                    "node {from} executed something else than another honest node"
-                );
-            }
-            PeerMessage::Consensus(Message::Vote(vote)) => self.voted(from, vote.ballot),
+    pub(crate) fn new(network: &Network) -> Self {
+        let chains =
+            network.subnets.iter().map(|subnet| Chain { quorum: subnet.quorum(), ..Chain::default() });
+        Self { chains: chains.collect(), signed: BTreeMap::new(), skew_max: Duration::ZERO }
+    }
+
+    pub(crate) fn allow_skew(&mut self, skew: Duration) {
+        self.skew_max = self.skew_max.max(skew);
+    }
+
+    pub(crate) fn notarized(&self, subnet: SubnetId) -> Height {
+        last_height(&self.chains[usize::from(subnet.0)].notarized)
+    }
+
+    pub(crate) fn finalized(&self, subnet: SubnetId) -> Height {
+        last_height(&self.chains[usize::from(subnet.0)].finalized)
+    }
+
+    pub(crate) fn sent(&mut self, now: Time, from: NodeId, conduct: Conduct, message: &PeerMessage) {
+        let chain = &mut self.chains[usize::from(from.subnet.0)];
+        let (ballot, is_own_block) = match message {
+            PeerMessage::HeaderShare(share) if conduct.computes_truly => return self.executed(share.header),
+            PeerMessage::Consensus(Message::Vote(vote)) => (vote.ballot, false),
             PeerMessage::Consensus(Message::Proposal(proposal)) if proposal.block.maker == from.index => {
                 let ballot = proposal.vote().ballot;
-                let first = self.proposals.entry((from, ballot.height)).or_insert(ballot.block);
-                assert_eq!(*first, ballot.block, "node {from} made two blocks at height {}", ballot.height);
-                self.voted(from, ballot);
+                chain.blocks.insert(ballot.block, proposal.block.clone());
+                (ballot, true)
             }
-            _ => {}
-        }
-    }
-
-    fn voted(&mut self, voter: NodeId, ballot: Ballot) {
-        let earlier = self.votes.entry((voter, ballot.height)).or_default();
-        let conflicts = |other: &Ballot| {
-            other.block != ballot.block && [other.step, ballot.step].contains(&Step::Finalize)
+            _ => return,
         };
-        assert!(!earlier.iter().any(conflicts), "node {voter} signed {ballot:?} after {earlier:?}");
-        if !earlier.contains(&ballot) {
-            earlier.push(ballot);
+        chain.count(from.index, ballot, now + self.skew_max + BLOCK_AHEAD_MAX);
+        if conduct.keeps_promises {
+            self.hold_to_promises(from, Signed { ballot, is_own_block, is_forgotten: false });
         }
     }
 
-    /// A node that has lost its disk cannot be held to votes that no reachable peer saw.
-    pub(crate) fn excuse(&mut self, node: NodeId) {
-        self.votes.retain(|(voter, _), _| *voter != node);
-        self.proposals.retain(|(maker, _), _| *maker != node);
+    /// A header that an honest node has signed, or that a client has seen certified.
+    pub(crate) fn executed(&mut self, header: Header) {
+        let (chain, Header { subnet, height, .. }) = (&mut self.chains[usize::from(header.subnet.0)], header);
+        let first = *chain.headers.entry(height).or_insert(header);
+        assert_eq!(first, header, "agreement: subnet {subnet} has two headers at height {height}");
+        // A node that is alone shows its votes to nobody.
+        let is_final = chain.quorum == 1 || chain.finalized.get(&height) == Some(&header.block);
+        assert!(is_final, "agreement: subnet {subnet} executed a block at height {height} that is not final");
     }
+
+    /// Rules F1, F2 and M2. A node that lost its disk is let off only as far as `docs/protocol.md` says: it may back
+    /// or make a rival to what it has forgotten, but it may never vote to finalize one.
+    fn hold_to_promises(&mut self, voter: NodeId, new: Signed) {
+        let earlier = self.signed.entry((voter, new.ballot.height)).or_default();
+        if earlier.iter().any(|old| old.ballot == new.ballot && old.is_own_block >= new.is_own_block) {
+            return;
+        }
+        for old in earlier.iter().filter(|old| old.ballot.block != new.ballot.block) {
+            let binds = old.ballot.step == Step::Finalize || old.is_own_block && new.is_own_block;
+            let conflicts = new.ballot.step == Step::Finalize || binds && !old.is_forgotten;
+            assert!(!conflicts, "votes: node {voter} signed {new:?} after {old:?}");
+        }
+        earlier.push(new);
+    }
+
+    pub(crate) fn forgot(&mut self, node: NodeId) {
+        let all = self.signed.range_mut((node, Height::GENESIS)..=(node, Height(u64::MAX)));
+        all.flat_map(|(_, signed)| signed).for_each(|signed| signed.is_forgotten = true);
+    }
+
+    /// Rule R3. What a peer hands back binds the node again.
+    pub(crate) fn received(&mut self, node: NodeId, message: &PeerMessage) {
+        let PeerMessage::Consensus(Message::Report(report)) = message else { return };
+        let proposals = report.your_proposals.iter().map(|proposal| (proposal.vote().ballot, true));
+        for (ballot, with_block) in proposals.chain(report.your_votes.iter().map(|vote| (vote.ballot, false)))
+        {
+            for signed in self.signed.get_mut(&(node, ballot.height)).into_iter().flatten() {
+                signed.is_forgotten &= !(signed.ballot == ballot && with_block >= signed.is_own_block);
+            }
+        }
+    }
+}
+
+impl Chain {
+    fn count(&mut self, voter: NodeIndex, ballot: Ballot, time_max: Time) {
+        let voters = self.voters.entry(ballot).or_default();
+        if !voters.insert(voter) || voters.len() != self.quorum {
+            return;
+        }
+        let unfinalized: Vec<_> =
+            self.ancestry(ballot.block).map(|(hash, block)| (block.height, hash)).collect();
+        match ballot.step {
+            Step::Notarize => {
+                self.check_block(ballot.block, time_max);
+                self.notarized.entry(ballot.height).or_default().push(ballot.block);
+                self.check_alone(ballot.height);
+            }
+            Step::Finalize => {
+                for (height, hash) in unfinalized {
+                    let other = self.finalized.insert(height, hash);
+                    assert!(other.is_none(), "agreement: two blocks are final at height {height}");
+                }
+                self.check_alone(ballot.height);
+            }
+        }
+    }
+
+    /// A block and its ancestors, down to the first that is final.
+    fn ancestry(&self, hash: BlockHash) -> impl Iterator<Item = (BlockHash, &Block)> {
+        let with_block = |hash| Some((hash, self.blocks.get(&hash)?));
+        iter::successors(with_block(hash), move |(_, block)| with_block(block.parent))
+            .take_while(|(hash, block)| self.finalized.get(&block.height) != Some(hash))
+    }
+
+    /// Rules N1, N4 and M3, of which some honest voter has made sure.
+    fn check_block(&self, hash: BlockHash, time_max: Time) {
+        let Some(Block { height, parent, time, .. }) = self.blocks.get(&hash) else { return };
+        let follows = self.blocks.get(parent).is_none_or(|parent| parent.time < *time);
+        assert!(follows && *time <= time_max, "time: a block at height {height} is dated {time:?}");
+        let finalized = last_height(&self.finalized);
+        let payloads =
+            self.ancestry(hash).filter(|(_, block)| block.height > finalized && !block.payload.is_empty());
+        assert!(
+            payloads.count() <= UNFINALIZED_PAYLOADS_MAX,
+            "bounds: too many payloads up to height {height}"
+        );
+    }
+
+    /// A block with a finalization of its own has no notarized rival.
+    fn check_alone(&self, height: Height) {
+        let Some(block) = self.finalized.get(&height) else { return };
+        let voters = self.voters.get(&Ballot::finalize(height, *block)).map_or(0, |voters| voters.len());
+        let has_rival = self.notarized.get(&height).is_some_and(|all| all.iter().any(|other| other != block));
+        assert!(
+            voters < self.quorum || !has_rival,
+            "agreement: the final block at height {height} has a notarized rival"
+        );
+    }
+}
+
+fn last_height<T>(by_height: &BTreeMap<Height, T>) -> Height {
+    by_height.last_key_value().map_or(Height::GENESIS, |(height, _)| *height)
 }

@@ -27,7 +27,7 @@ static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
 pub struct Ticket<T>(Arc<OnceLock<Result<T, Error>>>);
 
 impl<T: Send + Sync + 'static> Ticket<T> {
-    fn new() -> (Self, Done<T>) {
+    pub(crate) fn new() -> (Self, Done<T>) {
         let answer = Arc::new(OnceLock::new());
         (Self(answer.clone()), Box::new(move |result| _ = answer.set(result)))
     }
@@ -119,7 +119,7 @@ impl Sim {
         self.run_until(PATIENCE * 2, |_| ticket.answer().is_some());
         match ticket.answer() {
             Some(Ok(answer)) => answer.clone(),
-            Some(Err(error)) => panic!("{error}\n{}", self.describe()),
+            Some(Err(error)) => panic!("progress: {error}\n{}", self.describe()),
             None => panic!("the client neither got an answer nor gave up"),
         }
     }
@@ -141,7 +141,7 @@ impl Sim {
         (0..self.nodes.len()).filter_map(|number| self.status(number)).map(line).collect()
     }
 
-    fn submit(&mut self, subnet: SubnetId, job: Job) {
+    pub(crate) fn submit(&mut self, subnet: SubnetId, job: Job) {
         self.dispatchers[usize::from(subnet.0)].submit(self.now, job, self.now + PATIENCE);
     }
 }

@@ -1,59 +1,26 @@
 //! The clock, the network, and the loop that runs everything on them.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use tess_client::dispatch::Dispatcher;
 use tess_client::{Client, Policy, Verifier};
-use tess_crypto::SecretKey;
+use tess_crypto::{Hash, SecretKey};
 use tess_liar::Liar;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, decode, encode};
-use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane, Timing};
+use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane, Rigging};
 
+use crate::Setup;
 use crate::node::{Node, Process, Queue};
 use crate::observer::Observer;
 
 /// Some time in 2027.
 const EPOCH: Time = Time(1_800_000_000_000_000);
-
-#[derive(Clone, Debug)]
-pub struct Setup {
-    pub seed: u64,
-    pub subnets: u16,
-    pub nodes: u8,
-    pub timing: Timing,
-    pub memory_budget_bytes: usize,
-    pub weather: Weather,
-}
-
-/// How the network and the workers behave while nothing is broken on purpose.
-#[derive(Clone, Debug)]
-pub struct Weather {
-    pub latency_us: RangeInclusive<u64>,
-    pub work_us: RangeInclusive<u64>,
-    pub loss_per_mille: u32,
-    /// Whether a link's messages may overtake each other.
-    pub reorders: bool,
-}
-
-impl Default for Setup {
-    fn default() -> Self {
-        let weather =
-            Weather { latency_us: 14_000..=16_000, work_us: 200..=3_000, loss_per_mille: 0, reorders: false };
-        Self {
-            seed: 0,
-            subnets: 1,
-            nodes: 13,
-            timing: Timing::default(),
-            memory_budget_bytes: 64 << 20,
-            weather,
-        }
-    }
-}
+/// A replica may ask to be polled again at once, but not this often in a row with nothing coming in.
+const SPINS_MAX: u32 = 3;
 
 pub struct Sim {
     pub(crate) setup: Setup,
@@ -67,6 +34,8 @@ pub struct Sim {
     /// By time, then by order of scheduling.
     agenda: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
+    /// Of every message between nodes, and when it was sent.
+    pub(crate) digest: Hash,
     /// When the last message on each link arrives. The client is `None`.
     links: BTreeMap<(Option<usize>, Option<usize>), Time>,
 }
@@ -88,6 +57,7 @@ impl Sim {
     pub fn new(setup: Setup) -> Self {
         // With the same keys in every run, each beacon is paid for once.
         tess_crypto::memo::enable();
+        tess_crypto::stand_in::set(!setup.real_signatures);
         let operator = SecretKey::from_seed([1; 32]);
         let (network, identities) =
             Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
@@ -101,7 +71,8 @@ impl Sim {
             nodes: identities.into_iter().map(Node::new).collect(),
             operator: Client::newcomer(operator),
             dispatchers: network.subnet_ids().filter_map(dispatcher).collect(),
-            observer: Observer::default(),
+            observer: Observer::new(&network),
+            digest: Hash::default(),
             agenda: BTreeMap::new(),
             scheduled: 0,
             links: BTreeMap::new(),
@@ -114,6 +85,11 @@ impl Sim {
 
     pub fn now(&self) -> Time {
         self.now
+    }
+
+    /// Since the simulation began.
+    pub fn elapsed(&self) -> Duration {
+        self.now.since(EPOCH)
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -150,6 +126,7 @@ impl Sim {
     }
 
     pub(crate) fn boot(&mut self, number: usize) {
+        let _span = self.span(number).entered();
         let node = &mut self.nodes[number];
         let config = Config {
             network: self.network.clone(),
@@ -157,36 +134,48 @@ impl Sim {
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
             timing: self.setup.timing,
+            rigging: Rigging { miscomputes_from: node.miscomputes_from.take(), ..self.setup.rigging },
         };
+        node.disk.repair();
+        node.disk_fails = false;
         let opened = tess_replica::open(config, Arc::new(node.disk.clone()), self.now + node.skew);
         let (replica, workers) =
-            opened.unwrap_or_else(|error| panic!("node {number} would not start: {error}"));
+            opened.unwrap_or_else(|error| panic!("restart: node {number} would not start: {error}"));
         let mut core = Liar::new(replica, &self.network, node.identity.clone());
         core.lie(node.lie);
 
         let lanes =
             workers.into_iter().map(|(lane, worker)| (lane, Queue { worker, jobs: Vec::new() })).collect();
         let life = ConnectionId(self.scheduled);
-        node.process = Some(Process { life, core, lanes, wake_at: Time::NEVER, frozen: None });
+        node.process = Some(Process { life, core, lanes, wake_at: Time::NEVER, spins: 0, frozen: None });
         let id = node.identity.node;
-        self.dispatchers[usize::from(id.subnet.0)].connected(id.index);
+        if self.number(id) == number {
+            self.dispatchers[usize::from(id.subnet.0)].connected(id.index);
+        }
         self.schedule_for(number, self.now, Happening::Wake);
     }
 
+    fn span(&self, node: usize) -> tracing::Span {
+        tracing::error_span!("at", time = ?self.elapsed(), node)
+    }
+
     pub(crate) fn happen(&mut self, number: usize, life: ConnectionId, happening: Happening) {
-        let now = self.now + self.nodes[number].skew;
-        let Some(process) = self.nodes[number].process.as_mut().filter(|process| process.life == life) else {
-            return;
-        };
+        let _span = self.span(number).entered();
+        let node = &mut self.nodes[number];
+        let now = self.now + node.skew;
+        let Some(process) = node.process.as_mut().filter(|process| process.life == life) else { return };
         if let Some(frozen) = &mut process.frozen {
             return frozen.push(happening);
         }
+        let spins = std::mem::take(&mut process.spins);
         match happening {
             Happening::Peer(from, bytes) => {
-                process.core.handle(
-                    now,
-                    Input::Peer(from, decode(&bytes).expect("a node decodes what another encodes")),
-                );
+                let message = decode(&bytes).expect("a node decodes what another encodes");
+                // With nothing waiting for the log, every vote that it has signed so far has been seen.
+                if process.lanes[&Lane::Log].jobs.is_empty() {
+                    self.observer.received(node.identity.node, &message);
+                }
+                process.core.handle(now, Input::Peer(from, message));
             }
             Happening::Requests(requests) => process.core.handle(now, Input::Requests(life, requests)),
             // Work is done at the last moment, so that a crash before then loses it.
@@ -197,7 +186,7 @@ impl Sim {
                 }
             }
             Happening::Wake if self.now < process.wake_at && process.wake_at != Time::NEVER => return,
-            Happening::Wake => process.wake_at = Time::NEVER,
+            Happening::Wake => (process.wake_at, process.spins) = (Time::NEVER, spins),
         }
         let effects = process.core.poll(now);
         self.set_alarm(number);
@@ -207,7 +196,9 @@ impl Sim {
     fn set_alarm(&mut self, number: usize) {
         let node = &mut self.nodes[number];
         let Some(process) = &mut node.process else { return };
-        let wake_at = (process.core.deadline() - node.skew).max(self.now + Duration::from_micros(100));
+        let wake_at = (process.core.deadline() - node.skew).max(self.now);
+        process.spins = if wake_at == self.now { process.spins + 1 } else { 0 };
+        assert!(process.spins <= SPINS_MAX, "rest: node {number} keeps naming a deadline that has passed");
         if wake_at < process.wake_at {
             process.wake_at = wake_at;
             self.schedule_for(number, wake_at, Happening::Wake);
@@ -215,19 +206,19 @@ impl Sim {
     }
 
     fn perform(&mut self, number: usize, effect: Effect) {
-        let id = self.nodes[number].identity.node;
-        let Some(process) = &mut self.nodes[number].process else { return };
+        let node = &mut self.nodes[number];
+        let (id, conduct) = (node.identity.node, node.conduct());
+        let Some(process) = &mut node.process else { return };
         match effect {
             Effect::Send { subnet, to, message } => {
-                if !self.nodes[number].has_lied {
-                    self.observer.sent(id, &message);
-                }
+                tracing::trace!("to {to:?} of {subnet}: {:.400}", format!("{message:?}"));
+                self.observer.sent(self.now, id, conduct, &message);
                 let bytes = Arc::new(encode(&message));
-                for peer in to.iter().map(|index| self.number(NodeId { subnet, index })).collect::<Vec<_>>() {
-                    let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
-                    if !is_lost && self.nodes[number].reaches(&self.nodes[peer]) {
-                        let arrival = self.arrival(Some(number), Some(peer));
-                        self.schedule_for(peer, arrival, Happening::Peer(id, bytes.clone()));
+                self.digest = Hash::of(&encode(&(self.digest, self.now, Hash::of(&bytes))));
+                for index in to.iter() {
+                    let peer = self.number(NodeId { subnet, index });
+                    for peer in [Some(peer), self.nodes[peer].twin].into_iter().flatten() {
+                        self.transmit(number, peer, &bytes);
                     }
                 }
             }
@@ -240,11 +231,25 @@ impl Sim {
                 let jobs = &mut process.lanes.get_mut(&lane).expect("every lane has a worker").jobs;
                 jobs.push(job);
                 if jobs.len() == 1 {
-                    let takes = Duration::from_micros(self.rng.u64(self.setup.weather.work_us.clone()));
+                    let usual = Duration::from_micros(self.rng.u64(self.setup.weather.work_us.clone()));
+                    let takes = usual + node.slowness.get(&lane).copied().unwrap_or_default();
                     self.schedule_for(number, self.now + takes, Happening::Worked(lane));
                 }
             }
-            Effect::Halt(_) => self.kill([number]),
+            Effect::Halt(why) => {
+                assert!(node.disk_fails, "restart: node {number} stopped on a healthy disk: {why}");
+                tracing::info!("halts: {why}");
+                // The power may go too, which is how a crash gets into the middle of a worker's job.
+                if self.rng.bool() { self.power_off([number]) } else { self.kill([number]) }
+            }
+        }
+    }
+
+    fn transmit(&mut self, from: usize, to: usize, bytes: &Arc<Vec<u8>>) {
+        let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
+        if !is_lost && self.nodes[from].reaches(&self.nodes[to]) {
+            let arrival = self.arrival(Some(from), Some(to));
+            self.schedule_for(to, arrival, Happening::Peer(self.nodes[from].identity.node, bytes.clone()));
         }
     }
 

@@ -4,7 +4,7 @@ use super::curve::Point;
 use super::group::check_size;
 use super::lagrange::interpolate;
 use super::{Error, Group, GroupKey, MEMBERS_MAX, Share, Signature, Verifier, verifier};
-use crate::memo;
+use crate::{memo, stand_in};
 
 /// How many good shares, each checked alone, restore trust in a member that sent a bad one. A liar
 /// can force the slow path once in this many rounds, and a repaired node does not cost for ever.
@@ -124,6 +124,13 @@ impl Combiner {
     }
 
     fn signature_from(&self, message: &[u8], chosen: &[Held]) -> Option<Signature> {
+        if let Some(signature) = stand_in::signature(&self.verifier.key().0, &[], message) {
+            let expected = |held: &Held| stand_in::signature(&self.members[held.member].key.0, &[], message);
+            return chosen
+                .iter()
+                .all(|held| expected(held) == Some(held.share.0))
+                .then_some(Signature(signature));
+        }
         let compute = || {
             let values =
                 chosen.iter().map(|held| Some((held.member as u128 + 1, Point::decompress(&held.share.0)?)));

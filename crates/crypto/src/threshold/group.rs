@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 use super::curve::{Point, Scalar};
 use super::{Error, GroupKey, MEMBERS_MAX, Share, verifier};
 use crate::hash::hash_parts;
-use crate::memo;
+use crate::{memo, stand_in};
 
 /// What everyone may know about a group. Member `i` holds the secret polynomial's value at `i + 1`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,11 @@ impl SecretShare {
     }
 
     pub fn sign(&self, message: &[u8]) -> Share {
+        if stand_in::is_on()
+            && let Some(share) = stand_in::signature(&self.public().0, &[], message)
+        {
+            return Share(share);
+        }
         memo::remember("bls sign", &[&*self.bytes(), message], || {
             let share = Share(hash_to_curve(message).times(*self.0).compress());
             if memo::is_enabled() {

@@ -8,7 +8,7 @@ use super::curve::{Lines, Point, pairings_cancel};
 use super::group::hash_to_curve;
 use super::{Error, GroupKey, Signature};
 use crate::hash::hash_parts;
-use crate::memo;
+use crate::{memo, stand_in};
 
 pub(super) const VERIFY: &str = "bls verify";
 
@@ -31,6 +31,9 @@ impl Verifier {
 
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        if let Some(expected) = stand_in::signature(&self.key.0, &[], message) {
+            return signature.0 == expected;
+        }
         memo::remember(VERIFY, &[&self.key.0, message, &signature.0], || {
             point_of(signature).is_some_and(|signature| {
                 pairings_cancel([against_generator(signature), (hash_to_curve(message), &*self.lines)])

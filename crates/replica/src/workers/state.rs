@@ -33,6 +33,7 @@ pub(crate) struct StateWorker {
     /// From a failed check until the replica has answered it with a reset.
     damaged: bool,
     reports: Vec<Report>,
+    miscomputes_from: Option<Height>,
 }
 
 impl Worker for StateWorker {
@@ -68,7 +69,11 @@ impl StateWorker {
             adopted: 0,
             damaged: false,
             reports: Vec::new(),
+            miscomputes_from: config.rigging.miscomputes_from,
         };
+        if config.rigging.repeats_slices {
+            worker.executor.stop_deduplicating();
+        }
         let certificate = checkpoint.and_then(|checkpoint| decode(&checkpoint.note).ok());
         let restored = worker.adopt(certificate).or_else(|error| {
             tracing::warn!("the checkpoint is damaged ({error}); the state will be fetched from peers");
@@ -131,6 +136,9 @@ impl StateWorker {
     }
 
     fn execute(&mut self, finalized: &FinalizedBlock) -> Result<(), Error> {
+        if self.miscomputes_from.take_if(|height| *height <= finalized.block.height).is_some() {
+            self.state.put(b"a flipped bit", &[1]);
+        }
         let executed = Box::new(self.executor.execute(&mut self.state, finalized)?);
         let block = &finalized.block;
         let (height, time) = (block.height, block.time);

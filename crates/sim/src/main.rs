@@ -1,0 +1,82 @@
+//! What `cargo xtask sim` runs.
+
+use std::ops::ControlFlow;
+use std::process::ExitCode;
+use std::thread::available_parallelism;
+use std::time::{Duration, Instant};
+
+use clap::{Parser, ValueEnum};
+use tess_sim::{Control, Finding, Passed, search};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs real replicas through the faults that each seed draws, and checks every promise.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask sim")]
+struct Options {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 100)]
+    seeds: u64,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// How many to run at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<std::num::NonZeroUsize>,
+    /// Log as it runs: `info` shows faults and catch-ups, `trace` every message
+    #[arg(long, value_name = "LEVEL")]
+    trace: Option<tracing::Level>,
+    /// Break a rule on purpose, to see that some seeds then fail
+    #[arg(long)]
+    control: Option<Control>,
+}
+
+fn main() -> ExitCode {
+    let Options { seeds, first_seed, jobs, trace, control } = Options::parse();
+    match trace {
+        Some(level) => {
+            tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).init()
+        }
+        // A finding is shown once, with its seed. A replay shows where in the code it came from.
+        None => std::panic::set_hook(Box::new(|_| {})),
+    }
+    let threads = jobs.or(available_parallelism().ok()).map_or(1, usize::from);
+    let control_option = control.and_then(|control| control.to_possible_value());
+    let control_option =
+        control_option.map_or(String::new(), |name| format!(" --control {}", name.get_name()));
+
+    let (start, mut passed, mut failed) = (Instant::now(), Vec::new(), 0);
+    search(first_seed..first_seed.saturating_add(seeds), control, threads, |(seed, result)| {
+        match result {
+            Ok(trial) => passed.push((seed, trial)),
+            Err(Finding { message, .. }) => {
+                failed += 1;
+                println!("seed {seed} failed. {message:.3000}");
+                println!(
+                    "replay: cargo xtask sim --seeds 1 --first-seed {seed}{control_option} --trace info\n"
+                );
+            }
+        }
+        ControlFlow::Continue(())
+    });
+
+    let simulated: Duration = passed.iter().map(|(_, trial)| trial.simulated).sum();
+    let calls: usize = passed.iter().map(|(_, trial)| trial.calls).sum();
+    println!(
+        "{} passed and {failed} failed in {:.0?} on {threads} threads: {calls} calls in {simulated:.0?} of simulated time",
+        passed.len(),
+        start.elapsed()
+    );
+    show_spread("finalizing again", &passed, |trial| trial.resumed_in);
+    show_spread("all serving and answered", &passed, |trial| trial.recovered_in);
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn show_spread(what: &str, passed: &[(u64, Passed)], wait: impl Fn(&Passed) -> Duration) {
+    let mut waits: Vec<_> = passed.iter().map(|(seed, trial)| (wait(trial), *seed)).collect();
+    waits.sort();
+    if let Some((worst, seed)) = waits.last() {
+        let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100].0);
+        println!("from healing to {what}: p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?} (seed {seed})");
+    }
+}

@@ -1,0 +1,268 @@
+//! Breaks things at random, within what the promises allow.
+//!
+//! Any number of nodes may be stopped, slowed or cut off. At most f of a subnet are *tainted* at once: lying,
+//! twinned, miscomputing, or back from an old disk and not yet past the rounds that they may have forgotten.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tess_protocol::api::Phase;
+use tess_protocol::{Height, SubnetId};
+
+use crate::setup::pick;
+use crate::{Lane, Lie, Sim, Weather};
+
+/// A clock that is further ahead is set right when its node is healed.
+const SKEW_TOLERATED: Duration = Duration::from_millis(90);
+const SKEW_MAX: Duration = Duration::from_secs(6);
+/// Nodes take votes for this many rounds ahead, so a key may have signed that far.
+const ROUNDS_AHEAD: u64 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    PowerCut,
+    Pause,
+    FullDisk,
+    Partition,
+    Isolate,
+    Delay,
+    Slow,
+    Skew,
+    Weather,
+    SaveDisk,
+    Wipe,
+    Rewind,
+    Damage,
+    Miscompute,
+    Lie,
+    Twin,
+}
+
+const FAULTS: [Fault; 17] = {
+    use Fault::*;
+    [
+        Kill, PowerCut, Pause, FullDisk, Partition, Isolate, Delay, Slow, Skew, Weather, SaveDisk, Wipe,
+        Rewind, Damage, Miscompute, Lie, Twin,
+    ]
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Taint {
+    /// Until it is healed.
+    Active,
+    /// Until it serves again, above this height.
+    Fading(Height),
+    /// Damage may lie unread on a disk for any time.
+    Lasting,
+}
+
+pub(crate) struct Nemesis {
+    rng: Rng,
+    /// Each trial has only some kinds of fault, since a bug that needs one kind often is hidden by the others.
+    kinds: Vec<Fault>,
+    gap_ms_max: u64,
+    /// How long faults last, at most.
+    span_ms_max: u64,
+    strikes_at: Duration,
+    repairs: Vec<(Duration, Fault, Vec<usize>)>,
+    tainted: BTreeMap<usize, Taint>,
+}
+
+impl Nemesis {
+    pub(crate) fn new(mut rng: Rng, sim: &mut Sim) -> Self {
+        let share = pick(&mut rng, &[0.15, 0.3, 0.5, 1.0]);
+        let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rng.f64() < share).collect();
+        kinds.push(pick(&mut rng, &FAULTS));
+        let (gap_ms_max, span_ms_max) =
+            (pick(&mut rng, &[400, 2_000, 6_000]), pick(&mut rng, &[500, 4_000, 25_000]));
+        tracing::info!(?kinds, gap_ms_max, span_ms_max);
+
+        sim.setup.weather = Weather::draw(&mut rng);
+        for node in 0..sim.nodes.len() {
+            sim.skew([node], SKEW_TOLERATED.mul_f64(rng.f64()));
+        }
+        sim.save_disk(0..sim.nodes.len());
+        let (repairs, tainted) = Default::default();
+        Self { rng, kinds, gap_ms_max, span_ms_max, strikes_at: sim.elapsed(), repairs, tainted }
+    }
+
+    pub(crate) fn act(&mut self, sim: &mut Sim) {
+        let now = sim.elapsed();
+        let due: Vec<_> = self.repairs.extract_if(.., |(at, ..)| *at <= now).collect();
+        for (_, fault, nodes) in due {
+            tracing::info!(?now, ?nodes, "{fault:?} ends");
+            nodes.into_iter().for_each(|node| self.repair(sim, fault, node));
+        }
+        if now >= self.strikes_at {
+            self.forgive(sim);
+            let fault = pick(&mut self.rng, &self.kinds);
+            let nodes = self.victims(sim, fault);
+            tracing::info!(?now, ?nodes, "{fault:?}");
+            self.strike(sim, fault, nodes.clone());
+            let ends = now + self.millis(self.span_ms_max);
+            self.repairs.push((ends, fault, nodes));
+            self.strikes_at = now + self.millis(self.gap_ms_max);
+        }
+    }
+
+    /// Calms the weather and heals a quorum of each subnet, or now and then all of it. The others stay as they are,
+    /// or stop. Returns the healed.
+    pub(crate) fn relent(mut self, sim: &mut Sim) -> Vec<usize> {
+        sim.setup.weather = Weather::default();
+        let mut healed = Vec::new();
+        for subnet in 0..sim.setup.subnets {
+            let mut nodes: Vec<_> = members(sim, subnet).collect();
+            self.rng.shuffle(&mut nodes);
+            let left = nodes.split_off(nodes.len() - if self.rng.u8(0..5) == 0 { 0 } else { faults(sim) });
+            let stopped: Vec<_> = left.iter().copied().filter(|_| self.rng.bool()).collect();
+            tracing::info!(now = ?sim.elapsed(), healed = ?nodes, ?left, ?stopped, "relenting");
+            sim.kill(stopped);
+            healed.extend(nodes);
+        }
+        for &node in &healed {
+            sim.kill(sim.nodes[node].twin);
+            sim.heal([node]);
+            sim.resume([node]);
+            if sim.nodes[node].skew > SKEW_TOLERATED || sim.nodes[node].disk_fails {
+                sim.kill([node]);
+                sim.nodes[node].skew = Duration::ZERO;
+            }
+            sim.start([node]);
+        }
+        healed
+    }
+
+    fn victims(&mut self, sim: &Sim, fault: Fault) -> Vec<usize> {
+        let mut nodes: Vec<_> = members(sim, self.rng.u16(..sim.setup.subnets)).collect();
+        self.rng.shuffle(&mut nodes);
+        let (all, faults) = (nodes.len(), faults(sim));
+        if !matches!(
+            fault,
+            Fault::Wipe | Fault::Rewind | Fault::Damage | Fault::Miscompute | Fault::Lie | Fault::Twin
+        ) {
+            let any = self.rng.usize(1..=all);
+            nodes.truncate(pick(&mut self.rng, &[1, 1, faults.max(1), faults.max(1), any, all]));
+            return nodes;
+        }
+        let mut room = faults - nodes.iter().filter(|node| self.tainted.contains_key(node)).count();
+        nodes.retain(|node| {
+            self.tainted.contains_key(node) || room.checked_sub(1).inspect(|left| room = *left).is_some()
+        });
+        nodes.truncate(pick(&mut self.rng, &[1, faults]));
+        nodes
+    }
+
+    fn strike(&mut self, sim: &mut Sim, fault: Fault, nodes: Vec<usize>) {
+        let victims = nodes.iter().copied();
+        match fault {
+            Fault::Kill => sim.kill(victims),
+            Fault::PowerCut => sim.power_off(victims),
+            Fault::Pause => sim.pause(victims),
+            Fault::FullDisk => victims.for_each(|node| sim.fill_disk([node], self.rng.u64(0..40))),
+            Fault::Partition => {
+                // Twins do most harm when each has its own audience.
+                let twins = sim.nodes.iter().filter_map(|node| node.twin).filter(|_| self.rng.bool());
+                sim.partition(victims.chain(twins).collect::<Vec<_>>());
+            }
+            Fault::Isolate => sim.isolate(victims),
+            Fault::Delay => sim.delay(victims, self.millis(800)),
+            Fault::Slow => {
+                match pick(&mut self.rng, &[Lane::Log, Lane::Verifier, Lane::State, Lane::Checkpoint]) {
+                    Lane::Checkpoint => sim.slow(victims, Lane::Checkpoint, self.millis(5_000)),
+                    lane => sim.slow(victims, lane, self.millis(1_000)),
+                }
+            }
+            Fault::Skew => {
+                for node in victims {
+                    sim.skew([node], self.millis(2_000).min(SKEW_MAX.saturating_sub(sim.nodes[node].skew)));
+                }
+            }
+            Fault::Weather => sim.setup.weather = Weather::draw(&mut self.rng),
+            Fault::SaveDisk => sim.save_disk(victims),
+            Fault::Wipe => sim.wipe(self.taint(sim, &nodes, None)),
+            Fault::Rewind => sim.rewind(self.taint(sim, &nodes, None)),
+            Fault::Damage => sim.damage(self.taint(sim, &nodes, Some(Taint::Lasting))),
+            Fault::Miscompute => sim.miscompute(self.taint(sim, &nodes, None)),
+            Fault::Lie => {
+                for node in self.taint(sim, &nodes, Some(Taint::Active)) {
+                    sim.lie([node], pick(&mut self.rng, &[Lie::Equivocate, Lie::Mute, Lie::Corrupt]));
+                }
+            }
+            Fault::Twin => {
+                self.taint(sim, &nodes, Some(Taint::Active)).into_iter().for_each(|node| _ = sim.twin(node))
+            }
+        }
+    }
+
+    fn repair(&mut self, sim: &mut Sim, fault: Fault, node: usize) {
+        match fault {
+            Fault::Kill | Fault::PowerCut | Fault::FullDisk => sim.start([node]),
+            Fault::Pause => sim.resume([node]),
+            Fault::Partition => {
+                [Some(node), sim.nodes[node].twin]
+                    .into_iter()
+                    .flatten()
+                    .for_each(|node| sim.nodes[node].side = 0);
+            }
+            Fault::Isolate => sim.nodes[node].isolated = false,
+            Fault::Delay => sim.delay([node], Duration::ZERO),
+            Fault::Slow => sim.nodes[node].slowness.clear(),
+            // Half of them go on to the end.
+            Fault::Lie | Fault::Twin if self.rng.bool() => {
+                sim.kill(sim.nodes[node].twin);
+                sim.heal([node]);
+                self.tainted.entry(node).and_modify(|taint| {
+                    if *taint == Taint::Active {
+                        *taint = fading(sim, node);
+                    }
+                });
+            }
+            _ => {}
+        }
+    }
+
+    /// `None` is a taint that starts to fade at once.
+    fn taint(&mut self, sim: &Sim, nodes: &[usize], taint: Option<Taint>) -> Vec<usize> {
+        for &node in nodes {
+            let taint = match self.tainted.get(&node) {
+                Some(Taint::Lasting) => Taint::Lasting,
+                Some(Taint::Active) => taint.unwrap_or(Taint::Active),
+                _ => taint.unwrap_or(fading(sim, node)),
+            };
+            self.tainted.insert(node, taint);
+        }
+        nodes.to_vec()
+    }
+
+    fn forgive(&mut self, sim: &mut Sim) {
+        self.tainted.retain(|node, taint| {
+            let Taint::Fading(height) = *taint else { return true };
+            let is_back = sim.status(*node).is_some_and(|status| {
+                status.phase == Phase::Serving
+                    && status.certificate.is_some_and(|certificate| certificate.header.height > height)
+            });
+            sim.nodes[*node].may_diverge &= !is_back;
+            !is_back
+        });
+    }
+
+    fn millis(&mut self, max: u64) -> Duration {
+        Duration::from_millis(self.rng.u64(0..=max))
+    }
+}
+
+fn fading(sim: &Sim, node: usize) -> Taint {
+    Taint::Fading(sim.observer.notarized(sim.nodes[node].identity.node.subnet).plus(ROUNDS_AHEAD))
+}
+
+pub(crate) fn members(sim: &Sim, subnet: u16) -> Range<usize> {
+    let size = usize::from(sim.setup.nodes);
+    usize::from(subnet) * size..usize::from(subnet + 1) * size
+}
+
+pub(crate) fn faults(sim: &Sim) -> usize {
+    sim.network.subnet(SubnetId(0)).map_or(0, |subnet| subnet.faults())
+}

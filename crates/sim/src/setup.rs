@@ -1,0 +1,92 @@
+//! What a simulation is like before anything is broken on purpose.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tess_replica::{Rigging, Timing};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub subnets: u16,
+    pub nodes: u8,
+    pub timing: Timing,
+    pub memory_budget_bytes: usize,
+    pub rigging: Rigging,
+    /// If not, [`tess_crypto::stand_in`] signs.
+    pub real_signatures: bool,
+    pub weather: Weather,
+}
+
+/// How the network and the workers behave.
+#[derive(Clone, Debug)]
+pub struct Weather {
+    pub latency_us: RangeInclusive<u64>,
+    pub work_us: RangeInclusive<u64>,
+    pub loss_per_mille: u32,
+    /// Whether a link's messages may overtake each other.
+    pub reorders: bool,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            subnets: 1,
+            nodes: 13,
+            timing: Timing::default(),
+            memory_budget_bytes: 64 << 20,
+            rigging: Rigging::default(),
+            real_signatures: true,
+            weather: Weather::default(),
+        }
+    }
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        Self { latency_us: 14_000..=16_000, work_us: 200..=3_000, loss_per_mille: 0, reorders: false }
+    }
+}
+
+impl Setup {
+    pub(crate) fn draw(rng: &mut Rng) -> Self {
+        let (subnets, nodes) = match rng.u8(0..100) {
+            0..2 => (rng.u16(1..=2), 1),
+            2..62 => (rng.u16(1..=3), 4),
+            62..92 => (pick(rng, &[1, 1, 1, 2, 2, 3]), 7),
+            _ => (pick(rng, &[1, 1, 1, 2]), 13),
+        };
+        let busy_pace = Duration::from_millis(pick(rng, &[40, 120, 120, 120, 300]));
+        let log_segment_bytes = pick(rng, &[None, Some(2 << 10), Some(32 << 10)]);
+        Self {
+            seed: rng.u64(..),
+            subnets,
+            nodes,
+            timing: Timing { busy_pace, ..Timing::default() },
+            memory_budget_bytes: pick(rng, &[0, 64 << 10, 1 << 20, 64 << 20]),
+            rigging: Rigging { log_segment_bytes, ..Rigging::default() },
+            real_signatures: rng.u8(0..32) == 0,
+            weather: Weather::default(),
+        }
+    }
+}
+
+impl Weather {
+    pub(crate) fn draw(rng: &mut Rng) -> Self {
+        Self {
+            latency_us: pick(
+                rng,
+                &[100..=2_000, 14_000..=16_000, 14_000..=16_000, 1_000..=80_000, 5_000..=400_000],
+            ),
+            work_us: pick(rng, &[10..=100, 200..=3_000, 200..=3_000, 100..=60_000]),
+            loss_per_mille: pick(rng, &[0, 0, 0, 10, 100, 300]),
+            reorders: rng.bool(),
+        }
+    }
+}
+
+pub(crate) fn pick<T: Clone>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())].clone()
+}
