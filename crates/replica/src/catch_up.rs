@@ -90,6 +90,9 @@ impl CatchUp {
         }
         self.ask_at = now + ASK_PACE;
         out.broadcast(PeerMessage::FetchSnapshots);
+        if let Some(height) = ledger.gap_below().filter(|_| !self.is_syncing()) {
+            out.broadcast(PeerMessage::FetchBlocks(height));
+        }
 
         let stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= STALL);
         let target = match self.mode {
@@ -107,6 +110,9 @@ impl CatchUp {
             self.mode = Mode::Fetching(certificate);
             let (attempt, peers) = (self.attempt, self.holders(&certificate));
             out.state(StateTask::Download { now, attempt, certificate, peers });
+        } else if self.mode == Mode::Needy && self.peers_without_offers() > certifier.faults() {
+            // An honest peer has no certified state, so it has forgotten no block either.
+            out.state(StateTask::StartOver { attempt: self.attempt });
         }
     }
 
@@ -127,6 +133,10 @@ impl CatchUp {
             }
             self.offers.retain(|_, offers| !offers.contains(&best));
         }
+    }
+
+    fn peers_without_offers(&self) -> usize {
+        self.offers.values().filter(|offers| offers.is_empty()).count()
     }
 
     fn holders(&self, certificate: &Certificate) -> NodeSet {

@@ -46,7 +46,7 @@ struct Tally {
 
 pub(crate) enum Finding {
     Certified(Certificate),
-    /// The subnet certified another header than this replica's own.
+    /// The subnet certified another header than this replica's own, or more nodes signed one than can lie.
     Diverged {
         ours: Header,
         theirs: Header,
@@ -78,6 +78,10 @@ impl Certifier {
         self.tallies.retain(|height, _| *height > self.executed);
         self.certificates = certificate.into_iter().collect();
         self.own_share = None;
+    }
+
+    pub(crate) fn faults(&self) -> usize {
+        self.reached.len() - self.quorum
     }
 
     pub(crate) fn newest(&self) -> Option<&Certificate> {
@@ -175,7 +179,8 @@ impl Certifier {
         findings
     }
 
-    /// Rule H2. A certificate is believed over this replica's own execution.
+    /// Rule H2. A certificate is believed over this replica's own execution. So are f + 1 peers, since with a bare
+    /// quorum up there will be no certificate until this replica is put right.
     fn certify(&mut self, ours: Header) -> Option<Finding> {
         let mut tally = self.tallies.remove(&ours.height)?;
         let combined = tally.shares.iter_mut().find_map(|(header, shares)| {
@@ -185,8 +190,12 @@ impl Certifier {
         let Some(certificate) =
             combined.or_else(|| tally.offered.drain(..).find(|offer| self.verifies(offer)))
         else {
+            let faults = self.faults();
+            let rival =
+                tally.shares.iter().find(|(header, shares)| **header != ours && shares.len() > faults);
+            let finding = rival.map(|(theirs, _)| Finding::Diverged { ours, theirs: *theirs });
             self.tallies.insert(ours.height, tally);
-            return None;
+            return finding;
         };
         if certificate.header != ours {
             return Some(Finding::Diverged { ours, theirs: certificate.header });

@@ -9,7 +9,7 @@ use tess_execution::{Executed, Summary};
 use tess_protocol::api::{Response, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{
-    Batch, CallId, Certificate, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel,
+    Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel,
     SignedCall, Time,
 };
 use tess_routing::ParcelSpan;
@@ -47,6 +47,9 @@ pub(crate) enum Entry {
     Consensus(Box<Record>),
     /// A batch that a block at this height names.
     Batch(Height, Arc<Batch>),
+    /// A finalized block that the records above it join. The log's memory of votes must not depend on a checkpoint,
+    /// which may be older, not yet written, or damaged.
+    Base(Block),
 }
 
 pub(crate) enum LogTask {
@@ -79,6 +82,10 @@ pub(crate) enum StateTask {
     ServePiece(NodeIndex, SnapshotRequest),
     /// Throw the state away, for it cannot be trusted.
     Reset,
+    /// Go back to the empty state, as if that had been fetched.
+    StartOver {
+        attempt: u64,
+    },
     /// Start fetching this state, or turn to it, or just see to it that the fetching goes on.
     Download {
         now: Time,

@@ -13,6 +13,8 @@ use crate::outbox::Outbox;
 const EXECUTING_MAX: usize = 4;
 /// How many blocks ahead of execution their batches are fetched.
 const GATHERED_AHEAD: usize = 24;
+/// Within a frame, even if each names all the batches it may.
+const BLOCKS_SERVED_MAX: usize = 128;
 
 pub(crate) struct Ledger {
     /// Executed blocks stay a while, in case the state has to be replaced by an older one.
@@ -39,6 +41,7 @@ impl Ledger {
     pub(crate) fn restart_from(&mut self, now: Time, base: &Block) {
         (self.executed, self.executed_time, self.progress_at) = (base.height, base.time, now);
         self.executing.clear();
+        self.finalized(base.clone());
     }
 
     pub(crate) fn executed_height(&self) -> Height {
@@ -60,6 +63,32 @@ impl Ledger {
 
     pub(crate) fn unexecuted(&self) -> impl Iterator<Item = &Block> {
         self.blocks.range(self.executed.next()..).map(|(_, block)| block)
+    }
+
+    /// The first block after a gap, if execution has come to one. A state can be older than the block from which
+    /// consensus goes on, and consensus hands over each block only once.
+    pub(crate) fn gap_below(&self) -> Option<Height> {
+        self.unexecuted().next().map(|block| block.height).filter(|height| *height > self.executed.next())
+    }
+
+    /// The blocks just below `height`, newest first.
+    pub(crate) fn blocks_below(&self, height: Height) -> Vec<Block> {
+        self.blocks.range(..height).rev().take(BLOCKS_SERVED_MAX).map(|(_, block)| block.clone()).collect()
+    }
+
+    /// Takes a peer's blocks, newest first, for as long as each is the parent of one that is final.
+    pub(crate) fn fill_gap(&mut self, blocks: Vec<Block>) {
+        for block in blocks {
+            let child = self.blocks.get(&block.height.next()).filter(|_| block.height > self.executed);
+            if child.is_none_or(|child| child.parent != block.hash()) {
+                return;
+            }
+            self.finalized(block);
+        }
+    }
+
+    pub(crate) fn block(&self, height: Height) -> Option<&Block> {
+        self.blocks.get(&height)
     }
 
     /// Returns how long the block took, not counting its wait behind others.

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::Share;
-use tess_protocol::{Batch, BatchId, Certificate, Header, Height, Parcel};
+use tess_protocol::{Batch, BatchId, Block, Certificate, Header, Height, Parcel};
 use tess_state::{SnapshotRequest, SnapshotResponse};
 
 /// All that nodes say to each other. Only the last two cross between subnets.
@@ -19,6 +19,10 @@ pub enum PeerMessage {
     Certificate(Certificate),
     DrawShare(Height, Share),
 
+    /// Asks for the finalized blocks below this height.
+    FetchBlocks(Height),
+    /// Newest first.
+    Blocks(Vec<Block>),
     FetchSnapshots,
     /// The certified states that the sender can serve.
     Snapshots(Vec<Certificate>),

@@ -137,25 +137,28 @@ impl Replica {
             tess_ingress::fingerprint(tess_protocol::CallId(tess_crypto::Hash::of(&identity.link.seed())));
 
         let mut intake = Intake::new(now, me.index, subnet.everyone(), seed);
-        let mut records = Vec::new();
+        let (mut records, mut base) = (Vec::new(), restored.summary.block.clone());
         for entry in log {
             match entry {
                 Entry::Consensus(record) => records.push(*record),
                 Entry::Batch(height, batch) => intake.pool.restore(now, height, batch),
+                Entry::Base(block) if block.height > base.height => base = block,
+                Entry::Base(_) => {}
             }
         }
-        let base = restored.summary.block.clone();
+        let mut ledger = Ledger::new(now);
+        ledger.finalized(base.clone());
         let mut replica = Self {
             network: network.id,
             me,
             intake,
-            ledger: Ledger::new(now),
+            ledger,
             certifier: Certifier::new(subnet, &identity)?,
             desk: Desk::new(seed),
             courier: Courier::new(&network, me.index),
             mailroom: Mailroom::new(network.clone(), me),
             draws: Draws::new(&identity),
-            retention: Retention::new(now, me.index, subnet.members.len(), base.height),
+            retention: Retention::new(now, me.index, subnet.members.len(), restored.summary.block.height),
             catch_up: CatchUp::new(now, me.subnet),
             state_wakes_at: Time::NEVER,
             certified_live: false,
@@ -253,6 +256,10 @@ impl Replica {
             }
             PeerMessage::Certificate(certificate) => self.certifier.receive_certificate(from, certificate),
             PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
+            PeerMessage::FetchBlocks(height) => {
+                out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
+            }
+            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
             PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(from, offers),
             PeerMessage::FetchPiece(request) => {
@@ -318,6 +325,9 @@ impl Replica {
             }
             Report::CheckpointEnded(durable) => {
                 self.retention.checkpoint_ended(durable);
+                if let Some(block) = durable.and_then(|height| self.ledger.block(height)) {
+                    out.append(Entry::Base(block.clone()));
+                }
                 out.log(LogTask::PruneBelow(self.retention.durable().minus(LOG_SLACK_HEIGHTS)));
             }
 
@@ -335,6 +345,7 @@ impl Replica {
             Report::Downloaded(restored) => {
                 tracing::info!(height = %restored.summary.block.height, "the snapshot is complete");
                 self.tallies.add("tess_snapshots_fetched_total", 1);
+                out.append(Entry::Base(restored.summary.block.clone()));
                 self.consensus.jump(now, restored.summary.block.clone());
                 self.restart_from(now, *restored);
                 self.retention.checkpoint_soon(now);

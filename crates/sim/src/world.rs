@@ -223,6 +223,7 @@ impl Sim {
                 }
             }
             Effect::Respond(_, response) => {
+                tracing::debug!("to the client: {:.200}", format!("{response:?}"));
                 let arrival = self.arrival(Some(number), None);
                 self.schedule(arrival, Event::Client(id, response));
             }

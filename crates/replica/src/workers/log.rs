@@ -45,6 +45,7 @@ impl LogWorker {
         let height = match entry {
             Entry::Consensus(record) => record.height(),
             Entry::Batch(height, _) => *height,
+            Entry::Base(block) => block.height,
         };
         let record = encode(entry);
         self.unsynced_bytes += record.len();

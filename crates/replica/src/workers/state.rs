@@ -119,7 +119,14 @@ impl StateWorker {
                     self.reports.push(Report::DiskFailed(format!("could not clear the state: {error}")))
                 }
             },
-            StateTask::Download { attempt, .. } if self.damaged || attempt < self.adopted => {}
+            StateTask::Download { attempt, .. } | StateTask::StartOver { attempt }
+                if self.damaged || attempt < self.adopted => {}
+            StateTask::StartOver { .. } => {
+                self.download = None;
+                self.state.reset()?;
+                let restored = self.adopt(None)?;
+                self.reports.push(Report::Downloaded(Box::new(restored)));
+            }
             StateTask::Download { now, certificate, peers, .. } => {
                 self.aim_download(certificate, peers);
                 self.advance_download(now)?;
