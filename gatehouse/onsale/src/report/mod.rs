@@ -258,6 +258,7 @@ impl fmt::Display for Report {
         write!(f, "; {} row {verdict} at rtt {} ms", self.target.row(), self.world.rtt_ms)?;
         write!(f, "; {:.0} calls/s; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
         write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
+        write!(f, "; {} crashes", crashes.len())?;
         write!(f, "; {} violations", self.violations.len())
     }
 }

@@ -34,8 +34,11 @@ use crate::trace::Cell;
 
 /// From starting the threads to the first event.
 const WARM_UP: Duration = Duration::from_millis(1_500);
-/// About a third of a core, which leaves a lane room to catch up after the scheduler has kept it waiting.
-const EVENTS_PER_S_A_LANE: u64 = 25_000;
+/// About a fifth of a core. On a full machine a thread gets no more than its fair share, and a lane that needs
+/// more falls behind for good.
+const EVENTS_PER_S_A_LANE: u64 = 12_000;
+/// Real clients have processors of their own, and do not queue behind the nodes for one.
+const LANE_NICENESS: i32 = -10;
 
 pub struct Sale<'a> {
     pub shop: &'a Shop,
@@ -135,6 +138,8 @@ impl Sale<'_> {
         sent: oneshot::Sender<Result<()>>,
         mut playing: signal::Receiver<()>,
     ) {
+        // Most users may not do this. The report shows how late the lanes were either way.
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LANE_NICENESS);
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Err(error) => _ = sent.send(Err(error.into())),
             Ok(runtime) => runtime.block_on(async {

@@ -38,8 +38,7 @@ impl Shop {
 
         let (created, cells) = (AtomicU64::new(0), self.world.cells().count());
         crate::runtime()?.block_on(async {
-            let options = tess_client::Options { timeout: Duration::from_secs(180), ..Default::default() };
-            let gateway = Gateway::sharing(self.verifier.clone(), options);
+            let gateway = self.patient_gateway();
             let subnets = self.network().subnet_ids().map(async |subnet| {
                 let laid_out = self.lay_out_subnet(&gateway, subnet, &modules, &created).await;
                 laid_out.with_context(|| format!("could not lay out subnet {subnet}"))
@@ -50,10 +49,36 @@ impl Shop {
         })
     }
 
+    /// What the layout asks for on every subnet.
+    pub fn quotas(&self) -> Quotas {
+        Quotas { cells: self.world.cells().count() as u32, assured_gas: BLOCK_GAS_MAX, ..Quotas::default() }
+    }
+
+    /// Has the operator grant other quotas, such as ones that a short drill can use up.
+    pub fn change_quotas(&self, quotas: Quotas) -> Result<()> {
+        crate::runtime()?.block_on(async {
+            let gateway = self.patient_gateway();
+            try_join_all(self.network().subnet_ids().map(|subnet| self.admit(&gateway, subnet, quotas)))
+                .await
+                .map(drop)
+        })
+    }
+
     /// How many messages it takes to lay out the cell, and so its `seq` when the sale opens.
     pub fn opening_seq(&self, cell: Cell) -> u64 {
         let later = |instalments: u32| u64::from(instalments.saturating_sub(1));
         later(self.ballast_instalments()) + later(self.user_instalments(cell))
+    }
+
+    fn patient_gateway(&self) -> Gateway {
+        let options = tess_client::Options { timeout: Duration::from_secs(180), ..Default::default() };
+        Gateway::sharing(self.verifier.clone(), options)
+    }
+
+    async fn admit(&self, gateway: &Gateway, subnet: SubnetId, quotas: Quotas) -> Result<()> {
+        let tenant = Tenant { name: "gatehouse".into(), owner: self.owner.public(), quotas };
+        gateway.manager(&self.operator, subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+        Ok(())
     }
 
     async fn lay_out_subnet(
@@ -64,10 +89,7 @@ impl Shop {
         created: &AtomicU64,
     ) -> Result<()> {
         let cells = || self.world.cells().filter(move |cell| self.world.subnet_of(*cell) == subnet);
-        let quotas =
-            Quotas { cells: cells().count() as u32, assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
-        let tenant = Tenant { name: "gatehouse".into(), owner: self.owner.public(), quotas };
-        gateway.manager(&self.operator, subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+        self.admit(gateway, subnet, self.quotas()).await?;
 
         let manager = gateway.manager(&self.owner, subnet, TENANT);
         let (section, wallet) =

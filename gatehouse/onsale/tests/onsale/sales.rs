@@ -2,16 +2,22 @@
 
 use gatehouse_onsale::record::{Entry, Verdict};
 use gatehouse_onsale::trace::{Kind, Trace, World};
-use gatehouse_onsale::{Progress, Record, Report, Schedule, Script, Stage, Standard, conclude, sale};
+use gatehouse_onsale::{Progress, Record, Report, Schedule, Script, Shop, Stage, Standard, conclude, sale};
+use tess_protocol::manager::Quotas;
 
 use crate::{VILLAGE, trace};
 
-/// The record must pass the checker, with nothing unanswered.
 fn play(trace: Trace) -> (Report, Vec<Entry>) {
+    play_after(|_| (), trace)
+}
+
+/// The record must pass the checker, with nothing unanswered.
+fn play_after(prepare: impl FnOnce(&Shop), trace: Trace) -> (Report, Vec<Entry>) {
     let out = tempfile::tempdir().unwrap();
     let script = Script::prepare(trace, out.path()).unwrap();
     let stage =
         Stage::set(&script, Stage::cluster_options(&script).unwrap(), out.path(), Progress::Hidden).unwrap();
+    prepare(&stage.shop);
     stage.play(&script, &sale::Options::default(), |_| Ok(())).unwrap();
     drop(stage);
 
@@ -79,4 +85,19 @@ fn a_forged_call_neither_runs_nor_takes_its_nonce_and_a_bots_call_is_found() {
     assert!(entries.iter().any(|entry| matches!(entry, Entry::Read(read) if read.answer.is_some())));
     let balance = |added: u64| Some(Verdict::Balance(1_000 + u128::from(added)));
     assert_eq!(verdicts(entries), [None, None, balance(u64::MAX), balance(7), None, balance(7)]);
+}
+
+#[test]
+fn buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy() {
+    let lines = r#"
+        {"at_us": 0, "fault": "kill", "subnet": 1, "nodes": [0]}
+        {"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1A"]}
+        {"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1B"]}
+        {"at_us": 2000000, "user": 0, "op": "buy", "section": 0, "seats": ["1C"]}
+        {"at_us": 4000000, "fault": "start", "subnet": 1, "nodes": [0]}"#;
+    let room_for_one =
+        |shop: &Shop| shop.change_quotas(Quotas { cell_calls_in_flight: 1, ..shop.quotas() }).unwrap();
+    let (_, entries) = play_after(room_for_one, trace(VILLAGE, lines));
+
+    assert_eq!(verdicts(entries), [Verdict::Done, Verdict::Busy, Verdict::Done].map(Some));
 }
