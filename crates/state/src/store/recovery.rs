@@ -65,10 +65,11 @@ impl State {
             let file = names.contains(&name).then(|| disk.open(&name)).transpose()?;
             let size = file.as_ref().map(|file| file.size()).transpose()?;
             let slot = state.trie.segments.slots.get_mut(usize::from(entry.slot));
-            let (Some(slot), Some(bytes)) = (slot, size.filter(|size| *size >= entry.bytes)) else {
+            let Some(slot) = slot.filter(|_| size >= Some(entry.bytes)) else {
                 return Err(Error::Damaged(format!("{name} is missing or cut short")));
             };
-            *slot = Some(Segment { number: entry.number, bytes, file, retired_by: None });
+            // What lies past the manifest's end may never have been synced, so no later manifest may count on it.
+            *slot = Some(Segment { number: entry.number, bytes: entry.bytes, file, retired_by: None });
         }
         if let Some(saved) = &manifest.saved {
             state.working = saved.root.map(|(hash, place)| state.trie.nodes.add_cold(hash, place));
