@@ -3,6 +3,7 @@
 //! Jobs, responses and the time go in; requests for each replica come out, and each job's callback is called once.
 //! The reasons for the policy are in `journal/hedging.md`.
 
+mod convoy;
 mod health;
 mod job;
 mod pace;
@@ -10,7 +11,7 @@ mod responses;
 mod timers;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 use tess_protocol::api::{Request, Tag};
 use tess_protocol::{CallId, Height, NodeId, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
 
+use self::convoy::{Turn, turn_of};
 use self::health::{Health, Kind, favourite, scramble};
 pub use self::job::{Done, Job, Question};
 use self::job::{Pending, Work};
@@ -63,6 +65,8 @@ pub struct Dispatcher {
     pending: FxHashMap<Tag, Pending>,
     /// Outcomes name calls, not tags. A resend waits beside its original.
     calls: FxHashMap<CallId, SmallVec<[Tag; 2]>>,
+    /// The calls that have been told to wait, and have not got through since.
+    paused: BTreeMap<Turn, Tag>,
     timers: BinaryHeap<Reverse<(Time, Tag)>>,
     jobs: u64,
     outboxes: Vec<Vec<Request>>,
@@ -87,6 +91,7 @@ impl Dispatcher {
             hedging: policy.hedging,
             pending: FxHashMap::default(),
             calls: FxHashMap::default(),
+            paused: BTreeMap::new(),
             timers: BinaryHeap::new(),
             jobs: 0,
             outboxes: vec![Vec::new(); members.members.len()],
@@ -191,6 +196,7 @@ impl Dispatcher {
         if let Work::Call { call, .. } = &pending.work
             && let Some(mut tags) = self.calls.remove(&call.id())
         {
+            self.paused.remove(&turn_of(call));
             tags.retain(|other| *other != tag);
             if !tags.is_empty() {
                 self.calls.insert(call.id(), tags);

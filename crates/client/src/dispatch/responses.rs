@@ -6,6 +6,7 @@ use tess_protocol::api::{Rejection, Response, Tag};
 use tess_protocol::{Height, NodeIndex, NodeSet, Proof, Time, Verdict};
 
 use super::Dispatcher;
+use super::convoy::turn_of;
 use super::health::scramble;
 use super::job::{Pending, Work};
 use crate::{Invalid, Receipt, Trouble};
@@ -78,6 +79,10 @@ impl Dispatcher {
         if let Work::Call { client, call, is_repeat, accepted: None, .. } = &pending.work {
             if call.sender() == client.public() {
                 client.settled(call);
+            }
+            if !self.paused.is_empty() {
+                self.paused.remove(&turn_of(call));
+                self.send_followers(now, turn_of(call));
             }
             if !is_repeat {
                 self.answered(now, from, &pending);
@@ -155,6 +160,9 @@ impl Dispatcher {
             self.pending.insert(tag, pending);
         } else if asks_for_time || pending.copies > 2 * self.faults {
             let pause = pause(&pending, asks_for_time, self.faults, tag);
+            if let Work::Call { call, accepted: None, .. } = &pending.work {
+                self.paused.insert(turn_of(call), tag);
+            }
             self.park(tag, pending, now + pause);
         } else {
             self.send_to_next(now, tag, pending, 1);

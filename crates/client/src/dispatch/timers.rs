@@ -17,6 +17,9 @@ const FEW_REQUESTS: usize = 16;
 const STALL_FACTOR: u32 = 4;
 /// How long an accepted call waits for its last verdict from a replica that seems well.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(1500);
+/// An outage teaches long waits, and each copy doubles them. A call that a replica has lost must not sit them out,
+/// with all its client's later calls behind it.
+const PATIENCE_MAX: Duration = Duration::from_secs(5);
 const RECHECK_MIN: Duration = Duration::from_millis(20);
 
 impl Dispatcher {
@@ -49,7 +52,9 @@ impl Dispatcher {
     pub(super) fn patience(&self, pending: &Pending) -> Duration {
         match pending.work {
             Work::Ask { .. } => Duration::MAX,
-            _ => pending.backed_off(self.paces[pending.work.kind() as usize].patience(), self.faults),
+            _ => pending
+                .backed_off(self.paces[pending.work.kind() as usize].patience(), self.faults)
+                .min(PATIENCE_MAX),
         }
     }
 
@@ -114,7 +119,7 @@ impl Dispatcher {
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
         if !is_overtaken && self.pending.len() > FEW_REQUESTS {
-            return (waited >= patience * STALL_FACTOR).into();
+            return (waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into();
         }
         pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
         let wanted = (self.faults + 1).saturating_sub(pending.copies);
