@@ -1,6 +1,6 @@
 //! Deciding that the chain will not bring this replica up to date, and which snapshot will.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tess_protocol::{Certificate, Height, NodeIndex, NodeSet, SubnetId, Time};
@@ -18,6 +18,7 @@ const STALL: Duration = Duration::from_secs(1);
 /// Further behind than this, a snapshot is quicker than the blocks.
 const REPLAY_MAX: Duration = Duration::from_secs(20);
 const OFFERS_MAX: usize = 4;
+const FAILURES_REMEMBERED: usize = 16;
 /// Pieces that wait for the state worker. A download asks for far fewer, so only a flood meets this.
 const PIECES_MAX: usize = 256;
 
@@ -25,6 +26,8 @@ pub(crate) struct CatchUp {
     subnet: SubnetId,
     /// What each peer last said it can serve. Checked only when chosen.
     offers: BTreeMap<NodeIndex, Vec<Certificate>>,
+    /// The latest snapshots that could not be fetched. They are tried again only if there is no other.
+    failed: VecDeque<Height>,
     ask_at: Time,
     mode: Mode,
     /// Counts the states adopted, so that the worker can tell a reminder that crossed with its result.
@@ -42,14 +45,32 @@ enum Mode {
 
 impl CatchUp {
     pub(crate) fn new(now: Time, subnet: SubnetId) -> Self {
-        Self { subnet, offers: BTreeMap::new(), ask_at: now, mode: Mode::Following, attempt: 0, pieces: 0 }
+        Self {
+            subnet,
+            offers: BTreeMap::new(),
+            failed: VecDeque::new(),
+            ask_at: now,
+            mode: Mode::Following,
+            attempt: 0,
+            pieces: 0,
+        }
     }
 
     pub(crate) fn is_syncing(&self) -> bool {
         self.mode != Mode::Following
     }
 
-    /// The state is wrong, or the snapshot being fetched is gone.
+    /// Those who offered the snapshot have not served it. They may be dead, so every offer must be made anew.
+    pub(crate) fn stranded(&mut self) {
+        if let Mode::Fetching(target) = self.mode {
+            self.failed.truncate(FAILURES_REMEMBERED - 1);
+            self.failed.push_front(target.header.height);
+            self.offers.clear();
+            self.mode = Mode::Needy;
+        }
+    }
+
+    /// The state is wrong.
     pub(crate) fn need_snapshot(&mut self) {
         self.mode = Mode::Needy;
     }
@@ -126,8 +147,10 @@ impl CatchUp {
         loop {
             let several = self.offers.len().div_ceil(3) + 1;
             let offers = self.offers.values().flatten().filter(|offer| is_useful(offer));
-            let best =
-                *offers.max_by_key(|offer| (self.holders(offer).len().min(several), offer.header.height))?;
+            let best = *offers.max_by_key(|offer| {
+                let height = offer.header.height;
+                (!self.failed.contains(&height), self.holders(offer).len().min(several), height)
+            })?;
             if certifier.verifies(&best) {
                 return Some(best);
             }

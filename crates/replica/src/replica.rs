@@ -341,7 +341,7 @@ impl Replica {
                     .for_each(|(peer, request)| out.tell(peer, PeerMessage::FetchPiece(request)));
             }
             Report::PieceTaken => self.catch_up.piece_taken(),
-            Report::Stranded => self.catch_up.need_snapshot(),
+            Report::Stranded => self.catch_up.stranded(),
             Report::Downloaded(restored) => {
                 tracing::info!(height = %restored.summary.block.height, "the snapshot is complete");
                 self.tallies.add("tess_snapshots_fetched_total", 1);

@@ -116,6 +116,8 @@ impl Nemesis {
         for subnet in 0..sim.setup.subnets {
             let mut nodes: Vec<_> = members(sim, subnet).collect();
             self.rng.shuffle(&mut nodes);
+            // Such a node is faulty until its round ends, so it cannot be one of the quorum that must end it.
+            nodes.sort_by_key(|node| sim.observer.is_bound_by_a_lie(sim.nodes[*node].identity.node));
             let left = nodes.split_off(nodes.len() - if self.rng.u8(0..5) == 0 { 0 } else { faults(sim) });
             let stopped: Vec<_> = left.iter().copied().filter(|_| self.rng.bool()).collect();
             tracing::info!(now = ?sim.elapsed(), healed = ?nodes, ?left, ?stopped, "relenting");
