@@ -1,6 +1,7 @@
 //! The project's chores, one module for each.
 
 mod cargo;
+mod drill;
 mod onsale;
 mod sim;
 mod test;
@@ -22,6 +23,9 @@ enum Task {
     /// Check the record of an on-sale again
     #[command(disable_help_flag = true)]
     Check(onsale::Words),
+    /// Run a long scenario on real nodes, and hold its figures to their limits
+    #[command(disable_help_flag = true)]
+    Drill(onsale::Words),
     /// Search for broken promises in the simulator, seed by seed
     #[command(disable_help_flag = true)]
     Sim(onsale::Words),
@@ -31,6 +35,7 @@ fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
         Task::Sim(words) => sim::run(words),
+        Task::Drill(words) => drill::run(words),
         Task::Demo(words) => onsale::run("demo", words),
         Task::Onsale(words) => onsale::run("onsale", words),
         Task::Check(words) => onsale::run("check", words),

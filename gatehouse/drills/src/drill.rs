@@ -1,0 +1,101 @@
+//! What all drills share: the load, the nodes, and the checks at the end.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use gatehouse_onsale::trace::{Line, Trace};
+use gatehouse_onsale::{Progress, Report, Script, Stage, Standard, conclude, sale};
+use tess_cluster::{Fault, Scheduled};
+use tess_protocol::SubnetId;
+
+use crate::Figures;
+
+/// 3,000 calls/s and 6,000 reads/s.
+const SCALE_A_SUBNET: f64 = 0.05;
+/// 30 calls/s and 60 reads/s. Other tests run beside a short drill.
+const SHORT_SCALE_A_CORE: f64 = 0.0005;
+
+pub struct Drill {
+    pub out: PathBuf,
+    pub form: Form,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    Full,
+    /// Takes seconds on any machine. Limits that depend on speed or size are not judged.
+    Short,
+}
+
+impl Drill {
+    pub fn pick<T>(&self, full: T, short: T) -> T {
+        if self.form == Form::Full { full } else { short }
+    }
+
+    /// A drill within this one, with a folder of its own, for a drill that needs several sales.
+    pub fn act(&self, name: &str) -> Self {
+        Self { out: self.out.join(name), ..*self }
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures::new(self.form)
+    }
+
+    /// The standard mix at a 30 ms round trip: 3,000 calls/s and 6,000 reads/s for each subnet of 13. The short
+    /// form has subnets of 4, and a load sized to the cores.
+    pub fn standard(&self, subnets: u16, seconds: u64) -> Standard {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let short_scale = SHORT_SCALE_A_CORE * cores.clamp(2, 8) as f64;
+        let scale = self.pick(SCALE_A_SUBNET * f64::from(subnets), short_scale);
+        Standard { scale, subnets, nodes: self.pick(13, 4), seconds, ..Standard::default() }
+    }
+
+    /// Starts nodes for the trace, after `adjust` has had its say, and lays out the world on them.
+    pub fn stage(
+        &self,
+        trace: Trace,
+        adjust: impl FnOnce(&mut tess_cluster::Options),
+    ) -> Result<(Script, Stage)> {
+        self.progress.show("preparing the trace");
+        let script = Script::prepare(trace, &self.out)?;
+        let mut options = Stage::cluster_options(&script)?;
+        adjust(&mut options);
+        let stage = Stage::set(&script, options, &self.out, self.progress)?;
+        Ok((script, stage))
+    }
+
+    pub fn sale_options(&self) -> sale::Options {
+        sale::Options { progress: self.progress, ..sale::Options::default() }
+    }
+
+    /// Stops the nodes and checks the record. No drill may break a promise, leave an event unanswered, or lose
+    /// a node that it did not strike.
+    pub fn conclude(&self, stage: Stage, figures: &mut Figures) -> Result<Report> {
+        drop(stage);
+        self.progress.show("checking the record");
+        let report = conclude(&self.out)?;
+        self.progress.clear();
+        if self.progress != Progress::Hidden {
+            eprintln!("{report}");
+        }
+        let violations = report.violations.iter().map(|it| format!("{}: {}", it.promise, it.evidence));
+        figures.none_of("broken promises", violations);
+        figures.none_of("unplanned exits", report.measured.crashes.iter().cloned());
+        figures.add("unanswered events", report.unanswered() as f64, "").at_most(0.0);
+        Ok(report)
+    }
+
+    /// The whole of a sale that needs nothing beside its trace.
+    pub fn play(&self, trace: Trace, figures: &mut Figures) -> Result<Report> {
+        let (script, stage) = self.stage(trace, |_| {})?;
+        stage.play(&script, &self.sale_options(), |_| Ok(()))?;
+        self.conclude(stage, figures)
+    }
+
+    /// A line for [`Trace::with`].
+    pub fn fault(at_s: f64, subnet: u16, nodes: impl IntoIterator<Item = u8>, fault: Fault) -> Line {
+        let (at_us, nodes) = ((at_s * 1e6) as u64, nodes.into_iter().collect());
+        Line::Fault(Scheduled { at_us, subnet: SubnetId(subnet), nodes, fault })
+    }
+}

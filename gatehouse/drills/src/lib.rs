@@ -1,0 +1,29 @@
+//! Drills: long scenarios on real processes. `docs/drills.md` says what each proves, and what it has measured.
+//!
+//! A drill is a module with one function, `fn run(&Drill) -> Result<Figures>`, and a variant of [`Name`]. The
+//! [`Drill`] gives it the standard load, nodes and the checker. It returns [`Figures`], each with its limit.
+
+mod drill;
+mod figures;
+mod soak;
+
+use anyhow::Result;
+pub use drill::{Drill, Form};
+pub use figures::Figures;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Name {
+    /// Memory and disk level off under 20 minutes of steady load
+    Soak,
+}
+
+impl Name {
+    /// A miss is not an error: it is in the figures, which are also saved as `figures.json`.
+    pub fn run(self, drill: &Drill) -> Result<Figures> {
+        let figures = match self {
+            Self::Soak => soak::run(drill),
+        }?;
+        figures.save(&drill.out.join("figures.json"))?;
+        Ok(figures)
+    }
+}

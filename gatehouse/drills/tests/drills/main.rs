@@ -1,0 +1,16 @@
+//! The short form of each drill. No wait is judged here.
+
+use gatehouse_drills::{Drill, Form, Name};
+use gatehouse_onsale::Progress;
+
+fn passes(name: Name) {
+    let out = tempfile::tempdir().unwrap();
+    let drill = Drill { out: out.path().to_owned(), form: Form::Short, progress: Progress::Hidden };
+    let figures = name.run(&drill).unwrap();
+    assert!(figures.are_met(), "{figures}");
+}
+
+#[test]
+fn soak() {
+    passes(Name::Soak);
+}
