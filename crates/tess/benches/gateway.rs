@@ -90,9 +90,11 @@ async fn main() -> Result<()> {
         }
     }
     let (calls, reads) = (calls.summary(count).await, reads.summary(2 * count).await);
-    let spent = cpu()? - cpu_before;
+    let [spent, starved] = cpu()?;
+    let (spent, starved) = (spent - cpu_before[0], starved - cpu_before[1]);
     println!("calls: {calls}\nreads: {reads}");
     println!("{:.2} cores; {:.1?} for a call and two reads", spent.div_duration_f64(RUN), spent / count);
+    println!("this thread waited {starved:.1?} for a core");
     Ok(())
 }
 
@@ -113,8 +115,9 @@ fn key(user: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of(&user.to_le_bytes()).0)
 }
 
-/// This thread's time on a processor, in the kernel too.
-fn cpu() -> Result<Duration> {
+/// This thread's time on a processor, in the kernel too, and its time in line for one.
+fn cpu() -> Result<[Duration; 2]> {
     let stats = fs::read_to_string("/proc/thread-self/schedstat")?;
-    Ok(Duration::from_nanos(stats.split(' ').next().context("no time in schedstat")?.parse()?))
+    let mut times = stats.split(' ').filter_map(|nanos| nanos.parse().ok()).map(Duration::from_nanos);
+    times.next().zip(times.next()).map(Into::into).context("no times in schedstat")
 }
