@@ -1,0 +1,84 @@
+# How a client gets past replicas that do not answer
+
+## The problem
+
+Four of 13 replicas may swallow calls, from any moment on. That is 31% of the calls, and the target is a p99 of 1 s in
+the very window where it begins, against a usual 250 ms. So there is time for one timeout and one retry, and the retry
+has to work. But a subnet that is merely overloaded or stalled also leaves calls unanswered, and there each extra copy
+is another signature to check and another entry in a batch. A timer cannot tell the two apart.
+
+## What the client does
+
+**It hedges on evidence.** A request is overdue after 1.5 times the median wait plus a slack (100 ms for calls, 50 for
+reads). It is sent again only if a request made *after* it was answered at least that slack ago. Then the subnet works
+and this replica does not. The idea is that of TCP's RACK. Without such evidence it waits four times as long, and goes
+to one more replica. A client with 16 requests or fewer has nothing to compare with and can overload nobody, so it goes
+by the timer.
+
+**It keeps scores.** A miss is a strike, a timely answer halves them, and three make a replica doubted. One request in
+256 goes to a doubted replica, which keeps the probes out of the 99th percentile. We reasoned about benching a replica
+for a fixed term instead, and did not build it: four returning together would cost 1.4% of a 10 s window. A probe has
+to be a call sent to that replica alone, because a swallower can prove the outcome of a call that another passed on.
+
+**A proven lie** gets a replica ignored for 5 s, and what waits on it moves at once, as it does when a socket breaks.
+
+## The policies, measured
+
+On the model in `crates/client/tests` (virtual time, a round trip of 30 ms, 1,000 calls/s from an uneven crowd), over
+the 10 s after four replicas start to swallow. With no faults, p99 is 269 ms.
+
+| Policy | Scores | p99 | Copies of each call |
+|---|---|---|---|
+| one at a time | no | 1,771 ms | 1.41 |
+| one at a time | yes | 720 ms | 1.02 |
+| one, then f more | no | 1,553 ms | 1.78 |
+| **one, then f more** | **yes** | **702 ms** | **1.09** |
+| always f + 1 | either | 269 ms | 5.00 |
+
+On 13 real processes (`cargo bench -p tess --bench gateway`; 7,500 calls/s and 15,000 reads/s for 10 s, 30 ms, scores
+on). One run each, on a 32-core Xeon VM, at raised priority among other people's builds (load average 70 to 100):
+
+| Policy | Fault, four nodes at 2 s | Calls p50 / p99 | Reads p50 / p99 |
+|---|---|---|---|
+| one, then f more | none | 223 / 296 ms | 34 / 53 ms |
+| always f + 1 | none | 237 / 545 ms | 37 / 162 ms |
+| one, then f more | killed | 247 / 520 ms | 34 / 53 ms |
+| one, then f more | frozen | 240 / 484 ms | 34 / 59 ms |
+| one at a time | frozen | 243 / 760 ms | 34 / 68 ms |
+| always f + 1 | frozen | 242 / 458 ms | 35 / 58 ms |
+
+We expected the width of the hedge to matter most. It is the scores: within a few milliseconds of the first timeout
+all four swallowers are doubted, so even a single retry finds an honest replica. Without scores, fanning out exhausts its
+budget (half as many copies as there were recent requests) and falls back to one at a time. We keep the fan-out as the
+default because it does not depend on having enough traffic to learn from. Always asking five wins in the model, where
+copies are free. On real nodes they are not, and it had the worse p99 when nothing was wrong.
+
+## What went wrong
+
+- At first each further copy needed fresh evidence, and evidence was a later *time* of sending. The model showed calls
+  left unanswered for over 8 s once traffic stopped, and a burst sent in one instant could never overtake itself.
+  Evidence is now a later place in line than the request's first.
+- The first version verified every proof of outcomes. Reading it again, we saw that a liar could send old, true proofs
+  without end, at a pairing each. A proof is now checked only if it speaks of a call that is waiting.
+- Patience follows the median up to 4.6 s. When the machine starved the client itself (9 s spent waiting for a core in a
+  10 s run), the median was over a second, and with four nodes frozen the worst read took 22 s.
+
+## Reads never go back
+
+A read carries the user's newest height, and is checked against it again on arrival, because a reply or another read may
+have overtaken it. It is then asked again, of the replica that was first with the newest height; one that lags could lose
+that race every time. Holding a user's reads in line would have made each wait for the slowest (reasoned, not built).
+A read also carries what the whole process had verified 400 ms before, which is what makes a replica that serves old
+state a proven liar.
+
+## What it costs
+
+The same benchmark, as CPU time of the client's one thread for a call and two reads of 2 KiB, signing included:
+
+| Linger | µs | Cores at 60,000 calls/s |
+|---|---|---|
+| none | 58 to 66 | 3.5 to 3.9 |
+| 2 ms (the default) | 42 to 59 | 2.6 to 3.5 |
+| 5 ms | 44 to 51 | 2.6 to 3.1 |
+
+The last column is arithmetic, not a run. With the system allocator, 2 ms cost 58 to 66 µs, a fifth of it in `malloc`.
