@@ -1,8 +1,10 @@
 use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use tess_cluster::Fault;
-use tess_protocol::Height;
+use tess_cluster::{Fault, Lie};
+use tess_protocol::{Certificate, Height};
 
 use crate::rig::{Net, eventually, node, process_state};
 
@@ -108,4 +110,31 @@ fn a_node_whose_syncs_fail_stops_and_says_why() {
     let exit = net.unexpected_exits().remove(0);
     assert!(exit.node == node(3) && exit.log_tail.contains("failed to sync"), "{exit}");
     net.await_height(0, net.finalized(0).plus(5));
+}
+
+#[test]
+fn a_node_lies_from_when_it_is_ordered_to_until_it_is_healed() {
+    let net = Net::serving();
+    // With the others gone, its newest certificate stays the same.
+    net.suffer(&[0, 1, 2], Fault::Kill);
+    let serves_what_it_holds =
+        || Some(served_certificate(&net, 3)) == net.status(node(3)).unwrap().certificate;
+    let serves_another_root = || {
+        let held = net.status(node(3)).unwrap().certificate.unwrap().header;
+        let served = served_certificate(&net, 3).header;
+        served.height == held.height && served.root != held.root
+    };
+    eventually(serves_what_it_holds);
+
+    net.suffer(&[3], Fault::Lie { how: Lie::Corrupt });
+    eventually(serves_another_root);
+
+    net.suffer(&[3], Fault::Heal);
+    eventually(serves_what_it_holds);
+}
+
+fn served_certificate(net: &Net, index: u8) -> Certificate {
+    let mut socket = TcpStream::connect(&net.network().member(node(index)).unwrap().addresses.api).unwrap();
+    socket.write_all(b"GET /v1/certificate HTTP/1.0\r\n\r\n").unwrap();
+    serde_json::from_str(io::read_to_string(socket).unwrap().split_once("\r\n\r\n").unwrap().1).unwrap()
 }
