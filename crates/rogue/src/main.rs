@@ -1,6 +1,9 @@
 use clap::Parser;
 use tess_rogue::Rogue;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A node that can lie, lose power and fail to sync. For tests only.
 #[derive(Parser)]
 enum Command {

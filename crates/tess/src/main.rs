@@ -15,6 +15,10 @@ use clap::{Args, Parser, Subcommand};
 use crate::commands::{build, call, completions, deploy, dev, logs, new, read, resend, status, up};
 use crate::output::{Exit, Output};
 
+/// A tenth less CPU under load than the system's, for more memory: see `journal/shell.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const AFTER_HELP: &str = "\
 From nothing to a certified reply:
   tess up                      in a terminal of its own
