@@ -106,16 +106,8 @@ pub fn raise_open_files() -> u64 {
 }
 
 fn block_on(node: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = runtime::Builder::new_current_thread().enable_io().on_thread_park(nap).build_local(LocalOptions::default())?;
+    let runtime = runtime::Builder::new_current_thread().enable_io().build_local(LocalOptions::default())?;
     runtime.block_on(node)
-}
-
-/// Sleeps deaf to the sockets, so that the thread wakes at most once in each period and finds more to do.
-fn nap() {
-    const PERIOD: std::time::Duration = std::time::Duration::from_millis(3);
-    thread_local!(static WOKE: std::cell::Cell<std::time::Instant> = std::time::Instant::now().into());
-    std::thread::sleep(PERIOD.saturating_sub(WOKE.get().elapsed()));
-    WOKE.set(std::time::Instant::now());
 }
 
 async fn operate(
