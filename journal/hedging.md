@@ -47,11 +47,11 @@ on). One run each, on a 32-core Xeon VM, at raised priority among other people's
 | one at a time | frozen | 243 / 760 ms | 34 / 68 ms |
 | always f + 1 | frozen | 242 / 458 ms | 35 / 58 ms |
 
-We expected the width of the hedge to matter most. It is the scores: within a few milliseconds of the first timeout
-all four swallowers are doubted, so even a single retry finds an honest replica. Without scores, fanning out exhausts its
-budget (half as many copies as there were recent requests) and falls back to one at a time. We keep the fan-out as the
-default because it does not depend on having enough traffic to learn from. Always asking five wins in the model, where
-copies are free. On real nodes they are not, and it had the worse p99 when nothing was wrong.
+We expected the width of the hedge to matter most. It is the scores: three misses after the first timeout a swallower is
+doubted, so even a single retry soon finds an honest replica. Without scores, fanning out would take 2.2 copies of each
+call; its budget (half as many extra copies as there were recent requests) does not allow that, and the rest go one at a
+time. We keep the fan-out as the default because it does not depend on having enough traffic to learn from. Always asking
+five wins in the model, where copies are free. On real nodes they are not, and it had the worse p99 when nothing was wrong.
 
 ## What went wrong
 
