@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use tess_protocol::api::Request;
+use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
 use tess_protocol::{NodeIndex, Subnet, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -143,9 +144,13 @@ fn take_frame(requests: &mut &[Request]) -> Bytes {
     let mut frame = Vec::with_capacity(FRAME_BYTES.min(requests.len() * 192));
     let mut count = 0u32;
     frame.extend(count.to_le_bytes());
+    let mut statuses = 0;
     while frame.len() < FRAME_BYTES
+        && (count as usize) < FRAME_REQUESTS_MAX
+        && statuses < FRAME_STATUS_REQUESTS_MAX
         && let Some(request) = requests.split_off_first()
     {
+        statuses += usize::from(matches!(request, Request::Status(_)));
         request.serialize(&mut frame).expect("writing to memory cannot fail");
         count += 1;
     }

@@ -11,6 +11,9 @@ pub const WIRE_VERSION: u16 = 1;
 pub const SUBNET_NODES_MAX: usize = 64;
 /// One frame between nodes, or between a node and a client.
 pub const FRAME_BYTES_MAX: usize = 4 * MIB;
+/// A request may be five bytes and its answer thousands, so bytes alone do not bound what a frame costs.
+pub const FRAME_REQUESTS_MAX: usize = 4096;
+pub const FRAME_STATUS_REQUESTS_MAX: usize = 16;
 
 /// The name of a handler, a cell or a tenant.
 pub const NAME_BYTES_MAX: usize = 64;

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
+use tess_protocol::api::Request;
 use tess_protocol::decode;
-use tess_protocol::limits::FRAME_BYTES_MAX;
+use tess_protocol::limits::{FRAME_BYTES_MAX, FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
 use tokio::io::{self, AsyncWriteExt};
+use tokio::sync::Notify;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
@@ -22,11 +24,14 @@ use crate::shell::{Shell, Turn};
 /// The library clears this much before every read, so it is a cost for each frame.
 const READ_BUFFER_BYTES: usize = 8 << 10;
 
-/// How much may be on its way in while a round trip is being imposed. It plays the part of a TCP window.
-const ARRIVING_BYTES_MAX: usize = 1 << 20;
+/// How far reading may run ahead of the core. While a delay is imposed, the larger plays a TCP window's part.
+const ARRIVING_BYTES_MAX: usize = 16 << 10;
+const DELAYED_BYTES_MAX: usize = 1 << 20;
 
-/// What any frame counts for in its socket's turn, however short.
+/// What these count for in their socket's turn, however few bytes they take.
 const FRAME_COST_BYTES: usize = 256;
+const REQUEST_COST_BYTES: usize = 128;
+const STATUS_COST_BYTES: usize = 16 << 10;
 
 /// How long an offender gets to read why it was closed.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -36,6 +41,13 @@ const REASON_BYTES_MAX: usize = 123;
 
 type WebSocket = WebSocketStream<Socket>;
 
+/// Frames that have been read, and have yet to reach the core.
+#[derive(Default)]
+struct Arriving {
+    frames: Queue,
+    taken: Notify,
+}
+
 pub(super) async fn serve(shell: &Shell, guest: Rc<Guest>, socket: Socket, already_read: Vec<u8>) {
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
@@ -43,10 +55,10 @@ pub(super) async fn serve(shell: &Shell, guest: Rc<Guest>, socket: Socket, alrea
         .max_message_size(Some(FRAME_BYTES_MAX));
     let socket = WebSocket::from_partially_read(socket, already_read, Role::Server, Some(config)).await;
     let (mut sink, mut stream) = socket.split();
-    let (connection, arriving) = (Connection::open(shell, guest.clone()), Queue::default());
+    let (connection, arriving) = (Connection::open(shell, guest.clone()), Arriving::default());
     let ended = tokio::select! {
         biased;
-        ended = read(shell, &guest, &connection, &arriving, &mut stream) => ended,
+        ended = read(shell, &guest, &arriving, &mut stream) => ended,
         ended = deliver(shell, &connection, &arriving) => ended,
         _ = write(&connection, &mut sink) => Ok(()),
     };
@@ -59,8 +71,7 @@ pub(super) async fn serve(shell: &Shell, guest: Rc<Guest>, socket: Socket, alrea
 async fn read(
     shell: &Shell,
     guest: &Guest,
-    connection: &Connection<'_>,
-    arriving: &Queue,
+    arriving: &Arriving,
     stream: &mut SplitStream<WebSocket>,
 ) -> Result<(), CloseFrame> {
     let mut turn = Turn::default();
@@ -84,36 +95,47 @@ async fn read(
         };
         guest.worked();
         let cost = FRAME_COST_BYTES + frame.len();
-        arriving.push(shell.wire.arrival(), frame);
-        deliver_due(connection, arriving)?;
-        while arriving.bytes() > ARRIVING_BYTES_MAX {
-            arriving.ready(&shell.clock).await;
-            deliver_due(connection, arriving)?;
+        let due = shell.wire.arrival();
+        arriving.frames.push(due, frame);
+        let bytes_max = if due > Instant::now() { DELAYED_BYTES_MAX } else { ARRIVING_BYTES_MAX };
+        while arriving.frames.bytes() > bytes_max {
+            arriving.taken.notified().await;
         }
         turn.spend(cost).await;
     }
     // What was sent before the client left still arrives, as on a real network.
-    while !arriving.is_empty() {
-        arriving.ready(&shell.clock).await;
-        deliver_due(connection, arriving)?;
+    while !arriving.frames.is_empty() {
+        arriving.taken.notified().await;
     }
     Ok(())
 }
 
-async fn deliver(shell: &Shell, connection: &Connection<'_>, arriving: &Queue) -> Result<(), CloseFrame> {
+async fn deliver(shell: &Shell, connection: &Connection<'_>, arriving: &Arriving) -> Result<(), CloseFrame> {
+    let mut turn = Turn::default();
     loop {
-        arriving.ready(&shell.clock).await;
-        deliver_due(connection, arriving)?;
+        arriving.frames.ready(&shell.clock).await;
+        let Some(frame) = arriving.frames.pop() else { continue };
+        arriving.taken.notify_waiters();
+        let (requests, cost) = parse(&frame)?;
+        connection.submit(requests, frame.len());
+        turn.spend(cost).await;
     }
 }
 
-fn deliver_due(connection: &Connection, arriving: &Queue) -> Result<(), CloseFrame> {
-    while let Some(frame) = arriving.pop_due(Instant::now()) {
-        let requests = decode(&frame)
-            .map_err(|error| offence(CloseCode::Invalid, &format!("the frame was ignored: {error}")))?;
-        connection.submit(requests, frame.len());
+/// A frame's requests, and what they count for in a turn.
+fn parse(frame: &[u8]) -> Result<(Vec<Request>, usize), CloseFrame> {
+    let too_many = |most, what| offence(CloseCode::Size, &format!("a frame has at most {most} {what}"));
+    if frame.first_chunk().is_some_and(|&count| u32::from_le_bytes(count) as usize > FRAME_REQUESTS_MAX) {
+        return Err(too_many(FRAME_REQUESTS_MAX, "requests"));
     }
-    Ok(())
+    let requests: Vec<Request> = decode(frame)
+        .map_err(|error| offence(CloseCode::Invalid, &format!("the frame was ignored: {error}")))?;
+    let statuses = requests.iter().filter(|request| matches!(request, Request::Status(_))).count();
+    if statuses > FRAME_STATUS_REQUESTS_MAX {
+        return Err(too_many(FRAME_STATUS_REQUESTS_MAX, "requests for the status"));
+    }
+    let cost = FRAME_COST_BYTES + requests.len() * REQUEST_COST_BYTES + statuses * STATUS_COST_BYTES;
+    Ok((requests, cost))
 }
 
 async fn write(connection: &Connection<'_>, sink: &mut SplitSink<WebSocket, Message>) -> Result<(), Error> {

@@ -71,7 +71,13 @@ fn a_bad_frame_closes_its_own_socket_with_the_reason() {
     let node = net.start(id(0, 0));
     let mut bystander = node.socket();
     let offences = [
-        (Message::binary(vec![255; 9]), CloseCode::Invalid, "malformed"),
+        (Message::binary(vec![1, 0, 0, 0, 255]), CloseCode::Invalid, "malformed"),
+        (
+            Message::binary(encode(&vec![Request::Certificate(0, None); 4097])),
+            CloseCode::Size,
+            "4096 requests",
+        ),
+        (Message::binary(encode(&vec![Request::Status(0); 17])), CloseCode::Size, "for the status"),
         (Message::binary(vec![0; FRAME_BYTES_MAX + 1]), CloseCode::Size, "at most"),
         (Message::text("hello"), CloseCode::Unsupported, "binary"),
     ];
@@ -84,6 +90,18 @@ fn a_bad_frame_closes_its_own_socket_with_the_reason() {
     }
 
     assert!(is_served(&mut bystander));
+}
+
+#[test]
+fn a_long_burst_arrives_whole_and_in_order() {
+    let net = Net::new();
+    let node = net.start(id(0, 0));
+    let frame = |tag| vec![Request::Certificate(tag, Some(Height(1))); 4096];
+    let mut socket = node.socket();
+
+    (0..100).for_each(|tag| send(&mut socket, &frame(tag)));
+
+    (0..100).for_each(|tag| assert!(node.next_requests().1 == frame(tag)));
 }
 
 #[test]

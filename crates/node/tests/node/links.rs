@@ -148,6 +148,23 @@ fn a_cut_loses_messages_both_ways_until_it_is_lifted() {
 }
 
 #[test]
+fn an_isolated_node_hears_only_its_own_subnet() {
+    let net = Net::new();
+    let (mut isolated, neighbour, foreigner) =
+        (net.start(id(0, 0)), net.start(id(0, 1)), net.start(id(1, 0)));
+    foreigner.reach(&isolated);
+    neighbour.reach(&isolated);
+    isolated.impose(Conditions { isolated: true, ..Conditions::default() });
+    let read = isolated.metric("tess_peer_received_bytes_total");
+
+    foreigner.send(&isolated, [note(1)]);
+    eventually(|| isolated.metric("tess_peer_received_bytes_total") > read);
+    neighbour.send(&isolated, [note(2)]);
+
+    assert_eq!(isolated.next_note(), (neighbour.id, 2));
+}
+
+#[test]
 fn delays_add_up() {
     let net = Net::new();
     let (mut slow, other) = (net.start(id(0, 0)), net.start(id(0, 1)));
