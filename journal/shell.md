@@ -28,7 +28,7 @@ CPU is sender plus receiver, for one write to one peer. One run:
 
 `strace -c` counted 28,502 writes, 28,735 reads (337 of them empty), 23,782 waits and 6,292 settings of the timer. So
 little is left to save in the number of calls. In a profile of `onsale --subnets 2 --scale 0.05`, the kernel on this thread
-was 14% of a node's CPU, and the runtime's own code did not reach 0.3% in any function.
+was 14% of a node's CPU, and the runtime's own code was at most 0.3% in any function.
 
 ## Naps: built, and removed
 
@@ -60,7 +60,7 @@ Replica CPU in seconds and the largest node's peak memory in MiB, with `--subnet
 After the first two rows we had decided against mimalloc. That was the wrong load to ask: signatures and rounds dominate
 it. At the launch load it saves a tenth, and nearly all of that comes from its huge pages, which are also what costs the
 memory. Nodes use it. Where memory is short, `MIMALLOC_ALLOW_THP=0` gives most of the memory back, and the saving with it.
-jemalloc was not tried.
+A full minute at scale 0.25 peaked at 716 MiB. jemalloc was not tried.
 
 `cargo run --release -p tess-cluster --example idle -- 76`: 988 nodes were serving after 5.0 s, and then used 3.6 cores
 and at most 32 MiB each (with glibc: 5.6 s, 4.1 cores, 18 MiB).
