@@ -160,8 +160,8 @@ impl<'a> Director<'a> {
         let (second, seconds) = (now_us / 1_000_000, self.sale.script.end_us.div_ceil(1_000_000));
         if now_us == 0 {
             return "the sale is about to open".into();
-        } else if now_us > self.sale.script.end_us && now.waiting == 0 {
-            return format!("{second:3} s: winding up");
+        } else if now_us > self.sale.script.end_us {
+            return format!("{second:3} s: winding up, with {} waiting", now.waiting);
         }
         let (calls, reads) = (now.calls - then.calls, now.reads - then.reads);
         let [calls_per_s, reads_per_s] =

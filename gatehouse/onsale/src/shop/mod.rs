@@ -18,7 +18,8 @@ use tess_protocol::{CellId, Network, TenantId, encode};
 
 use crate::trace::{Cell, Op, World};
 
-pub const TENANT: TenantId = TenantId(1);
+/// Clear of the low numbers, which a network that is already running will have given out.
+pub const TENANT: TenantId = TenantId(1_000);
 
 pub struct Shop {
     pub world: World,
