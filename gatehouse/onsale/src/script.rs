@@ -63,7 +63,7 @@ impl Script {
             named_sections: vec![false; world.sections as usize],
             named_users: vec![false; world.users as usize],
             resent: Vec::new(),
-            dir: out.join("script"),
+            dir: out.join("onsale-script"),
         };
         let tapes = (0..world.subnets).map(|subnet| tape::Writer::create(script.path(SubnetId(subnet))));
         let mut tapes = tapes.collect::<Result<Vec<_>>>()?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tess_cluster::{Binary, Cluster};
 
 use crate::progress::Progress;
@@ -14,6 +14,8 @@ use crate::sale::{Clock, Options, Sale};
 use crate::script::Script;
 use crate::shop::Shop;
 
+/// It gets deleted, so its name is one that nothing of the user's will have.
+const NODES_FOLDER: &str = "onsale-nodes";
 const READY_WITHIN: Duration = Duration::from_secs(240);
 const QUIET_WITHIN: Duration = Duration::from_secs(20);
 /// An idle node uses well under this share of a core; one that is writing a checkpoint, far more.
@@ -50,16 +52,12 @@ impl Stage {
         out: &Path,
         progress: Progress,
     ) -> Result<Self> {
-        for stale in
-            ["network", "record", "logs"].map(|name| out.join(name)).iter().filter(|dir| dir.exists())
-        {
-            fs::remove_dir_all(stale).with_context(|| format!("could not clear {}", stale.display()))?;
-        }
-        for stale in ["report.json", "report.html"] {
-            let _ = fs::remove_file(out.join(stale));
-        }
+        Record::within(out).clear()?;
+        // Usually there are none, and whatever cannot be removed fails later with a better message.
+        let _ = fs::remove_dir_all(out.join(NODES_FOLDER));
+        let _ = ["report.json", "report.html"].map(|stale| fs::remove_file(out.join(stale)));
         progress.show("starting the nodes");
-        let cluster = Arc::new(Cluster::create(out.join("network"), options)?);
+        let cluster = Arc::new(Cluster::create(out.join(NODES_FOLDER), options)?);
         let nodes = Nodes { cluster: cluster.clone(), out: out.to_owned() };
         cluster.wait_ready(READY_WITHIN, |ready, of| {
             if progress == Progress::Terminal {
@@ -117,6 +115,6 @@ impl Drop for Nodes {
         for node in folder.network().nodes() {
             let _ = fs::rename(folder.log(node), logs.join(format!("{node}.log")));
         }
-        let _ = fs::remove_dir_all(self.out.join("network"));
+        let _ = fs::remove_dir_all(self.out.join(NODES_FOLDER));
     }
 }

@@ -73,9 +73,21 @@ impl Record {
     }
 
     pub fn readers(&self) -> Result<Vec<tape::Reader<Entry>>> {
-        let paths = fs::read_dir(&self.0)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
-        let tapes = paths.into_iter().filter(|path| path.extension().is_some_and(|ending| ending == "rec"));
-        tapes.map(tape::Reader::open).collect()
+        self.tapes()?.into_iter().map(tape::Reader::open).collect()
+    }
+
+    /// Deletes an earlier run's files, and nothing else.
+    pub fn clear(&self) -> Result<()> {
+        fs::create_dir_all(&self.0).with_context(|| format!("could not create {}", self.0.display()))?;
+        let mut files =
+            self.tapes()?.into_iter().chain([self.0.join("run.json")]).filter(|path| path.exists());
+        Ok(files.try_for_each(fs::remove_file)?)
+    }
+
+    fn tapes(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = fs::read_dir(&self.0)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|ending| ending == "rec"));
+        Ok(paths)
     }
 
     pub fn run(&self) -> Result<Run> {

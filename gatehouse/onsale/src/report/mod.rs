@@ -28,7 +28,7 @@ pub struct Report {
     pub fresh_reads_percent: f64,
     #[serde(flatten)]
     pub measured: Measured,
-    /// Replica CPU for each answered call and replica. `None` if no call was answered.
+    /// Replica CPU for each answered call and replica. `None` without calls, or without a measure of the nodes.
     pub yardsticks_per_call: Option<f64>,
     pub answered_calls_per_s_per_core: f64,
     /// From when an event was due until the driver sent it. This is part of every wait.
@@ -126,7 +126,7 @@ impl Report {
             answered_reads_per_s: total(true, OpReport::answered) / seconds as f64,
             fresh_reads_percent,
             yardsticks_per_call: Some(replica_us_per_call / measured.yardstick_us)
-                .filter(|cost| cost.is_finite()),
+                .filter(|cost| cost.is_normal()),
             answered_calls_per_s_per_core: calls / measured.replica_cpu_s,
             measured,
             driver_lateness: tally.lateness.spread(),
