@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tess_consensus::Record;
 use tess_ingress::Pool;
 use tess_protocol::{Block, FinalizedBlock, Height, Time};
 
@@ -28,14 +29,21 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub(crate) fn new(now: Time) -> Self {
-        Self {
-            blocks: BTreeMap::new(),
+    /// Starts with the block that consensus goes on from, and as many of its ancestors as the log holds.
+    pub(crate) fn from_log(now: Time, base: &Block, records: &[Record]) -> Self {
+        let mut ledger = Self {
+            blocks: [(base.height, base.clone())].into(),
             executed: Height::GENESIS,
             executed_time: Time::default(),
             executing: VecDeque::new(),
             progress_at: now,
+        };
+        for record in records.iter().rev() {
+            if let Record::Adopted(chain) = record {
+                chain.blocks.iter().rev().for_each(|block| _ = ledger.take_ancestor(block));
+            }
         }
+        ledger
     }
 
     pub(crate) fn restart_from(&mut self, now: Time, base: &Block) {
@@ -77,14 +85,17 @@ impl Ledger {
     }
 
     /// Takes a peer's blocks, newest first, for as long as each is the parent of one that is final.
-    pub(crate) fn fill_gap(&mut self, blocks: Vec<Block>) {
-        for block in blocks {
-            let child = self.blocks.get(&block.height.next()).filter(|_| block.height > self.executed);
-            if child.is_none_or(|child| child.parent != block.hash()) {
-                return;
-            }
-            self.finalized(block);
+    pub(crate) fn fill_gap(&mut self, blocks: &[Block]) {
+        _ = blocks.iter().all(|block| self.take_ancestor(block));
+    }
+
+    fn take_ancestor(&mut self, block: &Block) -> bool {
+        let child = self.blocks.get(&block.height.next()).filter(|_| block.height > self.executed);
+        let is_final = child.is_some_and(|child| child.parent == block.hash());
+        if is_final {
+            self.finalized(block.clone());
         }
+        is_final
     }
 
     pub(crate) fn block(&self, height: Height) -> Option<&Block> {

@@ -146,8 +146,7 @@ impl Replica {
                 Entry::Base(_) => {}
             }
         }
-        let mut ledger = Ledger::new(now);
-        ledger.finalized(base.clone());
+        let ledger = Ledger::from_log(now, &base, &records);
         let mut replica = Self {
             network: network.id,
             me,
@@ -259,7 +258,7 @@ impl Replica {
             PeerMessage::FetchBlocks(height) => {
                 out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
             }
-            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(blocks),
+            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(&blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
             PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(from, offers),
             PeerMessage::FetchPiece(request) => {

@@ -1,6 +1,6 @@
 //! Many trials at once. Each keeps to one thread, so what it does depends on its seed alone.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::panic::catch_unwind;
 use std::sync::{Mutex, mpsc};
 use std::thread;
@@ -17,7 +17,7 @@ pub struct Finding {
 /// Hands each result to `report` as it comes, until that has had enough.
 #[allow(clippy::disallowed_methods, reason = "threads only share out the seeds")]
 pub fn search(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     control: Option<Control>,
     threads: usize,
     report: impl FnMut((u64, Result<Passed, Finding>)) -> ControlFlow<()>,

@@ -1,1 +1,4 @@
+mod controls;
+mod regressions;
+mod seeds;
 mod stories;

@@ -5,9 +5,9 @@ use tess_protocol::api::Phase;
 use tess_protocol::{CellId, decode, encode};
 use tess_sim::{Lie, Sim};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
-fn add(sim: &mut Sim, cell: CellId, n: u64) -> u64 {
+pub(crate) fn add(sim: &mut Sim, cell: CellId, n: u64) -> u64 {
     sim.call(cell, "add", &n)
 }
 
@@ -16,7 +16,7 @@ fn add_at(cell: CellId) -> Vec<Op> {
     vec![Op::Forward(Message::new(decode(&encode(&cell)).unwrap(), "add", encode(&1u64), 0))]
 }
 
-fn comes_back(sim: &mut Sim, node: usize, within: Duration) {
+pub(crate) fn comes_back(sim: &mut Sim, node: usize, within: Duration) {
     let serves = |sim: &Sim| sim.status(node).is_some_and(|status| status.phase == Phase::Serving);
     assert!(sim.run_until(within, serves), "{}", sim.describe());
 }

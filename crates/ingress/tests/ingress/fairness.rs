@@ -1,0 +1,109 @@
+//! Each call is offered under a name, which comes back with it.
+
+use std::time::Duration;
+
+use tess_ingress::Admission;
+use tess_protocol::{SignedCall, Time};
+
+use crate::{START, call};
+
+type Door = Admission<&'static str>;
+
+fn offer(door: &mut Door, now: Time, name: &'static str, call: &SignedCall, copies: usize) {
+    (0..copies).for_each(|_| door.offer(now, call.clone(), name));
+}
+
+fn count(calls: &[(SignedCall, &str)], name: &str) -> usize {
+    calls.iter().filter(|(_, from)| *from == name).count()
+}
+
+/// A client that has made many calls lately.
+fn bot(door: &mut Door) -> SignedCall {
+    let call = call(66, 1, 0, 100);
+    door.observe(&vec![call.clone(); 200]);
+    call
+}
+
+#[test]
+fn tenants_share_a_batch_by_bytes_however_much_each_offers() {
+    let mut door = Door::new(0);
+    let (large, small) = (call(1, 1, 0, 876), call(2, 2, 0, 126));
+    assert_eq!((large.bytes().len(), small.bytes().len()), (1000, 250));
+    offer(&mut door, START, "greedy", &large, 1000);
+    offer(&mut door, START, "modest", &small, 300);
+
+    let batch = door.take(START, 100_000);
+
+    assert_eq!((count(&batch, "greedy"), count(&batch, "modest")), (50, 200));
+}
+
+#[test]
+fn room_that_one_tenant_leaves_goes_to_another() {
+    let mut door = Door::new(0);
+    offer(&mut door, START, "greedy", &call(1, 1, 0, 876), 1000);
+    offer(&mut door, START, "modest", &call(2, 2, 0, 876), 1);
+
+    assert_eq!(count(&door.take(START, 100_000), "greedy"), 99);
+}
+
+#[test]
+fn a_person_goes_ahead_of_a_bot_that_came_first() {
+    let mut door = Door::new(0);
+    let bot = bot(&mut door);
+    offer(&mut door, START, "bot", &bot, 500);
+    offer(&mut door, START, "person", &call(1, 1, 0, 100), 1);
+
+    assert_eq!(door.take(START, 1000)[0].1, "person");
+}
+
+#[test]
+fn strain_holds_back_bots_alone_and_only_while_it_lasts() {
+    let (mut door, mut now) = (Door::new(0), START);
+    let mut round = |strained| {
+        now = now + Duration::from_millis(100);
+        let bot = bot(&mut door);
+        offer(&mut door, now, "bot", &bot, 100);
+        offer(&mut door, now, "person", &call(1, 1, 0, 100), 100);
+        let batch = door.take(now, 1 << 20);
+        door.shed(now + Duration::from_secs(1));
+        door.review(now, strained);
+        (count(&batch, "person"), count(&batch, "bot"))
+    };
+
+    let (people, bots) = (0..30).map(|_| round(true)).last().unwrap();
+    assert!(people == 100 && bots <= 3, "{people} and {bots}");
+
+    assert_eq!((0..60).map(|_| round(false)).last(), Some((100, 100)));
+}
+
+#[test]
+fn an_overflow_falls_on_the_heaviest_client_of_the_fullest_tenant() {
+    let mut door = Door::new(0);
+    let bot = bot(&mut door);
+    offer(&mut door, START, "bot", &bot, 30_000);
+    offer(&mut door, START, "person", &call(1, 1, 0, 100), 100);
+    offer(&mut door, START, "neighbour", &call(66, 2, 0, 100), 100);
+
+    let shed = door.shed(START);
+
+    assert_eq!(count(&shed, "bot"), shed.len());
+    assert_eq!(30_200 - shed.len(), (4 << 20) / bot.bytes().len());
+}
+
+#[test]
+fn a_call_that_finds_no_room_is_told_so_soon() {
+    let mut door = Door::new(0);
+    offer(&mut door, START, "person", &call(1, 1, 0, 100), 1);
+
+    assert!(door.shed(START + Duration::from_millis(300)).is_empty());
+    assert_eq!(door.shed(START + Duration::from_millis(500)).len(), 1);
+    assert!(door.is_empty());
+}
+
+#[test]
+fn a_call_larger_than_a_batch_goes_alone() {
+    let mut door = Door::new(0);
+    offer(&mut door, START, "large", &call(1, 1, 0, 16_000), 2);
+
+    assert_eq!(door.take(START, 1000).len(), 1);
+}

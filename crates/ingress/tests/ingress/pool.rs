@@ -1,0 +1,105 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_ingress::{Holding, Pool};
+use tess_protocol::{Batch, BatchId, Height, NodeIndex, NodeSet};
+
+use crate::{START, call};
+
+const LIAR: NodeIndex = NodeIndex(1);
+const PEER: NodeIndex = NodeIndex(2);
+
+fn pool() -> Pool {
+    Pool::new(NodeIndex(0), (0..4).map(NodeIndex).collect())
+}
+
+/// Hands the pool that many good batches of about 16 kB times `calls`.
+fn spread(pool: &mut Pool, from: NodeIndex, salts: std::ops::Range<u64>, calls: usize) -> Vec<BatchId> {
+    let calls = vec![call(from.0, 1, 0, 16_000); calls];
+    let receive = |salt| {
+        let batch = Arc::new(Batch::seal(salt, &calls, &[], &[]));
+        pool.receive(START, from, batch.clone());
+        pool.verified(batch.id(), true);
+        batch.id()
+    };
+    salts.map(receive).collect()
+}
+
+fn held_bytes(pool: &Pool, batches: &[BatchId]) -> usize {
+    batches.iter().filter_map(|id| pool.get(*id)).map(|batch| batch.size()).sum()
+}
+
+#[test]
+fn a_flood_of_batches_pushes_out_only_its_senders_own() {
+    let mut pool = pool();
+    let honest = spread(&mut pool, PEER, 0..1, 1);
+
+    let flood = spread(&mut pool, LIAR, 0..100, 16);
+
+    assert!(held_bytes(&pool, &flood) <= 6 << 20);
+    assert!(pool.get(honest[0]).is_some());
+}
+
+#[test]
+fn a_batch_that_was_voted_for_outlasts_a_flood_until_its_height_is_forgotten() {
+    let mut pool = pool();
+    let voted = spread(&mut pool, LIAR, 0..1, 1)[0];
+    pool.keep(Height(7), voted);
+
+    spread(&mut pool, LIAR, 1..100, 16);
+    pool.forget_below(START + Duration::from_secs(60), Height(7));
+    assert!(pool.get(voted).is_some());
+
+    pool.forget_below(START + Duration::from_secs(60), Height(8));
+    assert!(pool.get(voted).is_none());
+}
+
+#[test]
+fn senders_take_turns_in_a_full_block() {
+    let mut pool = pool();
+    spread(&mut pool, LIAR, 0..200, 1);
+    let honest = spread(&mut pool, PEER, 0..5, 1);
+
+    let picked = pool.pick(&BTreeSet::new(), 170_000);
+
+    assert_eq!(picked.len(), 10);
+    assert!(honest.iter().all(|batch| picked.contains(batch)));
+}
+
+#[test]
+fn a_batch_in_the_chain_or_finalized_is_not_picked_again() {
+    let mut pool = pool();
+    let batches = spread(&mut pool, PEER, 0..3, 1);
+
+    pool.retire(START, &batches[..1]);
+
+    assert_eq!(pool.pick(&[batches[1]].into(), 1 << 20), [batches[2]]);
+}
+
+#[test]
+fn a_block_that_is_too_large_or_names_a_bad_batch_deserves_no_vote() {
+    let mut pool = pool();
+    let large = spread(&mut pool, PEER, 0..9, 16);
+    let bad = Arc::new(Batch::seal(9, &[], &[], &[]));
+    pool.receive(START, LIAR, bad.clone());
+    pool.verified(bad.id(), false);
+
+    assert_eq!(pool.check(START, &large[..8], NodeSet::EMPTY), Holding::Verified);
+    assert_eq!(pool.check(START, &large, NodeSet::EMPTY), Holding::Invalid);
+    assert_eq!(pool.check(START, &[bad.id()], NodeSet::EMPTY), Holding::Invalid);
+}
+
+#[test]
+fn a_missing_batch_is_asked_of_each_holder_in_turn_and_then_given_up() {
+    let (mut pool, missing) = (pool(), [BatchId::default()]);
+    assert_eq!(pool.check(START, &missing, [LIAR, PEER].into_iter().collect()), Holding::Pending);
+
+    let mut asked = Vec::new();
+    while pool.deadline() < START + Duration::from_secs(60) {
+        asked.extend(pool.fetches(pool.deadline()).into_keys());
+    }
+
+    assert_eq!(asked[..2], [LIAR, PEER]);
+    assert!(asked.len() < 20);
+}

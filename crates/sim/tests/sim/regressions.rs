@@ -1,0 +1,106 @@
+//! What seeds have found, told so that it does not depend on the mix of faults. See `journal/simulator.md`.
+
+use tess_protocol::Height;
+use tess_replica::Rigging;
+use tess_sim::{Lane, Setup, Sim};
+
+use crate::stories::{SECOND, add, comes_back};
+
+fn subnet_of(nodes: u8) -> Sim {
+    let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
+    Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() })
+}
+
+fn metric(sim: &Sim, node: usize, name: &str) -> u64 {
+    let metrics = sim.status(node).unwrap().metrics;
+    metrics.into_iter().find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
+}
+
+#[test]
+fn a_replica_that_miscomputes_is_put_right_though_no_certificate_can_be_made_without_it() {
+    let mut sim = subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    sim.kill([3]);
+
+    sim.miscompute([0]);
+
+    assert_eq!(add(&mut sim, cell, 5), 5);
+    assert_eq!(metric(&sim, 0, "tess_states_distrusted_total"), 1);
+}
+
+#[test]
+fn so_is_one_that_miscomputes_before_anything_was_certified() {
+    let mut sim = subnet_of(4);
+    sim.kill([3]);
+
+    sim.miscompute([0]);
+
+    let cell = sim.install_probe(0, 1);
+    assert_eq!(add(&mut sim, cell, 5), 5);
+}
+
+#[test]
+fn a_snapshot_older_than_the_checkpoint_is_joined_to_the_chain() {
+    let mut sim = subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    while metric(&sim, 1, "tess_checkpoint_height") == 0 {
+        add(&mut sim, cell, 0);
+    }
+    sim.kill([3]);
+
+    sim.miscompute([1]);
+
+    assert_eq!(add(&mut sim, cell, 5), 5);
+}
+
+#[test]
+fn a_power_cut_between_a_snapshot_and_its_checkpoint_forgets_no_round() {
+    let mut sim = subnet_of(4);
+    sim.run_for(60 * SECOND);
+    sim.slow([0], Lane::Checkpoint, 60 * SECOND);
+    sim.wipe([0]);
+    comes_back(&mut sim, 0, 10 * SECOND);
+    sim.run_for(10 * SECOND);
+    let before = sim.status(0).unwrap().notarized;
+
+    sim.power_off([0]);
+    sim.start([0]);
+
+    assert!(sim.status(0).unwrap().notarized >= before.minus(1) && before > Height(40));
+}
+
+#[test]
+fn a_full_disk_and_then_a_power_cut_leave_a_checkpoint() {
+    for operations in 0..24 {
+        let setup = Setup { seed: operations, nodes: 1, memory_budget_bytes: 0, ..Setup::default() };
+        let mut sim = Sim::new(Setup { real_signatures: false, ..setup });
+        let cell = sim.install_probe(0, 1);
+        add(&mut sim, cell, 5);
+        sim.fill_disk([0], operations);
+        assert!(sim.run_until(60 * SECOND, |sim| sim.status(0).is_none()));
+        sim.start([0]);
+        sim.run_for(20 * SECOND);
+
+        sim.power_off([0]);
+        sim.start([0]);
+
+        assert_ne!(metric(&sim, 0, "tess_checkpoint_height"), 0, "after {operations} operations");
+    }
+}
+
+#[test]
+fn a_long_line_of_calls_moves_at_once_after_an_outage() {
+    let mut sim = subnet_of(4);
+    let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
+    sim.kill(0..2);
+    sim.run_for(6 * SECOND);
+    // Far more bytes than may wait in the state for an earlier nonce.
+    let script = vec![probe::Op::Reply(vec![0; 8_000]), probe::Op::Add(1)];
+    let calls: Vec<_> = (0..150).map(|_| sim.begin_call(&client, cell, "run", &script)).collect();
+    sim.run_for(20 * SECOND);
+
+    sim.start(0..2);
+
+    assert!(sim.run_until(15 * SECOND, |_| calls.iter().all(|call| call.answer().is_some())));
+    assert_eq!(sim.read(cell, b"count"), Some(150u64));
+}

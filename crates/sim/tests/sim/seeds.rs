@@ -1,0 +1,43 @@
+use std::ops::ControlFlow;
+use std::thread::available_parallelism;
+
+use tess_sim::{search, trial};
+
+/// Each of these once failed. A change to the mix of faults gives a seed another history, so what they found is also
+/// told in `regressions.rs`.
+const ONCE_FAILED: &[u64] =
+    &[6, 11, 19, 22, 51, 65, 91, 98, 104, 109, 110, 128, 203, 221, 239, 338, 454, 814, 1022, 1169];
+
+pub(crate) fn cores() -> usize {
+    available_parallelism().map_or(1, usize::from)
+}
+
+fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
+    let mut findings = Vec::new();
+    search(seeds, None, cores(), |(_, result)| {
+        findings.extend(result.err());
+        ControlFlow::Continue(())
+    });
+    assert!(findings.is_empty(), "replay with `cargo xtask sim --seeds 1 --first-seed SEED`: {findings:#?}");
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    assert_pass(0..(10 * cores() as u64).clamp(30, 300));
+}
+
+#[test]
+fn so_do_those_that_once_failed() {
+    assert_pass(ONCE_FAILED.iter().copied());
+}
+
+#[test]
+fn one_seed_gives_one_history() {
+    let (first, other) = (trial(1, None), trial(2, None));
+
+    // On a new thread, which has nothing remembered of the first run.
+    let again = std::thread::spawn(|| trial(1, None)).join().unwrap();
+
+    assert_eq!(first, again);
+    assert_ne!(first.digest, other.digest);
+}
