@@ -73,11 +73,14 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
         workload.act(&mut sim);
         sim.run_for(Duration::from_micros(rng.u64(1..20_000)));
     }
+    let latest_clock = sim.nodes.iter().map(|node| sim.now() + node.skew).max().unwrap_or_default();
     let healed = nemesis.relent(&mut sim);
     workload.finish(&mut sim);
 
     let (resumed_in, recovered_in) = recover(&mut sim, &healed, &workload);
     drain(&mut sim, &healed);
+    // Block time cannot go back with the clocks that were set right.
+    sim.run_for(latest_clock.since(sim.now()));
     check_block_time(&mut sim, &workload.cells);
     audit(&mut sim, &workload);
     Passed {
