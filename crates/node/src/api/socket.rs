@@ -124,7 +124,8 @@ async fn deliver(shell: &Shell, connection: &Connection<'_>, arriving: &Arriving
 
 /// A frame's requests, and what they count for in a turn.
 fn parse(frame: &[u8]) -> Result<(Vec<Request>, usize), CloseFrame> {
-    let too_many = |most, what| offence(CloseCode::Size, &format!("a frame has at most {most} {what}"));
+    let too_many =
+        |most, what| offence(CloseCode::Size, &format!("malformed: a frame has at most {most} {what}"));
     if frame.first_chunk().is_some_and(|&count| u32::from_le_bytes(count) as usize > FRAME_REQUESTS_MAX) {
         return Err(too_many(FRAME_REQUESTS_MAX, "requests"));
     }
