@@ -1,6 +1,7 @@
 //! Runs cargo, and what it builds, from the root of the repository.
 
 use std::env;
+use std::ffi::OsStr;
 use std::path::Path;
 use std::process::Command;
 
@@ -12,7 +13,12 @@ pub(crate) fn root() -> &'static Path {
 
 /// `cargo` followed by these words.
 pub(crate) fn command(words: &str) -> Command {
-    let mut command = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
+    program(env::var_os("CARGO").unwrap_or("cargo".into()), words)
+}
+
+/// Any other program, which may run cargo in its turn.
+pub(crate) fn program(name: impl AsRef<OsStr>, words: &str) -> Command {
+    let mut command = Command::new(name);
     command.current_dir(root()).args(words.split_whitespace());
     // `cargo run` describes xtask in these. Build scripts that watch them, such as ring's, would
     // run again every time a build through xtask follows a plain one.

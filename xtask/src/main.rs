@@ -5,6 +5,7 @@ mod drill;
 mod onsale;
 mod sim;
 mod test;
+mod web;
 
 use clap::Parser;
 
@@ -14,9 +15,12 @@ use clap::Parser;
 enum Task {
     /// Check formatting and lints, then run every test
     Test,
-    /// Watch a small on-sale, sized to this machine
+    /// Watch a small on-sale, sized to this machine; then open the shop
     #[command(disable_help_flag = true)]
     Demo(onsale::Words),
+    /// Open a shop with a storefront, a console and a crowd of buyers, and kill its nodes by hand
+    #[command(disable_help_flag = true)]
+    Shop(onsale::Words),
     /// Run an on-sale on real nodes, check its record and report on it
     #[command(disable_help_flag = true)]
     Onsale(onsale::Words),
@@ -36,7 +40,8 @@ fn main() -> anyhow::Result<()> {
         Task::Test => test::run(),
         Task::Sim(words) => sim::run(words),
         Task::Drill(words) => drill::run(words),
-        Task::Demo(words) => onsale::run("demo", words),
+        Task::Demo(words) => onsale::run_with_pages("demo", words),
+        Task::Shop(words) => onsale::run_with_pages("shop", words),
         Task::Onsale(words) => onsale::run("onsale", words),
         Task::Check(words) => onsale::run("check", words),
     }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::cargo;
+use crate::{cargo, web};
 
 pub(crate) fn run() -> Result<()> {
     let step = |words| cargo::run(&mut cargo::command(words));
@@ -12,8 +12,9 @@ pub(crate) fn run() -> Result<()> {
     if cargo::command("nextest --version").output().is_ok_and(|output| output.status.success()) {
         step("nextest run --workspace --no-fail-fast")?;
         // Nextest leaves out the examples in documentation.
-        step("test --workspace --doc --quiet")
+        step("test --workspace --doc --quiet")?;
     } else {
-        step("test --workspace --no-fail-fast")
+        step("test --workspace --no-fail-fast")?;
     }
+    web::test()
 }

@@ -17,6 +17,7 @@
 //! ```
 
 mod cost;
+mod open;
 mod progress;
 pub mod record;
 pub mod report;
@@ -31,6 +32,7 @@ pub mod trace;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use open::OpenShop;
 pub use progress::Progress;
 pub use record::Record;
 pub use report::Report;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 use gatehouse_onsale::sale::{self, Part, Sale};
 use gatehouse_onsale::trace::{self, Trace};
-use gatehouse_onsale::{Progress, Record, Schedule, Script, Shop, Stage, Standard, conclude};
+use gatehouse_onsale::{OpenShop, Progress, Record, Schedule, Script, Shop, Stage, Standard, conclude};
 use tess_client::{Hedging, Policy};
 use tess_cluster::Folder;
 
@@ -24,10 +24,17 @@ enum Task {
     Onsale(Box<Onsale>),
     /// Check a saved record again, and rewrite its reports
     Check { dir: PathBuf },
-    /// Watch a small on-sale, sized to this machine, in which nodes crash
+    /// Watch a small on-sale, sized to this machine, in which nodes crash; then open the shop
     Demo {
         #[arg(long, value_name = "DIR", default_value = "out/demo")]
         out: PathBuf,
+    },
+    /// Open a shop with a storefront, a console and a crowd of buyers, and kill its nodes by hand
+    Shop {
+        #[arg(long, value_name = "DIR", default_value = "out")]
+        out: PathBuf,
+        #[command(flatten)]
+        shop: OpenShop,
     },
 }
 
@@ -92,6 +99,7 @@ fn main() -> ExitCode {
         Task::Onsale(onsale) => onsale.run(progress),
         Task::Check { dir } => check(&dir, progress),
         Task::Demo { out } => demo(&out, progress),
+        Task::Shop { out, shop } => shop.run(&out, progress).map(|()| ExitCode::SUCCESS),
     };
     passed.unwrap_or_else(|error| {
         progress.clear();
@@ -190,5 +198,7 @@ fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {
         world.users,
         world.faults_tolerated()
     );
-    local(standard.trace()?, &Tuning::default(), out, progress)
+    let passed = local(standard.trace()?, &Tuning::default(), out, progress)?;
+    OpenShop::default().run(out, progress)?;
+    Ok(passed)
 }

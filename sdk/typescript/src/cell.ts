@@ -1,5 +1,5 @@
 import { join } from "./bytes.ts";
-import type { CellRead, Client, Patience } from "./client.ts";
+import type { CellRead, Client, Patience, WatchOptions } from "./client.ts";
 import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
 import type { CellId } from "./network.ts";
@@ -100,9 +100,8 @@ export class Cell<S extends Shape = Shape> {
   }
 
   /** As `read`, now and after each certified change, until the signal fires. */
-  async *watch<T extends unknown[]>(views: [...Views<T>], patience?: Patience): AsyncGenerator<Seen<T>> {
-    for await (const read of this.client.watch(this.id, rangesOf(views), patience))
-      yield seen<T>(views, read);
+  async *watch<T extends unknown[]>(views: [...Views<T>], options?: WatchOptions): AsyncGenerator<Seen<T>> {
+    for await (const read of this.client.watch(this.id, rangesOf(views), options)) yield seen<T>(views, read);
   }
 
   #declared<K extends Declaration["kind"]>(kind: K, name: string): Extract<Declaration, { kind: K }> {

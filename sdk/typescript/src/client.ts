@@ -4,7 +4,7 @@ import { newSecretKey, publicKeyOf, signCall, type Call } from "./call.ts";
 import { Invalid, Rejected, Unanswered } from "./errors.ts";
 import { keys, only } from "./keys.ts";
 import { fleeting, Memory, type Store } from "./memory.ts";
-import { cellName, idOf, subnetOf, type CellId, type NetworkFile } from "./network.ts";
+import { cellName, idOf, subnetOf, urlOf, type CellId, type NetworkFile } from "./network.ts";
 import { Verifier, type Proof, type Stamp } from "./proof.ts";
 import { Replicas, sleep, type Trouble } from "./replicas.ts";
 import { encodeRead, outcomeIn, type Outcome, type Rejection } from "./wire.ts";
@@ -25,13 +25,22 @@ export interface ClientOptions {
   store?: Store;
   /** Hears of each replica that was passed over, and why. */
   onTrouble?: (trouble: Trouble) => void;
-  /** Replaces the global `fetch`, for instance to go through a proxy that adds TLS. */
+  /** Replaces the global `fetch`. */
   fetch?: typeof fetch;
 }
 
 /** Requests give up with `Unanswered` when the signal fires, or after 30 s if there is none. */
 export interface Patience {
   signal?: AbortSignal;
+}
+
+export interface WatchOptions {
+  /** Ends the watch. */
+  signal?: AbortSignal;
+  /** The pause between two reads. */
+  everyMs?: number;
+  /** Hears of each read that proved the ranges to be still as they were last yielded. */
+  onUnchanged?: (stamp: Stamp) => void;
 }
 
 /** A page for each range asked for, all of one height. */
@@ -71,7 +80,7 @@ export class Client {
     this.#memory = new Memory(options.store ?? fleeting(), `tess.${network.id}.${toHex(this.publicKey)}`);
     this.#verifier = new Verifier(network);
     this.#subnets = network.subnets.map(({ members }, subnet) => {
-      const addresses = members.map((member) => member.api);
+      const addresses = members.map(urlOf);
       return new Replicas(subnet, addresses, options.fetch ?? fetch, options.onTrouble ?? (() => {}));
     });
   }
@@ -92,12 +101,7 @@ export class Client {
     const sign = () => this.#sign(cell, method, args, signal);
     const signed = (this.#signing.get(cellName(cell)) ?? Promise.resolve()).then(sign, sign);
     this.#signing.set(cellName(cell), signed);
-    const call = await signed;
-    // A call that was given up still holds its nonce, and this one waits behind it.
-    for (const earlier of this.#memory.inFlight(cell).filter(({ nonce }) => nonce < call.nonce)) {
-      this.#send(earlier, signal).catch(() => {});
-    }
-    return this.#send(call, signal);
+    return this.#send(await signed, signal);
   }
 
   /** Sends again every call that has no outcome yet, as after a reload. None of them can run twice. */
@@ -150,9 +154,9 @@ export class Client {
    * Yields ranges of a cell now, and again whenever a certified read shows them changed, until the signal fires.
    * It outlasts any outage. Changes that follow one another closely may be seen as one.
    */
-  async *watch(cell: CellId, ranges: KeyRange[], { signal }: Patience = {}): AsyncGenerator<CellRead> {
-    signal ??= new AbortController().signal;
-    for (let last: Entry[] | undefined; !signal.aborted; await sleep(WATCH_EVERY_MS, signal)) {
+  async *watch(cell: CellId, ranges: KeyRange[], options: WatchOptions = {}): AsyncGenerator<CellRead> {
+    const { signal = new AbortController().signal, everyMs = WATCH_EVERY_MS } = options;
+    for (let last: Entry[] | undefined; !signal.aborted; await sleep(everyMs, signal)) {
       let read;
       try {
         read = await this.readCell(cell, ranges, { signal });
@@ -163,7 +167,8 @@ export class Client {
       const entries = read.ranges.flat();
       const same = (old: Entry, i: number) =>
         equal(old.key, entries[i].key) && equal(old.value, entries[i].value);
-      if (last?.length !== entries.length || !last.every(same)) yield read;
+      if (last?.length === entries.length && last.every(same)) options.onUnchanged?.(read.stamp);
+      else yield read;
       last = entries;
     }
   }
@@ -196,7 +201,13 @@ export class Client {
   async #deliver(call: Call, signal: AbortSignal): Promise<Outcome> {
     const { subnet } = call.cell;
     const accept = (proof: Proof) => outcomeIn(this.#verifier.verify(subnet, proof), call.id);
-    const attempt = () => ({ body: call.bytes, accept });
+    const attempt = () => {
+      // A call that was given up still holds its nonce, and this one waits behind it.
+      for (const earlier of this.#memory.inFlight(call.cell).filter(({ nonce }) => nonce < call.nonce)) {
+        this.#send(earlier, signal).catch(() => {});
+      }
+      return { body: call.bytes, accept };
+    };
     try {
       const outcome = await this.#replicas(subnet).ask({
         path: "call",

@@ -13,7 +13,7 @@ export class Rejected extends Error {
     super(
       rejection.kind === "NonceUsed"
         ? "the call's nonce is used: another call took it, or this one ran so long ago that its outcome is gone. Read the cell to see which."
-        : `the subnet will not take this request: ${rejection.kind}. Nothing ran.`,
+        : `the subnet will not take this request: ${rejection.kind}. Remove the cause, then ask again.`,
     );
   }
 }

@@ -2,7 +2,14 @@ export { Reader } from "./borsh.ts";
 export { fromHex, toHex } from "./bytes.ts";
 export { newSecretKey, publicKeyOf, type Call } from "./call.ts";
 export { Cell, type Described, type OutcomeOf, type Seen, type Shape, type View } from "./cell.ts";
-export { Client, type CellRead, type ClientOptions, type Patience, type Read } from "./client.ts";
+export {
+  Client,
+  type CellRead,
+  type ClientOptions,
+  type Patience,
+  type Read,
+  type WatchOptions,
+} from "./client.ts";
 export { Rejected, Unanswered } from "./errors.ts";
 export { generateTypes } from "./generate.ts";
 export {
@@ -16,7 +23,7 @@ export {
 } from "./interface.ts";
 export { keys, only, under } from "./keys.ts";
 export type { Store } from "./memory.ts";
-export { cellName, faultsTolerated, parseCell, type CellId, type NetworkFile } from "./network.ts";
+export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
 export type { Stamp } from "./proof.ts";
 export type { Trouble } from "./replicas.ts";
 export type { Outcome, Rejection, Verdict } from "./wire.ts";

@@ -31,6 +31,11 @@ export function subnetOf(network: NetworkFile, subnet: number): NetworkFile["sub
   return found;
 }
 
+/** Where a member serves clients. Its `api` is `host:port`, or `https://host:port` if it is behind TLS. */
+export function urlOf({ api }: { api: string }): string {
+  return api.startsWith("https://") ? api : `http://${api}`;
+}
+
 export function idOf(network: NetworkFile): Uint8Array {
   return fromHex(network.id);
 }

@@ -90,12 +90,14 @@ export class Replicas {
     );
   }
 
-  /** Sends a read to every member, and returns the first 2f + 1 proofs, unverified. Most are honest ones'. */
+  /** Sends a read to every member, and returns the first 2f + 1 proofs, unverified. At least f + 1 are honest. */
   poll(body: Uint8Array, signal?: AbortSignal): Promise<Proof[]> {
     const proofs: Proof[] = [];
     const unanswered = () => new Unanswered(this.subnet, `${proofs.length} replicas answered`);
-    return untilSettled(signal, unanswered, (signal, resolve) => {
+    return untilSettled(signal, unanswered, (wanted, resolve) => {
       this.#order.forEach(async (member) => {
+        // Node.js takes more than ten listeners on one signal for a leak.
+        const signal = AbortSignal.any([wanted]);
         for (let failures = 1; !signal.aborted; failures++) {
           const answer = await this.#attempt(member, "read", body, signal, (proof) => proof);
           if (!("value" in answer)) await sleep(pauseMs(failures), signal);
@@ -114,7 +116,7 @@ export class Replicas {
   ): Promise<{ value: T } | (Pick<Trouble, "kind" | "detail"> & { rejection?: Rejection })> {
     let bytes;
     try {
-      bytes = await this.#post(`http://${this.addresses[member]}/v1/${path}`, body, signal);
+      bytes = await this.#post(`${this.addresses[member]}/v1/${path}`, body, signal);
     } catch (error) {
       return { kind: "unreachable", detail: (error as Error).message };
     }

@@ -61,6 +61,12 @@ impl Shop {
         })
     }
 
+    /// Leaves the next user numbers without accounts, for the owner to enrol once the shop is open.
+    pub fn with_room_for(mut self, guests: u32) -> Self {
+        self.terms.users += guests;
+        self
+    }
+
     pub fn network(&self) -> &Arc<Network> {
         self.verifier.network()
     }

@@ -1,0 +1,140 @@
+// The page, as a function of the shop's state.
+
+import type { Stamp } from "@tessellate/client";
+import { html, nothing, type TemplateResult } from "lit-html";
+import { repeat } from "lit-html/directives/repeat.js";
+import type { Live } from "./live.ts";
+import { seatMap } from "./seat-map.ts";
+import type { Receipt, Shop } from "./shop.ts";
+
+const TOPUP = 100n;
+
+export function page(shop: Shop): TemplateResult {
+  const { venue, section } = shop;
+  const link = (_: unknown, i: number) =>
+    html`<a href="#${i}" aria-current=${i === section ? "page" : "false"}>${venue.sectionName(i)}</a>`;
+  return html`
+    <header>
+      <h1>Gatehouse</h1>
+      <p>Buyer <b id="buyer">${shop.user}</b></p>
+      <p>
+        <b id="balance"
+          >${shop.account.value ? `£${shop.account.value.balance.toLocaleString("en")}` : "…"}</b
+        >
+      </p>
+      <button class="quiet" @click=${() => shop.place({ op: "topup", amount: TOPUP })}>Add £${TOPUP}</button>
+    </header>
+    <nav aria-label="Sections">${Array.from({ length: venue.world.sections }, link)}</nav>
+    <main>
+      <section id="map" class=${shop.chart.isStalled ? "stalled" : ""}>
+        <div class="heading">
+          <h2>${venue.sectionName(section)}</h2>
+          ${freshness(shop.chart)}
+        </div>
+        ${shop.chart.isStalled ? outage : nothing} ${seatMap(shop)}
+      </section>
+      <aside>${basket(shop)} ${tickets(shop)} ${activity(shop)}</aside>
+    </main>
+    <footer>
+      Every answer on this page carries its subnet's threshold signature, and your browser checked it.
+      <a href="console/">See the network at work</a>
+    </footer>
+  `;
+}
+
+const outage = html`<p class="notice" role="alert">
+  This section cannot be reached, so its seats may have changed. Whatever you ask for will wait, and go
+  through when it is back.
+</p>`;
+
+function verified({ subnet, height }: Stamp): TemplateResult {
+  return html`<small class="verified" title="Signed by subnet ${subnet}, and checked by this browser"
+    >verified at height ${height.toLocaleString("en")}</small
+  >`;
+}
+
+function freshness({ stamp, isStalled }: Live<unknown>): TemplateResult {
+  if (isStalled) return html`<small class="unavailable">unavailable</small>`;
+  return stamp ? verified(stamp) : html`<small>connecting…</small>`;
+}
+
+function basket(shop: Shop): TemplateResult {
+  const { venue, section, receipts } = shop;
+  const holds = shop.holds();
+  const seats = holds.map((hold) => hold.seat);
+  const leftS = Math.floor(Math.min(...holds.map((hold) => hold.leftS)));
+  const held = html`
+    <div class="heading">
+      <p class="party">${venue.seatNames(...seats)}</p>
+      <span role="timer" class=${leftS < 20 ? "urgent" : ""}
+        >held for ${Math.floor(leftS / 60)}:${String(leftS % 60).padStart(2, "0")}</span
+      >
+    </div>
+    <div class="actions">
+      <button id="buy" @click=${() => shop.place({ op: "buy", section, seats })}>
+        Buy for £${seats.length * venue.world.price}
+      </button>
+      <button class="quiet" @click=${() => shop.place({ op: "release", section, seats })}>Release</button>
+    </div>
+  `;
+  return html`<section id="basket">
+    <h2>Your seats</h2>
+    ${seats.length ? held : html`<p class="hint">Choose a free seat to hold it. Each is £${venue.world.price}.</p>`}
+    <p class="latest" role="status" data-state=${receipts[0]?.state ?? ""}>${receipts[0]?.text}</p>
+  </section>`;
+}
+
+function tickets(shop: Shop): TemplateResult {
+  const owned = shop.account.value?.tickets ?? [];
+  const ticket = ({ section, seat }: (typeof owned)[number]) => {
+    const name = shop.venue.seatNames(seat);
+    const give = (event: SubmitEvent) => {
+      event.preventDefault();
+      const to = Number(new FormData(event.target as HTMLFormElement).get("to"));
+      shop.place({ op: "give", section, seats: [seat], to });
+    };
+    return html`<li>
+      <b>${name}</b><span>${shop.venue.sectionName(section)}</span>
+      <form @submit=${give}>
+        <input
+          name="to"
+          required
+          inputmode="numeric"
+          pattern="[0-9]{1,9}"
+          placeholder="to buyer"
+          aria-label="Give ${name} to buyer number"
+        />
+        <button class="quiet" ?disabled=${shop.isWaitingOn(section, seat)}>Give</button>
+      </form>
+    </li>`;
+  };
+  return html`<section id="tickets">
+    <div class="heading">
+      <h2>My tickets</h2>
+      ${freshness(shop.account)}
+    </div>
+    <ul>
+      ${repeat(owned, ({ section, seat }) => `${section}.${seat}`, ticket)}
+    </ul>
+    ${shop.account.value && !owned.length ? html`<p class="hint">None yet.</p>` : nothing}
+  </section>`;
+}
+
+function activity({ receipts, lies }: Shop): TemplateResult {
+  const line = ({ state, text, stamp }: Receipt) =>
+    html`<li data-state=${state}><span>${text}</span>${stamp && verified(stamp)}</li>`;
+  const warning =
+    lies &&
+    html`<p class="notice" id="lies">
+      ${lies.count === 1 ? "One reply" : `${lies.count} replies`} failed verification, so another node was
+      asked. The last came from node ${lies.last.member} of subnet ${lies.last.subnet}: ${lies.last.detail}.
+    </p>`;
+  return html`<section id="activity">
+    <h2>Receipts</h2>
+    ${warning}
+    <ol>
+      ${receipts.map(line)}
+    </ol>
+    ${receipts.length ? nothing : html`<p class="hint">Each answer will appear here, with the height that proves it.</p>`}
+  </section>`;
+}

@@ -1,0 +1,145 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import { blake3 } from "@noble/hashes/blake3.js";
+import { Client, generateTypes, interfaceOf, keys, only } from "@tessellate/client";
+import { Festival, signal } from "./festival.ts";
+
+const [OUTCOMES, REPLIED] = [0, 1];
+
+const festival = new Festival();
+before(() => festival.open());
+afterEach(() => festival.clear());
+after(() => festival.close());
+
+test("two browsers race for 14C, and one wins", async () => {
+  const buyers = await Promise.all([festival.buyer(0), festival.buyer(0)]);
+  const startingGun = signal();
+  const lanes = await Promise.all(buyers.map((buyer) => buyer.stopCallsUntil(startingGun.promise)));
+  await Promise.all(buyers.map((buyer) => buyer.choose("14C")));
+  await Promise.all(lanes.map((lane) => lane.caught));
+  await Promise.all(buyers.map((buyer) => buyer.sees("14C", "waiting")));
+
+  startingGun.give();
+
+  const receipts = await Promise.all(buyers.map((buyer) => buyer.receipt()));
+  const [winner, loser] = receipts[0].startsWith("Held") ? buyers : buyers.toReversed();
+  assert.match(await winner.receipt(), /^Held 14C\. verified at height [\d,]+$/);
+  assert.match(await loser.receipt(), /^Taken: someone else got 14C first\. verified at height [\d,]+$/);
+  await winner.buy("14C");
+  await winner.owns("14C", "£950");
+  await loser.sees("14C", "sold");
+});
+
+test("a tampered reply is rejected", async () => {
+  const [first, victim] = await Promise.all([festival.buyer(1), festival.buyer(1)]);
+  const tooLate = signal();
+  let isForging = true;
+  // Someone on the path rewrites every refusal as a reply, which would mean that the seat is held.
+  await victim.page.route("**/v1/call", async (route) => {
+    await tooLate.promise;
+    const call = Uint8Array.from(route.request().postDataBuffer()!);
+    const sent = await fetch(route.request().url(), { method: "POST", body: call });
+    const body = Buffer.from(await sent.arrayBuffer());
+    const id = body.indexOf(blake3(call.subarray(64)));
+    if (isForging && body[0] === OUTCOMES && id >= 0) body[id + 32 + 8] = REPLIED;
+    await route.fulfill({ body, headers: { "access-control-allow-origin": "*" } });
+  });
+  await victim.choose("3F");
+  await first.choose("3F");
+  await first.sees("3F", "held");
+
+  tooLate.give();
+
+  assert.match(await victim.page.innerText("#lies"), /failed verification.*does not hash to the certified root/s);
+  await victim.sees("3F", "waiting");
+  isForging = false;
+  assert.match(await victim.receipt(), /^Taken: someone else got 3F first/);
+});
+
+test("a purchase survives a reload, and is paid for once", async () => {
+  const buyer = await festival.buyer(2);
+  await buyer.choose("1A");
+  await buyer.sees("1A", "held");
+  const reloaded = signal();
+  const { caught } = await buyer.stopCallsUntil(reloaded.promise);
+  await buyer.buy("1A");
+  await caught;
+
+  await buyer.page.reload();
+
+  await buyer.sees("1A", "waiting");
+  reloaded.give();
+  assert.match(await buyer.receipt(), /^Bought 1A/);
+  await buyer.owns("1A", "£950");
+});
+
+test("a buyer with only a keyboard buys a seat and gives it to a friend", async () => {
+  const [buyer, friend] = await Promise.all([festival.buyer(3), festival.buyer(3)]);
+  const { keyboard } = buyer.page;
+  const tabTo = async (target: string) => {
+    await buyer.page.locator(target).waitFor();
+    for (let tabs = 0; !(await buyer.page.locator(`${target}:focus`).count()); tabs++) {
+      assert(tabs < 20, `the Tab key does not reach ${target}`);
+      await keyboard.press("Tab");
+    }
+  };
+  await tabTo("#seat-1A[data-state=free]");
+  for (const key of ["ArrowDown", "ArrowRight", "Enter"]) await keyboard.press(key);
+  await tabTo("#buy");
+  await keyboard.press("Enter");
+  await buyer.sees("2B", "mine");
+  await tabTo("#tickets input");
+  await keyboard.type(`${await friend.page.innerText("#buyer")}\n`);
+
+  await friend.owns("2B", "£1,000");
+  await buyer.sees("2B", "sold");
+});
+
+test("a purchase finishes while four nodes are killed, and the console shows them", async () => {
+  const buyer = await festival.buyer(4);
+  await buyer.choose("14C");
+  await buyer.sees("14C", "held");
+  const killed = signal();
+  const { caught } = await buyer.stopCallsUntil(killed.promise);
+  await buyer.buy("14C");
+  const chosen = festival.nodeAt((await caught).request().url());
+  const victims = [0, 1, 2, 3].map((next) => (chosen + next) % 13);
+
+  await festival.order("kill", victims);
+  killed.give();
+
+  assert.match(await buyer.receipt(), /^Bought 14C\. verified at height [\d,]+$/);
+  await buyer.owns("14C", "£950");
+  const console = await festival.visit("console/#0.1.9");
+  for (const node of victims) await console.locator(`#node-${node} [data-health=down]`).waitFor();
+  await console.getByText("9 of 13 serving").waitFor();
+  await console.locator("#cell dt", { hasText: "chart/0" }).waitFor();
+  await festival.order("start", victims);
+  await console.getByText("13 of 13 serving").waitFor();
+});
+
+test("without a quorum the shop says so, and a hold waits until it is back", async () => {
+  const buyer = await festival.buyer(5);
+  await buyer.sees("9K", "free");
+
+  await festival.order("kill", [0, 1, 2, 3, 4]);
+
+  await buyer.page.locator("#map .unavailable").waitFor();
+  await buyer.choose("9K");
+  await buyer.sees("9K", "waiting");
+  await festival.order("start", [0, 1, 2, 3, 4]);
+  assert.match(await buyer.receipt(), /^Held 9K/);
+});
+
+test("the storefront's types are those of the cells that are running", async () => {
+  const client = new Client(festival.network);
+  const signal = AbortSignal.timeout(120_000);
+  for (const [name, number] of [["Section", 1], ["Wallet", 2]] as const) {
+    const { module } = await client.readCell({ subnet: 0, tenant: 1, number }, [], { signal });
+    const { pages } = await client.read(0, [only(keys.module(1, module))], { signal });
+    const file = new URL(`../src/cells/${name.toLowerCase()}.ts`, import.meta.url);
+    const generated = generateTypes(name, interfaceOf(pages[0].entries[0].value));
+    assert.equal(readFileSync(file, "utf8"), generated, `run \`tess build\` and \`npx tess-types ${name}\` again`);
+  }
+});

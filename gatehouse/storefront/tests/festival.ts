@@ -1,0 +1,138 @@
+// A real shop of 13 node processes, and buyers in real Chromium.
+
+import { spawn, type ChildProcessByStdio } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import type { Readable, Writable } from "node:stream";
+import type { NetworkFile } from "@tessellate/client";
+import { chromium, type Browser, type Page, type Route } from "playwright-core";
+
+/** Only ever reached when a test is failing, so it allows for a very busy machine. */
+const PATIENCE_MS = 120_000;
+const TARGET = resolve(import.meta.dirname, "../../..", process.env.CARGO_TARGET_DIR ?? "target");
+const OFFLINE = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic"];
+
+export class Festival {
+  url!: string;
+  network!: NetworkFile;
+  readonly #out = mkdtempSync(join(tmpdir(), "festival-"));
+  readonly #shop: ChildProcessByStdio<Writable, Readable, null>;
+  readonly #lines: AsyncIterator<string>;
+  #browsers: Browser[] = [];
+  #errors: Error[] = [];
+
+  constructor() {
+    const words = ["shop", "--subnets=1", "--nodes=13", "--crowd=0", "--seconds=1200", `--out=${this.#out}`];
+    const env = { TESS_BINARIES: join(TARGET, "debug"), ...process.env };
+    this.#shop = spawn(join(env.TESS_BINARIES, "gatehouse-onsale"), words, { env, stdio: ["pipe", "pipe", "inherit"] });
+    this.#lines = createInterface(this.#shop.stdout)[Symbol.asyncIterator]();
+    // Its nodes die with it.
+    process.on("exit", () => this.#shop.kill());
+  }
+
+  async open(): Promise<void> {
+    [, this.url] = await this.#said(/storefront +(\S+)/);
+    this.network = await (await fetch(`${this.url}network.json`)).json();
+  }
+
+  /** Types an order at the shop's terminal, and waits until it is carried out. */
+  async order(verb: "kill" | "start", nodes: number[]): Promise<void> {
+    this.#shop.stdin.write(`${verb} 0 ${nodes.join(" ")}\n`);
+    await this.#said(/^done/);
+  }
+
+  nodeAt(url: string): number {
+    return this.network.subnets[0].members.findIndex(({ api }) => api === new URL(url).host);
+  }
+
+  /** A page in a browser of its own. */
+  async visit(path: string): Promise<Page> {
+    const browser = await chromium.launch({
+      executablePath: process.env.CHROMIUM ?? onPath("chromium"),
+      chromiumSandbox: process.getuid?.() !== 0,
+      args: OFFLINE,
+      timeout: PATIENCE_MS,
+    });
+    this.#browsers.push(browser);
+    const page = await browser.newPage();
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => this.#errors.push(error));
+    await page.goto(this.url + path);
+    return page;
+  }
+
+  async buyer(section: number): Promise<Buyer> {
+    return new Buyer(await this.visit(`#${section}`));
+  }
+
+  /** Closes every browser, and fails if any page threw an error. */
+  async clear(): Promise<void> {
+    await Promise.all(this.#browsers.splice(0).map((browser) => browser.close()));
+    for (const error of this.#errors.splice(0)) throw error;
+  }
+
+  async close(): Promise<void> {
+    if (this.#shop.kill()) await once(this.#shop, "exit");
+    rmSync(this.#out, { recursive: true, force: true, maxRetries: 10 });
+  }
+
+  async #said(pattern: RegExp): Promise<RegExpExecArray> {
+    for (let line; !(line = await this.#lines.next()).done; ) {
+      const match = pattern.exec(line.value);
+      if (match) return match;
+    }
+    throw new Error(`the shop closed before it said ${pattern}`);
+  }
+}
+
+export class Buyer {
+  constructor(readonly page: Page) {}
+
+  async sees(seat: string, state: string): Promise<void> {
+    await this.page.locator(`#seat-${seat}[data-state=${state}]`).waitFor();
+  }
+
+  async choose(seat: string): Promise<void> {
+    await this.page.locator(`#seat-${seat}[data-state=free]`).click();
+  }
+
+  async buy(seat: string): Promise<void> {
+    await this.sees(seat, "held");
+    await this.page.click("#buy");
+  }
+
+  /** The newest receipt, once it has its answer. */
+  async receipt(): Promise<string> {
+    const text = await this.page.locator("#activity li:first-child:not([data-state=waiting])").innerText();
+    return text.replace(/\s+/g, " ");
+  }
+
+  async owns(seat: string, balance: string): Promise<void> {
+    await this.page.locator("#tickets li b", { hasText: seat }).waitFor();
+    await this.page.locator("#balance").getByText(balance, { exact: true }).waitFor();
+  }
+
+  /** Catches this buyer's next call on its way out. It and all later ones go on only when `gate` opens. */
+  async stopCallsUntil(gate: Promise<unknown>): Promise<{ caught: Promise<Route> }> {
+    const caught = signal<Route>();
+    await this.page.route("**/v1/call", async (route) => {
+      caught.give(route);
+      await gate;
+      await route.continue();
+    });
+    return { caught: caught.promise };
+  }
+}
+
+export function signal<T = void>(): { promise: Promise<T>; give: (value: T) => void } {
+  let give!: (value: T) => void;
+  return { promise: new Promise((resolve) => (give = resolve)), give };
+}
+
+function onPath(program: string): string {
+  const places = (process.env.PATH ?? "").split(delimiter).map((folder) => join(folder, program));
+  return places.find((place) => existsSync(place)) ?? program;
+}

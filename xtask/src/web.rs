@@ -1,0 +1,78 @@
+//! The TypeScript client and the web pages: finding their tools, building them and testing them.
+
+use std::env;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+use crate::cargo;
+
+const NODE_VERSION_MIN: (u32, u32) = (20, 19);
+
+pub(crate) fn build() -> Result<()> {
+    if !works("npm") {
+        install(&["nodejs", "npm"])?;
+    }
+    if !node_is_recent() {
+        // Debian 12's is too old, but the registry has Node.js itself as a package.
+        cargo::run(npm("install --no-save node@22 --prefix")?.arg(private_node()))?;
+    }
+    cargo::run(&mut npm("ci --ignore-scripts")?)?;
+    cargo::run(&mut npm("run --silent build")?)
+}
+
+pub(crate) fn test() -> Result<()> {
+    build()?;
+    cargo::run(&mut npm("run --silent check")?)?;
+    if env::var_os("CHROMIUM").is_none() && !works("chromium") {
+        install(&["chromium"]).context("CHROMIUM may name a browser that is installed elsewhere")?;
+    }
+    // The tests run these two programs.
+    cargo::run(&mut cargo::command("build --package tess"))?;
+    cargo::run(&mut cargo::command("build --package gatehouse-onsale"))?;
+    cargo::run(&mut npm("test --silent")?)
+}
+
+fn npm(words: &str) -> Result<Command> {
+    let mut command = cargo::program("npm", words);
+    command.env("PATH", path()?);
+    Ok(command)
+}
+
+fn private_node() -> PathBuf {
+    cargo::root().join("target/node")
+}
+
+fn path() -> Result<std::ffi::OsString> {
+    let usual = env::var_os("PATH").unwrap_or_default();
+    Ok(env::join_paths(
+        [private_node().join("node_modules/.bin")].into_iter().chain(env::split_paths(&usual)),
+    )?)
+}
+
+fn node_is_recent() -> bool {
+    let version = || {
+        let output = Command::new("node").env("PATH", path().ok()?).arg("--version").output().ok()?;
+        let text = String::from_utf8(output.stdout).ok()?;
+        let mut numbers = text.strip_prefix('v')?.split('.').map(str::parse);
+        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+    };
+    version().is_some_and(|version| version >= NODE_VERSION_MIN)
+}
+
+fn works(program: &str) -> bool {
+    Command::new(program).arg("--version").output().is_ok_and(|output| output.status.success())
+}
+
+/// From Debian, which takes root. Anyone else is told what to install.
+fn install(packages: &[&str]) -> Result<()> {
+    let apt = |words| {
+        let mut command = cargo::program("apt-get", words);
+        command.env("DEBIAN_FRONTEND", "noninteractive");
+        command
+    };
+    cargo::run(&mut apt("update -qq"))
+        .and_then(|()| cargo::run(apt("install -qq --yes --no-install-recommends").args(packages)))
+        .with_context(|| format!("please install {}", packages.join(" and ")))
+}
