@@ -129,9 +129,19 @@ impl Desk {
         waiters.since = now;
     }
 
-    pub(crate) fn executed(&mut self, height: Height, executed: &Executed, out: &mut Outbox) {
+    /// Returns how many waits here the block ended, and their total length.
+    pub(crate) fn executed(
+        &mut self,
+        now: Time,
+        height: Height,
+        executed: &Executed,
+        out: &mut Outbox,
+    ) -> (u64, Duration) {
+        let (mut waits, mut waited) = (0, Duration::ZERO);
         for &(call, chunk, last) in &executed.outcomes {
-            self.record(call, Place { height, chunk, last });
+            if let Some(since) = self.record(call, Place { height, chunk, last }) {
+                (waits, waited) = (waits + 1, waited + now.since(since));
+            }
         }
         self.index.prune_below(executed.summary.outcomes_from);
 
@@ -144,20 +154,17 @@ impl Desk {
                 }
             }
         }
+        (waits, waited)
     }
 
-    fn record(&mut self, call: CallId, place: Place) {
+    /// If this ends a wait, returns when that began.
+    fn record(&mut self, call: CallId, place: Place) -> Option<Time> {
         self.index.insert(call, place);
-        let Some(waiters) = self.waiters.get(&fingerprint(call)).filter(|waiters| waiters.call == call)
-        else {
-            return;
-        };
+        let waiters = self.waiters.get(&fingerprint(call)).filter(|waiters| waiters.call == call)?;
         for connection in &waiters.connections {
             owe(&mut self.owed, *connection, place);
         }
-        if place.last {
-            self.waiters.remove(&fingerprint(call));
-        }
+        place.last.then(|| self.waiters.remove(&fingerprint(call)))?.map(|waiters| waiters.since)
     }
 
     /// Rule H3. A read is never answered from below the height that its client has seen.

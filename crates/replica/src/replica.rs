@@ -393,7 +393,9 @@ impl Replica {
         self.tallies.executed(executed);
 
         self.certifier.executed(now, header, &mut self.out);
-        self.desk.executed(header.height, executed, &mut self.out);
+        let (waits, waited) = self.desk.executed(now, header.height, executed, &mut self.out);
+        self.tallies.add("tess_call_wait_microseconds_count", waits);
+        self.tallies.add("tess_call_wait_microseconds_sum", waited.as_micros() as u64);
         executed.turned_away.iter().for_each(|(call, _)| self.intake.recent.remove(*call));
         self.follow(now, &executed.summary);
     }
