@@ -10,13 +10,7 @@ const BACKGROUND_REQUESTS_PER_S = 100;
 
 const network: NetworkFile = await (await fetch("network.json")).json();
 const client = new Client(network);
-const subnets = network.subnets.map(
-  ({ members }, index) =>
-    new Subnet(
-      index,
-      members.map(urlOf),
-    ),
-);
+const subnets = network.subnets.map(({ members }, index) => new Subnet(index, members.map(urlOf)));
 const known: Known = { networkId: network.id, subnets, chosen: subnets[0] };
 const draw = () => render(page(known), document.body);
 

@@ -141,7 +141,7 @@ function rounds({ witness }: Subnet): TemplateResult {
 function busiest({ witness }: Subnet): TemplateResult {
   const cells = witness?.status?.busiest ?? [];
   const line = ([cell, messages]: (typeof cells)[number]) => {
-    const name = typeof cell === "string" ? cell : cellName(cell);
+    const name = cellName(cell);
     return html`<li>
       <a href="#${name}">${name}</a><i style="width: ${(100 * messages) / cells[0][1]}%"></i
       ><span>${count(messages)}</span>

@@ -17,7 +17,7 @@ export interface Status {
   certificate: { header: { height: number; time: number } } | null;
   rounds: Round[];
   backlogs: [number, number][];
-  busiest: [CellId | string, number][];
+  busiest: [CellId, number][];
   liars: number[];
   metrics: [string, number][];
 }

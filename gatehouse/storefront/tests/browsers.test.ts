@@ -51,7 +51,10 @@ test("a tampered reply is rejected", async () => {
 
   tooLate.give();
 
-  assert.match(await victim.page.innerText("#lies"), /failed verification.*does not hash to the certified root/s);
+  assert.match(
+    await victim.page.innerText("#lies"),
+    /failed verification.*does not hash to the certified root/s,
+  );
   await victim.sees("3F", "waiting");
   isForging = false;
   assert.match(await victim.receipt(), /^Taken: someone else got 3F first/);
@@ -135,11 +138,18 @@ test("without a quorum the shop says so, and a hold waits until it is back", asy
 test("the storefront's types are those of the cells that are running", async () => {
   const client = new Client(festival.network);
   const signal = AbortSignal.timeout(120_000);
-  for (const [name, number] of [["Section", 1], ["Wallet", 2]] as const) {
+  for (const [name, number] of [
+    ["Section", 1],
+    ["Wallet", 2],
+  ] as const) {
     const { module } = await client.readCell({ subnet: 0, tenant: 1, number }, [], { signal });
     const { pages } = await client.read(0, [only(keys.module(1, module))], { signal });
     const file = new URL(`../src/cells/${name.toLowerCase()}.ts`, import.meta.url);
     const generated = generateTypes(name, interfaceOf(pages[0].entries[0].value));
-    assert.equal(readFileSync(file, "utf8"), generated, `run \`tess build\` and \`npx tess-types ${name}\` again`);
+    assert.equal(
+      readFileSync(file, "utf8"),
+      generated,
+      `run \`tess build\` and \`npx tess-types ${name}\` again`,
+    );
   }
 });

@@ -13,7 +13,12 @@ import { chromium, type Browser, type Page, type Route } from "playwright-core";
 /** Only ever reached when a test is failing, so it allows for a very busy machine. */
 const PATIENCE_MS = 120_000;
 const TARGET = resolve(import.meta.dirname, "../../..", process.env.CARGO_TARGET_DIR ?? "target");
-const OFFLINE = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic"];
+const OFFLINE = [
+  "--disable-background-networking",
+  "--disable-component-update",
+  "--disable-sync",
+  "--disable-quic",
+];
 
 export class Festival {
   url!: string;
@@ -27,7 +32,10 @@ export class Festival {
   constructor() {
     const words = ["shop", "--subnets=1", "--nodes=13", "--crowd=0", "--seconds=1200", `--out=${this.#out}`];
     const env = { TESS_BINARIES: join(TARGET, "debug"), ...process.env };
-    this.#shop = spawn(join(env.TESS_BINARIES, "gatehouse-onsale"), words, { env, stdio: ["pipe", "pipe", "inherit"] });
+    this.#shop = spawn(join(env.TESS_BINARIES, "gatehouse-onsale"), words, {
+      env,
+      stdio: ["pipe", "pipe", "inherit"],
+    });
     this.#lines = createInterface(this.#shop.stdout)[Symbol.asyncIterator]();
     // Its nodes die with it.
     process.on("exit", () => this.#shop.kill());
@@ -70,7 +78,10 @@ export class Festival {
 
   /** Closes every browser, and fails if any page threw an error. */
   async clear(): Promise<void> {
-    await Promise.all(this.#browsers.splice(0).map((browser) => browser.close()));
+    for (const browser of this.#browsers.splice(0)) {
+      await browser.contexts()[0].pages()[0].unrouteAll({ behavior: "ignoreErrors" });
+      await browser.close();
+    }
     for (const error of this.#errors.splice(0)) throw error;
   }
 
@@ -80,7 +91,7 @@ export class Festival {
   }
 
   async #said(pattern: RegExp): Promise<RegExpExecArray> {
-    for (let line; !(line = await this.#lines.next()).done; ) {
+    for (let line; !(line = await this.#lines.next()).done;) {
       const match = pattern.exec(line.value);
       if (match) return match;
     }

@@ -34,6 +34,8 @@ type Gap = { position: number; side: number; anchor: Uint8Array };
 type Item = Shown | Gap;
 /** `anchor` is some key shown beneath the node, so a pruned one has none. */
 type Node = { hash: Uint8Array; anchor?: Uint8Array };
+/** A branch whose right side is still to be read. */
+type OpenBranch = { position: number; firstItem: number; left?: Node };
 
 /** The state trie with most of it pruned away. It means nothing until `root` is found to be a certified one. */
 export class Witness {
@@ -45,7 +47,7 @@ export class Witness {
       this.root = nodeHash(EMPTY, 0, new Uint8Array());
       return;
     }
-    const top = Reader.whole(bytes, (reader) => this.#node(reader, -1));
+    const top = Reader.whole(bytes, (reader) => this.#tree(reader));
     if (!top.anchor) throw new Invalid("the whole witness is pruned");
     this.root = top.hash;
   }
@@ -73,10 +75,26 @@ export class Witness {
     return { entries };
   }
 
-  // Positions rise on the way down, so the recursion is at most 2,880 deep.
-  #node(reader: Reader, above: number): Node {
-    const tag = reader.u8();
-    if (tag === BRANCH) return this.#branch(reader, above);
+  // With a stack of its own: a witness may be 2,880 branches deep, which is too much for JavaScript's.
+  #tree(reader: Reader): Node {
+    const open: OpenBranch[] = [];
+    for (;;) {
+      const tag = reader.u8();
+      if (tag === BRANCH) {
+        open.push({
+          position: readPosition(reader, open.at(-1)?.position ?? -1),
+          firstItem: this.#items.length,
+        });
+        continue;
+      }
+      let node = this.#leaf(tag, reader);
+      while (open.at(-1)?.left) node = this.#close(open.pop() as Required<OpenBranch>, node);
+      if (open.length === 0) return node;
+      open.at(-1)!.left = node;
+    }
+  }
+
+  #leaf(tag: number, reader: Reader): Node {
     if (tag === BUCKET) return this.#bucket(reader);
     if (tag === PRUNED) return { hash: reader.take(32) };
     if (tag !== BLOB && tag !== WITHHELD) throw new Invalid(`a witness cannot have tag ${tag} here`);
@@ -89,17 +107,10 @@ export class Witness {
     return { hash: nodeHash(BLOB, 0, join(value ? blake3(value) : reader.take(32), key)), anchor: key };
   }
 
-  #branch(reader: Reader, above: number): Node {
-    const position = reader.u16();
-    if (position <= above || position % 16 > 8 || position >> 4 >= KEY_BYTES_MAX) {
-      throw new Invalid(`a branch cannot be at position ${position}`);
-    }
-    const leftStart = this.#items.length;
-    const left = this.#node(reader, position);
-    const right = this.#node(reader, position);
+  #close({ position, firstItem, left }: Required<OpenBranch>, right: Node): Node {
     const anchor = left.anchor ?? right.anchor;
     if (!anchor) throw new Invalid("both sides of a branch are pruned");
-    if (!left.anchor) this.#items.splice(leftStart, 0, { position, side: 0, anchor });
+    if (!left.anchor) this.#items.splice(firstItem, 0, { position, side: 0, anchor });
     if (!right.anchor) this.#items.push({ position, side: 1, anchor });
     return { hash: nodeHash(BRANCH, position, join(left.hash, right.hash)), anchor };
   }
@@ -117,6 +128,14 @@ export class Witness {
     const zeros = new Uint8Array(-(2 + size) & 63);
     return { hash: nodeHash(BUCKET, 0, join(littleEndian(size, 2), bytes, zeros)), anchor };
   }
+}
+
+function readPosition(reader: Reader, above: number): number {
+  const position = reader.u16();
+  if (position <= above || position % 16 > 8 || position >> 4 >= KEY_BYTES_MAX) {
+    throw new Invalid(`a branch cannot be at position ${position}`);
+  }
+  return position;
 }
 
 function nodeHash(tag: number, position: number, input: Uint8Array): Uint8Array {

@@ -6,3 +6,4 @@ mod model;
 mod nonces;
 mod proofs;
 mod reads;
+mod vectors;

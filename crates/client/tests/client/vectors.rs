@@ -1,0 +1,217 @@
+//! `docs/vectors.json` is what this code makes of some awkward inputs. The TypeScript client must make the same.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tess_crypto::SecretKey;
+use tess_interface::StoredMap;
+use tess_protocol::api::{Rejection, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::*;
+use tess_state::{State, Witness};
+
+use crate::model::{CELL, Chain, SUBNET};
+
+#[test]
+fn the_shared_vectors_are_true() {
+    let mut chain = Chain::new();
+    let network = chain.verifier.network().clone();
+    let subnet = |subnet: &Subnet| json!({ "certifying": { "key": subnet.certifying.key }, "members": [] });
+    let made = json!({
+        "network": { "id": network.id, "subnets": network.subnets.iter().map(subnet).collect::<Vec<_>>() },
+        "calls": calls(network.id),
+        "outcomes": outcomes(&mut chain),
+        "rejections": rejections(),
+        "witnesses": witnesses(),
+        "malformed_witnesses": malformed_witnesses(),
+        "values": values(),
+    });
+
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(&path, lines(&made)).unwrap();
+    }
+    let kept: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(kept == made, "a format has changed; if that is meant, run this test with UPDATE_VECTORS=1");
+}
+
+/// One vector a line.
+fn lines(groups: &Value) -> String {
+    let group = |(name, vectors): (&String, &Value)| match vectors.as_array() {
+        Some(all) => format!(
+            "\"{name}\": [\n{}\n]",
+            all.iter().map(|it| format!("  {it}")).collect::<Vec<_>>().join(",\n")
+        ),
+        None => format!("\"{name}\": {vectors}"),
+    };
+    format!("{{\n{}\n}}\n", groups.as_object().unwrap().iter().map(group).collect::<Vec<_>>().join(",\n"))
+}
+
+fn calls(network: NetworkId) -> Vec<Value> {
+    let call = |(seed, cell, nonce, method, args): (u8, &str, u64, &str, &[u8])| {
+        let call = Call { network, cell: cell.parse().unwrap(), nonce: Nonce(nonce), method, args };
+        let signed = call.sign(&SecretKey::from_seed([seed; 32])).unwrap();
+        json!({
+            "secret_key": hex::encode([seed; 32]), "cell": cell, "nonce": nonce, "method": method,
+            "args": hex::encode(args), "id": hex::encode(encode(&signed.id())), "bytes": hex::encode(signed.bytes()),
+        })
+    };
+    [(1, "0.1.2", 0, "tick", &[][..]), (255, "513.65535.4294967295", 1 << 40, "größe", &[0, 255, 7])]
+        .map(call)
+        .into()
+}
+
+/// Answers to a call. `outcome` is what each proves, if anything.
+fn outcomes(chain: &mut Chain) -> Vec<Value> {
+    let id = |number: u8| decode::<CallId>(&[number; 32]).unwrap();
+    let verdicts = [
+        Verdict::Replied(vec![12, 0]),
+        Verdict::Refused(vec![]),
+        Verdict::Failed(Failure::OutOfGas),
+        Verdict::Failed(Failure::Trapped("lib.rs:7: no".into())),
+        Verdict::Accepted,
+    ];
+    let outcomes = (0..).zip(verdicts).map(|(number, verdict)| (id(number), 40 + u64::from(number), verdict));
+    chain.state.put(&keys::outcome_chunk(Height(2), 0), &encode(&(Time(5), outcomes.collect::<Vec<_>>())));
+    // A cell's own value, dressed up as a chunk, under a key of a chunk's length.
+    let disguised = encode(&(Time(5), vec![(id(5), 1u64, Verdict::Replied(vec![]))]));
+    chain.state.put(b"\x02\0\x01\0\0\0\x01\x01decoy", &disguised);
+    chain.certify(Time(5));
+    chain.certify(Time(6));
+    let proof = chain.prove(chain.height(), &[KeyRange { start: vec![], end: vec![255] }]);
+
+    let vector = |what: &str, subnet: SubnetId, number: u8, bytes: &[u8]| {
+        let Ok(Response::Outcomes(proof)) = decode(bytes) else { panic!("{what} does not parse") };
+        let receipts = chain.verifier.receipts(subnet, &proof, |call| call == id(number)).unwrap_or_default();
+        let outcome = receipts.into_iter().find(|it| it.verdict != Verdict::Accepted).map(|receipt| {
+            let verdict = match receipt.verdict {
+                Verdict::Replied(reply) => json!({ "kind": "replied", "reply": hex::encode(reply) }),
+                Verdict::Refused(refusal) => json!({ "kind": "refused", "refusal": hex::encode(refusal) }),
+                Verdict::Failed(Failure::Trapped(why)) => json!({ "kind": "failed", "failure": "Trapped", "detail": why }),
+                Verdict::Failed(failure) => json!({ "kind": "failed", "failure": format!("{failure:?}") }),
+                Verdict::Accepted => unreachable!(),
+            };
+            let certified = receipt.certificate.header.height;
+            json!({ "verdict": verdict, "seq": receipt.seq, "height": receipt.height, "time": receipt.time, "certified": certified })
+        });
+        json!({ "what": what, "subnet": subnet, "call": hex::encode([number; 32]), "response": hex::encode(bytes), "outcome": outcome })
+    };
+    let true_bytes = encode(&Response::Outcomes(proof));
+    let with = |at: usize, new: &[u8]| [&true_bytes[..at], new, &true_bytes[at + new.len()..]].concat();
+    let (height_at, signature_at, infinity) = (3, 83, [&[0xc0][..], &[0; 47]].concat());
+    let names =
+        ["a reply", "a refusal", "a failure", "a panic", "only accepted", "a cell's decoy", "another call"];
+    let mut vectors: Vec<_> =
+        (0..).zip(names).map(|(number, what)| vector(what, SUBNET, number, &true_bytes)).collect();
+    vectors.extend([
+        vector("another subnet's proof", SubnetId(1), 0, &true_bytes),
+        vector("a relabelled subnet", SubnetId(1), 0, &with(1, &[1])),
+        vector("a raised height", SUBNET, 0, &with(height_at, &[9])),
+        vector("the signature at infinity", SUBNET, 0, &with(signature_at, &infinity)),
+        vector("a signature that is no point", SUBNET, 0, &with(signature_at, &[0xff; 48])),
+        vector("an altered witness", SUBNET, 0, &with(true_bytes.len() - 2, &[1])),
+    ]);
+    vectors
+}
+
+fn rejections() -> Vec<Value> {
+    use Rejection::*;
+    let (next, at) = (Nonce(3), Height(4));
+    let all = [
+        BadSignature,
+        WrongNetwork,
+        WrongSubnet(SUBNET),
+        UnknownCell(CELL),
+        NotOwner,
+        TenantFull,
+        NonceUsed { next },
+        NonceEarly { next },
+        Overloaded,
+        Unavailable,
+        Stale { at, seen: at },
+        ReadTooLarge,
+    ];
+    let vector = |rejection: Rejection| {
+        let kind: String = format!("{rejection:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+        json!({ "kind": kind, "response": hex::encode(encode(&Response::Read(0, Err(rejection)))) })
+    };
+    all.map(vector).into()
+}
+
+/// Each witness is read for more ranges than it was made for, to find the edges of its gaps.
+fn witnesses() -> Vec<Value> {
+    let stored: [&[u8]; 11] =
+        [b"", b"\0", b"\0\0", b"a", b"a\0", b"ab", b"ac", b"b", b"p\xff", b"\xff", b"\xff\xff"];
+    let mut state = State::in_memory();
+    for (i, key) in stored.iter().enumerate() {
+        state.put(key, &vec![i as u8; if i % 3 == 1 { 1020 } else { i }]);
+    }
+    let root = state.commit(1).unwrap();
+    let starts: [&[u8]; 9] = [b"", b"\0\x01", b"a", b"aa", b"ac", b"c", b"p", b"\x80", b"\xff\0"];
+    let ends: [&[u8]; 3] = [b"a\0", b"q", b"\xff\xff\xff"];
+    let asked: [(&[u8], &[u8]); 5] =
+        [(b"", b"\0"), (b"\0\0", b"a\0"), (b"aa", b"b"), (b"c", b"q"), (b"\xff\0", b"\xff\xff\0")];
+
+    let vector = |range| {
+        let bytes = state.witness(1, &[range], usize::MAX).unwrap();
+        let witness = Witness::parse(&bytes).unwrap();
+        let ranges =
+            starts.iter().flat_map(|start| ends.map(|end| (*start, end))).filter(|(start, end)| start < end);
+        let page = |(start, end)| {
+            let page = witness.range(start, end);
+            let keys: Vec<_> = page.entries.iter().map(|(key, _)| hex::encode(key)).collect();
+            json!({ "start": hex::encode(start), "end": hex::encode(end), "keys": keys, "resume": page.resume.map(hex::encode) })
+        };
+        json!({ "root": hex::encode(root.0), "witness": hex::encode(&bytes), "ranges": ranges.map(page).collect::<Vec<_>>() })
+    };
+    asked.map(vector).into()
+}
+
+fn malformed_witnesses() -> Vec<Value> {
+    let (bucket, pruned) = ("0206000100010061 31", format!("05{}", "00".repeat(32)));
+    let all = [
+        ("nothing", String::new()),
+        ("a byte too many", format!("{bucket} 00")),
+        ("an unknown tag", "06".into()),
+        ("all pruned", pruned.clone()),
+        ("both sides pruned", format!("010400 {pruned} {pruned}")),
+        ("an empty side", format!("010400 {bucket} 00")),
+        ("a tenth bit", format!("010900 {bucket} {pruned}")),
+        ("a position past any key", format!("010014 {bucket} {pruned}")),
+        ("a position that does not rise", format!("010400 010400 {bucket} {pruned} {pruned}")),
+        ("an empty bucket", "020000".into()),
+        ("an entry that overflows its bucket", "020600 0100 0200 6131".into()),
+        ("a key that is too long", format!("034101 {} 00000000", "61".repeat(321))),
+    ];
+    let vector = |(what, spaced): (&str, String)| {
+        let witness = spaced.replace(' ', "");
+        assert!(Witness::parse(&hex::decode(&witness).unwrap()).is_err(), "{what} is accepted");
+        json!({ "what": what, "witness": witness })
+    };
+    all.map(vector).into()
+}
+
+/// As an argument or stored value, and where the type allows, as the key of a map.
+fn values() -> Vec<Value> {
+    let caller = json!({ "enum": [["Nobody", { "tuple": [] }], ["Cell", { "struct": [["subnet", "u16"], ["number", "u32"]] }]] });
+    let all = [
+        (true, json!("u32"), json!(258)),
+        (true, json!("i16"), json!(-2)),
+        (true, json!("i64"), json!(5)),
+        (true, json!("u128"), json!(u128::MAX.to_string())),
+        (true, json!("string"), json!("a\0é")),
+        (true, json!({ "list": "u8" }), json!("00ff00")),
+        (true, json!({ "array": ["u8", 2] }), json!("0001")),
+        (true, json!({ "tuple": ["u16", "string"] }), json!([14, "C"])),
+        (true, caller.clone(), json!({ "Cell": { "subnet": 1, "number": 2 } })),
+        (false, caller, json!("Nobody")),
+        (false, json!({ "tuple": ["bool", "f32", "f64", "raw"] }), json!([true, 0.5, -2.25, "0102"])),
+        (false, json!({ "list": { "option": "i8" } }), json!([null, -128])),
+    ];
+    let vector = |(is_key, of, value): (bool, Value, Value)| {
+        let map: StoredMap = serde_json::from_value(json!({ "name": "m", "key": of, "value": of })).unwrap();
+        let key = is_key.then(|| hex::encode(&map.encode_key(&value).unwrap()[map.prefix().len()..]));
+        json!({ "type": of, "json": value, "borsh": hex::encode(map.value.encode(&value).unwrap()), "key": key })
+    };
+    all.map(vector).into()
+}

@@ -1,0 +1,53 @@
+// Four real nodes from `tess up`, with the two example cells on them.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { after } from "node:test";
+import { Cell, interfaceOf, parseCell, urlOf, type Client, type NetworkFile } from "../src/index.ts";
+
+export const ROOT = resolve(import.meta.dirname, "../../..");
+const TESS = join(
+  process.env.TESS_BINARIES ?? resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug"),
+  "tess",
+);
+
+/** Only ever reached when a test is failing, so it allows for a very busy machine. */
+export const patient = () => ({ signal: AbortSignal.timeout(120_000) });
+
+export const scratch = mkdtempSync(join(tmpdir(), "tess-"));
+const options = ["--json", "--timeout=120", `--dir=${join(scratch, "network")}`];
+const up = spawn(TESS, [...options, "up", "--nodes=4"], { stdio: ["ignore", "pipe", "inherit"] });
+process.on("exit", () => up.kill());
+after(async () => {
+  if (up.kill()) await once(up, "exit");
+  rmSync(scratch, { recursive: true, force: true, maxRetries: 10 });
+});
+await once(up.stdout, "data");
+
+export const network: NetworkFile = JSON.parse(readFileSync(join(scratch, "network/network.json"), "utf8"));
+
+let deployed = 0;
+
+/** Makes a fresh cell from an example, and returns the way for any client to use it. */
+export async function deploy(example: string): Promise<(client: Client) => Cell> {
+  const module = join(scratch, `${example}.wasm`);
+  const tess = (...words: string[]) =>
+    execFileSync(TESS, [...options, ...words], { stdio: "pipe", encoding: "utf8" });
+  tess("build", join(ROOT, "examples", example), `--out=${module}`);
+  const { cell } = JSON.parse(tess("deploy", module, `--name=${example}${deployed++}`));
+  const height = await newestHeight();
+  return (client) => {
+    client.see(0, height);
+    return new Cell(client, parseCell(cell), interfaceOf(readFileSync(module)));
+  };
+}
+
+async function newestHeight(): Promise<number> {
+  const statuses = network.subnets[0].members.map(async (member) =>
+    (await fetch(`${urlOf(member)}/v1/status`)).json(),
+  );
+  return Math.max(...(await Promise.all(statuses)).map((status) => status.certificate?.header.height ?? 0));
+}
