@@ -24,7 +24,6 @@ const PROBES_AT_ONCE: usize = 128;
 pub struct Cluster {
     folder: Folder,
     is_rogue: bool,
-    healthy: Conditions,
     /// The nodes of this host.
     nodes: BTreeMap<NodeId, Kept>,
     faults: Mutex<Faults>,
@@ -33,6 +32,8 @@ pub struct Cluster {
 /// As of the last fault applied, which the keepers may not have reached yet.
 #[derive(Default)]
 struct Faults {
+    /// The links of a node without any.
+    healthy: Conditions,
     ailments: Ailments,
     stopped: BTreeSet<NodeId>,
     saved: BTreeSet<NodeId>,
@@ -60,21 +61,35 @@ impl Cluster {
         ensure!(!here.is_empty(), "the network has no nodes on `{}`", options.only_host.unwrap_or_default());
         limits::check(&folder, &here)?;
 
-        let rtt_us = options.rtt.as_micros().try_into().context("the round trip is too long")?;
-        let healthy =
-            Conditions { rtt_us, bandwidth_mbit_s: options.bandwidth_mbit_s, ..Conditions::default() };
-        let (mut faults, mut nodes) = (Faults::default(), BTreeMap::new());
+        let mut faults = Faults { healthy: options.conditions()?, ..Faults::default() };
+        let mut nodes = BTreeMap::new();
         for node in here {
             folder.configure(node, &options)?;
-            let orders = faults.ailments.orders(folder.network(), node, &healthy);
+            let orders = faults.ailments.orders(folder.network(), node, &faults.healthy);
             nodes.insert(node, Kept::new(node, folder.clone(), options.binary.clone(), orders)?);
             faults.saved.extend(folder.saved_data(node).exists().then_some(node));
         }
         let is_rogue = options.binary.ends_with(Binary::Rogue.name());
-        let cluster = Self { folder, is_rogue, healthy, nodes, faults: Mutex::new(faults) };
+        let cluster = Self { folder, is_rogue, nodes, faults: Mutex::new(faults) };
         cluster.nodes.values().for_each(|kept| kept.order(Step::Start));
         cluster.settle();
         Ok(cluster)
+    }
+
+    /// Changes the links, the pace and the memory budget. Running nodes are restarted, and stopped ones stay so.
+    pub fn retune(&self, options: &Options) -> Result<()> {
+        let mut faults = self.faults();
+        faults.healthy = options.conditions()?;
+        for (&node, kept) in &self.nodes {
+            self.folder.configure(node, options)?;
+            let orders = faults.ailments.orders(self.network(), node, &faults.healthy);
+            kept.order(Step::Stop);
+            kept.order(Step::Impose { orders, cpu_percent: faults.ailments.cpu_percent(node) });
+            if !faults.stopped.contains(&node) {
+                kept.order(Step::Start);
+            }
+        }
+        Ok(())
     }
 
     pub fn folder(&self) -> &Folder {
@@ -138,7 +153,7 @@ impl Cluster {
         // A partition changes whom the rest of the subnet can reach as well.
         let told = if matches!(fault, Fault::Partition | Fault::Heal) { everyone } else { nodes };
         for (&node, kept) in here(told) {
-            let orders = faults.ailments.orders(self.network(), node, &self.healthy);
+            let orders = faults.ailments.orders(self.network(), node, &faults.healthy);
             kept.order(Step::Impose { orders, cpu_percent: faults.ailments.cpu_percent(node) });
         }
         for (&node, kept) in here(nodes) {

@@ -1,7 +1,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tess_node::Pace;
+use anyhow::{Context, Result};
+use tess_node::{Conditions, Pace};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -46,5 +47,10 @@ impl Options {
             admin: false,
             only_host: None,
         }
+    }
+
+    pub(crate) fn conditions(&self) -> Result<Conditions> {
+        let rtt_us = self.rtt.as_micros().try_into().context("the round trip is too long")?;
+        Ok(Conditions { rtt_us, bandwidth_mbit_s: self.bandwidth_mbit_s, ..Conditions::default() })
     }
 }

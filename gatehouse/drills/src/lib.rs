@@ -3,8 +3,12 @@
 //! A drill is a module with one function, `fn run(&Drill) -> Result<Figures>`, and a variant of [`Name`]. The
 //! [`Drill`] gives it the standard load, nodes and the checker. It returns [`Figures`], each with its limit.
 
+mod archive;
+mod big_state;
 mod drill;
+mod far_behind;
 mod figures;
+mod nodes;
 mod soak;
 
 use anyhow::Result;
@@ -13,6 +17,10 @@ pub use figures::Figures;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Name {
+    /// A node 50,000 heights behind catches up from a snapshot, under load
+    FarBehind,
+    /// Nodes with 4 GB of state meet the wait target in 1 GB of memory
+    BigState,
     /// Memory and disk level off under 20 minutes of steady load
     Soak,
 }
@@ -21,6 +29,8 @@ impl Name {
     /// A miss is not an error: it is in the figures, which are also saved as `figures.json`.
     pub fn run(self, drill: &Drill) -> Result<Figures> {
         let figures = match self {
+            Self::FarBehind => far_behind::run(drill),
+            Self::BigState => big_state::run(drill),
             Self::Soak => soak::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;

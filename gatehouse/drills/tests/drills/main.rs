@@ -14,3 +14,13 @@ fn passes(name: Name) {
 fn soak() {
     passes(Name::Soak);
 }
+
+#[test]
+fn far_behind() {
+    passes(Name::FarBehind);
+}
+
+#[test]
+fn big_state() {
+    passes(Name::BigState);
+}

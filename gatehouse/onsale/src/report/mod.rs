@@ -13,7 +13,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tally::{OpTally, Tally};
 use tess_cluster::Fault;
-pub use waits::{Spread, Wait};
+pub use waits::{Spread, Wait, Waits};
 
 use crate::record::{self, Applied, Measured, Record, Run};
 use crate::trace::{Kind, World};

@@ -44,10 +44,10 @@ pub struct Spread {
 }
 
 #[derive(Default)]
-pub(super) struct Waits(Vec<Vec<Wait>>);
+pub struct Waits(Vec<Vec<Wait>>);
 
 impl Waits {
-    pub(super) fn add(&mut self, due_us: u64, ended_us: Option<u64>) {
+    pub fn add(&mut self, due_us: u64, ended_us: Option<u64>) {
         let wait = ended_us.map_or(Wait::ENDLESS, |ended_us| Wait::from_us(ended_us.saturating_sub(due_us)));
         super::slot(&mut self.0, (due_us / 1_000_000) as usize).push(wait);
     }
@@ -62,7 +62,7 @@ impl Waits {
         self.0.iter().map(Vec::len).sum::<usize>() as u64
     }
 
-    pub(super) fn spread(&self) -> Spread {
+    pub fn spread(&self) -> Spread {
         let mut all = self.0.concat();
         let windows = self.0.par_windows(WINDOW_S.min(self.0.len()).max(1));
         let worst = windows.filter_map(|window| percentile(&mut window.concat(), 99)).max();
