@@ -35,7 +35,7 @@ pub struct Recovered {
     /// that were not. They share their segment's buffer, so copy any that will be kept for long.
     pub records: Vec<Bytes>,
     /// Synced bytes no longer check, so records may be missing from anywhere. This is reported at
-    /// every opening until the segment concerned is pruned.
+    /// every opening until the log is pruned past every height that it held at the last one.
     pub damaged: bool,
 }
 
@@ -63,9 +63,15 @@ impl Log {
             failure: None,
         };
         let mut recovered = Recovered::default();
+        let mut damaged = Vec::new();
         for &segment in &segments {
-            log.recover(segment, Some(&segment) == segments.last(), &mut recovered)?;
+            let is_whole = log.recover(segment, Some(&segment) == segments.last(), &mut recovered.records)?;
+            damaged.extend((!is_whole).then_some(segment));
         }
+        // What they lost may be of any height, and pruning them would erase the evidence.
+        let greatest = log.heights.values().copied().max().unwrap_or(0);
+        damaged.iter().for_each(|&segment| log.note_height(segment, greatest));
+        recovered.damaged = !damaged.is_empty();
         Ok((log, recovered))
     }
 
@@ -143,7 +149,8 @@ impl Log {
         }
     }
 
-    fn recover(&mut self, segment: u64, is_last: bool, recovered: &mut Recovered) -> Result<(), OpenError> {
+    /// Returns whether all that the segment had synced is still there.
+    fn recover(&mut self, segment: u64, is_last: bool, records: &mut Vec<Bytes>) -> Result<bool, OpenError> {
         let name = name_of(segment);
         let file = self.disk.open(&name)?;
         let bytes = read_all(&*file)?;
@@ -163,7 +170,7 @@ impl Log {
 
         let holds = |wanted| frames.iter().any(|(_, frame)| *frame == wanted);
         let closed = holds(Frame::Close);
-        recovered.damaged |= holds(Frame::Gap) || !(closed || is_last);
+        let is_whole = !holds(Frame::Gap) && (closed || is_last);
 
         if is_last {
             // If only the process died, the tail is readable but may not be durable yet.
@@ -181,10 +188,10 @@ impl Log {
         for (_, frame) in frames {
             if let Frame::Record { height, body } = frame {
                 self.note_height(segment, height);
-                recovered.records.push(body);
+                records.push(body);
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     fn note_height(&mut self, segment: u64, height: u64) {

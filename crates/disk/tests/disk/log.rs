@@ -108,7 +108,12 @@ fn an_old_segment_that_lost_its_end_is_damage_until_it_is_pruned() {
         let (mut log, recovered) = open(&disk, 250);
         assert!(recovered.damaged, "cut to {size}");
 
-        log.prune(4).unwrap();
+        // It held heights 0 to 3, but a log that has lost them can only assume the worst.
+        for below in [3, 7] {
+            log.prune(below).unwrap();
+            assert!(recover(&disk).damaged, "cut to {size}, and pruned below {below}");
+        }
+        log.prune(8).unwrap();
         assert!(!recover(&disk).damaged);
     }
 }
