@@ -265,6 +265,6 @@ fn steps(fault: Fault) -> Vec<Step> {
         Fault::Pause => vec![Step::Pause(true)],
         Fault::Resume => vec![Step::Pause(false)],
         Fault::Partition | Fault::Isolate | Fault::Delay { .. } | Fault::Throttle { .. } => Vec::new(),
-        Fault::Lie { .. } | Fault::FailSyncs | Fault::Heal => Vec::new(),
+        Fault::Lie { .. } | Fault::Miscompute | Fault::FailSyncs | Fault::Heal => Vec::new(),
     }
 }

@@ -37,6 +37,8 @@ pub enum Fault {
     Lie {
         how: Lie,
     },
+    /// After each start, the node gets the state wrong in the first block that it executes.
+    Miscompute,
     /// Every sync fails from now on, so the node should stop by itself.
     FailSyncs,
     /// Ends all from `Partition` to `FailSyncs`. Until then they outlast restarts.
@@ -45,7 +47,7 @@ pub enum Fault {
 
 /// Whether only [`crate::Binary::Rogue`] can suffer it.
 pub fn needs_rogue(fault: &Fault) -> bool {
-    matches!(fault, Fault::PowerOff | Fault::Lie { .. } | Fault::FailSyncs)
+    matches!(fault, Fault::PowerOff | Fault::Lie { .. } | Fault::Miscompute | Fault::FailSyncs)
 }
 
 /// A fault's line in a trace.
@@ -87,6 +89,7 @@ impl Ailments {
                 Fault::Delay { ms } => ailment.delay_ms = ms.try_into().unwrap_or(u32::MAX),
                 Fault::Throttle { cpu_percent } => ailment.cpu_percent = Some(cpu_percent),
                 Fault::Lie { how } => ailment.sabotage.lie = Some(how),
+                Fault::Miscompute => ailment.sabotage.miscompute = true,
                 Fault::FailSyncs => ailment.sabotage.fail_syncs = true,
                 Fault::Heal => *ailment = Ailment::default(),
                 Fault::Kill | Fault::PowerOff | Fault::Start | Fault::Pause | Fault::Resume => {}

@@ -33,6 +33,8 @@ pub struct Conditions {
 pub struct Sabotage {
     pub lie: Option<Lie>,
     pub fail_syncs: bool,
+    /// Gets the state wrong in the first block after a start.
+    pub miscompute: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use anyhow::Result;
 use tess_disk::Disk;
 use tess_liar::{Liar, Lie};
 use tess_node::{Build, Opened, Sabotage};
-use tess_protocol::Time;
 use tess_protocol::api::Status;
+use tess_protocol::{Height, Time};
 use tess_replica::{Config, Core, Effect, Input, Replica};
 
 use crate::FrailDisk;
@@ -19,10 +19,12 @@ use crate::FrailDisk;
 pub struct Rogue {
     lie: Rc<Cell<Option<Lie>>>,
     fail_syncs: Arc<AtomicBool>,
+    miscompute: Cell<bool>,
 }
 
 impl Build for Rogue {
-    fn open(&self, config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Opened> {
+    fn open(&self, mut config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Opened> {
+        config.rigging.miscomputes_from = self.miscompute.get().then_some(Height::GENESIS);
         let (network, identity) = (config.network.clone(), config.identity.clone());
         let disk = Arc::new(FrailDisk::new(disk, self.fail_syncs.clone()));
         let (replica, workers) = tess_replica::open(config, disk, now)?;
@@ -32,6 +34,7 @@ impl Build for Rogue {
 
     fn sabotage(&self, sabotage: Sabotage) -> Result<()> {
         self.fail_syncs.store(sabotage.fail_syncs, Ordering::Relaxed);
+        self.miscompute.set(sabotage.miscompute);
         self.lie.set(sabotage.lie.map(|lie| match lie {
             tess_node::Lie::Equivocate => Lie::Equivocate,
             tess_node::Lie::Mute => Lie::Mute,

@@ -5,7 +5,7 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use gatehouse_onsale::Report;
-use gatehouse_onsale::report::first_row_ms;
+use gatehouse_onsale::report::{CatchUp, first_row_ms};
 use serde::Serialize;
 
 use crate::Form;
@@ -69,6 +69,18 @@ impl Figures {
             let p99_ms = op.waits.worst_window_p99_ms.ms().unwrap_or(f64::INFINITY);
             let added = self.add(format!("{}: p99 in the worst window", kind.name()), p99_ms, "ms");
             added.in_full().at_most((row * first_row_ms(*kind)) as f64);
+        }
+    }
+
+    /// How long each node took to serve current reads, held to its deadline. One that was struck again before
+    /// either is left out.
+    pub fn catch_ups(&mut self, report: &Report) {
+        for catch_up in report.catch_ups.iter().filter(|it| it.seconds.is_some() || it.late) {
+            let CatchUp { subnet, node, at_us, after, seconds, .. } = *catch_up;
+            let name =
+                format!("node {subnet}.{node}: serving after the {after:?} at {} s", at_us / 1_000_000);
+            let added = self.add(name.to_lowercase(), seconds.unwrap_or(f64::INFINITY), "s");
+            added.in_full().at_most(CatchUp::allowed_s(after));
         }
     }
 

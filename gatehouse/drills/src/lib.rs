@@ -4,7 +4,10 @@
 //! [`Drill`] gives it the standard load, nodes and the checker. It returns [`Figures`], each with its limit.
 
 mod archive;
+mod bad_disks;
 mod big_state;
+mod blackout;
+mod comebacks;
 mod drill;
 mod far_behind;
 mod figures;
@@ -21,6 +24,12 @@ pub enum Name {
     FarBehind,
     /// Nodes with 4 GB of state meet the wait target in 1 GB of memory
     BigState,
+    /// Nodes meet their deadlines after a start, resume, heal, wipe or rewind
+    Comebacks,
+    /// A whole subnet loses power, and goes on with a bare quorum
+    Blackout,
+    /// Nodes with damaged disks or a wrong state say so, and mend themselves
+    BadDisks,
     /// Memory and disk level off under 20 minutes of steady load
     Soak,
 }
@@ -31,6 +40,9 @@ impl Name {
         let figures = match self {
             Self::FarBehind => far_behind::run(drill),
             Self::BigState => big_state::run(drill),
+            Self::Comebacks => comebacks::run(drill),
+            Self::Blackout => blackout::run(drill),
+            Self::BadDisks => bad_disks::run(drill),
             Self::Soak => soak::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;

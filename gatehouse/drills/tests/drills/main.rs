@@ -24,3 +24,18 @@ fn far_behind() {
 fn big_state() {
     passes(Name::BigState);
 }
+
+#[test]
+fn comebacks() {
+    passes(Name::Comebacks);
+}
+
+#[test]
+fn blackout() {
+    passes(Name::Blackout);
+}
+
+#[test]
+fn bad_disks() {
+    passes(Name::BadDisks);
+}

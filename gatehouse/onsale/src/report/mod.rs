@@ -198,17 +198,20 @@ impl OpReport {
 }
 
 impl CatchUp {
+    pub fn allowed_s(after: Fault) -> f64 {
+        if matches!(after, Fault::Wipe | Fault::Rewind) { 30.0 } else { 10.0 }
+    }
+
     fn of(entry: &record::CatchUp, run: &Run) -> Self {
         let Applied { scheduled, began_us, .. } = &run.faults[entry.fault as usize];
         let since = |us: u64| us.saturating_sub(*began_us) as f64 / 1e6;
-        let allowed_s = if matches!(scheduled.fault, Fault::Wipe | Fault::Rewind) { 30.0 } else { 10.0 };
         Self {
             subnet: entry.subnet,
             node: entry.node,
             at_us: scheduled.at_us,
             after: scheduled.fault,
             seconds: entry.served_us.map(since),
-            late: since(entry.served_us.unwrap_or(entry.until_us)) > allowed_s,
+            late: since(entry.served_us.unwrap_or(entry.until_us)) > Self::allowed_s(scheduled.fault),
         }
     }
 }
