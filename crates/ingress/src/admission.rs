@@ -42,6 +42,10 @@ impl<T> Admission<T> {
         self.tenants.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.tenants.values().map(|queue| queue.bytes).sum()
+    }
+
     pub fn offer(&mut self, now: Time, call: SignedCall, from: T) {
         let doublings = (u32::from(self.usage.of(&call.sender())) + 1).ilog2() as usize;
         let class = doublings.saturating_sub(1).min(CLASSES - 1);
@@ -88,7 +92,7 @@ impl<T> Admission<T> {
         for queue in self.tenants.values_mut() {
             queue.expire(now - WAIT_MAX, &mut shed);
         }
-        while self.tenants.values().map(|queue| queue.bytes).sum::<usize>() > QUEUE_BYTES_MAX {
+        while self.bytes() > QUEUE_BYTES_MAX {
             let longest = self.tenants.values_mut().max_by_key(|queue| queue.bytes);
             shed.extend(longest.and_then(Queue::pop_heaviest));
         }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod allowance;
+mod checkers;
 mod pool;
 mod recent;
 mod signatures;

@@ -3,13 +3,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
-use tess_protocol::{Batch, BatchId, Height, NodeIndex, NodeSet, Time};
+use tess_protocol::{Batch, BatchId, Height, NodeIndex, NodeSet, Subnet, Time};
+
+use crate::checkers::Checkers;
 
 /// What one peer may have in the pool that no block of ours names. Past this its oldest batches go.
 const SENDER_BYTES_MAX: usize = 6 << 20;
 const SENDER_BATCHES_MAX: usize = 256;
 /// By then the clients of a batch that was never finalized have sent their calls again.
 const LOOSE_LIFETIME: Duration = Duration::from_secs(20);
+/// Nodes seal their batches at about the same moment. Checking them together is cheaper, as is attesting to them.
+const GATHERING: Duration = Duration::from_millis(3);
 /// A block often overtakes a batch that is already on its way.
 const FETCH_PATIENCE: Duration = Duration::from_millis(30);
 const FETCH_RETRY: Duration = Duration::from_millis(120);
@@ -28,15 +32,28 @@ pub struct Pool {
     unfinalized: BTreeMap<NodeIndex, VecDeque<BatchId>>,
     kept: BTreeSet<(Height, BatchId)>,
     wanted: BTreeMap<BatchId, Want>,
-    unverified: Vec<(NodeIndex, Arc<Batch>)>,
+    checkers: Checkers,
+    /// Those that this node is to check itself, and when it should start.
+    unverified: Vec<BatchId>,
+    verify_at: Time,
+    /// Those that have been found valid since the replica last asked.
+    validated: Vec<Arc<Batch>>,
 }
 
 struct Held {
     batch: Arc<Batch>,
+    sender: NodeIndex,
     since: Time,
-    /// Unknown until the verifier answers.
-    valid: Option<bool>,
+    standing: Standing,
     kept_for: Option<Height>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    AwaitingAttestations,
+    Verifying,
+    Valid,
+    Invalid,
 }
 
 struct Want {
@@ -58,15 +75,19 @@ pub enum Holding {
 }
 
 impl Pool {
-    pub fn new(me: NodeIndex, everyone: NodeSet) -> Self {
+    /// `patience` is how long attestations may take, from the arrival of their batch.
+    pub fn new(me: NodeIndex, subnet: &Subnet, patience: Duration) -> Self {
         Self {
             me,
-            peers: everyone.without(me),
+            peers: subnet.everyone().without(me),
             held: BTreeMap::new(),
             unfinalized: BTreeMap::new(),
             kept: BTreeSet::new(),
             wanted: BTreeMap::new(),
+            checkers: Checkers::new(me, subnet, patience),
             unverified: Vec::new(),
+            verify_at: Time::NEVER,
+            validated: Vec::new(),
         }
     }
 
@@ -76,7 +97,7 @@ impl Pool {
 
     /// What may be passed on: a peer would hold it against us if it turned out to be invalid.
     pub fn get_valid(&self, id: BatchId) -> Option<&Arc<Batch>> {
-        self.held.get(&id).filter(|held| held.valid == Some(true)).map(|held| &held.batch)
+        self.held.get(&id).filter(|held| held.standing == Standing::Valid).map(|held| &held.batch)
     }
 
     /// A batch that a peer spread, or sent on request.
@@ -85,45 +106,95 @@ impl Pool {
         if self.held.contains_key(&id) {
             return;
         }
-        if self.wanted.remove(&id).is_some_and(|want| want.finalized) {
+        let want = self.wanted.remove(&id);
+        if want.as_ref().is_some_and(|want| want.finalized) {
             // Not counted against the sender, who may be serving us many blocks.
-            self.hold(now, batch, Some(true));
-        } else {
-            self.unverified.push((from, batch.clone()));
-            self.hold(now, batch, None);
-            self.unfinalized.entry(from).or_default().push_back(id);
-            self.bound(from);
+            return self.hold(now, from, batch, Standing::Valid);
+        }
+        // A maker's parcels come with its block, which cannot wait for attestations.
+        let is_urgent = want.is_some() || batch.calls().is_empty();
+        self.hold(now, from, batch, Standing::AwaitingAttestations);
+        self.unfinalized.entry(from).or_default().push_back(id);
+        if is_urgent {
+            self.verify_by(now, id);
+        } else if self.checkers.open(now, from, id) {
+            self.verify_by(now + GATHERING, id);
+        }
+        self.accept_if_vouched_for(id);
+        self.bound(from);
+    }
+
+    /// A peer says that it has checked these itself.
+    pub fn attested(&mut self, from: NodeIndex, batches: &[BatchId]) {
+        for id in batches.iter().take(BLOCK_BATCHES_MAX) {
+            self.checkers.attest(from, *id);
+            self.accept_if_vouched_for(*id);
+        }
+    }
+
+    fn accept_if_vouched_for(&mut self, id: BatchId) {
+        if self.standing(id) == Some(Standing::AwaitingAttestations) && self.checkers.vouch_for(id) {
+            self.verified(id, true);
         }
     }
 
     /// A batch of this node's own, which it has checked.
     pub fn add_own(&mut self, now: Time, batch: Arc<Batch>) {
         self.unfinalized.entry(self.me).or_default().push_back(batch.id());
-        self.hold(now, batch, Some(true));
+        self.validated.push(batch.clone());
+        self.hold(now, self.me, batch, Standing::Valid);
     }
 
     /// A batch from this node's log.
     pub fn restore(&mut self, now: Time, height: Height, batch: Arc<Batch>) {
         let id = batch.id();
-        self.hold(now, batch, Some(true));
+        self.hold(now, self.me, batch, Standing::Valid);
         self.keep(height, id);
     }
 
-    fn hold(&mut self, now: Time, batch: Arc<Batch>, valid: Option<bool>) {
-        self.held.entry(batch.id()).or_insert(Held { batch, since: now, valid, kept_for: None });
+    fn hold(&mut self, now: Time, sender: NodeIndex, batch: Arc<Batch>, standing: Standing) {
+        self.held.entry(batch.id()).or_insert(Held { batch, sender, since: now, standing, kept_for: None });
     }
 
-    /// The batches that have arrived since this was last asked, and their senders, for the verifier.
-    pub fn take_unverified(&mut self) -> Vec<(NodeIndex, Arc<Batch>)> {
-        let mut batches = std::mem::take(&mut self.unverified);
-        batches.retain(|(_, batch)| self.held.get(&batch.id()).is_some_and(|held| held.valid.is_none()));
-        batches
+    fn standing(&self, id: BatchId) -> Option<Standing> {
+        self.held.get(&id).map(|held| held.standing)
+    }
+
+    fn verify_by(&mut self, time: Time, id: BatchId) {
+        if let Some(held) = self.held.get_mut(&id).filter(|held| held.standing == Standing::AwaitingAttestations) {
+            held.standing = Standing::Verifying;
+            self.unverified.push(id);
+            self.verify_at = self.verify_at.min(time);
+        }
+    }
+
+    /// The batches that this node should check now, with their senders.
+    pub fn take_unverified(&mut self, now: Time) -> Vec<(NodeIndex, Arc<Batch>)> {
+        self.checkers.overdue(now).into_iter().for_each(|id| self.verify_by(now, id));
+        if now < self.verify_at {
+            return Vec::new();
+        }
+        self.verify_at = Time::NEVER;
+        let held = self.unverified.drain(..).filter_map(|id| self.held.get(&id));
+        let pending = held.filter(|held| held.standing == Standing::Verifying);
+        pending.map(|held| (held.sender, held.batch.clone())).collect()
+    }
+
+    /// When [`Pool::take_unverified`] may next have something.
+    pub fn next_unverified(&self) -> Time {
+        let is_awaited = |id| self.standing(id) == Some(Standing::AwaitingAttestations);
+        self.verify_at.min(self.checkers.deadline(is_awaited))
     }
 
     pub fn verified(&mut self, id: BatchId, valid: bool) {
-        if let Some(held) = self.held.get_mut(&id) {
-            held.valid.get_or_insert(valid);
+        if let Some(held) = self.held.get_mut(&id).filter(|held| held.standing != Standing::Valid) {
+            held.standing = if valid { Standing::Valid } else { Standing::Invalid };
+            self.validated.extend(valid.then(|| held.batch.clone()));
         }
+    }
+
+    pub fn take_validated(&mut self) -> Vec<Arc<Batch>> {
+        std::mem::take(&mut self.validated)
     }
 
     /// Whether a block of these batches deserves a vote. Those that are missing will be asked of `holders`.
@@ -131,12 +202,13 @@ impl Pool {
         let held = || batches.iter().filter_map(|id| self.held.get(id));
         let bytes: usize = held().map(|held| held.batch.size()).sum();
         let too_large = batches.len() > BLOCK_BATCHES_MAX || bytes > BLOCK_BYTES_MAX;
-        if too_large || held().any(|held| held.valid == Some(false)) {
+        if too_large || held().any(|held| held.standing == Standing::Invalid) {
             Holding::Invalid
-        } else if held().filter(|held| held.valid.is_some()).count() == batches.len() {
+        } else if held().filter(|held| held.standing == Standing::Valid).count() == batches.len() {
             Holding::Verified
         } else {
             self.want(now, batches, holders, false);
+            batches.iter().for_each(|id| self.checkers.hurry(now, *id));
             Holding::Pending
         }
     }
@@ -144,7 +216,7 @@ impl Pool {
     /// Takes a finalized block's batches out of the running for later blocks.
     pub fn retire(&mut self, now: Time, batches: &[BatchId]) {
         for id in batches {
-            self.held.entry(*id).and_modify(|held| (held.valid, held.since) = (Some(true), now));
+            self.held.entry(*id).and_modify(|held| (held.standing, held.since) = (Standing::Valid, now));
         }
         self.unfinalized.values_mut().for_each(|sent| sent.retain(|id| !batches.contains(id)));
     }
@@ -199,7 +271,7 @@ impl Pool {
     ) -> impl Iterator<Item = &'a Batch> {
         let fresh = sent.iter().filter(|id| !in_chain.contains(id)).filter_map(|id| self.held.get(id));
         fresh
-            .filter(|held| held.valid == Some(true) && !held.batch.calls().is_empty())
+            .filter(|held| held.standing == Standing::Valid && !held.batch.calls().is_empty())
             .map(|held| &*held.batch)
     }
 
@@ -237,7 +309,7 @@ impl Pool {
         fetches
     }
 
-    pub fn deadline(&self) -> Time {
+    pub fn next_fetch(&self) -> Time {
         self.wanted.values().map(|want| want.ask_at).min().unwrap_or(Time::NEVER)
     }
 
@@ -261,7 +333,8 @@ impl Pool {
             bytes -= size(&self.held, &oldest);
             if self.held.get(&oldest).is_some_and(|held| held.kept_for.is_none()) {
                 self.held.remove(&oldest);
-                self.unverified.retain(|(_, batch)| batch.id() != oldest);
+                self.unverified.retain(|id| *id != oldest);
+                self.checkers.forget(oldest);
             }
         }
     }

@@ -9,13 +9,14 @@ use tess_execution::Summary;
 use tess_ingress::{Admission, Pool, RecentCalls};
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
-use tess_protocol::{Batch, BatchId, CellId, NodeIndex, NodeSet, SignedCall, TenantId, Time};
+use tess_protocol::{Batch, BatchId, CellId, NodeIndex, SignedCall, Subnet, TenantId, Time};
 
 use crate::job::VerifierTask;
 use crate::outbox::Outbox;
-use crate::{ConnectionId, PeerMessage};
+use crate::{ConnectionId, PeerMessage, Timing};
 
-const BATCH_PACE: Duration = Duration::from_millis(40);
+/// Even with unpaced rounds, a batch is not worth its messages more often than this.
+const BATCH_PACE_MIN: Duration = Duration::from_millis(10);
 const BATCH_BYTES: usize = 256 << 10;
 /// With this much of its own unfinalized a node seals no more, so calls wait where fairness still applies.
 const OWN_BATCHES_MAX: usize = 32;
@@ -30,15 +31,22 @@ pub(crate) struct Intake {
     congested_tenants: BTreeSet<TenantId>,
     screening: bool,
     verifying: bool,
-    batch_at: Time,
+    /// Batches that this node has checked, and has yet to tell its peers of.
+    attestations: Vec<BatchId>,
+    pace: Duration,
+    /// From sealing a batch until a maker can use it.
+    lead: Duration,
+    proposal_due: Option<Time>,
+    sealed_at: Time,
     /// Makes each of this node's batches differ from every other.
     salt: u64,
 }
 
 impl Intake {
-    pub(crate) fn new(now: Time, me: NodeIndex, everyone: NodeSet, seed: u64) -> Self {
+    pub(crate) fn new(now: Time, me: NodeIndex, subnet: &Subnet, timing: Timing, seed: u64) -> Self {
         Self {
-            pool: Pool::new(me, everyone),
+            // The rank delay is the one setting that tells how long a round trip takes: about a fifth of it.
+            pool: Pool::new(me, subnet, timing.rank_delay * 2 / 5),
             recent: RecentCalls::new(seed),
             admission: Admission::new(seed),
             owners: BTreeMap::new(),
@@ -46,7 +54,11 @@ impl Intake {
             congested_tenants: BTreeSet::new(),
             screening: false,
             verifying: false,
-            batch_at: now,
+            attestations: Vec::new(),
+            pace: timing.busy_pace.max(BATCH_PACE_MIN),
+            lead: timing.rank_delay / 3,
+            proposal_due: None,
+            sealed_at: Time::default(),
             salt: now.0 ^ u64::from(me.0) << 56,
         }
     }
@@ -91,7 +103,7 @@ impl Intake {
 
     pub(crate) fn spread(&mut self, now: Time, batch: Batch, out: &mut Outbox) {
         let batch = Arc::new(batch);
-        self.observe(&batch);
+        self.attest(&batch);
         self.pool.add_own(now, batch.clone());
         out.broadcast(PeerMessage::Batch(batch));
     }
@@ -100,13 +112,13 @@ impl Intake {
         self.verifying = false;
         self.pool.verified(batch.id(), valid);
         if valid {
-            self.observe(batch);
+            self.attest(batch);
         }
     }
 
-    fn observe(&mut self, batch: &Batch) {
-        self.admission.observe(batch.calls());
-        batch.calls().iter().for_each(|call| self.recent.insert(call.id()));
+    /// Everyone checks a maker's parcels, so only calls are worth attesting to.
+    fn attest(&mut self, batch: &Batch) {
+        self.attestations.extend((!batch.calls().is_empty()).then(|| batch.id()));
     }
 
     /// Sends a peer about a block's worth of the batches it asks for.
@@ -121,40 +133,61 @@ impl Intake {
         }
     }
 
-    pub(crate) fn poll(&mut self, now: Time, out: &mut Outbox) {
+    pub(crate) fn poll(&mut self, now: Time, proposal_due: Option<Time>, out: &mut Outbox) {
         self.recent.age(now);
+        for batch in self.pool.take_validated() {
+            self.admission.observe(batch.calls());
+            batch.calls().iter().for_each(|call| self.recent.insert(call.id()));
+        }
+
+        self.proposal_due = proposal_due;
         if now >= self.next_batch() {
-            self.batch_at = now + BATCH_PACE;
-            let (batches, bytes) = self.pool.own_backlog();
-            if batches < OWN_BATCHES_MAX && bytes < OWN_BYTES_MAX {
-                let calls = self.admission.take(now, BATCH_BYTES);
-                self.screening = !calls.is_empty();
-                if self.screening {
-                    out.verifier(VerifierTask::Screen(calls));
-                }
-            }
+            self.start_batch(now, out);
         }
         for (call, connection) in self.admission.shed(now) {
             out.reject(connection, call.id(), Rejection::Overloaded);
         }
 
         if !self.verifying {
-            let batches = self.pool.take_unverified();
+            let batches = self.pool.take_unverified(now);
             self.verifying = !batches.is_empty();
             if self.verifying {
                 out.verifier(VerifierTask::Verify(batches));
             }
+        }
+        if !self.attestations.is_empty() {
+            out.broadcast(PeerMessage::Attest(std::mem::take(&mut self.attestations)));
         }
         for (peer, batches) in self.pool.fetches(now) {
             out.tell(peer, PeerMessage::FetchBatches(batches));
         }
     }
 
+    fn start_batch(&mut self, now: Time, out: &mut Outbox) {
+        self.sealed_at = now;
+        let (batches, bytes) = self.pool.own_backlog();
+        if batches < OWN_BATCHES_MAX && bytes < OWN_BYTES_MAX {
+            let calls = self.admission.take(now, BATCH_BYTES);
+            self.screening = !calls.is_empty();
+            if self.screening {
+                out.verifier(VerifierTask::Screen(calls));
+            }
+        }
+    }
+
+    /// Rule A2. One batch a round, at the last moment that gets it into the next block.
     fn next_batch(&self) -> Time {
-        if self.screening || self.admission.is_empty() { Time::NEVER } else { self.batch_at }
+        if self.screening || self.admission.is_empty() {
+            return Time::NEVER;
+        }
+        let in_time = self.proposal_due.map(|due| due - self.lead).filter(|time| *time > self.sealed_at);
+        let is_full = self.admission.bytes() >= BATCH_BYTES;
+        let due = if is_full { self.sealed_at } else { in_time.unwrap_or(self.sealed_at + self.pace) };
+        due.max(self.sealed_at + BATCH_PACE_MIN)
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.next_batch().min(self.pool.deadline())
+        let verify_at = if self.verifying { Time::NEVER } else { self.pool.next_unverified() };
+        self.next_batch().min(verify_at).min(self.pool.next_fetch())
     }
 }

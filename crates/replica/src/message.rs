@@ -11,6 +11,8 @@ pub enum PeerMessage {
     Consensus(tess_consensus::Message),
 
     Batch(Arc<Batch>),
+    /// The sender has checked these batches itself, and found them valid.
+    Attest(Vec<BatchId>),
     FetchBatches(Vec<BatchId>),
 
     HeaderShare(HeaderShare),

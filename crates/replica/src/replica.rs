@@ -81,7 +81,7 @@ impl Core for Replica {
             self.certify(now);
             self.draws.poll(now, &mut self.certifier, &mut self.out);
         }
-        self.intake.poll(now, &mut self.out);
+        self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.out);
         self.desk.poll(now, self.certifier.height(), &mut self.out);
 
         let phase = self.phase(now);
@@ -136,7 +136,7 @@ impl Replica {
         let seed =
             tess_ingress::fingerprint(tess_protocol::CallId(tess_crypto::Hash::of(&identity.link.seed())));
 
-        let mut intake = Intake::new(now, me.index, subnet.everyone(), seed);
+        let mut intake = Intake::new(now, me.index, subnet, timing, seed);
         let (mut records, mut base) = (Vec::new(), restored.summary.block.clone());
         for entry in log {
             match entry {
@@ -246,6 +246,7 @@ impl Replica {
         match message {
             PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => self.intake.pool.receive(now, from, batch),
+            PeerMessage::Attest(batches) => self.intake.pool.attested(from, &batches),
             PeerMessage::FetchBatches(wanted) => self.intake.serve(from, &wanted, out),
             PeerMessage::HeaderShare(share) => self.certifier.receive_share(from, share),
             PeerMessage::FetchCertificate(height) => {

@@ -12,7 +12,8 @@ use crate::outbox::Outbox;
 /// can be fetched from many at once.
 const PIN_SPAN: Duration = Duration::from_secs(5);
 const PINS_MAX: usize = 3;
-const CHECKPOINT_PACE: Duration = Duration::from_secs(10);
+/// Scattered writes touch most of a state within seconds, so a longer pace writes little more each time.
+const CHECKPOINT_PACE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Retention {
     pins: VecDeque<Certificate>,
@@ -27,7 +28,7 @@ impl Retention {
     pub(crate) fn new(now: Time, me: NodeIndex, nodes: usize, durable: Height) -> Self {
         // Replicas take turns, so that a quorum is never busy writing at once.
         let turn = CHECKPOINT_PACE * u32::from(me.0) / nodes as u32;
-        let checkpoint_at = now + CHECKPOINT_PACE / 2 + turn;
+        let checkpoint_at = now + CHECKPOINT_PACE / 6 + turn;
         Self {
             pins: VecDeque::new(),
             unpinned: Height::GENESIS,
