@@ -10,6 +10,10 @@ use anyhow::{Context, Result, ensure};
 /// Names a folder of ready-made programs, for machines that cannot build them.
 const PREBUILT: &str = "TESS_BINARIES";
 
+pub fn prebuilt() -> Option<PathBuf> {
+    env::var_os(PREBUILT).map(PathBuf::from)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Binary {
     Tess,
@@ -30,8 +34,8 @@ impl Binary {
     pub fn build(self) -> Result<PathBuf> {
         static BUILT: Mutex<Vec<Binary>> = Mutex::new(Vec::new());
 
-        if let Some(folder) = env::var_os(PREBUILT) {
-            return Ok(Path::new(&folder).join(self.name()));
+        if let Some(folder) = prebuilt() {
+            return Ok(folder.join(self.name()));
         }
         let running = env::current_exe()?;
         let mut folders = running.ancestors().skip(1);

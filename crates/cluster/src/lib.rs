@@ -13,7 +13,7 @@ mod options;
 mod probe;
 mod usage;
 
-pub use binary::Binary;
+pub use binary::{Binary, prebuilt};
 pub use cluster::Cluster;
 pub use fault::{Fault, Scheduled, needs_rogue};
 pub use folder::Folder;

@@ -88,7 +88,7 @@ impl Script {
                 }
             }
         }
-        tapes.iter_mut().try_for_each(tape::Writer::flush)?;
+        tapes.into_iter().try_for_each(tape::Writer::finish)?;
         script.resent.sort_unstable();
         Ok(script)
     }

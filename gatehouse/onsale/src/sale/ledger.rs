@@ -65,7 +65,7 @@ impl Ledger {
     }
 
     pub(super) fn close(&self) -> Result<()> {
-        std::mem::replace(&mut self.book.lock().tape, Err(anyhow::anyhow!("the ledger is closed")))?.flush()
+        std::mem::replace(&mut self.book.lock().tape, Err(anyhow::anyhow!("the ledger is closed")))?.finish()
     }
 }
 

@@ -13,7 +13,7 @@ fn report(entries: impl IntoIterator<Item = Entry>) -> Value {
     let record = Record::within(out.path());
     let mut tapes = ["even", "odd"].map(|name| record.writer(name).unwrap());
     entries.into_iter().enumerate().for_each(|(index, entry)| tapes[index % 2].push(&entry).unwrap());
-    tapes.iter_mut().for_each(|tape| tape.flush().unwrap());
+    tapes.into_iter().for_each(|tape| tape.finish().unwrap());
     let run = Run {
         version: Record::VERSION,
         world: VILLAGE,
