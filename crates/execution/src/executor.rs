@@ -124,8 +124,8 @@ impl Executor {
             draws::take(traffic, draw);
         }
         timers::release_due(traffic);
-        for call in batches.iter().flat_map(|batch| batch.calls()) {
-            traffic.take_call(call);
+        for batch in batches {
+            traffic.take_calls(batch.calls());
         }
     }
 

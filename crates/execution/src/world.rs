@@ -8,6 +8,7 @@ use tess_protocol::{Failure, SubnetId};
 use tess_routing::layout::row_bytes;
 use tess_routing::{Request, Slot, Traffic, WayBack};
 
+use crate::habits::Habits;
 use crate::sandbox::{Continuation, Host, Outgoing, Timer};
 use crate::{logs, timers};
 
@@ -18,6 +19,7 @@ use crate::{logs, timers};
 pub(crate) struct World {
     pub(crate) traffic: Traffic,
     running: Option<Running>,
+    habits: Habits,
     /// The cell's prefix, followed by the key last asked for.
     key: Vec<u8>,
     /// For each write, where its key and the value that it replaced are in `journal_bytes`.
@@ -40,6 +42,7 @@ impl World {
         Self {
             traffic,
             running: None,
+            habits: Habits::default(),
             key: Vec::new(),
             journal: Vec::new(),
             journal_bytes: Vec::new(),
@@ -50,6 +53,7 @@ impl World {
     }
 
     pub(crate) fn begin(&mut self, slot: Slot, may_overdraw: bool) {
+        self.habits.foresee(&self.traffic, slot);
         self.key.clear();
         self.key.extend(keys::cell_data(self.traffic.id(slot), &[]));
         self.running = Some(Running { slot, prefix_len: self.key.len(), may_overdraw, added_bytes: 0 });
@@ -140,6 +144,8 @@ pub(crate) fn storage_is_full() -> Failure {
 
 impl Host for Box<World> {
     fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        let slot = self.running().slot;
+        self.habits.note(&self.traffic.row(slot).summary.module, key);
         self.point_at(key);
         self.traffic.state.get(&self.key)
     }

@@ -45,15 +45,21 @@ impl Checkers {
 
     /// The f nodes after a batch's author, which has checked it already.
     fn on_duty(&self, author: NodeIndex) -> NodeSet {
-        let after = self.everyone.iter().cycle().skip(usize::from(author.0) + 1).take(self.everyone.len() - 1);
+        let after =
+            self.everyone.iter().cycle().skip(usize::from(author.0) + 1).take(self.everyone.len() - 1);
         after.filter(|node| !self.tardy.contains(*node)).take(self.faults).collect()
     }
 
     /// Returns whether it falls to this node to check the batch.
     pub(crate) fn open(&mut self, now: Time, author: NodeIndex, batch: BatchId) -> bool {
         let expected = self.on_duty(author);
-        let attested = self.early.iter().filter(|(_, batches)| batches.contains(&batch)).map(|(peer, _)| *peer);
-        let inquiry = Inquiry { expected: expected.without(self.me), attested: attested.collect(), due: now + self.patience };
+        let attested =
+            self.early.iter().filter(|(_, batches)| batches.contains(&batch)).map(|(peer, _)| *peer);
+        let inquiry = Inquiry {
+            expected: expected.without(self.me),
+            attested: attested.collect(),
+            due: now + self.patience,
+        };
         self.inquiries.insert(batch, inquiry);
         expected.contains(self.me)
     }
@@ -74,7 +80,9 @@ impl Checkers {
     }
 
     pub(crate) fn hurry(&mut self, now: Time, batch: BatchId) {
-        self.inquiries.entry(batch).and_modify(|inquiry| inquiry.due = inquiry.due.min(now + URGENT_PATIENCE));
+        self.inquiries
+            .entry(batch)
+            .and_modify(|inquiry| inquiry.due = inquiry.due.min(now + URGENT_PATIENCE));
     }
 
     pub(crate) fn forget(&mut self, batch: BatchId) {

@@ -161,7 +161,9 @@ impl Pool {
     }
 
     fn verify_by(&mut self, time: Time, id: BatchId) {
-        if let Some(held) = self.held.get_mut(&id).filter(|held| held.standing == Standing::AwaitingAttestations) {
+        if let Some(held) =
+            self.held.get_mut(&id).filter(|held| held.standing == Standing::AwaitingAttestations)
+        {
             held.standing = Standing::Verifying;
             self.unverified.push(id);
             self.verify_at = self.verify_at.min(time);

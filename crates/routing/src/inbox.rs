@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_protocol::CellId;
 use tess_protocol::keys::{self, CellSummary};
+use tess_state::FORESEEN_KEYS;
 
 use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
@@ -111,6 +112,11 @@ impl Traffic {
         self.cells[slot.0].id
     }
 
+    /// The cells from this one on, in the order that they were opened, which is about the order that they run in.
+    pub fn opened_from(&self, slot: Slot) -> impl Iterator<Item = Slot> + use<> {
+        (slot.0..self.cells.len()).map(Slot)
+    }
+
     pub fn row(&self, slot: Slot) -> &CellRow {
         &self.cells[slot.0].row
     }
@@ -184,20 +190,24 @@ impl Traffic {
 
     /// Writes each changed row, once, and the messages that found no gas.
     pub(crate) fn close_cells(&mut self) {
-        for mut cell in std::mem::take(&mut self.cells) {
-            if cell.is_discarded || !cell.is_changed {
-                continue;
-            }
-            for message in &cell.arrivals {
-                let bytes = self.state.write(&numbered(layout::inbox(cell.id), cell.row.back), message);
-                cell.row.back += 1;
-                self.charge_row(cell.id.tenant, bytes);
-            }
-            if cell.row.stored() > 0 && cell.row.summary.seq == 0 {
-                cell.row.message_gas = self.usage_mut(cell.id.tenant).message_gas;
-            }
-            self.state.write(&keys::cell(cell.id), &cell.row);
-            self.router.backlogs.update(cell.id, &cell.row);
+        let mut cells = std::mem::take(&mut self.cells);
+        cells.retain(|cell| cell.is_changed && !cell.is_discarded);
+        for cells in cells.chunks_mut(FORESEEN_KEYS) {
+            self.state.foresee(&cells.iter().map(|cell| keys::cell(cell.id)).collect::<Vec<_>>());
+            cells.iter_mut().for_each(|cell| self.close_cell(cell));
         }
+    }
+
+    fn close_cell(&mut self, cell: &mut OpenCell) {
+        for message in &cell.arrivals {
+            let bytes = self.state.write(&numbered(layout::inbox(cell.id), cell.row.back), message);
+            cell.row.back += 1;
+            self.charge_row(cell.id.tenant, bytes);
+        }
+        if cell.row.stored() > 0 && cell.row.summary.seq == 0 {
+            cell.row.message_gas = self.usage_mut(cell.id.tenant).message_gas;
+        }
+        self.state.write(&keys::cell(cell.id), &cell.row);
+        self.router.backlogs.update(cell.id, &cell.row);
     }
 }

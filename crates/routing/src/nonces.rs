@@ -3,14 +3,25 @@
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::NONCES_AHEAD_MAX;
 use tess_protocol::{Nonce, SignedCall, keys};
+use tess_state::FORESEEN_KEYS;
 
 use crate::bounds::{CELL_INBOX_MAX, LOOKUP_GAS, ROW_GAS, TENANT_INBOX_MAX};
 use crate::layout::{Rows, row_bytes};
 use crate::{Body, Message, Slot, Traffic, WayBack};
 
 impl Traffic {
-    /// The call's signature must have been checked. Nothing else about it is trusted.
-    pub fn take_call(&mut self, call: &SignedCall) {
+    /// The calls' signatures must have been checked. Nothing else about them is trusted.
+    pub fn take_calls(&mut self, calls: &[SignedCall]) {
+        for calls in calls.chunks(FORESEEN_KEYS) {
+            let rows = calls
+                .iter()
+                .flat_map(|call| [keys::cell(call.cell()), keys::nonce(call.cell(), &call.sender())]);
+            self.state.foresee(&rows.collect::<Vec<_>>());
+            calls.iter().for_each(|call| self.take_call(call));
+        }
+    }
+
+    fn take_call(&mut self, call: &SignedCall) {
         // Not charged to the tenant, or a faulty maker could spend its share by replaying old calls.
         self.gas_used += LOOKUP_GAS;
         if let Err(rejection) = self.try_call(call) {

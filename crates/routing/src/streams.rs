@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::SLICE_BYTES_MAX;
-use tess_protocol::{Parcel, SubnetId};
-use tess_state::Witness;
+use tess_protocol::{Parcel, SubnetId, keys};
+use tess_state::{FORESEEN_KEYS, Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::layout::{self, Rows, numbered};
@@ -76,11 +76,20 @@ impl Traffic {
 
     fn take_slice(&mut self, mut slice: &[u8]) {
         self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
-        while !slice.is_empty()
-            && let Ok(message) = Message::deserialize(&mut slice)
-        {
-            self.gas_used += LOOKUP_GAS;
-            self.deliver(message);
+        let mut messages =
+            std::iter::from_fn(|| (!slice.is_empty()).then(|| Message::deserialize(&mut slice).ok())?);
+        let mut next = Vec::with_capacity(FORESEEN_KEYS);
+        loop {
+            next.extend(messages.by_ref().take(FORESEEN_KEYS));
+            self.state.foresee(&next.iter().map(|message| keys::cell(message.to)).collect::<Vec<_>>());
+            let is_last = next.len() < FORESEEN_KEYS;
+            for message in next.drain(..) {
+                self.gas_used += LOOKUP_GAS;
+                self.deliver(message);
+            }
+            if is_last {
+                return;
+            }
         }
     }
 

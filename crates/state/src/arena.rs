@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
+use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
 use crate::leaf::Leaf;
@@ -138,6 +139,7 @@ impl Arena {
     #[inline]
     pub(crate) fn add(&mut self, body: Body) -> NodeId {
         let id = self.vacant.pop().unwrap_or_else(|| self.grow());
+        self.vacant.iter().nth_back(4).into_iter().for_each(|soon| self.prefetch(*soon));
         let node = Node::new(body);
         self.resident_bytes += node.memory_bytes();
         self.unsaved_bytes += node.memory_bytes();
@@ -163,6 +165,11 @@ impl Arena {
         self.places.push(Box::new([Place::default(); CHUNK_NODES]));
         self.vacant.extend((first + 1..first + CHUNK_NODES as u32).rev().map(NodeId));
         NodeId(first)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, NodeId(index): NodeId) {
+        prefetch_index(&*self.chunks[index as usize / CHUNK_NODES], index as usize % CHUNK_NODES);
     }
 
     pub(crate) fn capacity(&self) -> usize {
@@ -228,6 +235,7 @@ impl Arena {
             }
             let (bytes, saved) = (node.memory_bytes(), node.status == Status::Saved);
             if let Body::Branch(branch) = std::mem::replace(&mut node.body, Body::Vacant) {
+                branch.children.iter().for_each(|child| self.prefetch(*child));
                 self.releasing.extend(branch.children);
             }
             self.resident_bytes -= bytes;

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
 use crate::{Entry, hashing};
@@ -14,6 +15,8 @@ use crate::{Entry, hashing};
 pub(crate) const BUCKET_BYTES_MAX: usize = 1022;
 pub(crate) const HEADER_BYTES: usize = 2;
 const ENTRY_HEADER_BYTES: usize = 4;
+/// Past this the processor sees for itself that a blob is being read in order.
+const PREFETCHED_LINES_MAX: usize = 24;
 const VALUE_HASH: Range<usize> = 4..36;
 
 pub(crate) fn entry_bytes((key, value): Entry) -> usize {
@@ -87,9 +90,10 @@ impl Leaf {
     /// Asks for all of a bucket's cache lines at once. A search would miss on each in turn, since
     /// it finds an entry from the lengths in the one before.
     #[inline]
-    pub(crate) fn preload(&self) {
-        let lines = self.0.iter().step_by(64).take(hashing::BUCKET_BLOCKS_MAX);
-        std::hint::black_box(lines.fold(0, |any, byte| any | byte));
+    pub(crate) fn prefetch(&self) {
+        for line in 0..self.0.len().div_ceil(64).min(PREFETCHED_LINES_MAX) {
+            prefetch_index(&self.0, line * 64);
+        }
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {

@@ -12,6 +12,7 @@ mod arena;
 mod cold;
 mod edit;
 mod error;
+mod foresight;
 mod hashing;
 mod leaf;
 mod position;
@@ -25,6 +26,7 @@ mod wire;
 mod witness;
 
 pub use error::Error;
+pub use foresight::FORESEEN_KEYS;
 pub use snapshot::{Download, Peer, SnapshotRequest, SnapshotResponse};
 pub use state::State;
 pub use store::{Checkpoint, Progress, Restored, Written};

@@ -13,6 +13,8 @@ use crate::hashing::{self, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
 
 /// Few enough that the inputs stay in the nearest cache.
 const BATCH: usize = 64;
+/// How many nodes ahead of the walk their contents are asked for.
+const LOOKAHEAD: usize = 6;
 
 impl Arena {
     /// Hashes every fresh node under `root`.
@@ -24,6 +26,13 @@ impl Arena {
         let mut next = 0;
         while let Some(&id) = queue.get(next) {
             next += 1;
+            if let Some(soon) = queue.get(next + LOOKAHEAD) {
+                match &self[*soon].body {
+                    Body::Branch(branch) => branch.children.iter().for_each(|child| self.prefetch(*child)),
+                    Body::Leaf(leaf) => leaf.prefetch(),
+                    _ => {}
+                }
+            }
             let node = &mut self[id];
             node.status = Status::Hashed;
             match &mut node.body {

@@ -71,7 +71,7 @@ impl Trie {
             self.path.push(Step { id, branch, side });
             id = branch.children[side];
         }
-        self.nodes.leaf(id).preload();
+        self.nodes.leaf(id).prefetch();
         Ok(id)
     }
 
