@@ -41,6 +41,8 @@ impl State {
         for manifest in manifests {
             match Self::restore(&*disk, &names, &manifest) {
                 Ok(restored) => {
+                    // That it can be read does not show that it was synced, and the one before is about to go.
+                    disk.open(manifest.file_name())?.sync()?;
                     keep.extend(manifest.segments.iter().map(|entry| segments::file_name(entry.number)));
                     keep.push(manifest.file_name().into());
                     (state, store.manifest) = (restored, manifest);
