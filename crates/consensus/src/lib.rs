@@ -50,7 +50,8 @@ pub trait Payloads {
     /// Not called when the block must be empty.
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload;
 
-    /// Asked at every poll for as long as the answer is [`Validity::Pending`]. `holders` have voted for the payload,
+    /// Asked at every poll for as long as the answer is [`Validity::Pending`], and again in the poll that backs the
+    /// block. `holders` have voted for the payload,
     /// so the honest ones among them have what it names. What is fetched for a check should count as work from then on.
     fn check(&mut self, now: Time, payload: &Payload, holders: NodeSet) -> Validity;
 }

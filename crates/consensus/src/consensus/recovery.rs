@@ -82,7 +82,7 @@ impl Consensus {
 
         // Rule R3. Even a late report may hold a vote that this node has forgotten.
         for proposal in report.your_proposals {
-            if proposal.block.maker == self.committee.me && self.is_forgotten(proposal.vote().ballot) {
+            if proposal.block.maker == self.committee.me && self.is_forgotten(proposal.vote().ballot, true) {
                 if !self.is_own(&proposal.vote()) {
                     return;
                 }
@@ -90,7 +90,7 @@ impl Consensus {
             }
         }
         for vote in report.your_votes {
-            if self.is_forgotten(vote.ballot) {
+            if self.is_forgotten(vote.ballot, false) {
                 if !self.is_own(&vote) {
                     return;
                 }
@@ -121,7 +121,6 @@ impl Consensus {
     pub(super) fn remember_proposal(&mut self, proposal: Proposal) {
         let vote = proposal.vote();
         if vote.ballot.height >= self.lowest_open() {
-            self.rounds.entry(vote.ballot.height).or_default().promises.has_proposed = true;
             self.add_candidate(proposal.clone());
             self.remember(Record::Backed(proposal, vote));
         }
@@ -129,16 +128,22 @@ impl Consensus {
 
     /// Binds this node to a vote from an earlier life, unless that round is past.
     fn remember(&mut self, record: Record) {
-        let Some(vote) = record.vote().filter(|vote| self.is_forgotten(vote.ballot)) else { return };
+        let is_own_block = record.vouches_for().is_some_and(|block| block.maker == self.committee.me);
+        let Some(vote) = record.vote().filter(|vote| self.is_forgotten(vote.ballot, is_own_block)) else {
+            return;
+        };
         if vote.ballot.height == self.round() {
             self.clock.voted = Some(self.now);
         }
         self.promise(record);
     }
 
-    /// Whether a vote on `ballot` would be news to this node, in a round where it may still sign something.
-    fn is_forgotten(&self, ballot: Ballot) -> bool {
-        let is_known = self.rounds.get(&ballot.height).is_some_and(|round| round.promises.includes(ballot));
+    /// Whether a vote on `ballot` would be news to this node, in a round where it may still sign something. That it
+    /// made the block is news even if another peer has handed back the bare vote.
+    fn is_forgotten(&self, ballot: Ballot, is_own_block: bool) -> bool {
+        let promises = self.rounds.get(&ballot.height).map(|round| &round.promises);
+        let is_known =
+            promises.is_some_and(|made| made.includes(ballot) && (made.has_proposed || !is_own_block));
         !is_known && ballot.height >= self.notarized().max(self.lowest_open())
     }
 

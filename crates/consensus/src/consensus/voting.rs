@@ -196,8 +196,21 @@ impl Consensus {
     fn is_valid(&mut self, hash: BlockHash, opens: Time, payloads: &mut impl Payloads) -> bool {
         let block = &self.candidate(hash).proposal.block;
         let fits = block.payload.is_empty() || self.has_room_after(parent_of(block));
-        fits && self.has_come(self.timely_from(hash, opens))
-            && self.check_payload(hash, payloads) == Validity::Valid
+        if !(fits && self.has_come(self.timely_from(hash, opens))) {
+            return false;
+        }
+        // What was held at the last check may have been pushed out since, by its own sender's flood. A vote for it
+        // could then finalize a block that nobody can execute.
+        let height = self.round();
+        let round = self.rounds.entry(height).or_default();
+        if !round.promises.includes(Ballot::notarize(height, hash))
+            && let Some(candidate) = round.candidate_mut(hash)
+            && candidate.payload == Validity::Valid
+            && !candidate.proposal.block.payload.is_empty()
+        {
+            candidate.payload = Validity::Pending;
+        }
+        self.check_payload(hash, payloads) == Validity::Valid
     }
 
     fn check_payload(&mut self, hash: BlockHash, payloads: &mut impl Payloads) -> Validity {
