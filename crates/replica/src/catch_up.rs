@@ -65,13 +65,13 @@ impl CatchUp {
         if let Mode::Fetching(target) = self.mode {
             self.failed.truncate(FAILURES_REMEMBERED - 1);
             self.failed.push_front(target.header.height);
-            self.offers.clear();
-            self.mode = Mode::Needy;
+            self.need_snapshot();
         }
     }
 
-    /// The state is wrong.
+    /// The state is wrong. The offers in hand may date from when this replica was last behind.
     pub(crate) fn need_snapshot(&mut self) {
+        self.offers.clear();
         self.mode = Mode::Needy;
     }
 

@@ -52,9 +52,11 @@ impl Draws {
             self.offered.insert(self.me.index, (*height, share));
             out.broadcast(PeerMessage::DrawShare(*height, share));
             *send_at = now + RESEND;
+            // Only a peer's first share counts, and one that sent a bad one may have been repaired.
+            *shares = Shares::default();
         }
-        for (peer, (_, share)) in self.offered.extract_if(.., |_, (offered, _)| offered == height) {
-            shares.add(peer.0.into(), share);
+        for (peer, (_, share)) in self.offered.iter().filter(|(_, (offered, _))| offered == height) {
+            shares.add(peer.0.into(), *share);
         }
         if draw.is_none() {
             *draw = certifier.combine(&message, shares).map(|signature| Draw { height: *height, signature });

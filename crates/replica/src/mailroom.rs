@@ -17,6 +17,8 @@ const LANE_BYTES_MAX: usize = 2 << 20;
 const LANE_PARCELS_MAX: usize = 64;
 /// How long a node that was subscribed to has, to prove itself.
 const TRIAL: Duration = Duration::from_millis(400);
+/// Liars are heard again this often. Only f lie at once, but over time any node may, and each takes a lane with it.
+const PARDON: Duration = Duration::from_secs(10);
 
 pub(crate) struct Mailroom {
     network: Arc<Network>,
@@ -31,8 +33,9 @@ pub(crate) struct Mailroom {
 struct Source {
     executed: Progress,
     lanes: BTreeMap<NodeIndex, Lane>,
-    /// Nodes that have sent a parcel with a false certificate.
+    /// Nodes that have sent a parcel with a false certificate since `pardoned_at`.
     liars: NodeSet,
+    pardoned_at: Time,
     subscription: Option<Subscription>,
 }
 
@@ -117,6 +120,9 @@ impl Mailroom {
         current: bool,
         out: &mut Outbox,
     ) {
+        for source in self.sources.values_mut().filter(|source| now.since(source.pardoned_at) >= PARDON) {
+            (source.liars, source.pardoned_at) = (NodeSet::EMPTY, now);
+        }
         for (subnet, head) in heads {
             let source = self.sources.entry(*subnet).or_default();
             let advanced = head.received > source.executed.received;

@@ -2,9 +2,9 @@
 
 use tess_protocol::Height;
 use tess_replica::Rigging;
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Lane, Lie, Setup, Sim};
 
-use crate::stories::{SECOND, add, comes_back};
+use crate::stories::{SECOND, add, add_at, comes_back};
 
 fn subnet_of(nodes: u8) -> Sim {
     let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
@@ -103,4 +103,38 @@ fn a_long_line_of_calls_moves_at_once_after_an_outage() {
 
     assert!(sim.run_until(15 * SECOND, |_| calls.iter().all(|call| call.answer().is_some())));
     assert_eq!(sim.read(cell, b"count"), Some(150u64));
+}
+
+#[test]
+fn streams_flow_after_every_node_has_had_its_turn_at_lying() {
+    let mut sim = Sim::new(Setup { subnets: 2, nodes: 4, real_signatures: false, ..Setup::default() });
+    let (here, there, client) = (sim.install_probe(0, 1), sim.install_probe(1, 1), sim.new_client());
+
+    for liar in (0..4).cycle().take(16) {
+        sim.lie([liar], Lie::Corrupt);
+        for _ in 0..50 {
+            sim.begin_call(&client, here, "run", &add_at(there));
+            sim.run_for(SECOND / 10);
+        }
+        sim.heal([liar]);
+        sim.run_for(2 * SECOND);
+    }
+
+    assert_eq!(sim.call::<u64>(here, "run", &add_at(there)), 801);
+}
+
+#[test]
+fn a_draw_is_made_once_those_who_spoiled_it_are_repaired() {
+    let mut sim = subnet_of(7);
+    let cell = sim.install_probe(0, 1);
+    sim.kill(5..7);
+    sim.lie(0..2, Lie::Corrupt);
+    let client = sim.new_client();
+    sim.begin_call(&client, cell, "run", &vec![probe::Op::Random(7)]);
+    sim.run_for(3 * SECOND);
+
+    sim.heal(0..2);
+    sim.run_for(5 * SECOND);
+
+    assert_eq!(sim.read(cell, b"record_count"), Some(1u64));
 }

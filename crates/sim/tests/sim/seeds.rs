@@ -7,7 +7,7 @@ use tess_sim::{search, trial};
 /// told in `regressions.rs`.
 const ONCE_FAILED: &[u64] = &[
     6, 11, 19, 22, 51, 65, 91, 98, 104, 109, 110, 128, 203, 221, 239, 338, 454, 814, 1022, 1169, 1414, 1749,
-    1911,
+    1911, 2759, 2955, 3191,
 ];
 
 pub(crate) fn cores() -> usize {

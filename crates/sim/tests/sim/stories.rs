@@ -12,7 +12,7 @@ pub(crate) fn add(sim: &mut Sim, cell: CellId, n: u64) -> u64 {
 }
 
 /// A script that has its probe add one at another.
-fn add_at(cell: CellId) -> Vec<Op> {
+pub(crate) fn add_at(cell: CellId) -> Vec<Op> {
     vec![Op::Forward(Message::new(decode(&encode(&cell)).unwrap(), "add", encode(&1u64), 0))]
 }
 
