@@ -15,6 +15,8 @@ use clap::Parser;
 enum Task {
     /// Check formatting and lints, then run every test
     Test,
+    /// Run only the tests of the TypeScript client and the web pages
+    TestWeb,
     /// Watch a small on-sale, sized to this machine; then open the shop
     #[command(disable_help_flag = true)]
     Demo(onsale::Words),
@@ -38,6 +40,7 @@ enum Task {
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
+        Task::TestWeb => web::test(),
         Task::Sim(words) => sim::run(words),
         Task::Drill(words) => drill::run(words),
         Task::Demo(words) => onsale::run_with_pages("demo", words),

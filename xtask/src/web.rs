@@ -28,9 +28,8 @@ pub(crate) fn test() -> Result<()> {
     if env::var_os("CHROMIUM").is_none() && !works("chromium") {
         install(&["chromium"]).context("CHROMIUM may name a browser that is installed elsewhere")?;
     }
-    // The tests run these two programs.
-    cargo::run(&mut cargo::command("build --package tess"))?;
-    cargo::run(&mut cargo::command("build --package gatehouse-onsale"))?;
+    // The tests run `tess` and the shop. Asked for like this, they are the builds that the Rust tests already made.
+    cargo::run(&mut cargo::command("build --workspace --bins --tests"))?;
     cargo::run(&mut npm("test --silent")?)
 }
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
-import { Client, generateTypes, interfaceOf, keys, only } from "@tessellate/client";
+import { cellName, Client, generateTypes, interfaceOf, keys, only } from "@tessellate/client";
 import { Festival, signal } from "./festival.ts";
 
 const [OUTCOMES, REPLIED] = [0, 1];
@@ -114,7 +114,7 @@ test("a purchase finishes while four nodes are killed, and the console shows the
 
   assert.match(await buyer.receipt(), /^Bought 14C\. verified at height [\d,]+$/);
   await buyer.owns("14C", "£950");
-  const console = await festival.visit("console/#0.1.9");
+  const console = await festival.visit(`console/#${cellName(festival.venue.section(4))}`);
   for (const node of victims) await console.locator(`#node-${node} [data-health=down]`).waitFor();
   await console.getByText("9 of 13 serving").waitFor();
   await console.locator("#cell dt", { hasText: "chart/0" }).waitFor();
@@ -138,12 +138,12 @@ test("without a quorum the shop says so, and a hold waits until it is back", asy
 test("the storefront's types are those of the cells that are running", async () => {
   const client = new Client(festival.network);
   const signal = AbortSignal.timeout(120_000);
-  for (const [name, number] of [
-    ["Section", 1],
-    ["Wallet", 2],
+  for (const [name, cell] of [
+    ["Section", festival.venue.section(0)],
+    ["Wallet", festival.venue.walletOf(0)],
   ] as const) {
-    const { module } = await client.readCell({ subnet: 0, tenant: 1, number }, [], { signal });
-    const { pages } = await client.read(0, [only(keys.module(1, module))], { signal });
+    const { module } = await client.readCell(cell, [], { signal });
+    const { pages } = await client.read(0, [only(keys.module(cell.tenant, module))], { signal });
     const file = new URL(`../src/cells/${name.toLowerCase()}.ts`, import.meta.url);
     const generated = generateTypes(name, interfaceOf(pages[0].entries[0].value));
     assert.equal(

@@ -9,6 +9,7 @@ import { createInterface } from "node:readline";
 import type { Readable, Writable } from "node:stream";
 import type { NetworkFile } from "@tessellate/client";
 import { chromium, type Browser, type Page, type Route } from "playwright-core";
+import { Venue } from "../src/venue.ts";
 
 /** Only ever reached when a test is failing, so it allows for a very busy machine. */
 const PATIENCE_MS = 120_000;
@@ -23,6 +24,7 @@ const OFFLINE = [
 export class Festival {
   url!: string;
   network!: NetworkFile;
+  venue!: Venue;
   readonly #out = mkdtempSync(join(tmpdir(), "festival-"));
   readonly #shop: ChildProcessByStdio<Writable, Readable, null>;
   readonly #lines: AsyncIterator<string>;
@@ -44,6 +46,7 @@ export class Festival {
   async open(): Promise<void> {
     [, this.url] = await this.#said(/storefront +(\S+)/);
     this.network = await (await fetch(`${this.url}network.json`)).json();
+    this.venue = new Venue(await (await fetch(`${this.url}shop.json`)).json());
   }
 
   /** Types an order at the shop's terminal, and waits until it is carried out. */
