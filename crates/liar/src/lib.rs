@@ -5,6 +5,7 @@
 
 mod corrupt;
 mod equivocate;
+mod forge;
 mod mute;
 
 use tess_protocol::api::Status;
@@ -19,6 +20,8 @@ pub enum Lie {
     Mute,
     /// Alters the shares, snapshots, stream messages and replies that it serves, or serves old ones.
     Corrupt,
+    /// Spreads calls that their clients never signed, names them in its blocks, and attests to every batch unchecked.
+    Forge,
 }
 
 trait Tamper {
@@ -59,6 +62,7 @@ impl<C> Liar<C> {
         self.tamper = lie.map(|lie| -> (Lie, Box<dyn Tamper>) {
             match lie {
                 Lie::Equivocate => (lie, Box::new(equivocate::Equivocate::new(identity, self.peers))),
+                Lie::Forge => (lie, Box::new(forge::Forge::new(identity, self.peers))),
                 Lie::Mute => (lie, Box::new(mute::Mute { identity })),
                 Lie::Corrupt => (lie, Box::new(corrupt::Corrupt::default())),
             }

@@ -190,7 +190,10 @@ impl Nemesis {
             Fault::Miscompute => sim.miscompute(self.taint(sim, &nodes, None)),
             Fault::Lie => {
                 for node in self.taint(sim, &nodes, Some(Taint::Active)) {
-                    sim.lie([node], pick(&mut self.rng, &[Lie::Equivocate, Lie::Mute, Lie::Corrupt]));
+                    sim.lie(
+                        [node],
+                        pick(&mut self.rng, &[Lie::Equivocate, Lie::Mute, Lie::Corrupt, Lie::Forge]),
+                    );
                 }
             }
             Fault::Twin => {

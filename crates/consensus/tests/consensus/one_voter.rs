@@ -157,3 +157,35 @@ fn reports_meant_for_an_earlier_life_do_not_count() {
     assert!(!recovers_on(started - ms(1)));
     assert!(recovers_on(started));
 }
+
+#[test]
+fn a_payload_that_is_lost_between_its_check_and_its_turn_is_not_backed() {
+    let mut stage = Stage::new();
+    let (mut block, voter) = (stage.block(2), stage.voter());
+    block.payload.batches = vec![Default::default()];
+    stage.show(&block);
+    stage.net.run(ms(50));
+
+    stage.net.processes[voter].has_lost_its_batches = true;
+
+    assert!(!stage.backs(&block));
+    stage.net.processes[voter].has_lost_its_batches = false;
+    assert!(stage.backs(&block));
+}
+
+#[test]
+fn a_block_that_is_handed_back_after_its_bare_vote_still_bars_a_second() {
+    let mut stage = Stage::new();
+    let (own, voter) = (stage.block(3), stage.voter());
+    let forgotten = Proposal::sign(own.clone(), &stage.net.identities[voter]);
+    let peer = stage.ranking[0].0;
+
+    for (your_proposals, your_votes) in [(vec![], vec![forgotten.vote()]), (vec![forgotten], vec![])] {
+        let report = Report { position: Position::default(), started: None, your_proposals, your_votes };
+        stage.net.inject(peer, voter, Message::Report(report));
+    }
+    stage.net.run(secs(6));
+
+    let made = stage.net.audit.proposed.values().filter(|block| block.maker == own.maker);
+    assert!(made.filter(|block| block.height == own.height).all(|block| *block == own));
+}

@@ -2,16 +2,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_crypto::PublicKey;
 use tess_ingress::{Holding, Pool};
-use tess_protocol::{Batch, BatchId, Height, NodeIndex, NodeSet};
+use tess_protocol::{Addresses, Batch, BatchId, Height, Network, NodeIndex, NodeSet};
 
 use crate::{START, call};
 
 const LIAR: NodeIndex = NodeIndex(1);
 const PEER: NodeIndex = NodeIndex(2);
+const PATIENCE: Duration = Duration::from_millis(60);
 
 fn pool() -> Pool {
-    Pool::new(NodeIndex(0), (0..4).map(NodeIndex).collect())
+    let (network, _) = Network::deal([0; 32], PublicKey([0; 32]), 1, 4, |_| Addresses::default());
+    Pool::new(NodeIndex(0), &network.subnets[0], PATIENCE)
 }
 
 /// Hands the pool that many good batches of about 16 kB times `calls`.
@@ -96,10 +99,27 @@ fn a_missing_batch_is_asked_of_each_holder_in_turn_and_then_given_up() {
     assert_eq!(pool.check(START, &missing, [LIAR, PEER].into_iter().collect()), Holding::Pending);
 
     let mut asked = Vec::new();
-    while pool.deadline() < START + Duration::from_secs(60) {
-        asked.extend(pool.fetches(pool.deadline()).into_keys());
+    while pool.next_fetch() < START + Duration::from_secs(60) {
+        asked.extend(pool.fetches(pool.next_fetch()).into_keys());
     }
 
     assert_eq!(asked[..2], [LIAR, PEER]);
     assert!(asked.len() < 20);
+}
+
+#[test]
+fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late() {
+    let mut pool = pool();
+    let [vouched, doubted] = [0, 1].map(|salt| Arc::new(Batch::seal(salt, &[call(1, 1, 0, 0)], &[], &[])));
+    for batch in [&vouched, &doubted] {
+        pool.receive(START, LIAR, batch.clone());
+        pool.attested(LIAR, &[batch.id(), batch.id()]);
+    }
+
+    pool.attested(PEER, &[vouched.id()]);
+
+    assert!(pool.get_valid(vouched.id()).is_some() && pool.get_valid(doubted.id()).is_none());
+    assert!(pool.take_unverified(START + PATIENCE / 2).is_empty());
+    let overdue = pool.take_unverified(START + PATIENCE);
+    assert_eq!(overdue.iter().map(|(_, batch)| batch.id()).collect::<Vec<_>>(), [doubted.id()]);
 }

@@ -70,25 +70,6 @@ fn a_power_cut_between_a_snapshot_and_its_checkpoint_forgets_no_round() {
 }
 
 #[test]
-fn a_full_disk_and_then_a_power_cut_leave_a_checkpoint() {
-    for operations in 0..24 {
-        let setup = Setup { seed: operations, nodes: 1, memory_budget_bytes: 0, ..Setup::default() };
-        let mut sim = Sim::new(Setup { real_signatures: false, ..setup });
-        let cell = sim.install_probe(0, 1);
-        add(&mut sim, cell, 5);
-        sim.fill_disk([0], operations);
-        assert!(sim.run_until(60 * SECOND, |sim| sim.status(0).is_none()));
-        sim.start([0]);
-        sim.run_for(20 * SECOND);
-
-        sim.power_off([0]);
-        sim.start([0]);
-
-        assert_ne!(metric(&sim, 0, "tess_checkpoint_height"), 0, "after {operations} operations");
-    }
-}
-
-#[test]
 fn a_long_line_of_calls_moves_at_once_after_an_outage() {
     let mut sim = subnet_of(4);
     let (cell, client) = (sim.install_probe(0, 1), sim.new_client());

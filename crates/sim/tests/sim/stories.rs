@@ -3,7 +3,7 @@ use std::time::Duration;
 use probe::{Message, Op};
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, decode, encode};
-use tess_sim::{Lie, Sim};
+use tess_sim::{Lie, Setup, Sim};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -130,4 +130,17 @@ fn a_cell_gets_randomness() {
     sim.run_for(SECOND);
 
     assert_eq!(sim.read(cell, b"record_count"), Some(1u64));
+}
+
+#[test]
+fn four_nodes_cannot_vouch_for_a_forged_call() {
+    let mut sim = Sim::new(Setup { real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+
+    sim.lie(0..4, Lie::Forge);
+
+    for count in 1..=20 {
+        assert_eq!(add(&mut sim, cell, 1), count);
+    }
+    assert_eq!(sim.read(cell, b"count"), Some(20u64));
 }

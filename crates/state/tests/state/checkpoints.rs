@@ -212,3 +212,33 @@ fn a_checkpoint_overtaken_by_a_reset_leaves_nothing() {
     assert!(matches!(state.checkpointed(part.write().unwrap()), Ok(Progress::Done)));
     assert_eq!(open(&disk, ROOMY).1, None);
 }
+
+/// What a killed process wrote can be read by the next, and may still be lost with the power.
+#[test]
+fn a_crash_in_a_checkpoint_and_a_power_cut_later_lose_no_version_that_was_opened_or_saved() {
+    for (operations, seed, saves_again) in (0..8 * 16).map(|case| (case / 16, case, case % 2 == 0)) {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(seed));
+        let mut model = rows(50, rng);
+        let mut state = saved_world(&disk, ROOMY, &model);
+        let mut advance = |state: &mut State, version| {
+            change(state, &mut model, rng, 5);
+            state.commit(version).unwrap();
+        };
+        advance(&mut state, 1);
+        save(&mut state, 1);
+        advance(&mut state, 2);
+        disk.fail_after(operations);
+        _ = begin_saving(&mut state, 2).write();
+        disk.repair();
+
+        let (mut state, mut expected) = open(&disk, ROOMY);
+        if saves_again {
+            state.commit(3).unwrap();
+            save(&mut state, 3);
+            expected = Some(3);
+        }
+        disk.power_cut(seed);
+
+        assert_eq!(open(&disk, ROOMY).1, expected, "after {operations} operations");
+    }
+}

@@ -35,6 +35,7 @@ pub(crate) struct Process {
     pub(crate) delay: Duration,
     /// It runs for only 25 ms of each 100.
     pub(crate) is_throttled: bool,
+    pub(crate) has_lost_its_batches: bool,
     pub(crate) clock_ahead: Duration,
     /// It is never told of calls, but learns of those that it is asked to check.
     pub(crate) is_uninformed: bool,
@@ -53,6 +54,7 @@ impl Process {
             lie: None,
             delay: Duration::ZERO,
             is_throttled: false,
+            has_lost_its_batches: false,
             clock_ahead: Duration::ZERO,
             is_uninformed: false,
             calls_known: 0,
@@ -113,7 +115,8 @@ impl Process {
 
     pub(super) fn poll(&mut self, now: Time, calls: Calls) -> Vec<Output> {
         let known = if self.is_uninformed { self.calls_known } else { calls.0.len() };
-        let mut pool = Pool { known, done: self.state.calls_done, lie: self.lie };
+        let mut pool =
+            Pool { known, done: self.state.calls_done, lie: self.lie, is_empty: self.has_lost_its_batches };
         let consensus = self.consensus.as_mut().expect("only running nodes wake");
         let outputs = consensus.poll(now + self.clock_ahead, &mut pool);
         self.calls_known = pool.known;
@@ -156,6 +159,7 @@ struct Pool {
     known: usize,
     done: usize,
     lie: Option<Lie>,
+    is_empty: bool,
 }
 
 impl Payloads for Pool {
@@ -176,6 +180,7 @@ impl Payloads for Pool {
 
     fn check(&mut self, _: Time, payload: &Payload, _: NodeSet) -> Validity {
         match payload.batches[..] {
+            _ if self.is_empty => Validity::Pending,
             [WITHHELD] => Validity::Pending,
             [FORGED] => Validity::Invalid,
             _ => {
