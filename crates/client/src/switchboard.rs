@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use tess_protocol::api::Request;
 use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
-use tess_protocol::{NodeIndex, Subnet, Time};
+use tess_protocol::{Addresses, NodeIndex, Subnet, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -27,7 +27,7 @@ pub(crate) struct Order {
 
 struct Switchboard {
     dispatcher: Dispatcher,
-    addresses: Vec<String>,
+    addresses: Vec<Addresses>,
     /// Each is opened when it is first needed.
     links: Vec<Option<Link>>,
     events: mpsc::Sender<(NodeIndex, Event)>,
@@ -47,7 +47,7 @@ pub(crate) fn spawn(
     let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
     let switchboard = Switchboard {
         dispatcher,
-        addresses: subnet.members.iter().map(|member| member.addresses.api.clone()).collect(),
+        addresses: subnet.members.iter().map(|member| member.addresses.clone()).collect(),
         links: subnet.members.iter().map(|_| None).collect(),
         events,
         linger,

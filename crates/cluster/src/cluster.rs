@@ -24,6 +24,7 @@ const PROBES_AT_ONCE: usize = 128;
 pub struct Cluster {
     folder: Folder,
     is_rogue: bool,
+    kills_politely: bool,
     /// The nodes of this host.
     nodes: BTreeMap<NodeId, Kept>,
     faults: Mutex<Faults>,
@@ -70,7 +71,13 @@ impl Cluster {
             faults.saved.extend(folder.saved_data(node).exists().then_some(node));
         }
         let is_rogue = options.binary.ends_with(Binary::Rogue.name());
-        let cluster = Self { folder, is_rogue, nodes, faults: Mutex::new(faults) };
+        let cluster = Self {
+            folder,
+            is_rogue,
+            kills_politely: options.kills_politely,
+            nodes,
+            faults: Mutex::new(faults),
+        };
         cluster.nodes.values().for_each(|kept| kept.order(Step::Start));
         cluster.settle();
         Ok(cluster)
@@ -157,9 +164,9 @@ impl Cluster {
             kept.order(Step::Impose { orders, cpu_percent: faults.ailments.cpu_percent(node) });
         }
         for (&node, kept) in here(nodes) {
-            for step in steps(fault) {
+            for step in steps(fault, self.kills_politely) {
                 match step {
-                    Step::Kill => _ = faults.stopped.insert(node),
+                    Step::Kill | Step::Stop => _ = faults.stopped.insert(node),
                     Step::Start => _ = faults.stopped.remove(&node),
                     Step::SaveDisk => _ = faults.saved.insert(node),
                     _ => {}
@@ -254,8 +261,9 @@ impl Drop for Cluster {
     }
 }
 
-fn steps(fault: Fault) -> Vec<Step> {
+fn steps(fault: Fault, kills_politely: bool) -> Vec<Step> {
     match fault {
+        Fault::Kill if kills_politely => vec![Step::Stop],
         // The test build keeps unsynced writes in its own memory, so they die with it.
         Fault::Kill | Fault::PowerOff => vec![Step::Kill],
         Fault::Start => vec![Step::Start],

@@ -18,13 +18,13 @@ use anyhow::{Context, Result, ensure};
 use tess_crypto::SecretKey;
 use tess_node::{Config, Listen};
 use tess_protocol::limits::SUBNET_NODES_MAX;
-use tess_protocol::{Addresses, Network, NodeId};
+use tess_protocol::{Addresses, Network, NodeId, NodeIndex, SubnetId};
 
-use crate::Options;
+use crate::{Options, ceremony};
 
-const NETWORK_FILE: &str = "network.json";
+pub(crate) const NETWORK_FILE: &str = "network.json";
 const OPERATOR_FILE: &str = "operator.key";
-const IDENTITY_FILE: &str = "identity.json";
+pub(crate) const IDENTITY_FILE: &str = "identity.json";
 
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -42,7 +42,7 @@ impl Folder {
         path.as_ref().join(NETWORK_FILE).exists()
     }
 
-    /// Deals a new network's keys, all on this machine, and starts nothing.
+    /// Makes a new network's keys, all on this machine, and starts no node.
     pub fn create(path: impl AsRef<Path>, options: &Options) -> Result<Self> {
         let (path, nodes) = (path::absolute(path)?, usize::from(options.nodes));
         ensure!(!Self::exists(&path), "{} holds a network already; resume it, or delete it", path.display());
@@ -62,6 +62,13 @@ impl Folder {
                 (&hosts[place % hosts.len()], base_port + place / hosts.len() * PORTS_PER_NODE);
             Addresses { peer: format!("{host}:{port}"), api: format!("{host}:{}", port + 1) }
         };
+        if options.ceremony {
+            let ids =
+                |subnet| (0..options.nodes).map(move |index| NodeId { subnet, index: NodeIndex(index) });
+            let places = (0..options.subnets).map(SubnetId).flat_map(ids).map(|id| (id, addresses(id)));
+            ceremony::hold(&options.binary, &path, &Vec::from_iter(places))?;
+            return Self::open(path);
+        }
         let operator = SecretKey::from_seed(random()?);
         let (network, identities) =
             Network::deal(random()?, operator.public(), options.subnets, options.nodes, addresses);
@@ -113,6 +120,14 @@ impl Folder {
 
     pub fn log(&self, node: NodeId) -> PathBuf {
         self.home(node).join("log")
+    }
+
+    /// From its next start the node listens for peers where the network file does not say, like one that has moved.
+    pub fn move_peer_port(&self, node: NodeId, port: u16) -> Result<()> {
+        let (file, (host, _)) = (self.config_file(node), split(&self.addresses(node)?.peer)?);
+        let mut config: Config = toml::from_str(&fs::read_to_string(&file)?)?;
+        config.listen.peer = Some(format!("{host}:{port}"));
+        Ok(fs::write(file, toml::to_string(&config)?)?)
     }
 
     pub(crate) fn saved_data(&self, node: NodeId) -> PathBuf {

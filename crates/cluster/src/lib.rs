@@ -4,6 +4,7 @@
 //! however it ends.
 
 mod binary;
+mod ceremony;
 mod cluster;
 mod fault;
 mod folder;

@@ -18,6 +18,8 @@ pub struct Options {
     pub hosts: Vec<String>,
     /// Each node takes three ports from here up: peer, API and admin.
     pub base_port: u16,
+    /// Whether a new network's keys come from a ceremony between processes. If not, they are dealt.
+    pub ceremony: bool,
 
     /// Between any two nodes, and between a client and a node. The nodes add all of it.
     pub rtt: Duration,
@@ -27,6 +29,8 @@ pub struct Options {
     pub pace: Pace,
     /// Whether nodes serve metrics and probes, on the port after their API's.
     pub admin: bool,
+    /// Whether [`crate::Fault::Kill`] begins with SIGTERM, as an operator's restart does.
+    pub kills_politely: bool,
     /// Starts only this host's nodes. Faults on the others are left to their own launchers.
     pub only_host: Option<String>,
 }
@@ -40,11 +44,13 @@ impl Options {
             nodes: 4,
             hosts: Vec::new(),
             base_port: 7100,
+            ceremony: false,
             rtt: Duration::ZERO,
             bandwidth_mbit_s: None,
             memory_budget_mib: None,
             pace: Pace::default(),
             admin: false,
+            kills_politely: false,
             only_host: None,
         }
     }

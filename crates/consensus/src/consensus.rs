@@ -21,7 +21,9 @@ use crate::outbox::Outbox;
 use crate::round::{Candidate, Round};
 use crate::timing::RankDelay;
 use crate::tree::Tree;
-use crate::{Flaw, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Validity, Vote};
+use crate::{
+    Equivocation, Flaw, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Validity, Vote,
+};
 
 /// Messages for rounds further ahead are dropped. A node that is so far behind pulls what it needs.
 const ROUNDS_AHEAD_MAX: u64 = 4;
@@ -50,6 +52,7 @@ pub struct Consensus {
 
     ended: VecDeque<RoundStatus>,
     liars: NodeSet,
+    evidence: BTreeMap<NodeIndex, Equivocation>,
 }
 
 /// When things happened in the current round.
@@ -95,6 +98,7 @@ impl Consensus {
             deadline: now,
             ended: VecDeque::new(),
             liars: NodeSet::EMPTY,
+            evidence: BTreeMap::new(),
             committee,
         };
         consensus.replay(records);
@@ -192,6 +196,16 @@ impl Consensus {
         self.ended.iter().cloned().chain([self.round_status(self.tree.tip_block(), None)]).collect()
     }
 
+    /// Like [`rounds`](Self::rounds), without the current one, and without a copy.
+    pub fn ended_rounds(&self) -> &VecDeque<RoundStatus> {
+        &self.ended
+    }
+
+    /// One proof against each of those [`liars`](Self::liars) that have equivocated.
+    pub fn evidence(&self) -> impl Iterator<Item = &Equivocation> {
+        self.evidence.values()
+    }
+
     /// The nodes that have been caught equivocating or forging. They are still heard, as they may be repaired.
     pub fn liars(&self) -> NodeSet {
         self.liars.union(self.combiner.suspects().map(|member| NodeIndex(member as u8)).collect())
@@ -264,19 +278,29 @@ impl Consensus {
         if round.candidate(vote.ballot.block).is_some() {
             return;
         }
-        // Rule N3. Peers that hold only one of the two would go on waiting for it, so tell them now.
-        if let Some(rival) = round.made_by(maker).next() {
-            let evidence = [rival.proposal.clone(), proposal.clone()];
-            for proposal in evidence.clone() {
-                self.outbox.send(self.committee.peers, Message::Proposal(proposal));
-            }
-            if self.liars.insert(maker) {
-                self.outbox.log(Record::Equivocation(Box::new(evidence)));
-            }
-        }
+        let rival = round.made_by(maker).next().map(|rival| rival.proposal.clone());
+        let proof = rival.map(|rival| Equivocation([rival, proposal.clone()]));
         round.tally.add_checked(maker, vote);
         let payload = if proposal.block.payload.is_empty() { Validity::Valid } else { Validity::Pending };
         round.candidates.push(Candidate { proposal, hash: vote.ballot.block, seen: self.now, payload });
+
+        // Rule N3. Peers that hold only one of the two would go on waiting for it, so tell them now.
+        if let Some(proof) = proof {
+            for proposal in proof.0.clone() {
+                self.outbox.send(self.committee.peers, Message::Proposal(proposal));
+            }
+            if self.convict(proof.clone()) {
+                self.outbox.log(Record::Equivocation(Box::new(proof)));
+            }
+        }
+    }
+
+    /// Returns whether this is the first proof against its maker.
+    fn convict(&mut self, proof: Equivocation) -> bool {
+        self.liars.insert(proof.maker());
+        let is_first = !self.evidence.contains_key(&proof.maker());
+        self.evidence.entry(proof.maker()).or_insert(proof);
+        is_first
     }
 
     /// Rule B1. Shares normally arrive with the votes of the round before.

@@ -17,6 +17,7 @@
 mod beacon;
 mod committee;
 mod consensus;
+mod equivocation;
 mod history;
 mod message;
 mod outbox;
@@ -32,6 +33,7 @@ use tess_protocol::{Block, NodeSet, Payload, Time};
 
 pub use beacon::beacon_message;
 pub use consensus::Consensus;
+pub use equivocation::Equivocation;
 pub use message::{Ask, Chain, Message, Position, Report};
 pub use outbox::{Output, SyncToken};
 pub use record::Record;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{Block, Height};
 
-use crate::{Chain, Proposal, Vote};
+use crate::{Chain, Equivocation, Proposal, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
@@ -13,8 +13,8 @@ pub enum Record {
     Voted(Vote),
     /// A notarization or a finalization, with those of its blocks that no earlier record of this kind holds.
     Adopted(Chain),
-    /// Two blocks by one maker at one height.
-    Equivocation(Box<[Proposal; 2]>),
+    /// The first proof against that maker.
+    Equivocation(Box<Equivocation>),
 }
 
 impl Record {
@@ -23,7 +23,7 @@ impl Record {
         match self {
             Self::Backed(_, vote) | Self::Voted(vote) => vote.ballot.height,
             Self::Adopted(chain) => chain.quorum.ballot.height,
-            Self::Equivocation(proposals) => proposals[0].block.height,
+            Self::Equivocation(proof) => proof.height(),
         }
     }
 

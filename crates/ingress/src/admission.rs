@@ -38,6 +38,10 @@ impl<T> Admission<T> {
         Self { tenants: BTreeMap::new(), usage: Usage::new(seed), heavy: Allowance::new() }
     }
 
+    pub fn len(&self) -> usize {
+        self.tenants.values().flat_map(|queue| &queue.classes).map(VecDeque::len).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tenants.is_empty()
     }

@@ -1,12 +1,13 @@
-//! The operator's port: metrics for Prometheus, and probes for whatever supervises the node.
+//! The operator's port: metrics for Prometheus, probes for whatever supervises the node, and backups.
 
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::fmt::Write;
-use std::future;
 use std::rc::Rc;
 
+use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -21,6 +22,7 @@ use crate::shell::Shell;
 
 const CONNECTIONS_MAX: usize = 32;
 const HEAD_BYTES_MAX: usize = 16 << 10;
+const BODY_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Counter(Cell<u64>);
@@ -75,7 +77,8 @@ impl Admin {
             let (socket, _) = listen::accept(&admin.shell, &listener).await;
             let admin = admin.clone();
             let service = service_fn(move |request| {
-                future::ready(Ok::<_, Infallible>(admin.answer(request.uri().path())))
+                let admin = admin.clone();
+                async move { Ok::<_, Infallible>(admin.answer(request).await) }
             });
             let mut http = http1::Builder::new();
             crowd
@@ -83,9 +86,9 @@ impl Admin {
         }
     }
 
-    fn answer(&self, path: &str) -> Reply {
+    async fn answer(&self, request: hyper::Request<Incoming>) -> Reply {
         let text = |status, text: &'static str| reply(status, "text/plain", text);
-        match path {
+        match request.uri().path() {
             "/metrics" => reply(StatusCode::OK, "text/plain; version=0.0.4", self.metrics()),
             // This thread is the core's, so an answer shows that the core is not stuck.
             "/livez" => text(StatusCode::OK, "alive\n"),
@@ -94,13 +97,24 @@ impl Admin {
                 Phase::Syncing => text(StatusCode::SERVICE_UNAVAILABLE, "fetching a snapshot\n"),
                 Phase::Behind => text(StatusCode::SERVICE_UNAVAILABLE, "behind, or without a quorum\n"),
             },
-            _ => text(StatusCode::NOT_FOUND, "this port has /metrics, /livez and /readyz\n"),
+            "/snapshot" => match self.export(request.into_body()).await {
+                Ok(answer) => reply(StatusCode::OK, "application/octet-stream", answer),
+                Err(error) => reply(StatusCode::BAD_REQUEST, "text/plain", format!("{error:#}\n")),
+            },
+            _ => text(StatusCode::NOT_FOUND, "this port has /metrics, /livez, /readyz and /snapshot\n"),
         }
+    }
+
+    async fn export(&self, question: Incoming) -> anyhow::Result<bytes::Bytes> {
+        let question =
+            Limited::new(question, BODY_BYTES_MAX).collect().await.map_err(anyhow::Error::from_boxed)?;
+        self.shell.export.ask(&self.shell, &question.to_bytes()).await
     }
 
     fn metrics(&self) -> String {
         let connections = [
             ("tess_peer_connections", self.links.connected() as u64),
+            ("tess_peer_queue_bytes", self.links.queued_bytes() as u64),
             ("tess_client_connections", self.clients.len() as u64),
             ("tess_client_evicted_connections_total", self.clients.evicted()),
         ];
@@ -110,14 +124,19 @@ impl Admin {
 }
 
 fn replica_samples(status: Status) -> impl Iterator<Item = (String, u64)> {
+    let certified = status.certificate.map(|certificate| certificate.header.height).unwrap_or_default();
     let gauges = [
         ("tess_serving", u64::from(status.phase == Phase::Serving)),
         ("tess_syncing", u64::from(status.phase == Phase::Syncing)),
         ("tess_notarized_height", status.notarized.0),
         ("tess_finalized_height", status.finalized.0),
         ("tess_executed_height", status.executed.0),
-        ("tess_certified_height", status.certificate.map_or(0, |certificate| certificate.header.height.0)),
-        ("tess_proven_liars", status.liars.len() as u64),
+        ("tess_certified_height", certified.0),
+        ("tess_unfinalized_heights", status.notarized.above(status.finalized)),
+        ("tess_unexecuted_heights", status.finalized.above(status.executed)),
+        ("tess_uncertified_heights", status.executed.above(certified)),
+        ("tess_caught_liars", status.liars.len() as u64),
+        ("tess_proven_liars", status.evidence.len() as u64),
     ];
     let backlog = |(to, slices)| (format!("tess_stream_backlog_slices{{to=\"{to}\"}}"), slices);
     let gauges = gauges.into_iter().map(|(name, value)| (name.into(), value));
@@ -127,18 +146,20 @@ fn replica_samples(status: Status) -> impl Iterator<Item = (String, u64)> {
 /// Prometheus's text format, which wants the samples of a family together, under one type.
 fn exposition(mut samples: Vec<(String, u64)>) -> String {
     fn family(name: &str) -> &str {
-        name.split_once('{').map_or(name, |(family, _)| family)
+        let name = name.split_once('{').map_or(name, |(name, _)| name);
+        ["_bucket", "_sum", "_count"].iter().find_map(|part| name.strip_suffix(part)).unwrap_or(name)
     }
     samples.sort_by(|(a, _), (b, _)| (family(a), a).cmp(&(family(b), b)));
     samples.dedup_by(|(a, _), (b, _)| a == b);
     let mut text = String::new();
     for samples in samples.chunk_by(|(a, _), (b, _)| family(a) == family(b)) {
         let family = family(&samples[0].0);
-        let _ = writeln!(
-            text,
-            "# TYPE {family} {}",
-            if family.ends_with("_total") { "counter" } else { "gauge" }
-        );
+        let kind = match () {
+            () if family.ends_with("_total") => "counter",
+            () if samples[0].0.contains("_bucket{") => "histogram",
+            () => "gauge",
+        };
+        let _ = writeln!(text, "# TYPE {family} {kind}");
         for (name, value) in samples {
             let _ = writeln!(text, "{name} {value}");
         }

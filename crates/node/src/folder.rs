@@ -39,6 +39,13 @@ impl DataFolder {
             .with_context(|| format!("cannot use the data folder {}", path.display()))
     }
 
+    /// Opens a folder that exists, whichever node of the network it belongs to.
+    pub fn borrow(path: &Path, network: NetworkId) -> Result<(Self, NodeId)> {
+        let owner = || anyhow::Ok(serde_json::from_slice::<Marker>(&fs::read(path.join(MARKER))?)?.node);
+        let node = owner().with_context(|| format!("{} has no readable {MARKER}", path.display()))?;
+        Ok((Self::open(path, network, node)?, node))
+    }
+
     fn lock(path: &Path) -> Result<Self> {
         fs::create_dir_all(path)?;
         let directory = fs::File::open(path)?;

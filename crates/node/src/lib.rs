@@ -8,6 +8,7 @@ mod api;
 mod clock;
 mod config;
 mod crowd;
+mod export;
 mod folder;
 mod link;
 mod listen;
@@ -20,5 +21,6 @@ mod workers;
 
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, read_network};
 pub use folder::DataFolder;
+pub use link::{Greeter, Stream};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{Args, Build, Opened, raise_open_files, run, run_build, serve};

@@ -134,7 +134,8 @@ async fn operate(
     let clock = Clock::new()?;
     let (core, workers) = build.open(replica, folder.clone(), clock.now())?;
     let peer_port = listen::bind(config.listen.peer.as_ref().unwrap_or(&published.peer), "peer").await?;
-    let api_port = listen::bind(config.listen.api.as_ref().unwrap_or(&published.api), "api").await?;
+    let api_port =
+        listen::bind(config.listen.api.as_deref().unwrap_or(published.api_socket()), "api").await?;
     tracing::info!(
         node = %identity.node, network = %network.id, peer = %peer_port.local_addr()?, api = %api_port.local_addr()?,
         "listening"
@@ -165,7 +166,7 @@ async fn operate(
     }
     tracing::info!("stopping");
     stopping.notify_one();
-    driver.await?
+    driver.await?.inspect(|()| tracing::info!("stopped cleanly"))
 }
 
 async fn obey(orders: Option<OrderPipe>, shell: &Shell, build: &dyn Build) -> Result<()> {

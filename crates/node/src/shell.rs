@@ -16,6 +16,7 @@ use tokio::task;
 use crate::admin::Counters;
 use crate::api::Clients;
 use crate::clock::Clock;
+use crate::export::Export;
 use crate::link::Links;
 use crate::wire::Wire;
 use crate::workers::Workers;
@@ -34,6 +35,7 @@ pub(crate) struct Shell {
     pub(crate) wire: Wire,
     pub(crate) clients: Clients,
     pub(crate) counters: Counters,
+    pub(crate) export: Export,
     core: RefCell<Box<dyn Core>>,
     fed: Notify,
     quiet_until: Cell<Instant>,
@@ -46,6 +48,7 @@ impl Shell {
             wire: Wire::new(me),
             clients: Clients::default(),
             counters: Counters::default(),
+            export: Export::new(me),
             core: RefCell::new(core),
             fed: Notify::new(),
             quiet_until: Cell::new(Instant::now()),
@@ -112,7 +115,10 @@ impl Shell {
         let departure = self.wire.departure();
         for effect in effects {
             match effect {
-                Effect::Send { subnet, to, message } => links.send(departure, subnet, to, &message),
+                Effect::Send { subnet, to, message } => {
+                    self.export.catch(subnet, to, &message);
+                    links.send(departure, subnet, to, &message);
+                }
                 Effect::Respond(connection, response) => {
                     self.clients.respond(departure, connection, &response)
                 }

@@ -82,11 +82,17 @@ pub struct Status {
     pub backlogs: Vec<(SubnetId, u64)>,
     /// The cells that ran most messages lately, and how many.
     pub busiest: Vec<(CellId, u64)>,
-    /// Nodes whose conflicting signatures this replica holds.
+    /// Nodes that this replica has caught equivocating or forging.
     pub liars: Vec<NodeIndex>,
     /// Counters and gauges, by their Prometheus names.
     pub metrics: Vec<(String, u64)>,
+    /// Proof against those of the liars that have equivocated, which anyone can check.
+    pub evidence: Vec<Evidence>,
 }
+
+/// Two signed blocks by one maker at one height, as consensus encodes them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Evidence(#[serde(with = "hex")] pub Vec<u8>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

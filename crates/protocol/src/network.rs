@@ -33,7 +33,7 @@ pub struct Member {
     pub addresses: Addresses,
 }
 
-/// Each is `host:port`.
+/// Each is `host:port`. An API that is served over TLS is `https://host:port`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addresses {
     pub peer: String,
@@ -118,6 +118,17 @@ impl Network {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let subnets = self.subnet_ids().zip(&self.subnets);
         subnets.flat_map(|(subnet, of)| of.everyone().iter().map(move |index| NodeId { subnet, index }))
+    }
+}
+
+impl Addresses {
+    /// The API's `host:port`.
+    pub fn api_socket(&self) -> &str {
+        self.api.strip_prefix("https://").unwrap_or(&self.api)
+    }
+
+    pub fn api_uses_tls(&self) -> bool {
+        self.api != self.api_socket()
     }
 }
 

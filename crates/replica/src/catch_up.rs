@@ -69,6 +69,11 @@ impl CatchUp {
         }
     }
 
+    /// The height of the snapshot being fetched, or 0.
+    pub(crate) fn target(&self) -> Height {
+        if let Mode::Fetching(target) = self.mode { target.header.height } else { Height::GENESIS }
+    }
+
     /// The state is wrong. The offers in hand may date from when this replica was last behind.
     pub(crate) fn need_snapshot(&mut self) {
         self.offers.clear();

@@ -69,6 +69,10 @@ impl Intake {
         self.congested_tenants = summary.congested_tenants.iter().copied().collect();
     }
 
+    pub(crate) fn waiting_calls(&self) -> usize {
+        self.admission.len()
+    }
+
     pub(crate) fn review(&mut self, now: Time, strained: bool) {
         self.admission.review(now, strained);
     }

@@ -10,6 +10,7 @@ mod certifier;
 mod courier;
 mod desk;
 mod draws;
+mod evidence;
 mod intake;
 mod job;
 mod ledger;
@@ -27,6 +28,7 @@ mod workers;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tess_consensus::Record;
 use tess_disk::{Disk, Log};
 use tess_protocol::{Height, Identity, Network, Time, decode};
 
@@ -36,6 +38,7 @@ pub use replica::Replica;
 pub use shell::{ConnectionId, Core, Effect, Input, Lane, Worker};
 pub use tess_consensus::Timing;
 
+use job::Entry;
 use workers::{CheckpointWorker, LogWorker, StateWorker, VerifierWorker};
 
 pub struct Config {
@@ -91,11 +94,13 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
     if recovered.damaged {
         tracing::warn!("the log is damaged; what it lost will be fetched from peers");
     }
-    let entries = recovered.records.iter().filter_map(|record| decode(record).ok()).collect();
-    let (state, restored) = StateWorker::open(&config, disk)?;
+    let proofs = evidence::recover(&*disk, network, identity.node.subnet).into_iter();
+    let proofs = proofs.map(|proof| Entry::Consensus(Box::new(Record::Equivocation(Box::new(proof)))));
+    let entries = proofs.chain(recovered.records.iter().filter_map(|record| decode(record).ok())).collect();
+    let (state, restored) = StateWorker::open(&config, disk.clone())?;
 
     let workers: Workers = vec![
-        (Lane::Log, Box::new(LogWorker::new(log))),
+        (Lane::Log, Box::new(LogWorker::new(log, disk))),
         (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet))),
         (Lane::State, Box::new(state)),
         (Lane::Checkpoint, Box::new(CheckpointWorker)),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tess_consensus::{Consensus, Output};
 use tess_execution::{Executed, Summary};
-use tess_protocol::api::{Phase, Rejection, Request, Response, Status};
-use tess_protocol::{Certificate, Header, Height, NetworkId, NodeId, NodeIndex, SignedCall, Time};
+use tess_protocol::api::{Evidence, Phase, Rejection, Request, Response, Status};
+use tess_protocol::{Certificate, Header, Height, NetworkId, NodeId, NodeIndex, SignedCall, Time, encode};
 
 use crate::catch_up::CatchUp;
 use crate::certifier::{Certifier, Finding};
@@ -91,7 +91,9 @@ impl Core for Replica {
         if phase != Phase::Serving {
             self.catch_up.poll(now, &self.ledger, &self.certifier, &mut self.out);
         }
-        self.out.take()
+        let effects = self.out.take();
+        self.tallies.polled(&effects, self.consensus.ended_rounds());
+        effects
     }
 
     fn deadline(&self) -> Time {
@@ -104,8 +106,13 @@ impl Core for Replica {
     }
 
     fn status(&self, now: Time) -> Status {
-        let gauges = [("tess_checkpoint_height", self.retention.durable().0)];
-        let metrics = self.tallies.counters().chain(gauges);
+        let gauges = [
+            ("tess_checkpoint_height", self.retention.durable().0),
+            ("tess_quorum_executed_height", self.certifier.frontier().0),
+            ("tess_snapshot_target_height", self.catch_up.target().0),
+            ("tess_admission_queue_calls", self.intake.waiting_calls() as u64),
+            ("tess_own_unfinalized_bytes", self.intake.pool.own_backlog().1 as u64),
+        ];
         Status {
             node: self.me,
             phase: self.phase(now),
@@ -117,7 +124,8 @@ impl Core for Replica {
             backlogs: self.courier.backlogs(),
             busiest: self.tallies.busiest(),
             liars: self.consensus.liars().iter().collect(),
-            metrics: metrics.map(|(name, value)| (name.to_owned(), value)).collect(),
+            metrics: self.tallies.metrics(gauges),
+            evidence: self.consensus.evidence().map(|proof| Evidence(encode(proof))).collect(),
         }
     }
 }
@@ -199,7 +207,6 @@ impl Replica {
                     .and(available)
                     .and_then(|()| self.on_call(now, connection, call))
                 {
-                    self.tallies.add("tess_calls_refused_total", 1);
                     self.out.reject(connection, id, why);
                 }
             }
@@ -269,7 +276,10 @@ impl Replica {
                     out.state(StateTask::ServePiece(from, request));
                 }
             }
-            PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),
+            PeerMessage::Piece(piece) => {
+                self.tallies.received_piece(&piece);
+                self.catch_up.receive_piece(now, from, piece, out);
+            }
             PeerMessage::Parcel(_) | PeerMessage::Subscribe(_) => {}
         }
     }

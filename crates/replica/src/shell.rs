@@ -28,7 +28,7 @@ pub enum Input {
 }
 
 pub enum Effect {
-    /// Never to the node itself. A link may lose messages, but should keep their order.
+    /// To the node itself only in answer to a snapshot question in its own name. A link may lose messages, but should keep their order.
     Send {
         subnet: SubnetId,
         to: NodeSet,

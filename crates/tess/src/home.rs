@@ -32,18 +32,20 @@ impl Globals {
     }
 
     pub(crate) fn key(&self) -> Result<SecretKey> {
-        let file = self.key.clone().unwrap_or_else(|| self.dir().join("user.key"));
-        let read = || {
-            if !file.exists() {
-                make_key(&file)?;
-            }
-            anyhow::Ok(FromHex::from_hex(fs::read_to_string(&file)?.trim())?)
-        };
-        let mend = "it should hold 64 hex digits";
-        read()
-            .map(SecretKey::from_seed)
-            .with_context(|| format!("cannot use the key {}; {mend}", file.display()))
+        key_in(&self.key.clone().unwrap_or_else(|| self.dir().join("user.key")))
     }
+}
+
+/// Makes one if the file is missing.
+pub(crate) fn key_in(file: &Path) -> Result<SecretKey> {
+    let read = || {
+        if !file.exists() {
+            make_key(file)?;
+        }
+        anyhow::Ok(FromHex::from_hex(fs::read_to_string(file)?.trim())?)
+    };
+    let mend = "it should hold 64 hex digits";
+    read().map(SecretKey::from_seed).with_context(|| format!("cannot use the key {}; {mend}", file.display()))
 }
 
 /// Written aside and then linked, so that of two runs that race, both end up with the same whole key.

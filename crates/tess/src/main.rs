@@ -3,6 +3,7 @@
 mod commands;
 mod home;
 mod output;
+mod secrets;
 mod session;
 mod values;
 
@@ -12,7 +13,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
-use crate::commands::{build, call, completions, deploy, dev, logs, new, read, resend, status, up};
+use crate::commands::{
+    admit, backup, build, call, ceremony, completions, deploy, dev, keygen, logs, manifests, new, read,
+    resend, status, up, whoami,
+};
 use crate::output::{Exit, Output};
 
 /// A tenth less CPU under load than the system's, for more memory: see `journal/shell.md`.
@@ -85,6 +89,22 @@ enum Command {
     Logs(logs::Args),
     /// Show how every node is doing
     Status,
+    /// Print your public key, for an operator to admit
+    Whoami,
+    /// Make a node's secret keys, and print its lines of the roster
+    Keygen(keygen::Args),
+    /// Make the threshold keys and the network file, together with every other node of the roster
+    Ceremony(ceremony::Args),
+    /// Print Kubernetes manifests for the nodes of the network file
+    Manifests(manifests::Args),
+    /// Let a tenant deploy, or change its owner or quotas
+    Admit(admit::Args),
+    /// Copy a certified snapshot out of a running node
+    Backup(backup::Backup),
+    /// Check a backup against the network file, or that file's own signatures, without the network
+    Verify(backup::Verify),
+    /// Fill a node's empty data folder from a backup
+    Restore(backup::Restore),
     /// Run one node
     Node(tess_node::Args),
     /// Print a script that completes these commands in a shell
@@ -108,6 +128,14 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Read(args) => block_on(read::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
         Command::Status => block_on(status::run(globals)),
+        Command::Whoami => whoami::run(globals),
+        Command::Keygen(args) => keygen::run(args, globals),
+        Command::Ceremony(args) => block_on(ceremony::run(args, globals)),
+        Command::Manifests(args) => manifests::run(&args, globals),
+        Command::Admit(args) => block_on(admit::run(args, globals)),
+        Command::Backup(args) => backup::backup(&args, globals),
+        Command::Verify(args) => backup::verify(args, globals),
+        Command::Restore(args) => backup::restore(&args, globals),
         Command::Node(args) => tess_node::run(&args).map(|()| Exit::Done),
         Command::Completions(args) => completions::run(args),
     }

@@ -55,7 +55,7 @@ impl Consensus {
                         self.adopt(chain);
                     }
                 }
-                Record::Equivocation(evidence) => _ = self.liars.insert(evidence[0].block.maker),
+                Record::Equivocation(proof) => _ = self.convict(*proof),
                 Record::Backed(..) | Record::Voted(_) => votes.push(record),
             }
         }

@@ -12,6 +12,7 @@ use crate::{memo, stand_in};
 
 /// What everyone may know about a group. Member `i` holds the secret polynomial's value at `i + 1`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Group {
     pub key: GroupKey,
     pub threshold: usize,
@@ -61,6 +62,11 @@ impl SecretShare {
         Self(Zeroizing::new(scalar))
     }
 
+    /// Takes a share that was made elsewhere, as a little-endian integer.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Self {
+        Self::new(Scalar::from_bytes(bytes))
+    }
+
     /// This member's entry in [`Group::members`].
     pub fn public(&self) -> GroupKey {
         memo::remember("bls public", &[&*self.bytes()], || GroupKey(self.0.public_key()))
@@ -105,6 +111,6 @@ impl Serialize for SecretShare {
 impl<'de> Deserialize<'de> for SecretShare {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes: Zeroizing<[u8; 32]> = Zeroizing::new(hex::deserialize(deserializer)?);
-        Ok(Self::new(Scalar::from_bytes(&*bytes)))
+        Ok(Self::from_bytes(&bytes))
     }
 }

@@ -17,9 +17,9 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, PeerIncompatible, ServerConfig,
     SignatureScheme,
 };
-use tess_crypto::PublicKey;
+use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::limits::WIRE_VERSION;
-use tess_protocol::{Identity, Network, NetworkId, NodeId, decode, encode};
+use tess_protocol::{NetworkId, NodeId, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -31,7 +31,7 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
+pub type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// This layout must never change, or versions could not tell each other apart.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,27 +45,34 @@ struct Hello {
 const HELLO_BYTES: usize = 17;
 const MAGIC: [u8; 4] = *b"tess";
 
-pub(super) struct Greeter {
-    network: Arc<Network>,
+/// Opens and accepts connections that are private, and whose other end is known.
+pub struct Greeter {
+    network: NetworkId,
+    link_key_of: Box<dyn Fn(NodeId) -> Option<PublicKey> + Send + Sync>,
     me: NodeId,
     key: Arc<CertifiedKey>,
     provider: Arc<CryptoProvider>,
 }
 
 impl Greeter {
-    pub(super) fn new(network: Arc<Network>, identity: &Identity) -> Result<Self> {
+    pub fn new(
+        network: NetworkId,
+        me: NodeId,
+        link: &SecretKey,
+        link_key_of: impl Fn(NodeId) -> Option<PublicKey> + Send + Sync + 'static,
+    ) -> Result<Self> {
         let provider = CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         };
-        let secret = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &identity.link.seed()].concat());
+        let secret = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &link.seed()].concat());
         let secret = provider.key_provider.load_private_key(secret.into())?;
-        let key = Arc::new(CertifiedKey::new(vec![spki(identity.link.public()).into()], secret));
-        Ok(Self { network, me: identity.node, key, provider: Arc::new(provider) })
+        let key = Arc::new(CertifiedKey::new(vec![spki(link.public()).into()], secret));
+        Ok(Self { network, link_key_of: Box::new(link_key_of), me, key, provider: Arc::new(provider) })
     }
 
-    pub(super) async fn call(&self, mut socket: TcpStream, peer: NodeId) -> Result<Stream> {
+    pub async fn call(&self, mut socket: TcpStream, peer: NodeId) -> Result<Stream> {
         let (answerer, pinned) = self.exchange_hellos(&mut socket).await?;
         ensure!(answerer == peer, "node {answerer} answered; mend the address in the network file");
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
@@ -81,7 +88,7 @@ impl Greeter {
         Ok(stream.with_context(|| unproven(peer))?.into())
     }
 
-    pub(super) async fn answer(&self, mut socket: TcpStream) -> Result<(NodeId, Stream)> {
+    pub async fn answer(&self, mut socket: TcpStream) -> Result<(NodeId, Stream)> {
         let (peer, pinned) = self.exchange_hellos(&mut socket).await?;
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -95,7 +102,7 @@ impl Greeter {
     }
 
     async fn exchange_hellos(&self, socket: &mut TcpStream) -> Result<(NodeId, Arc<Pinned>)> {
-        let ours = Hello { magic: MAGIC, version: WIRE_VERSION, network: self.network.id, node: self.me };
+        let ours = Hello { magic: MAGIC, version: WIRE_VERSION, network: self.network, node: self.me };
         socket.write_all(&encode(&ours)).await?;
         let mut bytes = [0; HELLO_BYTES];
         socket.read_exact(&mut bytes).await.context("it hung up without a hello")?;
@@ -105,9 +112,9 @@ impl Greeter {
         ensure!(version == WIRE_VERSION, "it speaks wire version {version}, and we speak {WIRE_VERSION}");
         ensure!(network == ours.network, "it is of network {network}, and we are of {}", ours.network);
         ensure!(node != self.me, "it claims to be this very node");
-        let member = self.network.member(node).with_context(|| format!("there is no node {node}"))?;
+        let key = (self.link_key_of)(node).with_context(|| format!("there is no node {node}"))?;
         let algorithms = self.provider.signature_verification_algorithms;
-        Ok((node, Arc::new(Pinned { spki: spki(member.link), algorithms })))
+        Ok((node, Arc::new(Pinned { spki: spki(key), algorithms })))
     }
 }
 

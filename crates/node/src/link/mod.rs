@@ -21,7 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::{self, AbortHandle};
 
-use self::handshake::{Greeter, Stream};
+pub use self::handshake::{Greeter, Stream};
 use self::pieces::Outbox;
 use self::session::Session;
 use crate::crowd::Crowd;
@@ -79,7 +79,9 @@ impl Links {
         identity: &Identity,
         listener: TcpListener,
     ) -> Result<Self> {
-        let (me, greeter) = (identity.node, Greeter::new(network.clone(), identity)?);
+        let (me, listed) = (identity.node, network.clone());
+        let greeter =
+            Greeter::new(network.id, me, &identity.link, move |node| Some(listed.member(node)?.link))?;
         let links = Self(Rc::new(Shared { shell, network, me, greeter, peers: RefCell::default() }));
         for neighbour in links.0.network.nodes().filter(|node| node.subnet == me.subnet) {
             links.peer(neighbour);
@@ -90,6 +92,10 @@ impl Links {
 
     pub(crate) fn connected(&self) -> usize {
         self.0.peers.borrow().values().filter(|peer| peer.current.borrow().is_some()).count()
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.0.peers.borrow().values().map(|peer| peer.outbox.bytes()).sum()
     }
 
     pub(crate) fn send(&self, due: Instant, subnet: SubnetId, to: NodeSet, message: &PeerMessage) {

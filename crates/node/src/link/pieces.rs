@@ -37,6 +37,10 @@ impl Outbox {
         self.urgent.is_empty() && self.bulk.is_empty()
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.urgent.bytes() + self.bulk.bytes()
+    }
+
     /// Returns how many older messages were dropped to make room.
     pub(super) fn push(&self, due: Instant, message: Bytes, is_bulk: bool) -> usize {
         let lane = if is_bulk { &self.bulk } else { &self.urgent };

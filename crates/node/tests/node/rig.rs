@@ -292,6 +292,7 @@ impl Core for Polled {
             backlogs: vec![(SubnetId(1), 3)],
             busiest: Vec::new(),
             liars: Vec::new(),
+            evidence: Vec::new(),
             metrics: vec![("tess_calls_total{verdict=\"replied\"}".into(), 5)],
         }
     }

@@ -1,23 +1,25 @@
 use std::io;
+use std::sync::Arc;
 
-use tess_consensus::SyncToken;
-use tess_disk::Log;
+use tess_consensus::{Record, SyncToken};
+use tess_disk::{Disk, Log};
 use tess_protocol::encode;
 
 use crate::job::{Entry, LogTask, Report, Task};
-use crate::{Done, Job, Worker};
+use crate::{Done, Job, Worker, evidence};
 
 /// A node that follows without voting asks for no syncs, so one is made when this much has gathered.
 const UNSYNCED_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct LogWorker {
     log: Log,
+    disk: Arc<dyn Disk>,
     unsynced_bytes: usize,
 }
 
 impl LogWorker {
-    pub(crate) fn new(log: Log) -> Self {
-        Self { log, unsynced_bytes: 0 }
+    pub(crate) fn new(log: Log, disk: Arc<dyn Disk>) -> Self {
+        Self { log, disk, unsynced_bytes: 0 }
     }
 
     /// One sync serves all the jobs that ask for one. Returns the last of those.
@@ -25,7 +27,9 @@ impl LogWorker {
         let (mut sync, mut prune) = (None, None);
         for job in jobs {
             match job.0 {
-                Task::Log(LogTask::Append(entries)) => entries.iter().for_each(|entry| self.append(entry)),
+                Task::Log(LogTask::Append(entries)) => {
+                    entries.iter().try_for_each(|entry| self.append(entry))?
+                }
                 Task::Log(LogTask::Sync(token)) => sync = Some(token),
                 Task::Log(LogTask::PruneBelow(height)) => prune = Some(height),
                 _ => {}
@@ -41,15 +45,19 @@ impl LogWorker {
         Ok(sync)
     }
 
-    fn append(&mut self, entry: &Entry) {
+    fn append(&mut self, entry: &Entry) -> io::Result<()> {
         let height = match entry {
-            Entry::Consensus(record) => record.height(),
+            Entry::Consensus(record) => match &**record {
+                Record::Equivocation(proof) => return evidence::keep(&*self.disk, proof),
+                record => record.height(),
+            },
             Entry::Batch(height, _) => *height,
             Entry::Base(block) => block.height,
         };
         let record = encode(entry);
         self.unsynced_bytes += record.len();
         self.log.append(height.0, &record);
+        Ok(())
     }
 }
 

@@ -1,11 +1,17 @@
+pub(crate) mod admit;
+pub(crate) mod backup;
 pub(crate) mod build;
 pub(crate) mod call;
+pub(crate) mod ceremony;
 pub(crate) mod completions;
 pub(crate) mod deploy;
 pub(crate) mod dev;
+pub(crate) mod keygen;
 pub(crate) mod logs;
+pub(crate) mod manifests;
 pub(crate) mod new;
 pub(crate) mod read;
 pub(crate) mod resend;
 pub(crate) mod status;
 pub(crate) mod up;
+pub(crate) mod whoami;

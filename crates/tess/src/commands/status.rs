@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -5,8 +6,9 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
 use tess_client::Error;
-use tess_protocol::api::{Phase, Status};
-use tess_protocol::{NodeId, Subnet, SubnetId};
+use tess_consensus::Equivocation;
+use tess_protocol::api::{Evidence, Phase, Status};
+use tess_protocol::{Network, NodeId, Subnet, SubnetId, decode, encode};
 
 use crate::Globals;
 use crate::output::Exit;
@@ -36,10 +38,26 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
             Ok(status) => json!(status),
             Err(error) => json!({ "node": node, "error": reason(error) }),
         });
-        let json = json!({ "subnet": id, "serving": serving, "quorum": subnet.quorum(), "nodes": Vec::from_iter(nodes) });
-        session.output.result(json, table(id, subnet, serving, reports)?);
+        let (mut text, mut liars) = (table(id, subnet, serving, reports)?, Vec::new());
+        for (liar, proof) in proven_liars(network, id, reports) {
+            let (height, blocks) = (proof.height(), proof.0.each_ref().map(|it| it.block.hash()));
+            write!(text, "\n  node {liar} has lied: it signed two blocks at height {height}, {blocks:?}")?;
+            liars.push(json!({ "node": liar, "height": height, "proof": Evidence(encode(&proof)) }));
+        }
+        let (quorum, nodes) = (subnet.quorum(), Vec::from_iter(nodes));
+        let json =
+            json!({ "subnet": id, "serving": serving, "quorum": quorum, "nodes": nodes, "liars": liars });
+        session.output.result(json, text);
     }
     Ok(exit)
+}
+
+/// Each proof is checked here, since a liar may accuse too.
+fn proven_liars(network: &Network, subnet: SubnetId, reports: &[Report]) -> BTreeMap<NodeId, Equivocation> {
+    let evidence = reports.iter().flat_map(|(_, status)| status).flat_map(|status| &status.evidence);
+    let proofs = evidence.flat_map(|evidence| decode::<Equivocation>(&evidence.0));
+    let proven = proofs.filter(|proof| proof.is_proven(network, subnet));
+    proven.map(|proof| (NodeId { subnet, index: proof.maker() }, proof)).collect()
 }
 
 fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> Result<String> {

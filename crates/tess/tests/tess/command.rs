@@ -1,107 +1,13 @@
 //! `tess`, as a user runs it.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::TcpStream;
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
 
 use serde_json::{Value, json};
-use tempfile::TempDir;
-use tess_cluster::{Cluster, Fault, Folder, Options};
+use tess_cluster::{Cluster, Fault, Options};
 use tess_protocol::{NodeIndex, NodeSet, SubnetId};
 
+use crate::desk::Desk;
 use crate::net::{PATIENCE, PROBE, REGISTRY, TESS, eventually, room};
-
-/// An empty folder to work in.
-struct Desk(TempDir);
-
-/// A `tess` that runs until it is stopped.
-struct Running {
-    child: Child,
-    lines: std::io::Lines<BufReader<std::process::ChildStdout>>,
-}
-
-impl Desk {
-    fn new() -> Self {
-        let desk = Self(TempDir::new().unwrap());
-        fs::create_dir(desk.path(".tess")).unwrap();
-        desk
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
-    }
-
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(TESS);
-        command
-            .current_dir(&self.0)
-            .args(line.split(' '))
-            .env("TESS_TIMEOUT", PATIENCE.as_secs().to_string());
-        // Kept from one run of the tests to the next, so the SDK is built once.
-        command.env("CARGO_TARGET_DIR", env!("CARGO_TARGET_TMPDIR")).env("CARGO_NET_OFFLINE", "true");
-        command
-    }
-
-    fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
-        let mut running = Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
-        assert_eq!(running.next()["ready"], true);
-        running
-    }
-
-    /// The exit code, and all that was printed.
-    fn run(&self, line: &str) -> (i32, String) {
-        let output = self.command(line).output().unwrap();
-        (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-    }
-
-    #[track_caller]
-    fn json(&self, line: &str) -> Value {
-        let (code, said) = self.run(&format!("{line} --json"));
-        assert_eq!(code, 0, "{said}");
-        serde_json::from_str(&said).unwrap()
-    }
-
-    #[track_caller]
-    fn expect(&self, line: &str, code: i32, words: &str) -> String {
-        let (exited, said) = self.run(line);
-        assert!(exited == code && said.contains(words), "`tess {line}` exited with {exited}: {said}");
-        said
-    }
-
-    fn any_node_listens(&self) -> bool {
-        let folder = Folder::open(self.path(".tess")).unwrap();
-        let mut members = folder.network().subnets.iter().flat_map(|subnet| &subnet.members);
-        members.any(|member| TcpStream::connect(&member.addresses.api).is_ok())
-    }
-}
-
-impl Running {
-    fn next(&mut self) -> Value {
-        serde_json::from_str(&self.lines.next().expect("it ended early").unwrap()).unwrap()
-    }
-
-    fn interrupt(mut self) {
-        assert!(
-            Command::new("sh")
-                .arg("-c")
-                .arg(format!("kill -INT {}", self.child.id()))
-                .status()
-                .unwrap()
-                .success()
-        );
-        assert!(self.child.wait().unwrap().success());
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
-    }
-}
 
 #[tokio::test]
 async fn a_network_resumes_from_its_folder_and_leaves_no_process_behind() {

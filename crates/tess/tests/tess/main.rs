@@ -3,5 +3,10 @@
 mod bad_input;
 mod command;
 mod crashes;
+mod desk;
+mod founding;
 mod net;
+mod repairs;
+mod site;
 mod subnet;
+mod watching;

@@ -1,0 +1,55 @@
+//! Copies a certified state out of a running node, checks it offline, and puts it back.
+//!
+//! A backup is a folder that holds one checkpoint, and with it the certificate of its root. All three jobs are the
+//! same: fetch the state under a certificate, as a node does that catches up, checking each piece against the root.
+//! So no source has to be trusted, and a folder that holds an older state is sent only what differs.
+
+mod copy;
+mod remote;
+mod shelf;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tess_disk::Disk;
+use tess_node::{Config, DataFolder};
+use tess_protocol::{Certificate, Network, NodeId, NodeIndex};
+
+use crate::copy::{Source, copy};
+use crate::remote::Remote;
+use crate::shelf::Shelf;
+
+pub struct Copied {
+    pub certificate: Certificate,
+    /// What had to be fetched.
+    pub bytes: u64,
+}
+
+/// Makes `folder` a backup of the node with this admin address, or brings it up to date. Until this succeeds, the
+/// backup that was there stays whole.
+pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
+    let mut node = Remote::new(admin);
+    let subnet = node.certificate()?.header.subnet;
+    // Any node of the subnet may add to it, so it is marked as the first's.
+    let folder = DataFolder::open(folder, network.id, NodeId { subnet, index: NodeIndex(0) })?;
+    let is_backup = folder.list()?.iter().all(|name| name.starts_with("state-"));
+    ensure!(is_backup, "that is a node's own data folder; give the backup an empty one");
+    copy(network, subnet, &mut node, folder)
+}
+
+/// Reads every byte of the state, by restoring it into `scratch`, an empty folder.
+pub fn verify(network: &Network, backup: &Path, scratch: &Path) -> Result<Copied> {
+    let (mut backup, owner) = Shelf::open(backup, network)?;
+    copy(network, owner.subnet, &mut backup, DataFolder::open(scratch, network.id, owner)?)
+}
+
+/// Fills a node's data folder, which must be empty or hold an unfinished restore.
+pub fn restore(config: &Config, backup: &Path) -> Result<Copied> {
+    let tess_replica::Config { network, identity, .. } = config.replica()?;
+    let (mut backup, _) = Shelf::open(backup, &network)?;
+    let folder = DataFolder::open(&config.data, network.id, identity.node)?;
+    // The log holds the node's votes, and blocks that no backup has.
+    let log = folder.list()?.into_iter().find(|name| !name.starts_with("state-"));
+    ensure!(log.is_none(), "{} has been in use; move it aside first", config.data.display());
+    copy(&network, identity.node.subnet, &mut backup, folder).context("nothing usable was restored")
+}

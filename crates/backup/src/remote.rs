@@ -1,0 +1,61 @@
+//! A running node, through its admin port.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tess_protocol::limits::FRAME_BYTES_MAX;
+use tess_protocol::{Certificate, decode, encode};
+use tess_replica::PeerMessage;
+use tess_state::{SnapshotRequest, SnapshotResponse};
+
+use crate::copy::Source;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub(crate) struct Remote<'a> {
+    address: &'a str,
+}
+
+impl<'a> Remote<'a> {
+    pub(crate) fn new(address: &'a str) -> Self {
+        Self { address }
+    }
+
+    fn ask(&self, question: &PeerMessage) -> Result<PeerMessage> {
+        self.post(&encode(question))
+            .with_context(|| format!("no snapshot from the admin port {}", self.address))
+    }
+
+    fn post(&self, body: &[u8]) -> Result<PeerMessage> {
+        let mut socket = TcpStream::connect(self.address)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        let head = format!("POST /snapshot HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        socket.write_all(&[head.as_bytes(), body].concat())?;
+        let mut reply = Vec::new();
+        socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;
+
+        let end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("its reply is not HTTP")?;
+        let body = &reply[end + 4..];
+        ensure!(reply.starts_with(b"HTTP/1.0 200"), "it says: {}", String::from_utf8_lossy(body).trim());
+        Ok(decode(body)?)
+    }
+}
+
+impl Source for Remote<'_> {
+    fn certificate(&mut self) -> Result<Certificate> {
+        let PeerMessage::Snapshots(offers) = self.ask(&PeerMessage::FetchSnapshots)? else {
+            bail!("the node answered another question");
+        };
+        let newest = offers.into_iter().max_by_key(|offer| offer.header.height);
+        newest.context("the node has no certified state yet; wait until it serves")
+    }
+
+    fn serve(&mut self, request: SnapshotRequest) -> Result<SnapshotResponse> {
+        match self.ask(&PeerMessage::FetchPiece(request))? {
+            PeerMessage::Piece(piece) => Ok(piece),
+            _ => bail!("the node answered another question"),
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A backup at rest.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use tess_disk::{Disk, File};
+use tess_node::DataFolder;
+use tess_protocol::{Certificate, Network, NodeId, decode};
+use tess_state::{SnapshotRequest, SnapshotResponse, State};
+
+use crate::copy::{MEMORY_BUDGET_BYTES, Source};
+
+pub(crate) struct Shelf {
+    state: State,
+    certificate: Certificate,
+}
+
+impl Shelf {
+    /// Also returns the node that the folder is marked with.
+    pub(crate) fn open(path: &Path, network: &Network) -> Result<(Self, NodeId)> {
+        let (folder, owner) = DataFolder::borrow(path, network.id)?;
+        let (state, saved) = State::open(Arc::new(Untouched(folder)), MEMORY_BUDGET_BYTES)?;
+        if let Some(damage) = state.damage_at_open().first() {
+            bail!("the backup is damaged: {damage}");
+        }
+        let saved = saved.with_context(|| format!("{} holds no finished backup", path.display()))?;
+        Ok((Self { state, certificate: decode(&saved.note)? }, owner))
+    }
+}
+
+impl Source for Shelf {
+    fn certificate(&mut self) -> Result<Certificate> {
+        Ok(self.certificate)
+    }
+
+    fn serve(&mut self, request: SnapshotRequest) -> Result<SnapshotResponse> {
+        let response = self.state.serve(&request);
+        self.state.health().context("the backup is damaged")?;
+        Ok(response)
+    }
+}
+
+/// Opening a state clears away the files that it cannot use. Those of a damaged backup may be the last copy.
+struct Untouched(DataFolder);
+
+impl Disk for Untouched {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,23 @@
+//! Makes a network's threshold keys over the network, so that nobody ever holds one whole.
+//!
+//! Each operator makes a node's [`Keys`] on its own machine, and all agree on a [`Roster`] of the public halves.
+//! Then each runs [`generate`] and [`sign_off`] over a [`Mesh`]. Every member of a subnet deals a polynomial of
+//! its own to the others, and the subnet's key is the sum. The result is a [`Charter`]: a network file that bears
+//! every participant's signature.
+//!
+//! A ceremony needs everyone. If anyone is absent or cheats, it ends in a [`Stop`] that names them.
+
+mod charter;
+mod dealing;
+mod mesh;
+mod message;
+mod roster;
+mod rounds;
+mod steps;
+
+pub use charter::Charter;
+pub use mesh::Mesh;
+pub use message::{Message, Post};
+pub use roster::{Entry, Keys, Roster};
+pub use rounds::{Patience, Rounds, Stop};
+pub use steps::{generate, sign_off};

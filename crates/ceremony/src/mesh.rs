@@ -1,0 +1,138 @@
+//! The post between real machines: a TLS connection from each participant to every other, on the peer ports.
+
+use std::collections::BTreeMap;
+use std::future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tess_node::{Greeter, Stream};
+use tess_protocol::{NodeId, decode, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Keys, Message, Post, Roster, charter};
+
+/// The largest, the transcripts of a subnet of 64, takes about 20 KiB.
+const MESSAGE_BYTES_MAX: u32 = 64 << 10;
+const INBOX_MESSAGES_MAX: usize = 64;
+const HANDSHAKES_MAX: usize = 256;
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+const REDIAL: Duration = Duration::from_millis(200);
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
+
+type Inbox = mpsc::Sender<(NodeId, Message)>;
+
+pub struct Mesh {
+    routes: BTreeMap<NodeId, Route>,
+    inbox: mpsc::Receiver<(NodeId, Message)>,
+    writers: JoinSet<()>,
+    _listener: JoinSet<()>,
+}
+
+struct Route {
+    /// Holds at most one message for each round.
+    messages: mpsc::UnboundedSender<Message>,
+    trouble: watch::Receiver<Option<String>>,
+}
+
+impl Mesh {
+    pub fn open(roster: &Roster, keys: &Keys, listener: TcpListener) -> Result<Self> {
+        let me = roster.find(keys).context("this node's keys are not in the roster")?;
+        let (id, listed) = (charter::id_of(roster.fingerprint()), roster.clone());
+        let greeter = Arc::new(Greeter::new(id, me, &keys.link, move |node| Some(listed.entry(node)?.link))?);
+
+        let (mut routes, mut writers) = (BTreeMap::new(), JoinSet::new());
+        for (peer, entry) in roster.entries().filter(|(peer, _)| *peer != me) {
+            let ((messages, outbox), (complain, trouble)) = (mpsc::unbounded_channel(), watch::channel(None));
+            routes.insert(peer, Route { messages, trouble });
+            writers.spawn(write(greeter.clone(), peer, entry.peer.clone(), outbox, complain));
+        }
+        let ((arrivals, inbox), mut listening) = (mpsc::channel(INBOX_MESSAGES_MAX), JoinSet::new());
+        listening.spawn(accept(greeter, listener, arrivals));
+        Ok(Self { routes, inbox, writers, _listener: listening })
+    }
+
+    /// Gives what has been sent a moment to leave, for the others are waiting for it.
+    pub async fn close(mut self) {
+        self.routes.clear();
+        let _ = timeout(FAREWELL_TIME_MAX, self.writers.join_all()).await;
+    }
+}
+
+impl Post for Mesh {
+    fn send(&mut self, to: NodeId, message: Message) {
+        // A connection that has broken shows itself as silence.
+        let _ = self.routes.get(&to).map(|route| route.messages.send(message));
+    }
+
+    async fn receive(&mut self) -> (NodeId, Message) {
+        match self.inbox.recv().await {
+            Some(arrival) => arrival,
+            None => future::pending().await,
+        }
+    }
+
+    fn trouble(&self, with: NodeId) -> Option<String> {
+        self.routes.get(&with)?.trouble.borrow().clone()
+    }
+}
+
+async fn write(
+    greeter: Arc<Greeter>,
+    peer: NodeId,
+    address: String,
+    mut outbox: mpsc::UnboundedReceiver<Message>,
+    trouble: watch::Sender<Option<String>>,
+) {
+    let dial = async || greeter.call(TcpStream::connect(&address).await?, peer).await;
+    let mut stream = loop {
+        match timeout(HANDSHAKE_TIME_MAX, dial()).await.context("no answer").flatten() {
+            Ok(stream) => break stream,
+            Err(_) if outbox.is_closed() => return,
+            Err(error) => _ = trouble.send_replace(Some(format!("{address}: {error:#}"))),
+        }
+        sleep(REDIAL).await;
+    };
+    trouble.send_replace(None);
+
+    let written = async {
+        while let Some(message) = outbox.recv().await {
+            // Borsh puts the length of the bytes before them.
+            stream.write_all(&encode(&encode(&message))).await?;
+            stream.flush().await?;
+        }
+        stream.shutdown().await
+    };
+    trouble.send_replace(written.await.err().map(|error| format!("{address}: {error}")));
+}
+
+async fn accept(greeter: Arc<Greeter>, listener: TcpListener, inbox: Inbox) {
+    let (lobby, mut readers) = (Arc::new(Semaphore::new(HANDSHAKES_MAX)), JoinSet::new());
+    while let Ok(place) = lobby.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(REDIAL).await;
+            continue;
+        };
+        let (greeter, inbox) = (greeter.clone(), inbox.clone());
+        readers.spawn(async move {
+            let (peer, stream) = timeout(HANDSHAKE_TIME_MAX, greeter.answer(socket)).await??;
+            drop(place);
+            read(peer, stream, inbox).await
+        });
+        while readers.try_join_next().is_some() {}
+    }
+}
+
+async fn read(peer: NodeId, mut stream: Stream, inbox: Inbox) -> Result<()> {
+    loop {
+        let length = stream.read_u32_le().await?;
+        ensure!(length <= MESSAGE_BYTES_MAX, "its message is too long");
+        let mut bytes = vec![0; length as usize];
+        stream.read_exact(&mut bytes).await?;
+        inbox.send((peer, decode(&bytes)?)).await.ok().context("the ceremony is over")?;
+    }
+}

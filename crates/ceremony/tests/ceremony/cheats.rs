@@ -1,0 +1,134 @@
+use std::cell::{Cell, RefCell};
+
+use tess_ceremony::{Message, Stop};
+use tess_crypto::Signature;
+use tess_protocol::NodeId;
+
+use crate::room::{Ending, Room, id};
+
+/// Holds a ceremony of two subnets, in which node 0.2 rewrites what it sends to node 0.1.
+async fn cheat(rewrite: impl Fn(&mut Message)) -> Vec<(NodeId, Ending)> {
+    let tamper = |from, to, mut message| {
+        if (from, to) == (id(0, 2), id(0, 1)) {
+            rewrite(&mut message);
+        }
+        Some(message)
+    };
+    Room::with_subnets(&[4, 4]).await.hold(&tamper).await
+}
+
+#[track_caller]
+fn assert_all_name(endings: Vec<(NodeId, Ending)>, culprit: NodeId, fault: &str) {
+    for (node, ending) in endings.into_iter().filter(|(node, _)| *node != culprit) {
+        let stop: Stop = ending.expect_err("it should have stopped").downcast().unwrap();
+        assert_eq!(stop.culprits, [culprit], "node {node}: {stop}");
+        assert!(stop.to_string().contains(&format!("(node {culprit}) {fault}")), "node {node}: {stop}");
+    }
+}
+
+#[tokio::test]
+async fn a_dealer_that_gives_one_member_a_false_share_is_named_by_everyone() {
+    let endings = cheat(|message| {
+        if let Message::Dealing([_, (_, share)]) = message {
+            share[31] ^= 1;
+        }
+    });
+    assert_all_name(endings.await, id(0, 2), "dealt a false share");
+}
+
+#[tokio::test]
+async fn a_dealer_whose_polynomial_would_lower_the_threshold_is_named() {
+    let endings = cheat(|message| {
+        if let Message::Dealing([low, high]) = message {
+            *high = low.clone();
+        }
+    });
+    assert_all_name(endings.await, id(0, 2), "dealt a false share: invalid dealer commitment degree");
+}
+
+#[tokio::test]
+async fn a_dealer_that_shows_one_member_another_polynomial_stops_the_ceremony() {
+    let spare = RefCell::new(None);
+    // Of nodes 0.0 and 0.2, the second to deal passes the first's true dealing for 0.1 off as its own.
+    let tamper = |from, to, message: Message| match message {
+        Message::Dealing(_) if to == id(0, 1) && (from == id(0, 0) || from == id(0, 2)) => {
+            Some(spare.borrow_mut().get_or_insert(message).clone())
+        }
+        message => Some(message),
+    };
+    let endings = Room::with_subnets(&[4]).await.hold(&tamper).await;
+
+    for (_, ending) in endings {
+        let stop: Stop = ending.unwrap_err().downcast().unwrap();
+        // The receipt is for the other polynomial. The rest cannot tell whose fault that is, so they hear both names.
+        assert_eq!(stop.culprits, [id(0, 1)]);
+        assert!([id(0, 0), id(0, 2)].contains(&stop.witness));
+    }
+}
+
+#[tokio::test]
+async fn a_false_receipt_or_transcript_is_named() {
+    let endings = cheat(|message| {
+        if let Message::Receipt(receipts) = message {
+            receipts.reverse();
+        }
+    });
+    assert_all_name(endings.await, id(0, 2), "sent a false receipt");
+
+    let endings = cheat(|message| {
+        if let Message::Transcript(transcripts) = message {
+            transcripts.reverse();
+        }
+    });
+    assert_all_name(endings.await, id(0, 2), "sent a transcript that is not its own");
+}
+
+#[tokio::test]
+async fn a_member_that_tells_another_subnet_false_keys_is_named() {
+    let tamper = |from, to, mut message| {
+        if let (true, Message::Outcome(groups)) = ((from, to) == (id(0, 2), id(1, 3)), &mut message) {
+            groups[1].key = groups[1].members[2];
+        }
+        Some(message)
+    };
+    let endings = Room::with_subnets(&[4, 4]).await.hold(&tamper).await;
+    assert_all_name(endings, id(0, 2), "announced other keys");
+}
+
+#[tokio::test]
+async fn nobody_gets_a_network_file_that_a_member_has_not_signed() {
+    let tamper = |from, _, message| match message {
+        Message::SignOff(_) if from == id(0, 2) => Some(Message::SignOff(Signature([7; 64]))),
+        message => Some(message),
+    };
+    let endings = Room::with_subnets(&[4, 4]).await.hold(&tamper).await;
+    assert_all_name(endings, id(0, 2), "signed another network file");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_absent_member_is_named_and_nothing_is_dealt() {
+    let mut room = Room::with_subnets(&[4, 4]).await;
+    room.send_home(id(0, 3));
+    let tamper = |_, _, message| {
+        assert!(!matches!(message, Message::Dealing(_)));
+        Some(message)
+    };
+
+    assert_all_name(room.hold_in_memory(&tamper).await, id(0, 3), "sent no greeting in time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_withholds_a_receipt_is_named_and_its_share_is_not_published() {
+    let (room, transcripts) = (Room::with_subnets(&[4, 4]).await, Cell::new(0));
+    let tamper = |from, to, message| {
+        transcripts
+            .update(|sent| sent + u32::from(from == id(0, 1) && matches!(message, Message::Transcript(_))));
+        let is_withheld =
+            (from, to) == (id(0, 2), id(0, 1)) && !matches!(message, Message::Present | Message::Dealing(_));
+        (!is_withheld).then_some(message)
+    };
+
+    // The others are left waiting for node 0.1, and yet do not blame it.
+    assert_all_name(room.hold_in_memory(&tamper).await, id(0, 2), "sent no receipt in time");
+    assert_eq!(transcripts.get(), 0);
+}

@@ -1,0 +1,73 @@
+use tess_ceremony::{Charter, Entry, Keys, Roster};
+use tess_crypto::threshold::{Combiner, Group, SecretShare, Shares, Verifier};
+use tess_protocol::{Identity, Network, SubnetId};
+
+use crate::room::Room;
+
+async fn found(sizes: &[usize]) -> (Vec<Identity>, Vec<Charter>) {
+    let endings = Room::with_subnets(sizes).await.hold(&|_, _, message| Some(message)).await;
+    endings.into_iter().map(|(_, ending)| ending.unwrap()).unzip()
+}
+
+/// Whether the last `signers` members can sign for the group, were its threshold that low.
+fn can_sign(group: &Group, secrets: &[&SecretShare], signers: usize) -> bool {
+    let mut shares = Shares::default();
+    for (member, secret) in secrets.iter().enumerate().rev().take(signers) {
+        shares.add(member, secret.sign(b"14C"));
+    }
+    let mut combiner = Combiner::new(&Group { threshold: signers, ..group.clone() }).unwrap();
+    let signature = combiner.combine(b"14C", &mut shares);
+    signature.is_some_and(|signature| Verifier::new(&group.key).unwrap().verify(b"14C", &signature))
+}
+
+#[tokio::test]
+async fn five_of_thirteen_can_sign_the_beacon_and_nine_a_header_and_no_fewer() {
+    let (identities, charters) = found(&[13]).await;
+
+    let subnet = &charters[0].network.subnets[0];
+    let beacon: Vec<_> = identities.iter().map(|identity| &identity.beacon).collect();
+    let certifying: Vec<_> = identities.iter().map(|identity| &identity.certifying).collect();
+    assert!(can_sign(&subnet.beacon, &beacon, 5) && !can_sign(&subnet.beacon, &beacon, 4));
+    assert!(can_sign(&subnet.certifying, &certifying, 9) && !can_sign(&subnet.certifying, &certifying, 8));
+}
+
+#[tokio::test]
+async fn everyone_ends_with_the_same_network_file_signed_by_all() {
+    let (identities, charters) = found(&[4, 1, 7]).await;
+
+    let file = serde_json::to_string(&charters[0]).unwrap();
+    assert!(charters.iter().all(|charter| serde_json::to_string(charter).unwrap() == file));
+    serde_json::from_str::<Charter>(&file).unwrap().verify().unwrap();
+    let network: Network = serde_json::from_str(&file).unwrap();
+    assert!(identities.iter().all(|it| network.member(it.node).unwrap().voting == it.voting.public()));
+}
+
+#[tokio::test]
+async fn an_address_may_change_after_the_signing_and_a_key_may_not() {
+    let mut charter = found(&[4]).await.1.remove(0);
+
+    charter.network.subnets[0].members[2].addresses.peer = "elsewhere:7100".into();
+    charter.verify().unwrap();
+    charter.sign_offs.swap(1, 2);
+    assert_eq!(charter.verify().unwrap_err().to_string(), "node 0.1 did not sign it");
+    charter.network.subnets[0].certifying.key = charter.network.subnets[0].beacon.key;
+    assert!(charter.verify().unwrap_err().to_string().contains("keys have been changed"));
+}
+
+#[test]
+fn a_mistake_in_the_roster_is_named() {
+    let entry = |name: &str, subnet| {
+        let Keys { voting, link } = Keys::random().unwrap();
+        let (peer, api, subnet) = (format!("{name}:1"), format!("{name}:2"), SubnetId(subnet));
+        Entry { name: name.into(), subnet, peer, api, voting: voting.public(), link: link.public() }
+    };
+    let (ann, bo) = (entry("ann", 0), entry("bo", 0));
+    let refusal = |entries: &[&Entry]| {
+        let nodes: String = entries.iter().map(|entry| entry.to_toml().unwrap()).collect();
+        Roster::parse(&format!("operator = '{}'\n{nodes}", ann.link)).unwrap_err().to_string()
+    };
+
+    assert!(refusal(&[&ann, &bo]).contains("subnet 0 has 2 nodes"));
+    assert!(refusal(&[&ann, &Entry { voting: ann.voting, ..bo }]).contains("of bo is there twice"));
+    assert!(refusal(&[&ann, &entry("cy", 2)]).contains("subnet 1 has no nodes"));
+}

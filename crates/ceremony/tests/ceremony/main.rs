@@ -1,0 +1,3 @@
+mod cheats;
+mod honest;
+mod room;

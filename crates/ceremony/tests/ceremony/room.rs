@@ -1,0 +1,116 @@
+//! Participants on real sockets, one of whom may have its outgoing messages rewritten.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tess_ceremony::{
+    Charter, Entry, Keys, Mesh, Message, Patience, Post, Roster, Rounds, generate, sign_off,
+};
+use tess_protocol::{Identity, NodeId, NodeIndex, SubnetId};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+const PATIENCE: Patience = Patience { roll_call: Duration::from_secs(600), round: Duration::from_secs(120) };
+
+pub(crate) type Ending = Result<(Identity, Charter)>;
+/// Is given the sender, the receiver and the message. `None` withholds it.
+pub(crate) type Tamper<'a> = &'a dyn Fn(NodeId, NodeId, Message) -> Option<Message>;
+
+pub(crate) fn id(subnet: u16, index: u8) -> NodeId {
+    NodeId { subnet: SubnetId(subnet), index: NodeIndex(index) }
+}
+
+pub(crate) struct Room {
+    roster: Roster,
+    /// In the order of their ids.
+    seats: Vec<(NodeId, Keys, TcpListener)>,
+}
+
+impl Room {
+    pub(crate) async fn with_subnets(sizes: &[usize]) -> Self {
+        let (mut entries, mut seats) = (Vec::new(), Vec::new());
+        for subnet in (0..).zip(sizes).flat_map(|(subnet, size)| vec![SubnetId(subnet); *size]) {
+            let (keys, port) = (Keys::random().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+            let (name, peer) = (format!("guest-{}", entries.len()), port.local_addr().unwrap().to_string());
+            let (voting, link) = (keys.voting.public(), keys.link.public());
+            entries.push(Entry { name, subnet, api: peer.clone(), peer, voting, link });
+            seats.push((keys, port));
+        }
+        let roster = Roster::new(Keys::random().unwrap().voting.public(), entries).unwrap();
+        let mut seats: Vec<_> =
+            seats.into_iter().map(|(keys, port)| (roster.find(&keys).unwrap(), keys, port)).collect();
+        seats.sort_by_key(|seat| seat.0);
+        Self { roster, seats }
+    }
+
+    pub(crate) fn send_home(&mut self, node: NodeId) {
+        self.seats.retain(|seat| seat.0 != node);
+    }
+
+    pub(crate) async fn hold(self, tamper: Tamper<'_>) -> Vec<(NodeId, Ending)> {
+        let take_part = async |(me, keys, port): (NodeId, Keys, TcpListener)| {
+            let mut post = Tampered { me, post: Mesh::open(&self.roster, &keys, port).unwrap(), tamper };
+            let ending = attend(&self.roster, &keys, &mut post).await;
+            post.post.close().await;
+            (me, ending)
+        };
+        join_all(self.seats.into_iter().map(take_part)).await
+    }
+
+    /// Without sockets, so that a test can skip the waiting, and a busy machine cannot make anyone late.
+    pub(crate) async fn hold_in_memory(self, tamper: Tamper<'_>) -> Vec<(NodeId, Ending)> {
+        let channel = |seat: &(NodeId, _, _)| {
+            let (slot, inbox) = mpsc::unbounded_channel();
+            ((seat.0, slot), inbox)
+        };
+        let (slots, inboxes): (BTreeMap<_, _>, Vec<_>) = self.seats.iter().map(channel).unzip();
+        let take_part = async |((me, keys, _), inbox): ((NodeId, Keys, TcpListener), _)| {
+            let mut post = Tampered { me, post: Pigeonholes { me, slots: &slots, inbox }, tamper };
+            (me, attend(&self.roster, &keys, &mut post).await)
+        };
+        join_all(self.seats.into_iter().zip(inboxes).map(take_part)).await
+    }
+}
+
+async fn attend(roster: &Roster, keys: &Keys, post: &mut impl Post) -> Ending {
+    let mut rounds = Rounds::new(roster, roster.find(keys).unwrap(), post, PATIENCE);
+    let (identity, network) = generate(&mut rounds, keys).await?;
+    let charter = sign_off(&mut rounds, &identity, network).await?;
+    Ok((identity, charter))
+}
+
+struct Tampered<'a, P> {
+    me: NodeId,
+    post: P,
+    tamper: Tamper<'a>,
+}
+
+impl<P: Post> Post for Tampered<'_, P> {
+    fn send(&mut self, to: NodeId, message: Message) {
+        if let Some(message) = (self.tamper)(self.me, to, message) {
+            self.post.send(to, message);
+        }
+    }
+
+    async fn receive(&mut self) -> (NodeId, Message) {
+        self.post.receive().await
+    }
+}
+
+struct Pigeonholes<'a> {
+    me: NodeId,
+    slots: &'a BTreeMap<NodeId, mpsc::UnboundedSender<(NodeId, Message)>>,
+    inbox: mpsc::UnboundedReceiver<(NodeId, Message)>,
+}
+
+impl Post for Pigeonholes<'_> {
+    fn send(&mut self, to: NodeId, message: Message) {
+        let _ = self.slots.get(&to).map(|slot| slot.send((self.me, message)));
+    }
+
+    async fn receive(&mut self) -> (NodeId, Message) {
+        self.inbox.recv().await.unwrap()
+    }
+}

@@ -1,0 +1,92 @@
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tess_client::Client;
+use tess_cluster::Folder;
+use tess_crypto::PublicKey;
+use tess_protocol::manager::{Quotas, Tenant};
+use tess_protocol::{SubnetId, TenantId};
+
+use crate::Globals;
+use crate::output::{Exit, certified};
+use crate::session::Session;
+
+/// What is left out stays as it is, or for a new tenant takes its default.
+#[derive(clap::Args)]
+#[group(id = "admit")]
+pub(crate) struct Args {
+    /// The tenant's number, from 1
+    id: u16,
+    /// What to call it
+    #[arg(long)]
+    name: Option<String>,
+    /// The public key that may deploy, as `tess whoami` prints it
+    #[arg(long, value_name = "KEY")]
+    owner: Option<PublicKey>,
+    /// Only on this subnet [default: on each]
+    #[arg(long)]
+    subnet: Option<u16>,
+    /// How many cells it may have on a subnet
+    #[arg(long)]
+    cells: Option<u32>,
+    /// How much it may store on a subnet
+    #[arg(long, value_name = "MIB")]
+    storage_mib: Option<u32>,
+    /// Unanswered calls from one of its cells to one subnet
+    #[arg(long, value_name = "CALLS")]
+    cell_calls_in_flight: Option<u32>,
+    /// Unanswered calls from all of its cells to one subnet
+    #[arg(long, value_name = "CALLS")]
+    calls_in_flight: Option<u32>,
+    /// The gas a block that it gets even while other tenants wait
+    #[arg(long, value_name = "GAS")]
+    assured_gas: Option<u64>,
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    let (session, id) = (Session::open(globals)?, TenantId(args.id));
+    let (gateway, network) = (&session.gateway, session.gateway.network());
+    let operator = Folder::open(globals.dir())?.operator().context("only the operator admits tenants")?;
+    ensure!(operator.public() == network.operator, "operator.key is not the key that the network file names");
+    let _turn = session.home.take_turn(operator.public())?;
+    let operator = Client::new(operator);
+
+    let subnets = args.subnet.map_or_else(|| network.subnet_ids().collect(), |only| vec![SubnetId(only)]);
+    for subnet in subnets {
+        operator.see(subnet, gateway.newest_certificate(subnet).await?.header.height);
+        let tenant = args.change(gateway.manager(&operator, subnet, id).tenant().await?)?;
+        let receipt =
+            gateway.manager(&operator, subnet, TenantId::OPERATOR).admit(id, tenant.clone()).await?;
+        session.output.result(
+            json!({ "subnet": subnet, "id": id, "tenant": tenant, "height": receipt.height }),
+            format!(
+                "Tenant {id}, {}, belongs to {}: {}.",
+                tenant.name,
+                tenant.owner,
+                certified(&receipt.certificate)
+            ),
+        );
+    }
+    Ok(Exit::Done)
+}
+
+impl Args {
+    fn change(&self, old: Option<Tenant>) -> Result<Tenant> {
+        let (old, quotas) = (old.as_ref(), old.as_ref().map(|old| old.quotas).unwrap_or_default());
+        Ok(Tenant {
+            name: self
+                .name
+                .as_ref()
+                .or(old.map(|old| &old.name))
+                .context("a new tenant needs --name")?
+                .clone(),
+            owner: self.owner.or(old.map(|old| old.owner)).context("a new tenant needs --owner")?,
+            quotas: Quotas {
+                cells: self.cells.unwrap_or(quotas.cells),
+                storage_bytes: self.storage_mib.map_or(quotas.storage_bytes, |mib| u64::from(mib) << 20),
+                cell_calls_in_flight: self.cell_calls_in_flight.unwrap_or(quotas.cell_calls_in_flight),
+                calls_in_flight: self.calls_in_flight.unwrap_or(quotas.calls_in_flight),
+                assured_gas: self.assured_gas.unwrap_or(quotas.assured_gas),
+            },
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! `tess backup`, `tess verify` and `tess restore`.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tess_backup::Copied;
+use tess_ceremony::Charter;
+use tess_node::{Config, read_network};
+
+use crate::Globals;
+use crate::output::{Exit, certified, count};
+
+#[derive(clap::Args)]
+pub(crate) struct Backup {
+    /// An empty folder, or an earlier backup of the same subnet, which then gets only what has changed
+    folder: PathBuf,
+    /// The admin port of a running node
+    #[arg(long, default_value = "127.0.0.1:7102", value_name = "HOST:PORT")]
+    from: String,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Verify {
+    /// A backup. Without one, the sign-offs in the network file are checked
+    folder: Option<PathBuf>,
+    /// Where there is room for a second copy, for as long as the check takes [default: TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Restore {
+    /// A backup of the node's subnet
+    folder: PathBuf,
+    /// The node's configuration file. Its data folder must be empty
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub(crate) fn backup(args: &Backup, globals: &Globals) -> Result<Exit> {
+    let copied = tess_backup::export(&read_network(&network_file(globals))?, &args.from, &args.folder)?;
+    report(globals, &args.folder, &copied, "fetched")
+}
+
+pub(crate) fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
+    let network = read_network(&network_file(globals))?;
+    let Some(folder) = args.folder else { return verify_sign_offs(globals) };
+    let scratch = tempfile::tempdir_in(args.scratch.unwrap_or_else(env::temp_dir))?;
+    report(globals, &folder, &tess_backup::verify(&network, &folder, scratch.path())?, "checked")
+}
+
+pub(crate) fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
+    let config = Config::read(&args.config)?;
+    report(globals, &config.data, &tess_backup::restore(&config, &args.folder)?, "checked and restored")
+}
+
+fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
+    let file = network_file(globals);
+    let charter: Charter = serde_json::from_slice(&fs::read(&file)?)?;
+    charter.verify().with_context(|| format!("{} is not what a ceremony made", file.display()))?;
+    let (fingerprint, nodes) = (charter.fingerprint(), charter.sign_offs.len());
+    globals.output().result(
+        json!({ "network": charter.network.id, "fingerprint": fingerprint, "sign_offs": nodes }),
+        format!(
+            "{} has fingerprint {fingerprint}, and is signed by its {}.",
+            file.display(),
+            count(nodes, "node")
+        ),
+    );
+    Ok(Exit::Done)
+}
+
+fn network_file(globals: &Globals) -> PathBuf {
+    globals.dir().join("network.json")
+}
+
+fn report(
+    globals: &Globals,
+    folder: &Path,
+    Copied { certificate, bytes }: &Copied,
+    done: &str,
+) -> Result<Exit> {
+    let (folder, megabytes) = (folder.display(), *bytes as f64 / 1e6);
+    globals.output().result(
+        json!({ "certificate": certificate, "bytes": bytes }),
+        format!("{folder} holds the state {}; {megabytes:.1} MB {done}.", certified(certificate)),
+    );
+    Ok(Exit::Done)
+}

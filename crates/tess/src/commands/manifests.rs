@@ -1,0 +1,97 @@
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tess_node::read_network;
+use tess_protocol::{Addresses, NodeId};
+
+use crate::Globals;
+use crate::output::Exit;
+
+const NETWORK: &str = include_str!("../../../../deploy/kubernetes/network.yaml");
+const SUBNET: &str = include_str!("../../../../deploy/kubernetes/subnet.yaml");
+const NODE: &str = include_str!("../../../../deploy/kubernetes/node.yaml");
+
+#[derive(clap::Args)]
+#[group(id = "manifests")]
+pub(crate) struct Args {
+    /// An image built from deploy/Dockerfile
+    #[arg(long)]
+    image: String,
+    /// Only these nodes, such as 0.3,1.7 [default: all]
+    #[arg(long, value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// The size of each node's volume
+    #[arg(long, default_value_t = 100, value_name = "GIB")]
+    disk_gib: u32,
+}
+
+pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
+    let network = read_network(&globals.dir().join("network.json"))?;
+    let find = |name: &String| {
+        network
+            .nodes()
+            .find(|node| node.to_string() == *name)
+            .with_context(|| format!("there is no node {name}"))
+    };
+    let chosen: BTreeSet<_> = args.nodes.iter().map(find).collect::<Result<_>>()?;
+    let nodes = if chosen.is_empty() { network.nodes().collect() } else { chosen };
+
+    let mut documents = vec![fill(NETWORK, &[("network", &serde_json::to_string(&network)?)])];
+    let subnets: BTreeSet<_> = nodes.iter().map(|node| node.subnet).collect();
+    documents.extend(subnets.iter().map(|subnet| fill(SUBNET, &[("subnet", subnet)])));
+    let mut names = BTreeSet::new();
+    for (node, member) in nodes.iter().filter_map(|node| Some((*node, network.member(*node)?))) {
+        documents.push(describe(args, node, &member.addresses, &mut names)?);
+    }
+    let yaml = documents.join("---\n");
+    globals.output().result(json!({ "yaml": yaml }), yaml.trim_end());
+    Ok(Exit::Done)
+}
+
+/// A node's service takes the first label of its host's name, so that the network file's address leads to it.
+fn describe(
+    args: &Args,
+    node: NodeId,
+    addresses: &Addresses,
+    names: &mut BTreeSet<String>,
+) -> Result<String> {
+    let ((host, peer_port), (_, api_port)) = (split(&addresses.peer)?, split(addresses.api_socket())?);
+    let name = host.split('.').next().unwrap_or(host);
+    let is_label = name.starts_with(|it: char| it.is_ascii_lowercase())
+        && name.chars().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '-');
+    ensure!(
+        is_label && names.insert(name.into()),
+        "node {node} is at {host}, and a pod needs a DNS name of its own; put one, such as tess-{}-{}, in the \
+         network file",
+        node.subnet,
+        node.index
+    );
+    // An API that is published with TLS has an ingress in front of it, so its port is the ingress's.
+    let api_port = if addresses.api_uses_tls() { peer_port + 1 } else { api_port };
+    Ok(fill(
+        NODE,
+        &[
+            ("node", &node),
+            ("name", &name),
+            ("subnet", &node.subnet),
+            ("image", &args.image),
+            ("disk_gib", &args.disk_gib),
+            ("peer_port", &peer_port),
+            ("api_port", &api_port),
+            ("admin_port", &(peer_port.max(api_port) + 1)),
+        ],
+    ))
+}
+
+fn split(address: &str) -> Result<(&str, u32)> {
+    let split =
+        address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?.into())));
+    split.with_context(|| format!("`{address}` is not of the form host:port"))
+}
+
+fn fill(template: &str, values: &[(&str, &dyn ToString)]) -> String {
+    values.iter().fold(template.into(), |text, (name, value)| {
+        text.replace(&format!("${{{name}}}"), &value.to_string())
+    })
+}

@@ -1,0 +1,42 @@
+//! An operator's secret files: never overwritten, never readable by others, and never quoted in an error.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) const OPERATOR: &str = "operator.key";
+pub(crate) const KEYS: &str = "keys.json";
+pub(crate) const IDENTITY: &str = "identity.json";
+
+const SECRET: u32 = 0o600;
+pub(crate) const PUBLIC: u32 = 0o644;
+
+pub(crate) fn create(file: &Path, secret: &impl Serialize) -> Result<()> {
+    ensure!(!file.exists(), "{} exists already", file.display());
+    write_durably(file, SECRET, &(serde_json::to_string_pretty(secret)? + "\n"))
+}
+
+pub(crate) fn read<T: DeserializeOwned>(file: &Path) -> Result<T> {
+    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    serde_json::from_slice(&text)
+        .map_err(|error| anyhow!("{} is damaged at line {}", file.display(), error.line()))
+}
+
+/// After a power cut the file is whole, or as it was.
+pub(crate) fn write_durably(file: &Path, mode: u32, text: &str) -> Result<()> {
+    let write = || {
+        let draft = file.with_extension("new");
+        let _ = fs::remove_file(&draft);
+        let mut written = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        written.write_all(text.as_bytes())?;
+        written.sync_all()?;
+        fs::rename(draft, file)?;
+        File::open(file.with_file_name("."))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", file.display()))
+}

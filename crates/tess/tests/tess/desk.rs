@@ -1,0 +1,103 @@
+//! Running `tess` in a folder of its own.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tess_cluster::Folder;
+
+use crate::net::{PATIENCE, TESS};
+
+/// An empty folder to work in.
+pub(crate) struct Desk(TempDir);
+
+/// A `tess` that runs until it is stopped.
+pub(crate) struct Running {
+    pub(crate) child: Child,
+    lines: std::io::Lines<BufReader<std::process::ChildStdout>>,
+}
+
+impl Desk {
+    pub(crate) fn new() -> Self {
+        let desk = Self(TempDir::new().unwrap());
+        fs::create_dir(desk.path(".tess")).unwrap();
+        desk
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub(crate) fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(TESS);
+        command
+            .current_dir(&self.0)
+            .args(line.split(' '))
+            .env("TESS_TIMEOUT", PATIENCE.as_secs().to_string());
+        // Kept from one run of the tests to the next, so the SDK is built once.
+        command.env("CARGO_TARGET_DIR", env!("CARGO_TARGET_TMPDIR")).env("CARGO_NET_OFFLINE", "true");
+        command
+    }
+
+    pub(crate) fn start(&self, line: &str) -> Running {
+        let mut child = self.command(line).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
+        let mut running = Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
+        assert_eq!(running.next()["ready"], true);
+        running
+    }
+
+    /// The exit code, and all that was printed.
+    pub(crate) fn run(&self, line: &str) -> (i32, String) {
+        let output = self.command(line).output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
+    #[track_caller]
+    pub(crate) fn json(&self, line: &str) -> Value {
+        let (code, said) = self.run(&format!("{line} --json"));
+        assert_eq!(code, 0, "{said}");
+        serde_json::from_str(&said).unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn expect(&self, line: &str, code: i32, words: &str) -> String {
+        let (exited, said) = self.run(line);
+        assert!(exited == code && said.contains(words), "`tess {line}` exited with {exited}: {said}");
+        said
+    }
+
+    pub(crate) fn any_node_listens(&self) -> bool {
+        let folder = Folder::open(self.path(".tess")).unwrap();
+        let mut members = folder.network().subnets.iter().flat_map(|subnet| &subnet.members);
+        members.any(|member| TcpStream::connect(&member.addresses.api).is_ok())
+    }
+}
+
+impl Running {
+    pub(crate) fn next(&mut self) -> Value {
+        serde_json::from_str(&self.lines.next().expect("it ended early").unwrap()).unwrap()
+    }
+
+    pub(crate) fn interrupt(mut self) {
+        assert!(
+            Command::new("sh")
+                .arg("-c")
+                .arg(format!("kill -INT {}", self.child.id()))
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert!(self.child.wait().unwrap().success());
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}

@@ -1,0 +1,85 @@
+//! From keys made on each machine to a network with a tenant.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
+use tess_cluster::{Folder, Options};
+
+use crate::desk::Desk;
+use crate::site::{Site, options};
+
+#[tokio::test]
+async fn a_network_founded_by_a_ceremony_of_processes_runs_calls() {
+    let site = Site::with_counter(Options { ceremony: true, subnets: 2, ..options() }).await;
+
+    assert_eq!(site.add(5), 5);
+    site.expect("verify", 0, "is signed by its 8 nodes");
+    for secret in ["operator.key", "nodes/1.2/keys.json", "nodes/1.2/identity.json"] {
+        let mode = fs::metadata(site.path(".tess").join(secret)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600, "{secret}");
+    }
+    let identity: Value =
+        serde_json::from_slice(&fs::read(site.path(".tess/nodes/1.2/identity.json")).unwrap()).unwrap();
+    let public = ["nodes/1.2/log", "network.json", "roster.toml"]
+        .map(|file| fs::read_to_string(site.path(".tess").join(file)).unwrap());
+    for secret in ["voting", "link", "beacon", "certifying"] {
+        assert!(!public.concat().contains(identity[secret].as_str().unwrap()), "{secret}");
+    }
+    site.expect(
+        "ceremony .tess/roster.toml --dir .tess/nodes/1.2",
+        1,
+        "holds the shares of an earlier ceremony",
+    );
+}
+
+#[test]
+fn a_ceremony_names_those_who_never_came_and_leaves_no_keys() {
+    let desk = Desk::new();
+    let mut roster = desk.command("keygen --operator").output().unwrap().stdout;
+    for (port, name) in (1..).zip(["ann", "bo", "cy", "di"]) {
+        let line =
+            format!("keygen --dir {name} --name {name} --subnet 0 --peer 127.0.0.1:{port} --api {name}:80");
+        roster.extend(desk.command(&line).output().unwrap().stdout);
+    }
+    fs::write(desk.path("roster.toml"), roster).unwrap();
+
+    let said =
+        desk.expect("ceremony roster.toml --dir ann --listen 127.0.0.1:0 --wait 1", 1, "sent no greeting");
+
+    assert!(["bo (node", "cy (node", "di (node"].iter().all(|name| said.contains(name)), "{said}");
+    assert!(!said.contains("ann (node") && !desk.path("ann/identity.json").exists());
+}
+
+#[tokio::test]
+async fn the_operator_decides_who_may_deploy_and_how_much() {
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    site.expect("verify", 1, "0 sign-offs");
+    assert_ne!(site.run("deploy probe.wasm --name one").0, 0);
+    site.expect("admit 1 --cells 1", 1, "a new tenant needs --name");
+
+    site.json(&format!("admit 1 --name test --owner {} --cells 1 --storage-mib 7", site.whoami()));
+    site.json("deploy probe.wasm --name one");
+    assert_ne!(site.run("deploy probe.wasm --name two").0, 0);
+
+    assert_eq!(site.json("admit 1 --cells 2")["tenant"]["quotas"]["storage_bytes"], 7 << 20);
+    site.json("deploy probe.wasm --name two");
+}
+
+#[test]
+fn manifests_lead_each_address_of_the_network_file_to_a_pod() {
+    let desk = Desk::new();
+    let hosts = ["ann.tess.svc", "bo.tess.svc", "cy.tess.svc", "10.0.0.4"].map(String::from).into();
+    Folder::create(desk.path(".tess"), &Options { hosts, ..options() }).unwrap();
+
+    desk.expect("manifests --image tess:1", 1, "node 0.3 is at 10.0.0.4, and a pod needs a DNS name");
+    let yaml = desk.expect("manifests --image tess:1 --nodes 0.1,0.2", 0, "serviceName: bo\n");
+
+    assert_eq!(yaml.matches("kind: StatefulSet").count(), 2);
+    assert!(!yaml.contains("${"), "{yaml}");
+    let config = yaml.lines().skip_while(|line| !line.ends_with("node.toml: |")).skip(1);
+    let config: Vec<_> = config.take_while(|line| *line != "---").collect();
+    fs::write(desk.path("node.toml"), config.join("\n")).unwrap();
+    let config = tess_node::Config::read(&desk.path("node.toml")).unwrap();
+    assert_eq!(config.listen.peer.unwrap(), "0.0.0.0:7100");
+}

@@ -1,0 +1,105 @@
+//! Backups, and machines that are replaced.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tess_cluster::{Fault, Folder};
+
+use crate::net::{PATIENCE, eventually, node};
+use crate::site::{Leashed, Site, options};
+
+/// Waits until node 0 offers a snapshot with all that has been done so far, backs that up, and returns its height.
+async fn back_up(site: &Site) -> u64 {
+    let done = site.json("call counter add 0")["height"].as_u64().unwrap();
+    let export = |folder| {
+        let backup = site.json(&format!("backup {folder} --from {}", site.admin(0)));
+        backup["certificate"]["header"]["height"].as_u64().unwrap()
+    };
+    eventually("a recent snapshot", async || (export("trial") >= done).then_some(())).await;
+    export("safe")
+}
+
+fn largest_file(folder: &Path) -> PathBuf {
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    files.max_by_key(|file| fs::metadata(file).unwrap().len()).unwrap()
+}
+
+#[tokio::test]
+async fn a_whole_subnet_starts_again_from_one_backup() {
+    let site = Site::with_counter(options()).await;
+    site.add(5);
+    let first = back_up(&site).await;
+    site.add(2);
+    let second = back_up(&site).await;
+    assert!(second > first);
+
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    site.expect("verify safe", 0, &format!("certified by subnet 0 at height {second}"));
+    site.expect("restore safe --config .tess/nodes/0.1/node.toml", 1, "has been in use");
+    for index in 0..4 {
+        fs::remove_dir_all(site.cluster.folder().data(node(index))).unwrap();
+        site.json(&format!("restore safe --config .tess/nodes/0.{index}/node.toml"));
+    }
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+
+    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    assert_eq!(site.add(1), 8);
+}
+
+#[tokio::test]
+async fn a_backup_that_is_damaged_or_of_another_network_is_refused_and_left_alone() {
+    let site = Site::with_counter(options()).await;
+    back_up(&site).await;
+    Folder::create(site.path("other"), &options()).unwrap();
+    site.expect("verify safe --dir other", 1, "belongs to network");
+    site.expect(
+        &format!("backup elsewhere --dir other --from {}", site.admin(0)),
+        1,
+        "the certificate is not",
+    );
+
+    let file = largest_file(&site.path("safe"));
+    let sound = fs::read(&file).unwrap();
+    for place in [sound.len() / 3, sound.len() - 1] {
+        let mut bytes = sound.clone();
+        bytes[place] ^= 1;
+        fs::write(&file, bytes).unwrap();
+        site.expect("verify safe", 1, "damaged");
+    }
+    fs::write(&file, sound).unwrap();
+    site.json("verify safe");
+}
+
+#[tokio::test]
+async fn a_dead_machine_is_replaced_at_a_new_address_with_tls_and_an_empty_disk() {
+    let site = Site::with_counter(options()).await;
+    site.add(5);
+    site.suffer(&[3], Fault::Kill);
+
+    // Only the new machine and the client learn of the move.
+    let (old, peer, api) = (site.addresses(3), site.free_address(), site.free_address());
+    let network = fs::read_to_string(site.path(".tess/network.json")).unwrap();
+    let network = network.replace(&old.peer, &peer).replace(&old.api, &format!("https://{api}"));
+    fs::write(site.path(".tess/network.json"), network).unwrap();
+    let tls = rcgen::generate_simple_self_signed([api.rsplit_once(':').unwrap().0.into()]).unwrap();
+    fs::write(site.path("chain.pem"), tls.cert.pem()).unwrap();
+    fs::write(site.path("key.pem"), tls.signing_key.serialize_pem()).unwrap();
+    let config = "network = '.tess/network.json'\nidentity = '.tess/nodes/0.3/identity.json'\ndata = 'new'\n\
+                  [api_tls]\ncertificate = 'chain.pem'\nkey = 'key.pem'\n[pace]\nidle_ms = 100";
+    fs::write(site.path("node.toml"), config).unwrap();
+    let mut moved = Leashed::spawn(&mut site.command("node --config node.toml"));
+
+    let all_serve = async || {
+        let status = site.command("status").env("SSL_CERT_FILE", "chain.pem").output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("4 of 4 nodes serving").then_some(())
+    };
+    eventually("the new machine to serve", all_serve).await;
+    site.expect("status", 0, "3 of 4 nodes serving");
+    // Now there is no quorum without it.
+    site.suffer(&[0], Fault::Kill);
+    assert_eq!(site.add(2), 7);
+
+    assert!(Command::new("kill").arg(moved.0.id().to_string()).status().unwrap().success());
+    assert!(moved.0.wait().unwrap().success(), "SIGTERM should end it cleanly");
+}

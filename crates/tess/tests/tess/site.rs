@@ -1,0 +1,95 @@
+//! A small network in a desk's `.tess`, with a counter on it, as an operator and a tenant would set it up.
+
+use std::fs;
+use std::net::TcpListener;
+use std::ops::Deref;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+use tess_cluster::{Cluster, Fault, Options};
+use tess_protocol::{Addresses, NodeIndex};
+use tokio::sync::SemaphorePermit;
+
+use crate::desk::Desk;
+use crate::net::{PATIENCE, PROBE, SUBNET, TESS, node, room};
+
+pub(crate) struct Site {
+    pub(crate) cluster: Cluster,
+    desk: Desk,
+    _room: SemaphorePermit<'static>,
+}
+
+/// A process that is killed when this is dropped.
+pub(crate) struct Leashed(pub(crate) Child);
+
+pub(crate) fn options() -> Options {
+    let mut options = Options { admin: true, ..Options::new(TESS) };
+    options.pace.idle_ms = Some(100);
+    options
+}
+
+impl Site {
+    pub(crate) async fn new(options: Options) -> Self {
+        let (_room, desk) = (room().await, Desk::new());
+        fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
+        let cluster = Cluster::create(desk.path(".tess"), options).unwrap();
+        cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+        Self { cluster, desk, _room }
+    }
+
+    pub(crate) async fn with_counter(options: Options) -> Self {
+        let site = Self::new(options).await;
+        site.expect(&format!("admit 1 --name test --owner {}", site.whoami()), 0, "Tenant 1, test,");
+        site.json("deploy probe.wasm --name counter");
+        site
+    }
+
+    pub(crate) fn whoami(&self) -> String {
+        self.json("whoami")["key"].as_str().unwrap().into()
+    }
+
+    /// Returns the sum.
+    pub(crate) fn add(&self, amount: u64) -> Value {
+        self.json(&format!("call counter add {amount}"))["value"].take()
+    }
+
+    pub(crate) fn addresses(&self, index: u8) -> &Addresses {
+        &self.cluster.network().member(node(index)).unwrap().addresses
+    }
+
+    pub(crate) fn admin(&self, index: u8) -> String {
+        let (host, port) = self.addresses(index).api.rsplit_once(':').unwrap();
+        format!("{host}:{}", port.parse::<u16>().unwrap() + 1)
+    }
+
+    /// On this network's own loopback address, where nothing else will take it.
+    pub(crate) fn free_address(&self) -> String {
+        let (host, _) = self.addresses(0).api.rsplit_once(':').unwrap();
+        TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+    }
+
+    pub(crate) fn suffer(&self, nodes: &[u8], fault: Fault) {
+        self.cluster.apply(SUBNET, nodes.iter().copied().map(NodeIndex).collect(), fault).unwrap();
+        self.cluster.settle();
+    }
+}
+
+impl Deref for Site {
+    type Target = Desk;
+
+    fn deref(&self) -> &Desk {
+        &self.desk
+    }
+}
+
+impl Leashed {
+    pub(crate) fn spawn(command: &mut Command) -> Self {
+        Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Leashed {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

@@ -1,0 +1,17 @@
+# From the root of the repository: docker build --file deploy/Dockerfile --tag tess .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked --package tess && strip --strip-debug target/release/tess
+
+FROM debian:bookworm-slim
+# For the commands that reach an API over TLS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /source/target/release/tess /usr/local/bin/tess
+RUN install --directory --owner=10001 --group=10001 --mode=700 /var/lib/tess
+USER 10001:10001
+VOLUME /var/lib/tess
+# Peers and clients. The admin port is for the operator to publish, or not.
+EXPOSE 7100 7101
+ENTRYPOINT ["tess"]
+CMD ["node", "--config", "/etc/tess/node.toml"]

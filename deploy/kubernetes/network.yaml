@@ -1,0 +1,7 @@
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: tess-network
+data:
+  network.json: |
+    ${network}

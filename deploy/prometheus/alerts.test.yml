@@ -1,0 +1,122 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: from the third minute, lower ranks win a third of the rounds
+    interval: 5s
+    input_series:
+      - { series: 'tess_rounds_won_total{subnet="0",instance="a",rank="0"}', values: 0+40x100 }
+      - { series: 'tess_rounds_won_total{subnet="0",instance="a",rank="1"}', values: 0+1x36 37+20x63 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: TopMakersFailing, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: TopMakersFailing
+        exp_alerts:
+          - exp_labels: { severity: ticket, subnet: "0" }
+            exp_annotations: { summary: "Subnet 0 often waits for a lower-ranked maker" }
+
+  - name: one node's tree grows, and after a minute everyone's
+    interval: 5s
+    input_series:
+      - { series: 'tess_unfinalized_heights{subnet="0",instance="a"}', values: 20+5x40 }
+      - { series: 'tess_unfinalized_heights{subnet="0",instance="b"}', values: 1x12 10+5x28 }
+      - { series: 'tess_unfinalized_heights{subnet="0",instance="c"}', values: 0x12 10+5x28 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: FinalizationLagging, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: FinalizationLagging
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "0" }
+            exp_annotations: { summary: "Subnet 0 notarizes blocks that it does not finalize" }
+
+  - name: one node stands still, and after a minute the subnet does
+    interval: 5s
+    input_series:
+      - { series: 'tess_finalized_height{subnet="0",instance="a"}', values: 5x40 }
+      - { series: 'tess_finalized_height{subnet="0",instance="b"}', values: 0+3x12 36x28 }
+      - { series: 'tess_finalized_height{subnet="0",instance="c"}', values: 0+3x12 36x28 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: FinalizationStopped, exp_alerts: [] }
+      - eval_time: 100s
+        alertname: FinalizationStopped
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "0" }
+            exp_annotations: { summary: "Subnet 0 finalizes nothing, and takes no calls" }
+
+  - name: a burst passes, and a surge does not
+    interval: 5s
+    input_series:
+      - { series: 'tess_unexecuted_heights{subnet="0",instance="a"}', values: 0x5 6x2 0x15 5x40 }
+      - { series: 'tess_unexecuted_heights{subnet="0",instance="b"}', values: 0x5 6x2 0x15 4x40 }
+      - { series: 'tess_unexecuted_heights{subnet="0",instance="c"}', values: 0x64 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: ExecutionBehind, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: ExecutionBehind
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "0" }
+            exp_annotations: { summary: "Subnet 0 is shrinking its blocks, for execution cannot keep up" }
+
+  - name: a node catches up in half a minute, and later fails to
+    interval: 5s
+    input_series:
+      - { series: 'tess_serving{subnet="0",instance="a"}', values: 0x6 1x23 0x40 }
+      - { series: 'tess_serving{subnet="0",instance="b"}', values: 1x71 }
+      - { series: 'tess_serving{subnet="0",instance="c"}', values: 1x71 }
+    alert_rule_test:
+      - { eval_time: 150s, alertname: NodeNotCatchingUp, exp_alerts: [] }
+      - eval_time: 5m
+        alertname: NodeNotCatchingUp
+        exp_alerts:
+          - exp_labels: { severity: ticket, subnet: "0", instance: a }
+            exp_annotations: { summary: "a stays behind its subnet" }
+
+  - name: no node is blamed when the whole subnet is out
+    interval: 5s
+    input_series:
+      - { series: 'tess_serving{subnet="0",instance="a"}', values: 0x60 }
+      - { series: 'tess_serving{subnet="0",instance="b"}', values: 0x60 }
+      - { series: 'tess_serving{subnet="0",instance="c"}', values: 0x60 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: NodeNotCatchingUp, exp_alerts: [] }
+
+  - name: subnet 2 stops acknowledging after a minute, while subnet 1 goes on
+    interval: 5s
+    input_series:
+      - { series: 'tess_stream_backlog_slices{subnet="0",instance="a",to="1"}', values: 3x40 }
+      - { series: 'tess_stream_backlog_slices{subnet="0",instance="b",to="1"}', values: 3x40 }
+      - { series: 'tess_stream_backlog_slices{subnet="0",instance="a",to="2"}', values: 3x12 40+40x28 }
+      - { series: 'tess_stream_backlog_slices{subnet="0",instance="b",to="2"}', values: 3x12 40+40x28 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: StreamBackedUp, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: StreamBackedUp
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "0", to: "2" }
+            exp_annotations: { summary: "Subnet 2 is not taking the stream from subnet 0" }
+
+  - name: a restart is no news, and a death is
+    interval: 5s
+    input_series:
+      - { series: 'up{subnet="0",instance="a",job="tess"}', values: 1 0x3 1x10 0x30 }
+    alert_rule_test:
+      - { eval_time: 70s, alertname: NodeDown, exp_alerts: [] }
+      - eval_time: 3m
+        alertname: NodeDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, subnet: "0", instance: a, job: tess }
+            exp_annotations: { summary: "a does not answer" }
+
+  - name: one witness to a lie is enough
+    interval: 5s
+    input_series:
+      - { series: 'tess_proven_liars{subnet="0",instance="a"}', values: 0x12 1x12 }
+      - { series: 'tess_proven_liars{subnet="0",instance="b"}', values: 0x25 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: NodeHasLied, exp_alerts: [] }
+      - eval_time: 70s
+        alertname: NodeHasLied
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "0" }
+            exp_annotations: { summary: "A node of subnet 0 has signed two blocks at one height" }

@@ -1,0 +1,56 @@
+# What to do about each is in docs/operations.md, under its name.
+#
+# A third of a subnet may be slow, or lie to its operator too. So an alert about a subnet goes by its median node.
+groups:
+  - name: finalization
+    rules:
+      - alert: TopMakersFailing
+        expr: |
+          sum by (subnet) (rate(tess_rounds_won_total{rank!="0"}[1m]))
+            / sum by (subnet) (rate(tess_rounds_won_total[1m])) > 0.2
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "Subnet {{ $labels.subnet }} often waits for a lower-ranked maker" }
+      - alert: FinalizationLagging
+        expr: quantile by (subnet) (0.5, tess_unfinalized_heights) > 8
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Subnet {{ $labels.subnet }} notarizes blocks that it does not finalize" }
+      - alert: FinalizationStopped
+        expr: quantile by (subnet) (0.5, changes(tess_finalized_height[15s])) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Subnet {{ $labels.subnet }} finalizes nothing, and takes no calls" }
+
+  - name: execution
+    rules:
+      - alert: ExecutionBehind
+        expr: quantile by (subnet) (0.5, avg_over_time(tess_unexecuted_heights[30s])) > 2
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Subnet {{ $labels.subnet }} is shrinking its blocks, for execution cannot keep up" }
+      - alert: NodeNotCatchingUp
+        expr: tess_serving == 0 and on (subnet) quantile by (subnet) (0.5, tess_serving) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} stays behind its subnet" }
+
+  - name: streams
+    rules:
+      - alert: StreamBackedUp
+        expr: quantile by (subnet, to) (0.5, tess_stream_backlog_slices) > 48
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Subnet {{ $labels.to }} is not taking the stream from subnet {{ $labels.subnet }}" }
+
+  - name: nodes
+    rules:
+      - alert: NodeDown
+        expr: up{job="tess"} == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+      - alert: NodeHasLied
+        expr: max by (subnet) (tess_proven_liars) > 0
+        labels: { severity: page }
+        annotations: { summary: "A node of subnet {{ $labels.subnet }} has signed two blocks at one height" }

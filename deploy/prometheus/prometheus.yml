@@ -1,0 +1,12 @@
+# A start for your own. The alerts need the job's name, and a `subnet` label on each target.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: tess
+    static_configs:
+      - labels: { subnet: "0" }
+        targets: ["127.0.0.1:7102", "127.0.0.1:7105", "127.0.0.1:7108", "127.0.0.1:7111"]
