@@ -7,6 +7,7 @@ mod archive;
 mod bad_disks;
 mod big_state;
 mod blackout;
+mod ceremony;
 mod comebacks;
 mod drill;
 mod far_behind;
@@ -30,6 +31,8 @@ pub enum Name {
     Blackout,
     /// Nodes with damaged disks or a wrong state say so, and mend themselves
     BadDisks,
+    /// Keys made without a dealer, then every node restarted in turn and one replaced, during a sale
+    Ceremony,
     /// Memory and disk level off under 20 minutes of steady load
     Soak,
 }
@@ -43,6 +46,7 @@ impl Name {
             Self::Comebacks => comebacks::run(drill),
             Self::Blackout => blackout::run(drill),
             Self::BadDisks => bad_disks::run(drill),
+            Self::Ceremony => ceremony::run(drill),
             Self::Soak => soak::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;

@@ -11,6 +11,11 @@ fn passes(name: Name) {
 }
 
 #[test]
+fn ceremony() {
+    passes(Name::Ceremony);
+}
+
+#[test]
 fn soak() {
     passes(Name::Soak);
 }
