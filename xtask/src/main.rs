@@ -1,6 +1,7 @@
 //! The project's chores, one module for each.
 
 mod cargo;
+mod deny;
 mod drill;
 mod onsale;
 mod sim;

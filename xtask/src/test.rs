@@ -2,11 +2,12 @@
 
 use anyhow::Result;
 
-use crate::{cargo, web};
+use crate::{cargo, deny, web};
 
 pub(crate) fn run() -> Result<()> {
     let step = |words| cargo::run(&mut cargo::command(words));
     step("fmt --all --check")?;
+    deny::check()?;
     step("clippy --workspace --all-targets -- --deny warnings")?;
 
     if cargo::command("nextest --version").output().is_ok_and(|output| output.status.success()) {
