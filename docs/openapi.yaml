@@ -166,7 +166,7 @@ components:
           items: { type: array, prefixItems: [{ $ref: "#/components/schemas/CellId" }, { type: integer }] }
         liars:
           $ref: "#/components/schemas/Nodes"
-          description: Nodes whose conflicting signatures this one holds.
+          description: Nodes that this one has caught equivocating or forging.
         metrics:
           description: Pairs of a Prometheus name and its value.
           type: array
