@@ -111,7 +111,7 @@ function rounds({ witness }: Subnet): TemplateResult {
     return html`<tr>
       <th scope="row">${count(height)}</th>
       <td><div class="ranks">${ranking.map(maker)}</div></td>
-      <td>${all[i + 1] ? count((all[i + 1].time - time) / 1000) : "now"}</td>
+      <td>${winner === null ? "now" : count(all[i - 1] && (time - all[i - 1].time) / 1000)}</td>
     </tr>`;
   };
   return html`<section id="rounds">

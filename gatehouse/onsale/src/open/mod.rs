@@ -44,9 +44,9 @@ pub struct OpenShop {
 }
 
 impl OpenShop {
-    /// The network lives in `out/shop` until the shop closes.
+    /// The network lives in `out/shop-nodes` until the shop closes.
     pub fn run(&self, out: &Path, progress: Progress) -> Result<()> {
-        let (world, dir) = (self.world()?, out.join("shop"));
+        let (world, dir) = (self.world()?, out.join("shop-nodes"));
         world.validate()?;
         if dir.exists() {
             std::fs::remove_dir_all(&dir).with_context(|| format!("could not clear {}", dir.display()))?;
