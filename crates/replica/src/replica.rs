@@ -390,6 +390,8 @@ impl Replica {
                 }
                 Output::Sync(token) => self.out.log(LogTask::Sync(token)),
                 Output::Finalized(block) => {
+                    let (age, batches) = (now.since(block.time), block.payload.batches.len());
+                    tracing::debug!(height = %block.height, maker = %block.maker, batches, ?age, "finalized");
                     self.intake.pool.retire(now, &block.payload.batches);
                     self.ledger.finalized(block);
                 }
@@ -399,6 +401,7 @@ impl Replica {
 
     fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
+        tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
         self.intake.review(now, took > 2 * Duration::from_nanos(executed.gas_used) + STRAIN);
         self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
         self.tallies.executed(executed);
@@ -438,6 +441,7 @@ impl Replica {
 
     fn on_certified(&mut self, now: Time, certificate: Certificate) {
         let height = certificate.header.height;
+        tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
         self.certified_live = true;
         let history_moved = self.retention.certified(certificate, &mut self.out);
         self.courier.certified(now, height, &mut self.out);
