@@ -63,7 +63,11 @@ pub fn cell_name(tenant: TenantId, name: &str) -> Vec<u8> {
 }
 
 fn in_cell(cell: CellId, part: u8, rest: &[u8]) -> Vec<u8> {
-    [&[CELLS][..], &cell.tenant.0.to_be_bytes(), &cell.number.to_be_bytes(), &[part], rest].concat()
+    let ([t0, t1], [n0, n1, n2, n3]) = (cell.tenant.0.to_be_bytes(), cell.number.to_be_bytes());
+    let mut key = Vec::with_capacity(8 + rest.len());
+    key.extend_from_slice(&[CELLS, t0, t1, n0, n1, n2, n3, part]);
+    key.extend_from_slice(rest);
+    key
 }
 
 /// Present exactly if the cell exists. The value starts with a [`CellSummary`].

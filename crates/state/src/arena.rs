@@ -7,7 +7,7 @@ use std::ops::{Index, IndexMut};
 use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
-use crate::leaf::Leaf;
+use crate::leaf::{Leaf, Spares};
 use crate::position::Position;
 use crate::store::Place;
 
@@ -106,6 +106,7 @@ pub(crate) struct Arena {
     places: Vec<Box<[Place; CHUNK_NODES]>>,
     vacant: Vec<NodeId>,
     releasing: VecDeque<NodeId>,
+    pub(crate) spares: Spares,
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
     /// Where the eviction sweep is.
@@ -124,6 +125,7 @@ impl Default for Arena {
             places: Vec::new(),
             vacant: Vec::new(),
             releasing: VecDeque::new(),
+            spares: Spares::default(),
             path_top: None,
             hand: 0,
             budget_bytes: usize::MAX,
@@ -234,9 +236,15 @@ impl Arena {
                 continue;
             }
             let (bytes, saved) = (node.memory_bytes(), node.status == Status::Saved);
-            if let Body::Branch(branch) = std::mem::replace(&mut node.body, Body::Vacant) {
-                branch.children.iter().for_each(|child| self.prefetch(*child));
-                self.releasing.extend(branch.children);
+            match std::mem::replace(&mut node.body, Body::Vacant) {
+                Body::Branch(Branch { children: [left, right], .. }) => {
+                    for child in [left, right] {
+                        self.prefetch(child);
+                        self.releasing.push_back(child);
+                    }
+                }
+                Body::Leaf(leaf) => self.spares.keep(leaf),
+                _ => {}
             }
             self.resident_bytes -= bytes;
             self.unsaved_bytes -= if saved { 0 } else { bytes };

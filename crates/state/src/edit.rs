@@ -51,7 +51,10 @@ impl Trie {
         let length = before.len() + entry_bytes(entry) + after.len();
         let shrunk = length < run.len();
         let new = if length <= BUCKET_BYTES_MAX {
-            let leaf = Leaf::spliced(before, entry, after);
+            let (before, after) = (..before.len(), run.len() - after.len()..);
+            let spare = self.nodes.spares.take(length);
+            let run = self.nodes.leaf(id).run().unwrap_or_default();
+            let leaf = Leaf::spliced(spare, &run[before], entry, &run[after]);
             self.add_leaf(leaf)
         } else {
             let (before, after) = (before.to_vec(), after.to_vec());

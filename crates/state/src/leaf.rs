@@ -33,27 +33,28 @@ impl Leaf {
 
     pub(crate) fn bucket(entries: &[Entry]) -> Self {
         let length = entries.iter().copied().map(entry_bytes).sum();
-        Self::fill(length, |bytes| entries.iter().for_each(|entry| encode(*entry, bytes)))
+        Self::fill(Vec::new(), length, |bytes| entries.iter().for_each(|entry| encode(*entry, bytes)))
     }
 
     /// A bucket of runs of entries that are encoded already.
     pub(crate) fn joined(runs: &[&[u8]]) -> Self {
         let length = runs.iter().map(|run| run.len()).sum();
-        Self::fill(length, |bytes| runs.iter().for_each(|run| bytes.extend_from_slice(run)))
+        Self::fill(Vec::new(), length, |bytes| runs.iter().for_each(|run| bytes.extend_from_slice(run)))
     }
 
-    /// A bucket of `entry` between two encoded runs.
-    pub(crate) fn spliced(before: &[u8], entry: Entry, after: &[u8]) -> Self {
-        Self::fill(before.len() + entry_bytes(entry) + after.len(), |bytes| {
+    /// A bucket of `entry` between two encoded runs, made in `spare` if that has the right size.
+    pub(crate) fn spliced(spare: Vec<u8>, before: &[u8], entry: Entry, after: &[u8]) -> Self {
+        Self::fill(spare, before.len() + entry_bytes(entry) + after.len(), |bytes| {
             bytes.extend_from_slice(before);
             encode(entry, bytes);
             bytes.extend_from_slice(after);
         })
     }
 
-    fn fill(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Self {
+    fn fill(mut bytes: Vec<u8>, length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Self {
         let padded = hashing::padded(HEADER_BYTES + length);
-        let mut bytes = Vec::with_capacity(padded);
+        bytes.clear();
+        bytes.reserve_exact(padded);
         bytes.extend_from_slice(&(length as u16).to_le_bytes());
         write(&mut bytes);
         bytes.resize(padded, 0);
@@ -129,6 +130,33 @@ impl Leaf {
         let value_hash = Hash::of(self.blob_entry().1);
         self.0[VALUE_HASH].copy_from_slice(&value_hash.0);
         hashing::blob(self.blob_entry().0, &value_hash)
+    }
+}
+
+/// The memory of freed buckets, by size. The allocator keeps its list of free blocks inside them, so that taking
+/// each is a cache miss; these can be asked for ahead.
+#[derive(Default)]
+pub(crate) struct Spares([Vec<Leaf>; hashing::BUCKET_BLOCKS_MAX]);
+
+impl Spares {
+    /// About what one busy block uses of one size. Under 9 MiB in all.
+    const EACH_MAX: usize = 1024;
+
+    pub(crate) fn keep(&mut self, leaf: Leaf) {
+        let blocks = leaf.0.len() / hashing::BLOCK_BYTES;
+        if leaf.0.len().is_multiple_of(hashing::BLOCK_BYTES)
+            && let Some(spares) = self.0.get_mut(blocks - 1).filter(|spares| spares.len() < Self::EACH_MAX)
+        {
+            spares.push(leaf);
+        }
+    }
+
+    /// Room for a bucket with this many bytes of entries, or none.
+    pub(crate) fn take(&mut self, length: usize) -> Vec<u8> {
+        let spares = &mut self.0[hashing::padded(HEADER_BYTES + length) / hashing::BLOCK_BYTES - 1];
+        let spare = spares.pop().map(|leaf| leaf.0.into_vec()).unwrap_or_default();
+        spares.last().into_iter().for_each(Leaf::prefetch);
+        spare
     }
 }
 
