@@ -49,6 +49,9 @@ pub trait Payloads {
     /// Decides between the busy and the idle pace. Nodes need not agree.
     fn has_work(&self, unfinalized: &[&Block]) -> bool;
 
+    /// Whether the payload would be better in a moment. The maker of rank 0 will wait that moment, within a bound.
+    fn is_ripening(&self) -> bool;
+
     /// Not called when the block must be empty.
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload;
 

@@ -265,6 +265,12 @@ impl Pool {
         self.unfinalized.values().any(|sent| self.candidates(sent, in_chain).next().is_some())
     }
 
+    /// Whether some batch has come whose validity will be known in a moment.
+    pub fn has_unsettled(&self) -> bool {
+        let mut newest = self.unfinalized.values().filter_map(|sent| self.standing(*sent.back()?));
+        newest.any(|standing| matches!(standing, Standing::AwaitingAttestations | Standing::Verifying))
+    }
+
     /// A batch without calls carries parcels for one maker's block, and is of no use to another.
     fn candidates<'a>(
         &'a self,

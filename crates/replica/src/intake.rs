@@ -56,7 +56,7 @@ impl Intake {
             verifying: false,
             attestations: Vec::new(),
             pace: timing.busy_pace.max(BATCH_PACE_MIN),
-            lead: timing.rank_delay / 3,
+            lead: timing.rank_delay * 3 / 10,
             proposal_due: None,
             sealed_at: Time::default(),
             salt: now.0 ^ u64::from(me.0) << 56,

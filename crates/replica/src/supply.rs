@@ -37,6 +37,10 @@ impl Payloads for Supply<'_> {
             || self.new_draw(&chain).is_some()
     }
 
+    fn is_ripening(&self) -> bool {
+        self.intake.pool.has_unsettled()
+    }
+
     /// Rule H4. When execution lags, blocks shrink; votes are never held back.
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload {
         if self.lag > LAG_MAX {

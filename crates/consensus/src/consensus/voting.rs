@@ -19,6 +19,9 @@ const BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 /// With more unfinalized heights than this, a slow network or a wrong clock may be making every block look stale.
 const LAGGING_HEIGHTS: u64 = 3;
 
+/// Rank 0 waits for its payload at most this part of the least rank delay.
+const RIPENING_SHARE: u32 = 5;
+
 /// A block that could win the current round. The better sorts first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Contender {
@@ -66,7 +69,11 @@ impl Consensus {
         }
         let ranking = Ranking::new(shuffle, self.tree.tip_block());
         let own_rank = self.current().promises.may_propose().then(|| ranking.rank(self.committee.me));
-        let own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.own_delay(rank));
+        let mut own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.own_delay(rank));
+        if own_rank == Some(Rank(0)) && payloads.is_ripening() {
+            // What just misses this block would wait a whole round for the next.
+            own_turn = own_turn + self.timing.rank_delay / RIPENING_SHARE;
+        }
 
         let contenders = self.contenders();
         let best = contenders.iter().copied().find(|contender| {

@@ -163,6 +163,10 @@ struct Pool {
 }
 
 impl Payloads for Pool {
+    fn is_ripening(&self) -> bool {
+        false
+    }
+
     fn has_work(&self, unfinalized: &[&Block]) -> bool {
         let proposed =
             unfinalized.iter().map(|block| calls_through(&block.payload)).fold(self.done, usize::max);
