@@ -1,0 +1,70 @@
+# What the simulator found
+
+`cargo xtask sim --seeds N` runs the real replica and the real client's dispatcher on a seeded clock, network and disk.
+A seed draws a setup, a few kinds of fault, and a workload. After 4 to 45 seconds of that it heals n - f nodes of each
+subnet, leaves the rest broken, and allows 30 seconds for every call to be answered. Then it reads the cells' own records
+and compares them with what the clients were told. Meanwhile an observer counts every vote itself.
+
+## Choices
+
+**Few kinds of fault in most seeds.** With all seventeen at once a subnet is hardly ever up. Each seed keeps 15%, 30%,
+50% or all of them. This was reasoned about, not measured.
+
+**Heal a bare quorum.** Most of the stalls below show only when one particular node is needed.
+
+**A hash stands in for signatures** in 31 seeds of 32. A certified header is new in every seed, so the memo cannot spare
+its pairing. The stand-in still rejects a bad share. The first 30 seeds take 0.32 s of CPU each (32-core Xeon VM, shared
+with builds), and the profile is flat: replicas' polls 20%, execution 18%, real curves about 10%. Guessing
+that page faults were worth chasing was wrong: keeping freed memory saved 6%.
+
+## Bugs
+
+Seeds are of the mix of that day. Each bug but 6, 7 and 12 has a story, in `crates/sim/tests` or its own crate's tests.
+
+| | Found by | What happened | Fix |
+|---|---|---|---|
+| 1 | seed 128 | A replica that miscomputed learned of it only from a certificate. In a bare quorum there can be none without it, so the subnet stopped for good | f + 1 shares on another header prove it too |
+| 2 | seed 19 | It then fetched a snapshot older than its own checkpoint, and nobody would give it the blocks between | The ledger fills gaps backwards by hash, from the log or from peers |
+| 3 | reading 1 | With no certified state anywhere there was no snapshot to fetch | Start over from the empty state |
+| 4 | reading 2 | A power cut between a snapshot and its checkpoint left a log that joined nothing. Power loss alone made a node forgetful, which the safety argument rules out | The log holds its own base |
+| 5 | seeds 6, 65 | After an outage a client's calls return in any order, the far ones fill the room for early calls, and the rest get in one for each pause of up to 2 s | A call that gets through sends the next eight |
+| 6 | seed 221 | An outage taught the client waits that, doubled for each copy, passed 30 s for one lost call | At most 5 s |
+| 7 | seed 51 | Offers of snapshots never expired, so a node asked unreachable peers for ever | Ask afresh, and put what failed last |
+| 8 | seed 1022 | A restart took a segment's size on disk, with an unsynced tail, into the next manifests. A later power cut then cost **both** checkpoints | Trust the manifest's size |
+| 9 | seed 2955 | A restart adopted a manifest that was readable but unsynced, and removed the one before. A power cut then went back two checkpoints | Sync it first |
+| 10 | seed 2759 | One peer handed back a bare vote, another the block. The block was no news, so its maker made a second | Having made it is news |
+| 11 | reading | A payload's check was remembered. Its sender could flood it out of the pool before its turn, and have a block finalized that **nobody holds** | Check again in the poll that backs it |
+| 12 | reading 7 | A replica that found itself wrong chose among offers from when it had last been behind | Drop them |
+| 13 | reading | A node that sent one false parcel was never heard again. Four nodes lying in turn closed every lane | Pardon after 10 s |
+| 14 | reading | Only a peer's first share of a draw counted, so two repaired liars in a bare quorum held it up for good | Count afresh at each resend |
+
+The fix for 4 brought a bug of its own, which is how 9 showed: with the base above the checkpoint, blocks that were in the
+log were not replayed. Two first stories passed without their fixes (13 and 14), and were rewritten until they failed.
+No seed has found a fork.
+
+## Where the trial was wrong
+
+- **A repaired liar is still faulty in the round that it lied in** (seeds 239, 454). It had voted to finalize a block
+  that was never notarized; after a restart, rule R3 held it to that. It cannot tell this from an honest vote that it has
+  forgotten. With f others down that is f + 1 faults, so such a node is no longer counted in the healed quorum. Every
+  other former liar still is.
+- **Block time cannot follow a clock back** (seed 1414). A lone node's clock ran seconds ahead and was set right. The 2 s
+  rule is now judged once real time has passed what any clock showed.
+
+## Controls
+
+Of the first 60 seeds, these many fail with a rule broken on purpose. The tests also demand the right complaint.
+
+| Broken | Seeds that fail | Complaint |
+|---|---|---|
+| quorum of f + 1 | 59 | a block was executed that is not final |
+| no finalization rule | 55 | a vote to finalize after backing a rival |
+| no sync before voting | 25 | a second block from one maker |
+| slices run as often as they come | 31 | messages ran that were not sent |
+| five liars of 13 | 32 | a final block has a notarized rival |
+
+## Not covered
+
+Links have no bandwidth and workers no cost per byte, so overload is left to the drills. There is one tenant. A forging
+liar does not vote for its forgeries, so a threshold of f attestations in place of f + 1 gets past its story; only the
+pool's own test guards that. No liar floods the pool, so 11 is tested on one voter alone.
