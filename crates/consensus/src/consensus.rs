@@ -259,11 +259,12 @@ impl Consensus {
         let is_news = self.rounds.get(&block.height).is_none_or(|round| {
             round.candidate(vote.ballot.block).is_none() && !round.is_disqualified(block.maker)
         });
-        if !(self.is_open(block.height) && is_bounded && is_news) {
+        if !(self.is_open(block.height) && is_bounded && is_news && self.relay.is_heeded(from, self.now)) {
             return;
         }
         if !self.committee.is_signed_by(block.maker, &vote) {
             self.liars.insert(from);
+            self.relay.forged(from, self.now);
         } else if block.maker == self.committee.me {
             self.remember_proposal(proposal);
         } else {

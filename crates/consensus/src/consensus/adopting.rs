@@ -46,7 +46,7 @@ impl Consensus {
             self.adopt_and_log(chain);
         } else {
             self.liars.insert(from);
-            self.relay.forged_chain(from, self.now);
+            self.relay.forged(from, self.now);
         }
     }
 

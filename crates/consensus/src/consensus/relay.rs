@@ -14,7 +14,7 @@ use crate::{Ask, Ballot, Chain, Message, Position, Report, Step};
 /// A peer is answered at most this often, and must also wait a microsecond for each byte of chain it was sent.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A forged chain costs far more to refute than to send, so its sender's next ones are ignored for this long.
+/// A forgery costs far more to refute than to send, so its sender's next chains and blocks are ignored for this long.
 const FORGER_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Relay {
@@ -67,7 +67,7 @@ impl Relay {
         }
     }
 
-    pub(super) fn forged_chain(&mut self, from: NodeIndex, now: Time) {
+    pub(super) fn forged(&mut self, from: NodeIndex, now: Time) {
         self.peer(from).heeded_from = now + FORGER_INTERVAL;
     }
 

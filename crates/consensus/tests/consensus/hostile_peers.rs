@@ -1,5 +1,8 @@
 //! Single messages that no honest node would send.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tess_consensus::{Ask, Ballot, Chain, Message, Position, Proposal, Quorum, Step};
 use tess_protocol::{Block, Height, NodeIndex, NodeSet};
 
@@ -90,4 +93,33 @@ fn a_flood_of_questions_gets_a_trickle_of_answers() {
     }
 
     assert!(net.traffic.bytes < 1_100_000, "{:?}", net.traffic);
+}
+
+#[test]
+fn of_such_a_flood_only_a_few_votes_in_a_few_rounds_are_held() {
+    let mut net = Net::subnet_of(4);
+    net.power_off([3]);
+    let round = invented(&net).height;
+    for (ahead, gas) in (0..20).flat_map(|ahead| (0..50).map(move |gas| (ahead, gas))) {
+        let mut block = Block { height: round.plus(ahead), maker: NodeIndex(3), ..invented(&net) };
+        block.payload.gas = gas;
+        let proposal = Proposal::sign(block, &net.identities[3]);
+        net.inject(3, 0, Message::Vote(proposal.vote()));
+        net.inject(3, 0, Message::Proposal(proposal));
+    }
+    // A node that says it has just started is told all that is held of its own.
+    let held = Rc::new(Cell::new(None));
+    let told = held.clone();
+    net.censor(move |from, to, message| {
+        if let (0, 3, Message::Report(report)) = (from, to, message) {
+            told.set(Some((report.your_proposals.len(), report.your_votes.len())));
+        }
+        false
+    });
+    let ask = Ask { position: Position::default(), wants_chain: false, started: Some(net.now) };
+    net.inject(3, 0, Message::Ask(ask));
+    net.run(ms(25));
+
+    let rounds = 1 + 4;
+    assert_eq!(held.get(), Some((2 * rounds, 2 * 4 * rounds)));
 }

@@ -136,3 +136,17 @@ fn clocks_that_disagree_by_seconds_only_slow_a_subnet_down() {
 
     assert!(heights_in(&mut net, secs(30)) > 10);
 }
+
+#[test]
+fn a_call_at_any_moment_of_an_idle_round_waits_for_the_busy_pace_at_most() {
+    for moment in 0..30 {
+        let mut net = Net::subnet_of(4);
+        net.expect_progress(secs(2));
+        net.run(ms(50) * moment);
+        let called = net.now;
+        net.call();
+        net.run(secs(1));
+
+        assert!(net.audit.wait(100, called, net.now) < ms(120 + 70), "{moment}");
+    }
+}
