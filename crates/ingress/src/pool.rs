@@ -14,6 +14,10 @@ const SENDER_BATCHES_MAX: usize = 256;
 const LOOSE_LIFETIME: Duration = Duration::from_secs(20);
 /// Nodes seal their batches at about the same moment. Checking them together is cheaper, as is attesting to them.
 const GATHERING: Duration = Duration::from_millis(3);
+/// How much of one sender's is checked in one go, so that its flood cannot keep the others' batches waiting.
+const VERIFY_TURN_BYTES: usize = 256 << 10;
+/// Checking a certificate costs about as much as checking this many bytes of calls.
+const CERTIFICATE_BYTES: usize = 16 << 10;
 /// A block often overtakes a batch that is already on its way.
 const FETCH_PATIENCE: Duration = Duration::from_millis(30);
 const FETCH_RETRY: Duration = Duration::from_millis(120);
@@ -176,10 +180,23 @@ impl Pool {
         if now < self.verify_at {
             return Vec::new();
         }
-        self.verify_at = Time::NEVER;
-        let held = self.unverified.drain(..).filter_map(|id| self.held.get(&id));
-        let pending = held.filter(|held| held.standing == Standing::Verifying);
-        pending.map(|held| (held.sender, held.batch.clone())).collect()
+        let (mut taken, mut spent) = (Vec::new(), BTreeMap::new());
+        self.unverified.retain(|id| {
+            let Some(Held { batch, sender, standing: Standing::Verifying, .. }) = self.held.get(id) else {
+                return false;
+            };
+            let spent = spent.entry(*sender).or_insert(0);
+            let waits = *spent >= VERIFY_TURN_BYTES;
+            if !waits {
+                *spent += batch.size() + CERTIFICATE_BYTES * (batch.parcels().len() + batch.draws().len());
+                taken.push((*sender, batch.clone()));
+            }
+            waits
+        });
+        if self.unverified.is_empty() {
+            self.verify_at = Time::NEVER;
+        }
+        taken
     }
 
     /// When [`Pool::take_unverified`] may next have something.

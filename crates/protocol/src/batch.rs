@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tess_crypto::{Hash, threshold};
 
-use crate::limits::BATCH_BYTES_MAX;
+use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{BatchId, Height, Malformed, NetworkId, Proof, SignedCall, SubnetId, decode, encode};
 
 /// Slices of another subnet's stream to this one, and that subnet's acknowledgement, under its certificate.
@@ -58,7 +58,10 @@ impl Batch {
             let len = take_len(&mut rest)?;
             calls.push(SignedCall::parse(take(&mut rest, len)?)?);
         }
-        let (_salt, parcels, draws): (u64, _, _) = decode(&rest)?;
+        let (_salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
+        if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
+            return Err(Malformed("the batch has too many parcels or draws".into()));
+        }
         Ok(Self { id: BatchId(Hash::of(&bytes)), bytes, calls, parcels, draws })
     }
 

@@ -19,20 +19,26 @@ const STALL: Duration = Duration::from_secs(1);
 const REPLAY_MAX: Duration = Duration::from_secs(20);
 const OFFERS_MAX: usize = 4;
 const FAILURES_REMEMBERED: usize = 16;
-/// Pieces that wait for the state worker. A download asks for far fewer, so only a flood meets this.
-const PIECES_MAX: usize = 256;
+/// One peer's pieces that wait for the state worker. A download asks it for two at a time.
+const PIECES_MAX: usize = 8;
+/// How long peers that may all be liars have to serve a snapshot, before others get a turn.
+const TURN: Duration = Duration::from_secs(10);
 
 pub(crate) struct CatchUp {
     subnet: SubnetId,
+    faults: usize,
     /// What each peer last said it can serve. Checked only when chosen.
     offers: BTreeMap<NodeIndex, Vec<Certificate>>,
     /// The latest snapshots that could not be fetched. They are tried again only if there is no other.
     failed: VecDeque<Height>,
+    /// The last f peers that had a turn and did not finish, so that liars cannot take every turn.
+    doubted: VecDeque<NodeIndex>,
+    turn_ends: Time,
     ask_at: Time,
     mode: Mode,
     /// Counts the states adopted, so that the worker can tell a reminder that crossed with its result.
     attempt: u64,
-    pieces: usize,
+    pieces: BTreeMap<NodeIndex, usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,15 +50,18 @@ enum Mode {
 }
 
 impl CatchUp {
-    pub(crate) fn new(now: Time, subnet: SubnetId) -> Self {
+    pub(crate) fn new(now: Time, subnet: SubnetId, faults: usize) -> Self {
         Self {
             subnet,
+            faults,
             offers: BTreeMap::new(),
             failed: VecDeque::new(),
+            doubted: VecDeque::new(),
+            turn_ends: now,
             ask_at: now,
             mode: Mode::Following,
             attempt: 0,
-            pieces: 0,
+            pieces: BTreeMap::new(),
         }
     }
 
@@ -65,6 +74,7 @@ impl CatchUp {
         if let Mode::Fetching(target) = self.mode {
             self.failed.truncate(FAILURES_REMEMBERED - 1);
             self.failed.push_front(target.header.height);
+            self.doubt_holders(&target);
             self.need_snapshot();
         }
     }
@@ -99,14 +109,15 @@ impl CatchUp {
         piece: SnapshotResponse,
         out: &mut Outbox,
     ) {
-        if self.is_syncing() && self.pieces < PIECES_MAX {
-            self.pieces += 1;
+        let waiting = self.pieces.entry(from).or_default();
+        if self.mode != Mode::Following && *waiting < PIECES_MAX {
+            *waiting += 1;
             out.state(StateTask::ReceivePiece { now, from, piece });
         }
     }
 
-    pub(crate) fn piece_taken(&mut self) {
-        self.pieces -= 1;
+    pub(crate) fn piece_taken(&mut self, from: NodeIndex) {
+        self.pieces.entry(from).and_modify(|waiting| *waiting -= 1);
     }
 
     /// To be called only while the replica is not current.
@@ -122,7 +133,7 @@ impl CatchUp {
 
         let stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= STALL);
         let target = match self.mode {
-            Mode::Fetching(target) => Some(target),
+            Mode::Fetching(target) => Some(self.reconsider(now, target, certifier)),
             Mode::Needy => self.choose(certifier, |offer| offer.header.height > Height::GENESIS),
             Mode::Following => self.choose(certifier, |offer| {
                 let far = offer.header.time.since(ledger.executed_time()) > REPLAY_MAX;
@@ -131,30 +142,67 @@ impl CatchUp {
         };
         if let Some(certificate) = target {
             if self.mode != Mode::Fetching(certificate) {
+                self.turn_ends = now + TURN;
                 tracing::info!(from = %ledger.executed_height(), to = %certificate.header.height, "fetching a snapshot");
             }
             self.mode = Mode::Fetching(certificate);
             let (attempt, peers) = (self.attempt, self.holders(&certificate));
             out.state(StateTask::Download { now, attempt, certificate, peers });
-        } else if self.mode == Mode::Needy && self.peers_without_offers() > certifier.faults() {
+        } else if self.mode == Mode::Needy && self.peers_without_offers() > self.faults {
             // An honest peer has no certified state, so it has forgotten no block either.
             out.state(StateTask::StartOver { attempt: self.attempt });
         }
     }
 
-    /// The newest genuine offer that several peers make, or failing that, any one does. A lone offer comes
-    /// second because a liar could keep making the newest one and never serve it.
+    /// Liars can serve true pieces just fast enough not to be dropped, so a snapshot that only they may hold is
+    /// given up for one that an honest peer does, or else when their turn is over. What was fetched is kept.
+    fn reconsider(&mut self, now: Time, target: Certificate, certifier: &Certifier) -> Certificate {
+        if self.has_honest_holder(&target) {
+            return target;
+        }
+        let is_over = now >= self.turn_ends;
+        if is_over {
+            self.doubt_holders(&target);
+            self.turn_ends = now + TURN;
+        }
+        let may_leave = is_over || self.support(&target) == 0;
+        let best = self.choose(certifier, |offer| offer.header.height > Height::GENESIS);
+        best.filter(|best| self.has_honest_holder(best) || may_leave && self.support(best) > 0)
+            .unwrap_or(target)
+    }
+
+    fn doubt_holders(&mut self, certificate: &Certificate) {
+        if !self.has_honest_holder(certificate) {
+            let holders = self.holders(certificate);
+            self.doubted.retain(|peer| !holders.contains(*peer));
+            holders.iter().for_each(|peer| self.doubted.push_front(peer));
+            self.doubted.truncate(self.faults);
+        }
+    }
+
+    fn has_honest_holder(&self, certificate: &Certificate) -> bool {
+        self.holders(certificate).len() > self.faults
+    }
+
+    /// How many peers stand behind an offer. f + 1 are as good as all.
+    fn support(&self, offer: &Certificate) -> usize {
+        if self.has_honest_holder(offer) {
+            return self.faults + 1;
+        }
+        self.holders(offer).iter().filter(|peer| !self.doubted.contains(peer)).count()
+    }
+
+    /// The newest of the genuine offers with most support.
     fn choose(
         &mut self,
         certifier: &Certifier,
         is_useful: impl Fn(&Certificate) -> bool,
     ) -> Option<Certificate> {
         loop {
-            let several = self.offers.len().div_ceil(3) + 1;
             let offers = self.offers.values().flatten().filter(|offer| is_useful(offer));
             let best = *offers.max_by_key(|offer| {
-                let height = offer.header.height;
-                (!self.failed.contains(&height), self.holders(offer).len().min(several), height)
+                let (support, height) = (self.support(offer), offer.header.height);
+                (support > 0, !self.failed.contains(&height), support, height)
             })?;
             if certifier.verifies(&best) {
                 return Some(best);

@@ -15,6 +15,8 @@ pub(crate) const UNCERTIFIED_MAX: usize = 48;
 const AHEAD_MAX: u64 = 256;
 /// With more than this waiting the replica is catching up, and combines only the newest.
 const COMBINED_AT_ONCE_MAX: usize = 4;
+/// A certificate normally follows execution within a height or two.
+const UNCERTIFIED_TOLERATED: u64 = 4;
 const CERTIFICATES_KEPT: usize = 1024;
 const RESEND: Duration = Duration::from_millis(400);
 
@@ -102,6 +104,12 @@ impl Certifier {
         let mut reached = self.reached.clone();
         reached.sort_unstable();
         reached[reached.len() - self.quorum].max(self.height())
+    }
+
+    /// Rule H4. Liars can say that they keep up and so hide slow honest nodes, but cannot say it with a certificate.
+    pub(crate) fn lag_behind(&self, finalized: Height) -> u64 {
+        let uncertified = self.executed.above(self.height().plus(UNCERTIFIED_TOLERATED));
+        finalized.above(self.frontier()).max(uncertified)
     }
 
     pub(crate) fn verifies(&self, certificate: &Certificate) -> bool {

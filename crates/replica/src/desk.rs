@@ -20,6 +20,8 @@ const WAITERS_MAX: usize = 400_000;
 const CALL_WAITERS_MAX: usize = 8;
 /// A client that still waits by then has sent its call again.
 const WAITER_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a call may be taken to be on its way because some batch showed it.
+const HEARSAY_MAX: Duration = Duration::from_millis(1500);
 const SWEEP: Duration = Duration::from_secs(5);
 /// Keeps a response within a frame, even if every chunk holds the largest reply.
 const PROOF_CHUNKS_MAX: usize = 128;
@@ -45,6 +47,7 @@ struct Waiters {
     call: CallId,
     connections: Vec<ConnectionId>,
     since: Time,
+    hearsay_until: Time,
 }
 
 struct EarlyRead {
@@ -57,6 +60,9 @@ struct EarlyRead {
 #[derive(Default)]
 struct Proving {
     by_connection: BTreeMap<ConnectionId, usize>,
+    /// Old chunks that each connection has asked for since it was last answered. They share a proof, but each counts
+    /// as one, since a call of a hundred bytes can be sent again to ask for a chunk of many thousands.
+    repeats: BTreeMap<ConnectionId, usize>,
     total: usize,
 }
 
@@ -70,6 +76,15 @@ impl Proving {
     fn start(&mut self, connection: ConnectionId) {
         *self.by_connection.entry(connection).or_default() += 1;
         self.total += 1;
+    }
+
+    fn repeat(&mut self, connection: ConnectionId) {
+        self.start(connection);
+        *self.repeats.entry(connection).or_default() += 1;
+    }
+
+    fn end_repeats(&mut self, connection: ConnectionId) {
+        (0..self.repeats.remove(&connection).unwrap_or(0)).for_each(|_| self.end(connection));
     }
 
     fn end(&mut self, connection: ConnectionId) {
@@ -97,6 +112,9 @@ impl Desk {
     pub(crate) fn restart_from(&mut self, restored: &Restored) {
         self.index.clear();
         self.owed.clear();
+        while let Some((&connection, _)) = self.proving.repeats.first_key_value() {
+            self.proving.end_repeats(connection);
+        }
         for &(call, height, chunk, last) in &restored.outcomes {
             self.record(call, Place { height, chunk, last });
         }
@@ -107,6 +125,12 @@ impl Desk {
         self.index.find(call).is_some()
     }
 
+    /// Whether it is time to batch the call here. A liar can go on showing it in batches that no block will name.
+    pub(crate) fn loses_patience(&mut self, now: Time, call: CallId) -> bool {
+        let overdue = self.waiters.get_mut(&fingerprint(call)).filter(|waiters| waiters.hearsay_until <= now);
+        overdue.map(|waiters| waiters.hearsay_until = now + HEARSAY_MAX).is_some()
+    }
+
     /// Sees to it that the connection hears what has become of the call, and what will.
     pub(crate) fn watch(&mut self, now: Time, connection: ConnectionId, call: CallId, out: &mut Outbox) {
         let place = self.index.find(call);
@@ -114,12 +138,15 @@ impl Desk {
             return out.reject(connection, call, Rejection::Overloaded);
         }
         if let Some(place) = place {
-            owe(&mut self.owed, connection, place);
+            if owe(&mut self.owed, connection, place) {
+                self.proving.repeat(connection);
+            }
             if place.last {
                 return;
             }
         }
-        let fresh = || Waiters { call, connections: Vec::new(), since: now };
+        let fresh =
+            || Waiters { call, connections: Vec::new(), since: now, hearsay_until: now + HEARSAY_MAX };
         let waiters = self.waiters.entry(fingerprint(call)).or_insert_with(fresh);
         waiters.connections.retain(|waiting| *waiting != connection);
         if waiters.connections.len() == CALL_WAITERS_MAX {
@@ -203,6 +230,7 @@ impl Desk {
     pub(crate) fn proven(&mut self, responses: Vec<(ConnectionId, Option<Response>)>, out: &mut Outbox) {
         for (connection, response) in responses {
             self.proving.end(connection);
+            self.proving.end_repeats(connection);
             response.into_iter().for_each(|response| out.respond(connection, response));
         }
     }
@@ -249,10 +277,11 @@ impl Desk {
     }
 }
 
+/// Returns whether the chunk was not owed already.
 fn owe(
     owed: &mut BTreeMap<Height, BTreeMap<ConnectionId, BTreeSet<u32>>>,
     connection: ConnectionId,
     place: Place,
-) {
-    owed.entry(place.height).or_default().entry(connection).or_default().insert(place.chunk);
+) -> bool {
+    owed.entry(place.height).or_default().entry(connection).or_default().insert(place.chunk)
 }

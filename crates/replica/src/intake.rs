@@ -125,8 +125,8 @@ impl Intake {
         self.attestations.extend((!batch.calls().is_empty()).then(|| batch.id()));
     }
 
-    /// Sends a peer about a block's worth of the batches it asks for.
-    pub(crate) fn serve(&self, peer: NodeIndex, wanted: &[BatchId], out: &mut Outbox) {
+    /// Sends a peer about a block's worth of the batches it asks for, and returns their size.
+    pub(crate) fn serve(&self, peer: NodeIndex, wanted: &[BatchId], out: &mut Outbox) -> usize {
         let mut bytes = 0;
         for batch in wanted.iter().take(BLOCK_BATCHES_MAX).filter_map(|id| self.pool.get_valid(*id)) {
             out.tell(peer, PeerMessage::Batch(batch.clone()));
@@ -135,6 +135,7 @@ impl Intake {
                 break;
             }
         }
+        bytes
     }
 
     pub(crate) fn poll(&mut self, now: Time, proposal_due: Option<Time>, out: &mut Outbox) {

@@ -132,7 +132,7 @@ pub(crate) enum Report {
     CheckpointEnded(Option<Height>),
     PieceServed(NodeIndex, SnapshotResponse),
     PiecesWanted(Vec<(NodeIndex, SnapshotRequest)>),
-    PieceTaken,
+    PieceTaken(NodeIndex),
     /// No peer is left that serves the state being fetched.
     Stranded,
     Downloaded(Box<Restored>),

@@ -18,6 +18,7 @@ mod mailroom;
 mod message;
 mod outbox;
 mod outcome_index;
+mod rations;
 mod replica;
 mod retention;
 mod shell;

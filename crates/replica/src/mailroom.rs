@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_protocol::limits::BATCH_PARCELS_MAX;
 use tess_protocol::{BatchId, Network, NodeId, NodeIndex, NodeSet, Parcel, SubnetId, Time};
 use tess_routing::{ParcelSpan, StreamHead};
 
@@ -90,8 +91,7 @@ impl Mailroom {
 
         let lane = source.lanes.entry(from.index).or_default();
         lane.end = lane.end.max(span.slices.end);
-        let bytes: usize = lane.parcels.iter().map(|(_, parcel)| parcel.0.witness.len()).sum();
-        if bytes >= LANE_BYTES_MAX || lane.parcels.len() >= LANE_PARCELS_MAX {
+        while lane.is_full() {
             if !source.executed.is_advanced_by(&span) {
                 return repeats;
             }
@@ -186,7 +186,9 @@ impl Mailroom {
         let mut waiting: VecDeque<_> = self.progress_after(chain).into_iter().collect();
         waiting.rotate_left(turn % waiting.len().max(1));
         let (mut picked, mut bytes) = (Vec::new(), 0);
-        while let Some((subnet, mut progress)) = waiting.pop_front() {
+        while picked.len() < BATCH_PARCELS_MAX
+            && let Some((subnet, mut progress)) = waiting.pop_front()
+        {
             let lanes = self.sources[&subnet].lanes.iter();
             let held = lanes.flat_map(|(node, lane)| lane.parcels.iter().map(move |held| (*node, held)));
             let best =
@@ -212,6 +214,13 @@ impl Mailroom {
             progress.entry(span.source).and_modify(|progress| progress.advance(span));
         }
         progress
+    }
+}
+
+impl Lane {
+    fn is_full(&self) -> bool {
+        let bytes: usize = self.parcels.iter().map(|(_, parcel)| parcel.0.witness.len()).sum();
+        bytes >= LANE_BYTES_MAX || self.parcels.len() >= LANE_PARCELS_MAX
     }
 }
 

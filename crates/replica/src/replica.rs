@@ -18,6 +18,7 @@ use crate::job::{Entry, LogTask, Report, Restored, StateTask, Task};
 use crate::ledger::{Ledger, keep_batches};
 use crate::mailroom::Mailroom;
 use crate::outbox::Outbox;
+use crate::rations::Rations;
 use crate::retention::Retention;
 use crate::status::Tallies;
 use crate::supply::Supply;
@@ -51,6 +52,7 @@ pub struct Replica {
     /// Whether the newest certificate is for a block that this replica executed since it started.
     certified_live: bool,
     pieces_asked: BTreeMap<NodeIndex, usize>,
+    rations: Rations,
     /// As of the last poll.
     phase: Phase,
     tallies: Tallies,
@@ -166,10 +168,11 @@ impl Replica {
             mailroom: Mailroom::new(network.clone(), me),
             draws: Draws::new(&identity),
             retention: Retention::new(now, me.index, subnet.members.len(), restored.summary.block.height),
-            catch_up: CatchUp::new(now, me.subnet),
+            catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
             state_wakes_at: Time::NEVER,
             certified_live: false,
             pieces_asked: BTreeMap::new(),
+            rations: Rations::default(),
             phase: Phase::Behind,
             tallies: Tallies::default(),
             out: Outbox::new(me, subnet.everyone()),
@@ -240,7 +243,8 @@ impl Replica {
     }
 
     fn on_call(&mut self, now: Time, connection: ConnectionId, call: SignedCall) -> Result<(), Rejection> {
-        if self.intake.recent.contains(call.id()) || self.desk.knows(call.id()) {
+        let is_coming = self.intake.recent.contains(call.id()) && !self.desk.loses_patience(now, call.id());
+        if is_coming || self.desk.knows(call.id()) {
             self.desk.watch(now, connection, call.id(), &mut self.out);
             Ok(())
         } else {
@@ -254,7 +258,9 @@ impl Replica {
             PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => self.intake.pool.receive(now, from, batch),
             PeerMessage::Attest(batches) => self.intake.pool.attested(from, &batches),
-            PeerMessage::FetchBatches(wanted) => self.intake.serve(from, &wanted, out),
+            PeerMessage::FetchBatches(wanted) => {
+                self.rations.serve(now, from, || self.intake.serve(from, &wanted, out))
+            }
             PeerMessage::HeaderShare(share) => self.certifier.receive_share(from, share),
             PeerMessage::FetchCertificate(height) => {
                 if let Some(certificate) = self.certifier.at(height) {
@@ -263,9 +269,12 @@ impl Replica {
             }
             PeerMessage::Certificate(certificate) => self.certifier.receive_certificate(from, certificate),
             PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
-            PeerMessage::FetchBlocks(height) => {
-                out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
-            }
+            PeerMessage::FetchBlocks(height) => self.rations.serve(now, from, || {
+                let blocks = self.ledger.blocks_below(height);
+                let bytes = borsh::object_length(&blocks).unwrap_or(0);
+                out.tell(from, PeerMessage::Blocks(blocks));
+                bytes
+            }),
             PeerMessage::Blocks(blocks) => self.ledger.fill_gap(&blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
             PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(from, offers),
@@ -350,7 +359,7 @@ impl Replica {
                     .into_iter()
                     .for_each(|(peer, request)| out.tell(peer, PeerMessage::FetchPiece(request)));
             }
-            Report::PieceTaken => self.catch_up.piece_taken(),
+            Report::PieceTaken(from) => self.catch_up.piece_taken(from),
             Report::Stranded => self.catch_up.stranded(),
             Report::Downloaded(restored) => {
                 tracing::info!(height = %restored.summary.block.height, "the snapshot is complete");
@@ -371,7 +380,8 @@ impl Replica {
 
     fn run_consensus(&mut self, now: Time) {
         let mut supply = Supply {
-            lag: self.consensus.finalized().above(self.certifier.frontier()),
+            lag: self.certifier.lag_behind(self.consensus.finalized()),
+            faults: self.certifier.faults(),
             state_has_work: now >= self.state_wakes_at,
             intake: &mut self.intake,
             mailroom: &mut self.mailroom,

@@ -15,6 +15,8 @@ use crate::outbox::Outbox;
 const LAG_TOLERATED: u64 = 2;
 /// With more than this, they are empty.
 const LAG_MAX: u64 = 6;
+/// With more than this, a maker that asks for work ignores rule H4.
+const LAG_REFUSED: u64 = 2 * LAG_MAX;
 
 pub(crate) struct Supply<'a> {
     pub(crate) intake: &'a mut Intake,
@@ -24,6 +26,7 @@ pub(crate) struct Supply<'a> {
     pub(crate) out: &'a mut Outbox,
     /// How far a quorum's execution is behind finalization.
     pub(crate) lag: u64,
+    pub(crate) faults: usize,
     /// Whether messages or timers wait in the state for a block to run in.
     pub(crate) state_has_work: bool,
 }
@@ -41,7 +44,7 @@ impl Payloads for Supply<'_> {
         self.intake.pool.has_unsettled()
     }
 
-    /// Rule H4. When execution lags, blocks shrink; votes are never held back.
+    /// Rule H4. When execution lags, blocks shrink.
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload {
         if self.lag > LAG_MAX {
             return Payload::default();
@@ -69,6 +72,8 @@ impl Payloads for Supply<'_> {
 
     fn check(&mut self, now: Time, payload: &Payload, holders: NodeSet) -> Validity {
         match self.intake.pool.check(now, &payload.batches, holders) {
+            // Rule H4. If an honest node has backed it, this node's idea of the lag may be what is wrong.
+            Holding::Verified if self.lag > LAG_REFUSED && holders.len() <= self.faults => Validity::Pending,
             Holding::Verified => Validity::Valid,
             Holding::Pending => Validity::Pending,
             Holding::Invalid => Validity::Invalid,

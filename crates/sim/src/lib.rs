@@ -7,6 +7,7 @@
 
 mod audit;
 mod faults;
+mod meddling;
 mod nemesis;
 mod node;
 mod observer;
@@ -17,6 +18,7 @@ mod trial;
 mod workload;
 mod world;
 
+pub use meddling::Sending;
 pub use search::{Finding, search};
 pub use setup::{Setup, Weather};
 pub use stage::Ticket;

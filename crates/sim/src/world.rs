@@ -14,6 +14,7 @@ use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, decode, encode};
 use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane, Rigging};
 
 use crate::Setup;
+use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
 use crate::observer::Observer;
 
@@ -31,6 +32,7 @@ pub struct Sim {
     pub(crate) operator: Client,
     pub(crate) dispatchers: Vec<Dispatcher>,
     pub(crate) observer: Observer,
+    pub(crate) meddler: Option<Meddler>,
     /// By time, then by order of scheduling.
     agenda: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
@@ -72,6 +74,7 @@ impl Sim {
             operator: Client::newcomer(operator),
             dispatchers: network.subnet_ids().filter_map(dispatcher).collect(),
             observer: Observer::new(&network),
+            meddler: None,
             digest: Hash::default(),
             agenda: BTreeMap::new(),
             scheduled: 0,
@@ -211,6 +214,9 @@ impl Sim {
         let Some(process) = &mut node.process else { return };
         match effect {
             Effect::Send { subnet, to, message } => {
+                let mut sending = Sending { from: number, to, message, held_for: Duration::ZERO };
+                self.meddler.iter_mut().for_each(|meddler| meddler(&mut sending));
+                let Sending { to, message, held_for, .. } = sending;
                 tracing::trace!("to {to:?} of {subnet}: {:.400}", format!("{message:?}"));
                 self.observer.sent(self.now, id, conduct, &message);
                 let bytes = Arc::new(encode(&message));
@@ -218,7 +224,7 @@ impl Sim {
                 for index in to.iter() {
                     let peer = self.number(NodeId { subnet, index });
                     for peer in [Some(peer), self.nodes[peer].twin].into_iter().flatten() {
-                        self.transmit(number, peer, &bytes);
+                        self.transmit(number, peer, &bytes, held_for);
                     }
                 }
             }
@@ -246,10 +252,10 @@ impl Sim {
         }
     }
 
-    fn transmit(&mut self, from: usize, to: usize, bytes: &Arc<Vec<u8>>) {
+    pub(crate) fn transmit(&mut self, from: usize, to: usize, bytes: &Arc<Vec<u8>>, held_for: Duration) {
         let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
         if !is_lost && self.nodes[from].reaches(&self.nodes[to]) {
-            let arrival = self.arrival(Some(from), Some(to));
+            let arrival = self.arrival(Some(from), Some(to)) + held_for;
             self.schedule_for(to, arrival, Happening::Peer(self.nodes[from].identity.node, bytes.clone()));
         }
     }

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use tess_crypto::PublicKey;
 use tess_ingress::{Holding, Pool};
-use tess_protocol::{Addresses, Batch, BatchId, Height, Network, NodeIndex, NodeSet};
+use tess_protocol::{
+    Addresses, Batch, BatchId, Certificate, Draw, Height, Network, NodeIndex, NodeSet, Parcel, Proof, decode,
+    encode,
+};
 
 use crate::{START, call};
 
@@ -122,4 +125,34 @@ fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late()
     assert!(pool.take_unverified(START + PATIENCE / 2).is_empty());
     let overdue = pool.take_unverified(START + PATIENCE);
     assert_eq!(overdue.iter().map(|(_, batch)| batch.id()).collect::<Vec<_>>(), [doubted.id()]);
+}
+
+#[test]
+fn a_flood_does_not_keep_another_senders_batch_from_being_checked() {
+    let mut pool = pool();
+    let calls = vec![call(1, 1, 0, 16_000); 17];
+    for (from, salt) in (0..20).map(|salt| (LIAR, salt)).chain([(PEER, 20)]) {
+        pool.receive(START, from, Arc::new(Batch::seal(salt, &calls, &[], &[])));
+    }
+
+    let mut turn =
+        || Vec::from_iter(pool.take_unverified(START + PATIENCE).into_iter().map(|(from, _)| from.0));
+
+    assert_eq!(BTreeSet::from_iter(turn()).len(), 2);
+    (1..20).for_each(|_| assert_eq!(turn(), [LIAR.0]));
+    assert_eq!(turn(), []);
+}
+
+#[test]
+fn a_batch_of_many_certificates_is_refused_before_any_is_checked() {
+    let signature = tess_crypto::threshold::Signature([0; 48]);
+    let header = decode(&[0; 82]).unwrap();
+    let parcel =
+        Parcel(Proof { certificate: Certificate { header, signature }, witness: Default::default() });
+    let is_read = |parcels, draws| {
+        let draws = vec![Draw { height: Height(1), signature }; draws];
+        decode::<Batch>(&encode(&Batch::seal(0, &[], &vec![parcel.clone(); parcels], &draws))).is_ok()
+    };
+
+    assert_eq!([is_read(128, 1), is_read(129, 1), is_read(128, 2)], [true, false, false]);
 }

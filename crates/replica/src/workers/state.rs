@@ -28,6 +28,8 @@ pub(crate) struct StateWorker {
     certificate: Option<Certificate>,
     pinned: Vec<Height>,
     download: Option<(Certificate, Download)>,
+    /// Everyone who has been named for the download's target. Naming one again does not wipe its slate.
+    sources: NodeSet,
     /// How many states it has taken up.
     adopted: u64,
     /// From a failed check until the replica has answered it with a reset.
@@ -66,6 +68,7 @@ impl StateWorker {
             certificate: None,
             pinned: Vec::new(),
             download: None,
+            sources: NodeSet::EMPTY,
             adopted: 0,
             damaged: false,
             reports: Vec::new(),
@@ -132,7 +135,7 @@ impl StateWorker {
                 self.advance_download(now)?;
             }
             StateTask::ReceivePiece { now, from, piece } => {
-                self.reports.push(Report::PieceTaken);
+                self.reports.push(Report::PieceTaken(from));
                 if let Some((_, download)) = &mut self.download {
                     download.receive(&mut self.state, from.0.into(), piece, millis(now));
                     self.advance_download(now)?;
@@ -233,9 +236,12 @@ impl StateWorker {
 
     fn aim_download(&mut self, certificate: Certificate, peers: NodeSet) {
         let Header { height, root, .. } = certificate.header;
+        let is_same = self.download.as_ref().is_some_and(|(target, _)| *target == certificate);
+        let named = if is_same { self.sources } else { NodeSet::EMPTY };
+        self.sources = named.union(peers);
         let peers: Vec<_> = peers.iter().map(|peer| peer.0.into()).collect();
         match &mut self.download {
-            Some((target, download)) if *target != certificate || download.is_stranded() => {
+            Some((target, download)) if !is_same || self.sources != named || download.is_stranded() => {
                 download.retarget(height.0, root, &peers);
                 *target = certificate;
             }

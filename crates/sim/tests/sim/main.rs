@@ -1,3 +1,4 @@
+mod attacks;
 mod controls;
 mod regressions;
 mod seeds;

@@ -1,0 +1,38 @@
+//! For stories of one particular attack, which no [`crate::Lie`] makes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_protocol::{Identity, NodeSet, encode};
+use tess_replica::PeerMessage;
+
+use crate::Sim;
+
+/// A message on its way out of a node.
+pub struct Sending {
+    pub from: usize,
+    pub to: NodeSet,
+    pub message: PeerMessage,
+    /// Later messages overtake it meanwhile.
+    pub held_for: Duration,
+}
+
+pub(crate) type Meddler = Box<dyn FnMut(&mut Sending)>;
+
+impl Sim {
+    /// Hands over the node's keys. Its votes are held to no promise from now on.
+    pub fn take_over(&mut self, number: usize) -> Identity {
+        self.nodes[number].is_two_faced = true;
+        self.nodes[number].identity.clone()
+    }
+
+    /// Shows `meddler` all that nodes send each other from now on, to change as it likes.
+    pub fn meddle(&mut self, meddler: impl FnMut(&mut Sending) + 'static) {
+        self.meddler = Some(Box::new(meddler));
+    }
+
+    /// Sends a message that the node itself would not.
+    pub fn inject(&mut self, from: usize, to: usize, message: &PeerMessage) {
+        self.transmit(from, to, &Arc::new(encode(message)), Duration::ZERO);
+    }
+}
