@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use tess_node::Conditions;
@@ -12,7 +12,6 @@ use tess_protocol::api::{Phase, Status};
 use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::fault::Ailments;
-use crate::folder::split;
 use crate::keeper::{Kept, Step};
 use crate::probe::Probe;
 use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Usage, limits, needs_rogue, usage};
@@ -52,13 +51,10 @@ impl Cluster {
     }
 
     fn launch(folder: Folder, options: Options) -> Result<Self> {
-        let mut here = Vec::new();
-        for node in folder.network().nodes() {
-            let (host, _) = split(&folder.addresses(node)?.peer)?;
-            if options.only_host.as_ref().is_none_or(|only| only == host) {
-                here.push(node);
-            }
-        }
+        let here = match &options.only_host {
+            Some(host) => folder.nodes_on(host),
+            None => folder.network().nodes().collect(),
+        };
         ensure!(!here.is_empty(), "the network has no nodes on `{}`", options.only_host.unwrap_or_default());
         limits::check(&folder, &here)?;
 
@@ -215,12 +211,6 @@ impl Cluster {
 
     pub fn usage(&self) -> Vec<Usage> {
         self.nodes.values().map(Kept::usage).collect()
-    }
-
-    /// Saves [`Cluster::usage`] as JSON, for a driver on another machine.
-    pub fn write_usage(&self, file: &Path) -> Result<()> {
-        let json = serde_json::to_string_pretty(&self.usage())?;
-        fs::write(file, json).with_context(|| format!("cannot write {}", file.display()))
     }
 
     pub fn disk_bytes(&self, node: NodeId) -> u64 {

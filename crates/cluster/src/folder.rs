@@ -57,7 +57,10 @@ impl Folder {
         ensure!(base_port + ports <= 1 << 16, "each host needs {ports} ports; lower the first, {base_port}");
 
         let addresses = |node: NodeId| {
-            let place = usize::from(node.subnet.0) * nodes + usize::from(node.index.0);
+            // Node i streams to node i of other subnets. Each subnet is turned, or these could all share a host.
+            let (subnet, index) = (usize::from(node.subnet.0), usize::from(node.index.0));
+            let turn = if hosts.len() > 1 { subnet } else { 0 };
+            let place = subnet * nodes + (index + turn) % nodes;
             let (host, port) =
                 (&hosts[place % hosts.len()], base_port + place / hosts.len() * PORTS_PER_NODE);
             Addresses { peer: format!("{host}:{port}"), api: format!("{host}:{}", port + 1) }
@@ -90,6 +93,27 @@ impl Folder {
         let path = path::absolute(path)?;
         let network = Arc::new(tess_node::read_network(&path.join(NETWORK_FILE))?);
         Ok(Self { path, network })
+    }
+
+    /// Makes a folder with what one host needs: the network, and the keys of its own nodes only.
+    pub fn copy_for(&self, host: &str, path: impl AsRef<Path>) -> Result<Self> {
+        let copy = Self { path: path::absolute(path)?, network: self.network.clone() };
+        let nodes = self.nodes_on(host);
+        ensure!(!nodes.is_empty(), "the network has no nodes on `{host}`");
+        for node in nodes {
+            let (from, home) = (self.home(node).join(IDENTITY_FILE), copy.home(node));
+            let keys =
+                fs::read_to_string(&from).with_context(|| format!("cannot read {}", from.display()))?;
+            fs::create_dir_all(&home).with_context(|| format!("cannot create {}", home.display()))?;
+            write_durably(&home.join(IDENTITY_FILE), SECRET, keys.trim_end())?;
+        }
+        write_durably(&copy.network_file(), PUBLIC, &serde_json::to_string_pretty(&*copy.network)?)?;
+        Ok(copy)
+    }
+
+    pub fn nodes_on(&self, host: &str) -> Vec<NodeId> {
+        let is_there = |addresses: &Addresses| split(&addresses.peer).is_ok_and(|(its, _)| its == host);
+        self.network.nodes().filter(|&node| self.addresses(node).is_ok_and(is_there)).collect()
     }
 
     pub fn path(&self) -> &Path {
@@ -142,8 +166,7 @@ impl Folder {
     pub(crate) fn configure(&self, node: NodeId, options: &Options) -> Result<()> {
         let addresses = self.addresses(node)?;
         let ((host, peer_port), (_, api_port)) = (split(&addresses.peer)?, split(&addresses.api)?);
-        // A machine's name for itself need not be the address at which others know it.
-        let host = if is_loopback(host) { host } else { "0.0.0.0" };
+        let host = listening_host(host);
         let listen = Listen {
             peer: Some(format!("{host}:{peer_port}")),
             api: Some(format!("{host}:{api_port}")),
@@ -167,6 +190,11 @@ impl Folder {
 pub(crate) fn split(address: &str) -> Result<(&str, u16)> {
     let split = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     split.with_context(|| format!("`{address}` is not of the form host:port"))
+}
+
+/// A machine's name for itself need not be the address at which others know it.
+pub fn listening_host(host: &str) -> &str {
+    if is_loopback(host) { host } else { "0.0.0.0" }
 }
 
 pub(crate) fn is_loopback(host: &str) -> bool {

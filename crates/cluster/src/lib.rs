@@ -17,7 +17,7 @@ mod usage;
 pub use binary::{Binary, prebuilt};
 pub use cluster::Cluster;
 pub use fault::{Fault, Scheduled, needs_rogue};
-pub use folder::Folder;
+pub use folder::{Folder, listening_host};
 pub use keeper::Exit;
 pub use options::Options;
 pub use tess_node::{Lie, Pace};

@@ -6,6 +6,10 @@ use std::time::Duration;
 use ed25519_dalek::{Signer, SigningKey, Verifier};
 use rustix::time::{ClockId, clock_gettime};
 
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 pub(crate) fn process_cpu() -> Duration {
     cpu(ClockId::ProcessCPUTime)
 }

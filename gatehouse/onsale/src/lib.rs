@@ -16,6 +16,7 @@
 //! # Ok(()) }
 //! ```
 
+pub mod apart;
 mod cost;
 mod open;
 mod progress;

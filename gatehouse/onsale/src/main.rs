@@ -1,18 +1,18 @@
-//! The program behind `cargo xtask onsale`, `check` and `demo`.
+//! The program behind `cargo xtask onsale`, `check` and `demo`, and each machine's part in a sale on several.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter};
+use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Parser, ValueEnum};
-use gatehouse_onsale::sale::{self, Part, Sale};
+use gatehouse_onsale::apart::{self, Machines, Plan};
 use gatehouse_onsale::trace::{self, Trace};
-use gatehouse_onsale::{OpenShop, Progress, Record, Schedule, Script, Shop, Stage, Standard, conclude};
+use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
 use tess_client::{Hedging, Policy};
-use tess_cluster::Folder;
+use tess_cluster::Pace;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,6 +24,34 @@ enum Task {
     Onsale(Box<Onsale>),
     /// Check a saved record again, and rewrite its reports
     Check { dir: PathBuf },
+    /// Describe an on-sale on separate machines, and deal its network's keys
+    Plan {
+        /// Gets the plan, which every machine needs.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        machines: Machines,
+        #[command(flatten)]
+        load: Load,
+    },
+    /// Run this machine's nodes of a plan until the sale is over; after a power cut, resume them
+    Host {
+        #[command(flatten)]
+        role: Role,
+        /// Holds the nodes' disks during the sale, and their logs after it.
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+    /// Play this machine's share of a plan's users; on the first driver, also check and report
+    Drive {
+        #[command(flatten)]
+        role: Role,
+        /// Gets the record; on the first driver, all of it, and the reports.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten, next_help_heading = "Tuning")]
+        tuning: Tuning,
+    },
     /// Watch a small on-sale, sized to this machine, in which nodes crash; then open the shop
     Demo {
         #[arg(long, value_name = "DIR", default_value = "out/demo")]
@@ -43,25 +71,29 @@ struct Onsale {
     /// Gets the record, the nodes' logs, report.json and report.html.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Only writes the trace to DIR/trace.jsonl.
+    #[arg(long)]
+    write_trace: bool,
+    #[command(flatten)]
+    load: Load,
+    #[command(flatten, next_help_heading = "Tuning")]
+    tuning: Tuning,
+}
+
+#[derive(clap::Args)]
+struct Load {
     /// Plays this trace instead of the standard one.
     #[arg(long, value_name = "FILE", conflicts_with = "Standard")]
     trace: Option<PathBuf>,
-    /// Only writes the trace to DIR/trace.jsonl.
-    #[arg(long, conflicts_with = "attach")]
-    write_trace: bool,
+    /// The time from one block to the next under load.
+    #[arg(long)]
+    pace_ms: Option<u64>,
     #[command(flatten, next_help_heading = "The standard trace")]
     standard: Standard,
-    #[command(flatten, next_help_heading = "Tuning")]
-    tuning: Tuning,
-    #[command(flatten, next_help_heading = "On a network that is already running")]
-    remote: Remote,
 }
 
 #[derive(Default, clap::Args)]
 struct Tuning {
-    /// The time from one block to the next under load.
-    #[arg(long, conflicts_with = "attach")]
-    pace_ms: Option<u64>,
     /// How clients get past a replica that does not answer.
     #[arg(long)]
     hedging: Option<Hedge>,
@@ -77,20 +109,16 @@ enum Hedge {
     Always,
 }
 
+/// One machine's place in a plan.
 #[derive(clap::Args)]
-struct Remote {
-    /// The network's folder. Its launchers apply the faults, and measure the nodes.
-    #[arg(long, value_name = "DIR", requires = "role")]
-    attach: Option<PathBuf>,
-    /// Only lays out the world, which must be done once before the sale.
-    #[arg(long, requires = "attach", group = "role")]
-    lay_out: bool,
-    /// When the first event is due, in seconds since the Unix epoch.
-    #[arg(long, value_name = "SECONDS", requires = "attach", group = "role")]
-    start: Option<u64>,
-    /// Plays only this share of the users. Gather all parts' files in one DIR/record, then run `check`.
-    #[arg(long, value_name = "I/N", requires = "start")]
-    part: Option<Part>,
+struct Role {
+    /// The folder that `plan` wrote.
+    plan: PathBuf,
+    /// This machine's name in the plan.
+    name: String,
+    /// When the sale opens, in seconds since the Unix epoch. The world must be laid out by then.
+    #[arg(long, value_name = "SECONDS")]
+    start: u32,
 }
 
 fn main() -> ExitCode {
@@ -98,6 +126,9 @@ fn main() -> ExitCode {
     let passed = match Task::parse() {
         Task::Onsale(onsale) => onsale.run(progress),
         Task::Check { dir } => check(&dir, progress),
+        Task::Plan { out, machines, load } => load.plan(machines, &out),
+        Task::Host { role, data } => role.host(&data),
+        Task::Drive { role, out, tuning } => role.drive(tuning.sale_options(progress), &out),
         Task::Demo { out } => demo(&out, progress),
         Task::Shop { out, shop } => shop.run(&out, progress).map(|()| ExitCode::SUCCESS),
     };
@@ -110,47 +141,44 @@ fn main() -> ExitCode {
 
 impl Onsale {
     fn run(&self, progress: Progress) -> Result<ExitCode> {
-        let trace = self.trace()?;
+        let trace = self.load.trace.as_deref().map_or_else(|| self.load.standard.trace(), Trace::read)?;
         if self.write_trace {
             std::fs::create_dir_all(&self.out)?;
             trace::write(trace, BufWriter::new(File::create(self.out.join("trace.jsonl"))?))?;
             return Ok(ExitCode::SUCCESS);
         }
-        let Some(network) = &self.remote.attach else {
-            return local(trace, &self.tuning, &self.out, progress);
-        };
-        let shop = Shop::new(&Folder::open(network)?, trace.world)?;
-        if self.remote.lay_out {
-            shop.lay_out(progress)?;
-            progress.clear();
-            return Ok(ExitCode::SUCCESS);
-        }
+        local(trace, self.load.pace(), &self.tuning, &self.out, progress)
+    }
+}
 
-        let part = self.remote.part.unwrap_or_default();
-        let start = self.remote.start.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
-        let options = sale::Options { part, start, ..self.tuning.sale_options(progress) };
-        let (script, record) = (Script::prepare(trace, &self.out)?, Record::within(&self.out));
-        let run = Sale { shop: &shop, script: &script, cluster: None, options: &options }
-            .play(&record, |_| Ok(()))?;
-        if part.leads() {
-            record.finish(&run)?;
-        }
-        if part.count == 1 {
-            return check(&self.out, progress);
-        }
-        progress.clear();
-        let Part { index, count } = part;
-        println!(
-            "part {index}/{count} is recorded, unchecked; it used {:.1} s of CPU",
-            run.measured.driver_cpu_s
-        );
-        Ok(ExitCode::SUCCESS)
+impl Load {
+    fn pace(&self) -> Pace {
+        Pace { busy_ms: self.pace_ms, ..Pace::default() }
     }
 
-    fn trace(&self) -> Result<Trace> {
-        let Some(path) = &self.trace else { return self.standard.trace() };
-        let file = File::open(path).with_context(|| format!("could not open {}", path.display()))?;
-        trace::Reader::open(BufReader::new(file))
+    fn plan(self, machines: Machines, out: &Path) -> Result<ExitCode> {
+        let pace = self.pace();
+        let plan = Plan::write(out, machines, self.standard, self.trace.as_deref(), pace)?;
+        let (fewest, most) = plan.nodes_a_host();
+        println!("Each host gets {fewest} to {most} nodes. Copy {} to every machine.", out.display());
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Role {
+    fn start(&self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_secs(self.start.into())
+    }
+
+    fn host(&self, data: &Path) -> Result<ExitCode> {
+        apart::host(&Plan::open(&self.plan)?, &self.name, self.start(), data).map(|()| ExitCode::SUCCESS)
+    }
+
+    fn drive(&self, options: sale::Options, out: &Path) -> Result<ExitCode> {
+        let progress = options.progress;
+        let part = apart::drive(&Plan::open(&self.plan)?, &self.name, self.start(), options, out)?;
+        progress.clear();
+        if part.leads() { check(out, progress) } else { Ok(ExitCode::SUCCESS) }
     }
 }
 
@@ -167,12 +195,11 @@ impl Tuning {
     }
 }
 
-fn local(trace: Trace, tuning: &Tuning, out: &Path, progress: Progress) -> Result<ExitCode> {
+fn local(trace: Trace, pace: Pace, tuning: &Tuning, out: &Path, progress: Progress) -> Result<ExitCode> {
     progress.show("preparing the trace");
     let script = Script::prepare(trace, out)?;
     progress.show("building the node");
-    let mut options = Stage::cluster_options(&script)?;
-    options.pace.busy_ms = tuning.pace_ms;
+    let options = tess_cluster::Options { pace, ..Stage::cluster_options(&script)? };
     Stage::set(&script, options, out, progress)?.play(&script, &tuning.sale_options(progress), |_| Ok(()))?;
     check(out, progress)
 }
@@ -182,7 +209,8 @@ fn check(dir: &Path, progress: Progress) -> Result<ExitCode> {
     let report = conclude(dir)?;
     progress.clear();
     println!("report: {}\n{report}", dir.join("report.html").display());
-    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let passed = report.violations.is_empty() && report.measured.crashes.is_empty();
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {
@@ -198,7 +226,7 @@ fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {
         world.users,
         world.faults_tolerated()
     );
-    let passed = local(standard.trace()?, &Tuning::default(), out, progress)?;
+    let passed = local(standard.trace()?, Pace::default(), &Tuning::default(), out, progress)?;
     OpenShop::default().run(out, progress)?;
     Ok(passed)
 }

@@ -6,16 +6,17 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use tess_cluster::{Binary, Cluster};
+use tess_cluster::{Binary, Cluster, Scheduled};
 
 use crate::progress::Progress;
 use crate::record::{Measured, Record, Run};
 use crate::sale::{Clock, Options, Sale};
 use crate::script::Script;
 use crate::shop::Shop;
+use crate::trace::World;
 
 /// It gets deleted, so its name is one that nothing of the user's will have.
-const NODES_FOLDER: &str = "onsale-nodes";
+pub(crate) const NODES_FOLDER: &str = "onsale-nodes";
 const READY_WITHIN: Duration = Duration::from_secs(240);
 const QUIET_WITHIN: Duration = Duration::from_secs(20);
 /// An idle node uses well under this share of a core; one that is writing a checkpoint, far more.
@@ -29,17 +30,22 @@ pub struct Stage {
     nodes: Nodes,
 }
 
-struct Nodes {
-    cluster: Arc<Cluster>,
-    out: PathBuf,
+/// Dropping it stops them, moves their logs to `out/logs` and deletes the rest.
+pub(crate) struct Nodes {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) out: PathBuf,
 }
 
 impl Stage {
     /// The nodes that the script needs, which a caller may want to adjust. Builds their program.
     pub fn cluster_options(script: &Script) -> Result<tess_cluster::Options> {
-        let needs_rogue = script.faults.iter().any(|scheduled| tess_cluster::needs_rogue(&scheduled.fault));
+        Self::options_for(script.world, &script.faults)
+    }
+
+    pub(crate) fn options_for(world: World, faults: &[Scheduled]) -> Result<tess_cluster::Options> {
+        let needs_rogue = faults.iter().any(|scheduled| tess_cluster::needs_rogue(&scheduled.fault));
         let binary = if needs_rogue { Binary::Rogue } else { Binary::Tess }.build()?;
-        let (world, mut options) = (script.world, tess_cluster::Options::new(binary));
+        let mut options = tess_cluster::Options::new(binary);
         (options.subnets, options.nodes, options.rtt) =
             (world.subnets, world.nodes, Duration::from_millis(world.rtt_ms));
         Ok(options)

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 pub use entry::*;
 use serde::{Deserialize, Serialize};
-use tess_cluster::Scheduled;
+use tess_cluster::{Scheduled, Usage};
 
 use crate::tape;
 use crate::trace::World;
@@ -52,6 +52,19 @@ pub struct Measured {
     pub crashes: Vec<String>,
 }
 
+impl Measured {
+    /// What some nodes used between two readings.
+    pub fn of_nodes(before: &[Usage], after: &[Usage]) -> Self {
+        let cpu_s = |usage: &[Usage]| usage.iter().map(|node| node.cpu.as_secs_f64()).sum::<f64>();
+        let peak_rss_bytes = after.iter().map(|node| node.peak_rss_bytes).max().unwrap_or(0);
+        Self {
+            replica_cpu_s: cpu_s(after) - cpu_s(before),
+            node_peak_rss_mib: peak_rss_bytes as f64 / f64::from(1 << 20),
+            ..Self::default()
+        }
+    }
+}
+
 /// The folder that holds one record.
 #[derive(Clone, Debug)]
 pub struct Record(PathBuf);
@@ -84,7 +97,7 @@ impl Record {
         Ok(files.try_for_each(fs::remove_file)?)
     }
 
-    fn tapes(&self) -> Result<Vec<PathBuf>> {
+    pub(crate) fn tapes(&self) -> Result<Vec<PathBuf>> {
         let mut paths = fs::read_dir(&self.0)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
         paths.retain(|path| path.extension().is_some_and(|ending| ending == "rec"));
         Ok(paths)

@@ -49,6 +49,7 @@ impl<'a> Director<'a> {
     pub(super) async fn direct(
         &self,
         sent: Vec<oneshot::Receiver<Result<()>>>,
+        others_are_done: impl Fn() -> bool,
     ) -> Result<(Vec<Applied>, Measured)> {
         let subnets = || self.gateway.network().subnet_ids();
         let leads = self.sale.options.part.leads();
@@ -63,7 +64,7 @@ impl<'a> Director<'a> {
         let course = async {
             let faults = if leads { &self.sale.script.faults[..] } else { &[] };
             let ((), measured) = tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
-            self.wind_up().await?;
+            self.wind_up(others_are_done).await?;
             Ok((self.watch.applied(), Measured { crashes: self.crashes(), ..measured }))
         };
         let mut earlier = (0, Counts::default());
@@ -83,37 +84,25 @@ impl<'a> Director<'a> {
 
     async fn measure(&self) -> Measured {
         let usage = || self.sale.cluster.as_ref().map(|cluster| cluster.usage()).unwrap_or_default();
-        let cpu_s =
-            |usage: &[tess_cluster::Usage]| usage.iter().map(|node| node.cpu.as_secs_f64()).sum::<f64>();
         self.clock.until(0).await;
         let (before, driver_before) = (usage(), cost::process_cpu());
         self.clock.until(self.sale.script.end_us).await;
         let (after, driver_after) = (usage(), cost::process_cpu());
-        let peak_rss_bytes = after.iter().map(|node| node.peak_rss_bytes).max().unwrap_or(0);
-        Measured {
-            cores: std::thread::available_parallelism().map_or(1, usize::from),
-            replica_cpu_s: cpu_s(&after) - cpu_s(&before),
-            driver_cpu_s: (driver_after - driver_before).as_secs_f64(),
-            node_peak_rss_mib: peak_rss_bytes as f64 / f64::from(1 << 20),
-            ..Measured::default()
-        }
+        let driver_cpu_s = (driver_after - driver_before).as_secs_f64();
+        Measured { cores: cost::cores(), driver_cpu_s, ..Measured::of_nodes(&before, &after) }
     }
 
     /// Brings every call that has started to its end, so that the record accounts for the final state. A stage
     /// that fails leaves a hole in the record, which is for the checker to find.
-    async fn wind_up(&self) -> Result<()> {
+    async fn wind_up(&self, others_are_done: impl Fn() -> bool) -> Result<()> {
         self.watch.repair().await?;
         self.wait_a_stage(|| self.counts().waiting == 0).await;
         self.wait_a_stage(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
 
-        let part = self.sale.options.part;
-        if !part.leads() {
+        if !self.sale.options.part.leads() {
             return Ok(());
         }
-        if part.count > 1 {
-            // The other parts cannot be asked whether they are done, but by then they are.
-            self.clock.until(self.sale.script.end_us + GRACE_US).await;
-        }
+        self.wait(u64::MAX, others_are_done).await;
         if let Err(error) = audit(self.sale, &self.gateway, self.notes).await {
             eprintln!("\nwarning: the final reads are incomplete: {error:#}");
         }

@@ -11,7 +11,7 @@ mod watch;
 
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 pub use clock::Clock;
@@ -68,13 +68,16 @@ impl Default for Options {
 
 impl Sale<'_> {
     /// Writes this part's entries, and returns the rest of the record for the caller to finish. `beside` gets a
-    /// thread and the sale's clock, for whatever else should happen meanwhile.
+    /// thread and the sale's clock, for whatever else should happen meanwhile. If there are other parts, the final
+    /// reads wait for it, so it should last until those are done.
     pub fn play(&self, record: &Record, beside: impl FnOnce(Clock) -> Result<()> + Send) -> Result<Run> {
         let (world, part) = (self.script.world, self.options.part);
         let yardstick = cost::yardstick();
         let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
         let clock =
             Clock::starting_at(start).context("the time to start passed before this driver was ready")?;
+        // Until shortly before, another part may still be laying out the world.
+        thread::sleep(clock.instant(0).saturating_duration_since(Instant::now()).saturating_sub(WARM_UP));
 
         let ledger = |name: String| record.writer(&name).map(|tape| Ledger::new(tape, clock, world));
         let shares = self.lanes();
@@ -95,8 +98,10 @@ impl Sale<'_> {
                 thread::Builder::new().name(format!("lane-{}", share.0)).spawn_scoped(scope, lane)?;
                 sent.push(told);
             }
-            let directed = crate::runtime()?
-                .block_on(async { Director::new(self, &notes, &ledgers, &unheard).direct(sent).await });
+            let directed = crate::runtime()?.block_on(async {
+                let others_are_done = || part.count == 1 || beside.is_finished();
+                Director::new(self, &notes, &ledgers, &unheard).direct(sent, others_are_done).await
+            });
             drop(playing);
             beside.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
             directed

@@ -1,6 +1,4 @@
-use std::str::FromStr;
-
-/// One of `count` even shares of the users. Written `index/count`.
+/// One of `count` even shares of the users.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     pub index: u32,
@@ -26,17 +24,5 @@ impl Part {
 impl Default for Part {
     fn default() -> Self {
         Self { index: 0, count: 1 }
-    }
-}
-
-impl FromStr for Part {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(index, count): (&str, &str)| {
-            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
-        };
-        let part = text.split_once('/').and_then(parse).filter(|part| part.index < part.count);
-        part.ok_or("three parts, for instance, are 0/3, 1/3 and 2/3")
     }
 }

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 use tess_cluster::{Fault, Lie, Scheduled};
 use tess_protocol::SubnetId;
 
@@ -12,7 +13,7 @@ use crate::trace::World;
 const SECOND_US: u64 = 1_000_000;
 const LIES: [Lie; 3] = [Lie::Equivocate, Lie::Mute, Lie::Corrupt];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Schedule {
     /// Kill, then start.
     Crash,

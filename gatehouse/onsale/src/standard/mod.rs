@@ -7,13 +7,14 @@ mod skew;
 use crowd::{Crowd, Venue};
 use fastrand::Rng;
 pub use faults::Schedule;
+use serde::{Deserialize, Serialize};
 
 use crate::trace::{Line, Sender, Trace, World};
 
 const CALLS_PER_S: f64 = 60_000.0;
 const READS_PER_S: f64 = 120_000.0;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
 pub struct Standard {
     /// Multiplies rates, users and cells. 1 is the launch.
     #[arg(long, default_value_t = 1.0, value_parser = positive)]

@@ -3,6 +3,11 @@
 mod json;
 mod world;
 
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
+
+use anyhow::Context;
 pub use gatehouse_house::Seat;
 pub use json::{Reader, write};
 use serde::{Deserialize, Serialize};
@@ -16,6 +21,11 @@ pub struct Trace {
 }
 
 impl Trace {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let file = File::open(path).with_context(|| format!("could not open {}", path.display()))?;
+        Reader::open(BufReader::new(file))
+    }
+
     /// Adds lines, which must be in order among themselves, each after those due no later.
     pub fn with(self, more: impl IntoIterator<Item = Line, IntoIter: Send + 'static>) -> Self {
         let (mut lines, mut more) = (self.lines.peekable(), more.into_iter().peekable());

@@ -1,0 +1,78 @@
+//! A machine that plays some of the users.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+
+use super::handover::{Handover, Sender};
+use super::{Plan, RECORDS_WITHIN, time_until};
+use crate::record::{Measured, Record, Run};
+use crate::sale::{Options, Part, Sale};
+use crate::{Script, Shop};
+
+/// Hosts offer their bills every second, so one that is silent for this long is gone.
+const HOSTS_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Returns the part that it played. The one that leads is left with the whole record in `out`, ready to check.
+pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: &Path) -> Result<Part> {
+    let (drivers, progress) = (&plan.terms.machines.drivers, options.progress);
+    let index = drivers.iter().position(|driver| driver == name);
+    let index = index.with_context(|| format!("the plan's drivers are {drivers:?}, not `{name}`"))?;
+    let part = Part { index: index as u32, count: drivers.len() as u32 };
+    let (record, handover) = (Record::within(out), Handover { plan, start });
+    let deadline = plan.end(start) + RECORDS_WITHIN;
+    record.clear()?;
+
+    progress.show("preparing the users and the trace");
+    let (shop, script) =
+        rayon::join(|| Shop::new(&plan.folder, plan.terms.world), || Script::prepare(plan.trace()?, out));
+    let (shop, script, began) = (shop?, script?, Instant::now());
+    if part.leads() {
+        shop.lay_out(progress)?;
+    }
+    let layout_s = began.elapsed().as_secs_f64();
+    progress.clear();
+    eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
+
+    let options = Options { part, start: Some(start), ..options };
+    let sale = Sale { shop: &shop, script: &script, cluster: None, options: &options };
+    if !part.leads() {
+        let bill = sale.play(&record, |_| Ok(()))?.measured;
+        handover.send((Sender::Driver, name), || bill.clone(), &record.tapes()?, deadline)?;
+        return Ok(part);
+    }
+
+    let mut parts = BTreeMap::new();
+    let run = sale.play(&record, |_| {
+        parts = handover.gather((Sender::Driver, &drivers[1..]), &record, deadline)?;
+        Ok(())
+    })?;
+    progress.show("gathering the hosts' bills");
+    let hosts = &plan.terms.machines.hosts;
+    let bills = handover.gather((Sender::Host, hosts), &record, SystemTime::now() + HOSTS_PATIENCE)?;
+    let missing: Vec<_> = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver)).collect();
+    ensure!(missing.is_empty(), "the record cannot be checked without the parts of {missing:?}");
+
+    let driver_cpu_s = parts.values().chain([&run.measured]).map(|bill| bill.driver_cpu_s).sum();
+    record.finish(&Run { measured: Measured { driver_cpu_s, layout_s, ..total(hosts, &bills) }, ..run })?;
+    Ok(part)
+}
+
+/// Processors differ, so each host's CPU time counts in its own yardsticks.
+fn total(hosts: &[String], bills: &BTreeMap<String, Measured>) -> Measured {
+    let (mut total, mut yardsticks) = (Measured::default(), 0.0);
+    for host in hosts {
+        let Some(bill) = bills.get(host) else {
+            total.crashes.push(format!("host {host} is gone, and its nodes are missing from the costs"));
+            continue;
+        };
+        total.cores += bill.cores;
+        total.replica_cpu_s += bill.replica_cpu_s;
+        total.node_peak_rss_mib = total.node_peak_rss_mib.max(bill.node_peak_rss_mib);
+        total.crashes.extend(bill.crashes.iter().cloned());
+        yardsticks += bill.replica_cpu_s / bill.yardstick_us;
+    }
+    Measured { yardstick_us: if yardsticks > 0.0 { total.replica_cpu_s / yardsticks } else { 0.0 }, ..total }
+}

@@ -1,0 +1,126 @@
+//! Results travel to the first driver: a line of JSON, the files that it lists, and one byte back as a receipt.
+//!
+//! The first driver takes each kind only while it is waiting for that kind, and a sender tries until it has its
+//! receipt. So a host keeps its nodes up for exactly as long as they are needed. Nothing is authenticated: the
+//! machines of a benchmark share all its keys.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{Plan, time_until};
+use crate::record::{Measured, Record};
+
+const NOTE_BYTES_MAX: u64 = 1 << 20;
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Sender {
+    Driver,
+    Host,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// Tells this sale from an earlier one whose machines are still trying.
+    start: SystemTime,
+    from: (Sender, String),
+    bill: Measured,
+    tape_bytes: Vec<u64>,
+}
+
+/// One machine's view of where results go.
+#[derive(Clone, Copy)]
+pub(super) struct Handover<'a> {
+    pub(super) plan: &'a Plan,
+    pub(super) start: SystemTime,
+}
+
+impl Handover<'_> {
+    /// `bill` is asked anew for each attempt.
+    pub(super) fn send(
+        self,
+        (sender, name): (Sender, &str),
+        mut bill: impl FnMut() -> Measured,
+        tapes: &[PathBuf],
+        deadline: SystemTime,
+    ) -> Result<()> {
+        let tape_bytes =
+            tapes.iter().map(|tape| Ok(fs::metadata(tape)?.len())).collect::<Result<Vec<_>>>()?;
+        let mut note = Note { start: self.start, from: (sender, name.into()), bill: bill(), tape_bytes };
+        while let Err(error) = self.attempt(&note, tapes) {
+            if time_until(deadline).is_zero() {
+                return Err(error.context("the first driver never took this machine's results"));
+            }
+            thread::sleep(RETRY_PAUSE);
+            note.bill = bill();
+        }
+        Ok(())
+    }
+
+    fn attempt(self, note: &Note, tapes: &[PathBuf]) -> Result<()> {
+        let mut socket = patient(TcpStream::connect(self.plan.first_driver())?)?;
+        socket.write_all((serde_json::to_string(note)? + "\n").as_bytes())?;
+        for tape in tapes {
+            io::copy(&mut File::open(tape)?, &mut socket)?;
+        }
+        Ok(socket.read_exact(&mut [0])?)
+    }
+
+    /// Returns the bills that have come by the deadline, by name. The tapes go into `record`.
+    pub(super) fn gather(
+        self,
+        (sender, names): (Sender, &[String]),
+        record: &Record,
+        deadline: SystemTime,
+    ) -> Result<BTreeMap<String, Measured>> {
+        let (host, port) = self.plan.first_driver();
+        let listener = TcpListener::bind((tess_cluster::listening_host(host), port))
+            .with_context(|| format!("cannot listen for results on port {port}"))?;
+        listener.set_nonblocking(true)?;
+        let bills = Mutex::new(BTreeMap::new());
+        let receive = |socket| -> Result<()> {
+            let (mut socket, mut line) = (BufReader::new(patient(socket)?), String::new());
+            (&mut socket).take(NOTE_BYTES_MAX).read_line(&mut line)?;
+            let Note { start, from: (kind, name), bill, tape_bytes } = serde_json::from_str(&line)?;
+            let place =
+                names.iter().position(|it| *it == name).filter(|_| (start, kind) == (self.start, sender));
+            let Some(place) = place else { return Ok(()) };
+            for (tape, bytes) in tape_bytes.into_iter().enumerate() {
+                let mut file = File::create(record.dir().join(format!("handed-{place}-{tape}.rec")))?;
+                ensure!(io::copy(&mut (&mut socket).take(bytes), &mut file)? == bytes, "{name} broke off");
+            }
+            bills.lock().insert(name, bill);
+            Ok(socket.get_mut().write_all(b"\n")?)
+        };
+        thread::scope(|scope| {
+            while bills.lock().len() < names.len() && !time_until(deadline).is_zero() {
+                match listener.accept() {
+                    Ok((socket, _)) => drop(scope.spawn(|| {
+                        receive(socket).map_err(|error| eprintln!("warning: a handover failed: {error:#}"))
+                    })),
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => thread::sleep(ACCEPT_PAUSE),
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        })?;
+        Ok(bills.into_inner())
+    }
+}
+
+fn patient(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_read_timeout(Some(SILENCE_MAX))?;
+    socket.set_write_timeout(Some(SILENCE_MAX))?;
+    Ok(socket)
+}

@@ -1,0 +1,95 @@
+//! A machine that runs nodes: it starts its own, strikes them by the wall clock, and keeps their bill.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use tess_cluster::{Cluster, Options};
+
+use super::handover::{Handover, Sender};
+use super::{BILLS_WITHIN, Plan, time_until};
+use crate::record::Measured;
+use crate::stage::{NODES_FOLDER, Nodes};
+use crate::{Stage, cost};
+
+/// The bill is saved this often, so a power cut loses no more of it.
+const BILLING_PERIOD: Duration = Duration::from_secs(1);
+
+/// Returns when the first driver needs the nodes no longer. Before `start` it begins with empty disks. After it, it
+/// resumes those in `data`, and leaves out the faults that are past.
+pub fn host(plan: &Plan, name: &str, start: SystemTime, data: &Path) -> Result<()> {
+    let (terms, folder) = (&plan.terms, data.join(NODES_FOLDER));
+    let bill_file = folder.join("bill.json");
+    if !time_until(start).is_zero() {
+        // Usually there is none, and what cannot be removed fails later with a better message.
+        let _ = fs::remove_dir_all(&folder);
+        plan.folder.copy_for(name, &folder)?;
+        let (cores, yardstick_us) = (cost::cores(), cost::yardstick().as_secs_f64() * 1e6);
+        save(&Measured { cores, yardstick_us, ..Measured::default() }, &bill_file)?;
+    }
+    let saved = fs::read(&bill_file).context("the sale has begun, and there are no nodes here to resume")?;
+    let earlier: Measured = serde_json::from_slice(&saved)?;
+
+    let options = Stage::options_for(terms.world, &terms.faults)?;
+    let options = Options { only_host: Some(name.into()), pace: terms.pace, ..options };
+    let nodes = Nodes { cluster: Arc::new(Cluster::open(&folder, options)?), out: data.to_owned() };
+    let cluster = &*nodes.cluster;
+    let past = start.elapsed().unwrap_or_default();
+    let faults = &terms.faults[terms.faults.partition_point(|it| Duration::from_micros(it.at_us) < past)..];
+
+    let mut bill = thread::scope(|scope| {
+        let striking = scope.spawn(|| cluster.follow(start, faults));
+        let bill = keep_bill(cluster, &earlier, start..plan.end(start), &bill_file);
+        striking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(bill)
+    })?;
+    let up_to_date = || {
+        bill.crashes = crashes(cluster, &earlier);
+        bill.clone()
+    };
+    Handover { plan, start }.send((Sender::Host, name), up_to_date, &[], plan.end(start) + BILLS_WITHIN)?;
+
+    let Measured { replica_cpu_s, node_peak_rss_mib, yardstick_us, crashes, .. } = bill;
+    println!(
+        "{name}: {replica_cpu_s:.1} s of CPU over the trace, at most {node_peak_rss_mib:.0} MiB a node, \
+         a yardstick of {yardstick_us:.1} us"
+    );
+    ensure!(crashes.is_empty(), "{}", crashes.join("\n"));
+    Ok(())
+}
+
+/// Adds to `earlier` what the nodes use during the sale.
+fn keep_bill(
+    cluster: &Cluster,
+    earlier: &Measured,
+    sale: std::ops::Range<SystemTime>,
+    file: &Path,
+) -> Result<Measured> {
+    thread::sleep(time_until(sale.start));
+    let (before, mut bill) = (cluster.usage(), earlier.clone());
+    while !time_until(sale.end).is_zero() {
+        thread::sleep(time_until(sale.end).min(BILLING_PERIOD));
+        let used = Measured::of_nodes(&before, &cluster.usage());
+        bill.replica_cpu_s = earlier.replica_cpu_s + used.replica_cpu_s;
+        bill.node_peak_rss_mib = earlier.node_peak_rss_mib.max(used.node_peak_rss_mib);
+        bill.crashes = crashes(cluster, earlier);
+        save(&bill, file)?;
+    }
+    Ok(bill)
+}
+
+fn crashes(cluster: &Cluster, earlier: &Measured) -> Vec<String> {
+    let exits = cluster.unexpected_exits();
+    earlier.crashes.iter().cloned().chain(exits.iter().map(ToString::to_string)).collect()
+}
+
+fn save(bill: &Measured, path: &Path) -> Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(&serde_json::to_vec(bill)?)?;
+    file.sync_all()?;
+    Ok(fs::rename(draft, path)?)
+}
