@@ -126,6 +126,8 @@ pub(crate) enum Report {
         parcels: Vec<Parcel>,
         end: u64,
     },
+    /// Whether execution must wait for the checkpoint, to stay within the memory budget. Sent when it changes.
+    Outrun(bool),
     CheckpointPart(Checkpoint),
     CheckpointWritten(io::Result<Written>),
     /// With the height that is now durable, unless it came to nothing.

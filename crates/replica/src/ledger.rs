@@ -26,6 +26,7 @@ pub(crate) struct Ledger {
     executing: VecDeque<Time>,
     /// When the last block came back.
     progress_at: Time,
+    is_held: bool,
 }
 
 impl Ledger {
@@ -37,6 +38,7 @@ impl Ledger {
             executed_time: Time::default(),
             executing: VecDeque::new(),
             progress_at: now,
+            is_held: false,
         };
         for record in records.iter().rev() {
             if let Record::Adopted(chain) = record {
@@ -62,7 +64,12 @@ impl Ledger {
 
     /// Since when execution has had nothing to do; `None` if it is busy.
     pub(crate) fn idle_since(&self) -> Option<Time> {
-        self.executing.is_empty().then_some(self.progress_at)
+        (self.executing.is_empty() && !self.is_held).then_some(self.progress_at)
+    }
+
+    /// Rule H6. While it is held, no more blocks go to execution.
+    pub(crate) fn hold(&mut self, now: Time, is_held: bool) {
+        (self.is_held, self.progress_at) = (is_held, now);
     }
 
     pub(crate) fn finalized(&mut self, block: Block) {
@@ -116,6 +123,7 @@ impl Ledger {
             if let Some(batches) = pool.gather(now, &block.payload.batches)
                 && *height == next(self.executing.len())
                 && self.executing.len() < EXECUTING_MAX
+                && !self.is_held
             {
                 keep_batches(block, pool, out);
                 self.executing.push_back(now);

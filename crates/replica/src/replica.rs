@@ -337,6 +337,7 @@ impl Replica {
             Report::Proven(responses) => self.desk.proven(responses, out),
             Report::Packed { to, parcels, end } => self.courier.packed(to, parcels, end, out),
 
+            Report::Outrun(outrun) => self.ledger.hold(now, outrun),
             Report::CheckpointPart(part) => out.work(Task::Checkpoint(part)),
             Report::CheckpointWritten(Ok(written)) => out.state(StateTask::ContinueCheckpoint(written)),
             Report::CheckpointWritten(Err(error)) => {

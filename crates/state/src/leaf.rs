@@ -118,8 +118,10 @@ impl Leaf {
         &self.0
     }
 
+    /// Allocators have four sizes for each doubling, so a value of 1 KiB and its key take 1,280 bytes.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.0.len()
+        let slack = (self.0.len().next_power_of_two() / 8).saturating_sub(1);
+        (self.0.len() + slack) & !slack
     }
 
     /// Hashes the leaf.

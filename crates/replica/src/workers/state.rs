@@ -34,6 +34,8 @@ pub(crate) struct StateWorker {
     adopted: u64,
     /// From a failed check until the replica has answered it with a reset.
     damaged: bool,
+    /// As last reported.
+    outrun: bool,
     reports: Vec<Report>,
     miscomputes_from: Option<Height>,
 }
@@ -48,6 +50,10 @@ impl Worker for StateWorker {
                 (self.certificate, self.download) = (None, None);
                 self.reports.push(Report::Damaged(error.to_string()));
             }
+        }
+        if self.outrun != self.state.is_outrun() {
+            self.outrun = !self.outrun;
+            self.reports.push(Report::Outrun(self.outrun));
         }
         self.reports.drain(..).map(Done).collect()
     }
@@ -71,6 +77,7 @@ impl StateWorker {
             sources: NodeSet::EMPTY,
             adopted: 0,
             damaged: false,
+            outrun: false,
             reports: Vec::new(),
             miscomputes_from: config.rigging.miscomputes_from,
         };

@@ -117,6 +117,11 @@ impl State {
             && !self.drafts.is_downloading()
     }
 
+    /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
+    pub fn is_outrun(&self) -> bool {
+        self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
+    }
+
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         if store.writing { Err(Error::Checkpointing) } else { Ok(store) }

@@ -106,6 +106,24 @@ fn a_state_many_times_the_budget_is_written_and_read_within_it() {
 }
 
 #[test]
+fn a_state_says_when_its_writes_have_outrun_a_checkpoint() {
+    let (mut state, _) = open(&MemoryDisk::new(), 500_000);
+    (0..1_000u32).for_each(|key| state.put(&key.to_be_bytes(), &[7; 1024]));
+    state.commit(1).unwrap();
+    assert!(!state.is_outrun(), "there is no checkpoint to wait for");
+
+    let mut part = state.checkpoint(1, Vec::new()).unwrap();
+    while state.is_outrun() {
+        let Progress::More(next) = state.checkpointed(part.write().unwrap()).unwrap() else {
+            panic!("it should not take the whole checkpoint to get back within the budget");
+        };
+        part = next;
+    }
+    state.get(b"");
+    assert!(state.resident_bytes() <= 500_000);
+}
+
+#[test]
 fn a_read_finds_its_key_though_the_way_there_was_just_evicted() {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(6));
     let model: Model = (0..64).map(|index| (vec![index], vec![index; 20_000])).collect();
