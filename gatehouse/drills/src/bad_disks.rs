@@ -14,7 +14,7 @@ use crate::{Drill, Figures};
 
 /// What a node's log must say of each trouble. The node that miscomputes has a torn write too, which is no damage.
 const COMPLAINTS: [&str; 4] =
-    ["differs from the certified one", LOG_DAMAGE, "is damaged (", "it will be fetched from peers"];
+    ["differs from the certified one", LOG_DAMAGE, "of state-segment-", "state-manifest-"];
 const LOG_DAMAGE: &str = "the log is damaged";
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {

@@ -21,7 +21,7 @@ const TENTHS: u32 = 10;
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let turn_s = drill.pick(CATCH_UP_S_MAX + 1.0, 3.0);
     let standard = drill.standard(1, (3.5 * turn_s) as u64);
-    let [witness, wiped, near, far] = [0, 1, 2, 3];
+    let [far, near, wiped, witness] = [0, 1, 2, 3];
     let trace =
         standard.trace_in(World { cell_kib: 0, nodes: drill.pick(13, 7), ..standard.world() })?.with([
             // They are stopped by then, but the record must say so.

@@ -76,6 +76,8 @@ pub(crate) struct Net {
     pub(crate) manager: Manager,
     /// A probe, whose `add` makes it a counter.
     pub(crate) counter: CellId,
+    /// How many nodes the test has made stop by themselves.
+    pub(crate) exits_expected: usize,
     dir: TempDir,
     _room: SemaphorePermit<'static>,
 }
@@ -97,7 +99,7 @@ impl Net {
         let tenant = Tenant { name: "test".into(), owner: owner.public(), quotas: Quotas::default() };
         gateway.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await.unwrap();
         let manager = gateway.manager(&owner, SUBNET, TENANT);
-        let net = Self { counter: manager.cell(1), cluster, gateway, manager, dir, _room };
+        let net = Self { counter: manager.cell(1), cluster, gateway, manager, exits_expected: 0, dir, _room };
         net.install(1, &PROBE).await;
         net
     }
@@ -162,10 +164,10 @@ impl Net {
 impl Drop for Net {
     fn drop(&mut self) {
         let exits: Vec<_> = self.cluster.unexpected_exits().iter().map(ToString::to_string).collect();
-        if thread::panicking() || !exits.is_empty() {
+        if thread::panicking() || exits.len() > self.exits_expected {
             self.dir.disable_cleanup(true);
             eprintln!("{}\nThe nodes' logs are kept in {}.", exits.join("\n"), self.dir.path().display());
         }
-        assert!(thread::panicking() || exits.is_empty(), "a node stopped by itself");
+        assert!(thread::panicking() || exits.len() <= self.exits_expected, "a node stopped by itself");
     }
 }
