@@ -26,8 +26,8 @@ async fn a_node_on_an_empty_or_old_disk_answers_nothing_until_it_has_caught_up()
         net.gateway.read_from(node(index), Height::GENESIS, vec![KeyRange::only(keys::last_block())]).await
     };
     for index in 0..2 {
-        eventually("it to listen", async || net.cluster.status(node(index)).ok()).await;
-        let reply = read(index).await;
+        let is_reply = |read: &Result<_, _>| !matches!(read, Err(Error::ReadTimedOut { .. }));
+        let reply = eventually("a reply", async || Some(read(index).await).filter(is_reply)).await;
         assert!(matches!(reply, Err(Error::Declined(_, Rejection::Unavailable))), "{reply:?}");
     }
 
