@@ -66,7 +66,13 @@ impl Payloads for Supply<'_> {
             self.intake.spread(now, batch, self.out);
         }
 
-        batches.extend(self.intake.pool.pick(&chain.into_iter().collect(), bytes_max));
+        let picked = self.intake.pool.pick(&chain.into_iter().collect(), bytes_max);
+        if cfg!(feature = "calls-in-block") {
+            for batch in picked.iter().filter_map(|id| self.intake.pool.get(*id)) {
+                self.out.broadcast(crate::PeerMessage::Batch(batch.clone()));
+            }
+        }
+        batches.extend(picked);
         Payload { batches, gas: BLOCK_GAS_MAX >> halvings }
     }
 
