@@ -138,6 +138,25 @@ fn a_logged_vote_to_finalize_bars_every_rival_even_the_nodes_own() {
 }
 
 #[test]
+fn so_does_one_that_a_peer_hands_back() {
+    let mut stage = Stage::new();
+    let (rival, promised, voter) = (stage.block(0), stage.block(1), stage.voter());
+    let promise = Ballot::finalize(promised.height, promised.hash()).sign(&stage.net.identities[voter]);
+    let report = Report {
+        position: Position::default(),
+        started: None,
+        your_proposals: Vec::new(),
+        your_votes: vec![promise],
+    };
+
+    stage.net.inject(stage.ranking[2].0, voter, Message::Report(report));
+    stage.net.run(secs(4));
+
+    assert!(!stage.backs(&rival));
+    assert!(stage.backs(&promised));
+}
+
+#[test]
 fn reports_meant_for_an_earlier_life_do_not_count() {
     let mut stage = Stage::new();
     let voter = stage.voter();

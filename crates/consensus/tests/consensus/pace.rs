@@ -147,6 +147,8 @@ fn a_call_at_any_moment_of_an_idle_round_waits_for_the_busy_pace_at_most() {
         net.call();
         net.run(secs(1));
 
-        assert!(net.audit.wait(100, called, net.now) < ms(120 + 70), "{moment}");
+        let parent = net.audit.chain.iter().rfind(|(block, _)| block.time <= called).expect("there is one");
+        let paced = (parent.0.time + ms(120)).since(called);
+        assert!(net.audit.wait(100, called, net.now) < paced + ms(70), "{moment}");
     }
 }
