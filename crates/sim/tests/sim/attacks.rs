@@ -18,6 +18,9 @@ use crate::stories::{SECOND, add, comes_back};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
+/// As a request for pieces spells it: the way from the root, and whether an outline will do.
+type Want = (Vec<bool>, bool);
+
 fn subnet_of(nodes: u8) -> Sim {
     Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() })
 }
@@ -38,7 +41,7 @@ fn old_subnet_of(nodes: u8) -> Sim {
 fn trickle(liar: u8, sending: &mut Sending) {
     match &mut sending.message {
         PeerMessage::FetchPiece(request) if sending.to.contains(NodeIndex(liar)) => {
-            let (head, wants): ((u64, Hash, u64), Vec<(Vec<bool>, bool)>) = decode(&encode(request)).unwrap();
+            let (head, wants): ((u64, Hash, u64), Vec<Want>) = decode(&encode(request)).unwrap();
             let (turns, as_outline) = (&wants[0].0, true);
             *request = decode(&encode(&(head, vec![(turns, as_outline)]))).unwrap();
         }
