@@ -146,6 +146,12 @@ impl Folder {
         self.home(node).join("log")
     }
 
+    /// Where the node serves metrics and backups, if [`Options::admin`] is set.
+    pub fn admin_address(&self, node: NodeId) -> Result<String> {
+        let (host, api_port) = split(&self.addresses(node)?.api)?;
+        Ok(format!("{host}:{}", u32::from(api_port) + 1))
+    }
+
     /// From its next start the node listens for peers where the network file does not say, like one that has moved.
     pub fn move_peer_port(&self, node: NodeId, port: u16) -> Result<()> {
         let (file, (host, _)) = (self.config_file(node), split(&self.addresses(node)?.peer)?);

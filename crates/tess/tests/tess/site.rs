@@ -58,8 +58,7 @@ impl Site {
     }
 
     pub(crate) fn admin(&self, index: u8) -> String {
-        let (host, port) = self.addresses(index).api.rsplit_once(':').unwrap();
-        format!("{host}:{}", port.parse::<u16>().unwrap() + 1)
+        self.cluster.folder().admin_address(node(index)).unwrap()
     }
 
     /// On this network's own loopback address, where nothing else will take it.
