@@ -1,10 +1,11 @@
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use tess_cluster::{Fault, Lie};
-use tess_protocol::{Certificate, Height};
+use tess_protocol::{Certificate, Height, NodeIndex};
 
 use crate::rig::{Net, eventually, node, process_state};
 
@@ -137,4 +138,30 @@ fn served_certificate(net: &Net, index: u8) -> Certificate {
     let mut socket = TcpStream::connect(&net.network().member(node(index)).unwrap().addresses.api).unwrap();
     socket.write_all(b"GET /v1/certificate HTTP/1.0\r\n\r\n").unwrap();
     serde_json::from_str(io::read_to_string(socket).unwrap().split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+/// Each block goes to six of twelve peers, and seven votes are no quorum. So honest nodes ask for the block that the
+/// other half voted for (rule C2), and one that holds both under the maker's signature names it (rule N3).
+#[test]
+fn an_equivocator_sends_conflicting_blocks_and_its_subnet_keeps_one_chain() {
+    const LIAR: u8 = 12;
+    let net = Net::of(13);
+    let liars_named_by = |index| net.status(node(index)).map(|status| status.liars).unwrap_or_default();
+    net.await_height(0, net.finalized(0).plus(13));
+    assert!((0..LIAR).all(|index| liars_named_by(index).is_empty()));
+
+    net.suffer(&[LIAR], Fault::Lie { how: Lie::Equivocate });
+
+    let mut chain = BTreeMap::new();
+    let mut newest = |index| {
+        let header = net.status(node(index)).ok()?.certificate?.header;
+        assert_eq!(*chain.entry(header.height).or_insert(header), header, "node {index} is on another chain");
+        Some(header.height)
+    };
+    eventually(|| (0..LIAR).any(|index| newest(index).is_some() && !liars_named_by(index).is_empty()));
+    let later = net.finalized(0).plus(26);
+    eventually(|| (0..LIAR).filter(|index| newest(*index) >= Some(later)).count() == usize::from(LIAR));
+
+    assert_eq!((0..LIAR).flat_map(liars_named_by).collect::<BTreeSet<_>>(), [NodeIndex(LIAR)].into());
+    assert!(net.unexpected_exits().is_empty());
 }

@@ -32,7 +32,7 @@ pub(crate) fn process_state(pid: u32) -> Option<char> {
     fs::read_to_string(format!("/proc/{pid}/stat")).ok()?.rsplit_once(") ")?.1.chars().next()
 }
 
-/// Four nodes that make empty blocks quickly.
+/// Nodes that make empty blocks quickly.
 pub(crate) struct Net {
     pub(crate) cluster: Cluster,
     pub(crate) dir: TempDir,
@@ -40,8 +40,12 @@ pub(crate) struct Net {
 
 impl Net {
     pub(crate) fn serving() -> Self {
+        Self::of(4)
+    }
+
+    pub(crate) fn of(nodes: u8) -> Self {
         let dir = TempDir::new().unwrap();
-        let net = Self { cluster: Cluster::create(&dir, options()).unwrap(), dir };
+        let net = Self { cluster: Cluster::create(&dir, Options { nodes, ..options() }).unwrap(), dir };
         net.wait_ready(PATIENCE, |_, _| ()).unwrap();
         net
     }
