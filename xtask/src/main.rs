@@ -3,6 +3,7 @@
 mod cargo;
 mod deny;
 mod drill;
+mod fuzz;
 mod onsale;
 mod sim;
 mod test;
@@ -36,6 +37,9 @@ enum Task {
     /// Search for broken promises in the simulator, seed by seed
     #[command(disable_help_flag = true)]
     Sim(onsale::Words),
+    /// Feed damaged bytes to all that reads from a peer, a client or a disk
+    #[command(disable_help_flag = true)]
+    Fuzz(onsale::Words),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -43,6 +47,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
         Task::Sim(words) => sim::run(words),
+        Task::Fuzz(words) => fuzz::run(words),
         Task::Drill(words) => drill::run(words),
         Task::Demo(words) => onsale::run_with_pages("demo", words),
         Task::Shop(words) => onsale::run_with_pages("shop", words),

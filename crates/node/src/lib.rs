@@ -22,5 +22,8 @@ mod workers;
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, read_network};
 pub use folder::DataFolder;
 pub use link::{Greeter, Stream};
+// For the fuzzer.
+#[doc(hidden)]
+pub use link::{handshake::read_hello, pieces::Joiner};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{Args, Build, Opened, raise_open_files, run, run_build, serve};

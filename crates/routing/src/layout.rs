@@ -62,7 +62,7 @@ pub(crate) fn stream_head(peer: SubnetId) -> Vec<u8> {
     [&keys::stream(peer)[..], &[0]].concat()
 }
 
-pub(crate) fn slices(peer: SubnetId) -> Vec<u8> {
+pub fn slices(peer: SubnetId) -> Vec<u8> {
     [&keys::stream(peer)[..], &[1]].concat()
 }
 

@@ -106,16 +106,21 @@ impl Greeter {
         socket.write_all(&encode(&ours)).await?;
         let mut bytes = [0; HELLO_BYTES];
         socket.read_exact(&mut bytes).await.context("it hung up without a hello")?;
-        let Hello { magic, version, network, node } = decode(&bytes)?;
-
-        ensure!(magic == MAGIC, "it is not a node; clients belong on the API port");
-        ensure!(version == WIRE_VERSION, "it speaks wire version {version}, and we speak {WIRE_VERSION}");
-        ensure!(network == ours.network, "it is of network {network}, and we are of {}", ours.network);
-        ensure!(node != self.me, "it claims to be this very node");
+        let node = read_hello(&bytes, self.network, self.me)?;
         let key = (self.link_key_of)(node).with_context(|| format!("there is no node {node}"))?;
         let algorithms = self.provider.signature_verification_algorithms;
         Ok((node, Arc::new(Pinned { spki: spki(key), algorithms })))
     }
+}
+
+/// Who the other end claims to be.
+pub fn read_hello(bytes: &[u8], ours: NetworkId, me: NodeId) -> Result<NodeId> {
+    let Hello { magic, version, network, node } = decode(bytes)?;
+    ensure!(magic == MAGIC, "it is not a node; clients belong on the API port");
+    ensure!(version == WIRE_VERSION, "it speaks wire version {version}, and we speak {WIRE_VERSION}");
+    ensure!(network == ours, "it is of network {network}, and we are of {ours}");
+    ensure!(node != me, "it claims to be this very node");
+    Ok(node)
 }
 
 fn unproven(peer: NodeId) -> String {

@@ -1,8 +1,8 @@
 //! Links to other nodes: one connection for each pair, which either end may open. Those within the subnet are
 //! kept up; others are opened when there is something to send.
 
-mod handshake;
-mod pieces;
+pub(crate) mod handshake;
+pub(crate) mod pieces;
 mod session;
 
 use std::cell::{Cell, RefCell};

@@ -106,7 +106,7 @@ impl Cutter {
 
 /// Puts messages together again, from bytes that arrive in runs of any length.
 #[derive(Default)]
-pub(super) struct Joiner {
+pub struct Joiner {
     state: Reading,
     /// The unfinished message of each lane.
     lanes: [Vec<u8>; 2],
@@ -124,11 +124,7 @@ enum Reading {
 }
 
 impl Joiner {
-    pub(super) fn feed(
-        &mut self,
-        mut bytes: &[u8],
-        mut deliver: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<()> {
+    pub fn feed(&mut self, mut bytes: &[u8], mut deliver: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         while !bytes.is_empty() {
             self.state = match self.state {
                 Reading::Header => Reading::HalfHeader(bytes.get_u8()),
