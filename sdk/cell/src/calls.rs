@@ -43,6 +43,11 @@ impl<'a, R, E> Call<'a, R, E> {
         Err(Stop::Forward(Forward(encode(&(tag::FORWARD, call)))))
     }
 
+    /// The cell, the method and the encoded arguments, for a client or a test to sign.
+    pub fn into_parts(self) -> (CellId, &'a str, Vec<u8>) {
+        (self.to, self.method, self.args)
+    }
+
     fn send_encoded(self, handler: &str, context: &[u8]) -> Result<(), Busy> {
         let call = encode(&(self.to, self.method, self.args, handler, context));
         if host::send(&call) { Ok(()) } else { Err(Busy) }

@@ -1,4 +1,3 @@
-mod cells;
 mod reports;
 mod sales;
 mod standard;

@@ -1,0 +1,7 @@
+//! Wallets and sections together, in the test kit.
+
+mod buying;
+mod giving;
+mod holding;
+mod impostors;
+mod village;

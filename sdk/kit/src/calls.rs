@@ -1,0 +1,77 @@
+//! Users' calls, and what comes of them.
+
+use std::marker::PhantomData;
+
+use borsh::BorshDeserialize;
+use tess_cell::Call;
+use tess_protocol::api::Rejection;
+use tess_protocol::{CallId, Failure, Verdict, decode};
+
+use crate::{Net, User, address};
+
+/// A reply, or why there is none.
+pub type Outcome<R, E> = Result<R, No<E>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum No<E> {
+    Refused(E),
+    /// For a panic, this has the file, line and message.
+    Failed(Failure),
+    /// The call did not run.
+    TurnedAway(Rejection),
+}
+
+/// A call that has been sent.
+pub struct Pending<R, E>(CallId, PhantomData<(R, E)>);
+
+impl Net {
+    /// Sends a call, and waits for its outcome.
+    #[track_caller]
+    pub fn call<R: BorshDeserialize, E: BorshDeserialize>(
+        &mut self,
+        user: &User,
+        call: Call<R, E>,
+    ) -> Outcome<R, E> {
+        let pending = self.send(user, call);
+        self.wait(pending)
+    }
+
+    /// Puts a call in the next block. Calls that are sent together race.
+    #[track_caller]
+    pub fn send<R, E>(&mut self, user: &User, call: Call<R, E>) -> Pending<R, E> {
+        let (to, method, args) = call.into_parts();
+        let (network, cell) = (self.id, address(to));
+        let nonce = self.subnet(to.subnet).next_nonce(cell, user.0.public());
+        let signed = tess_protocol::Call { network, cell, nonce, method, args: &args }.sign(&user.0);
+        let signed = signed.expect("no node would take this call");
+        self.endings.remove(&signed.id());
+        let pending = Pending(signed.id(), PhantomData);
+        self.subnet(to.subnet).calls.push(signed);
+        pending
+    }
+
+    /// Settles the net, and gives the call's outcome.
+    #[track_caller]
+    pub fn wait<R: BorshDeserialize, E: BorshDeserialize>(
+        &mut self,
+        pending: Pending<R, E>,
+    ) -> Outcome<R, E> {
+        self.settle();
+        self.outcome(&pending).expect("the call has no outcome; does it need a subnet that is cut off?")
+    }
+
+    /// `None` while the call is under way.
+    #[track_caller]
+    pub fn outcome<R: BorshDeserialize, E: BorshDeserialize>(
+        &self,
+        pending: &Pending<R, E>,
+    ) -> Option<Outcome<R, E>> {
+        Some(match self.endings.get(&pending.0)? {
+            Ok(Verdict::Accepted) => return None,
+            Ok(Verdict::Replied(reply)) => Ok(decode(reply).expect("the reply has another type")),
+            Ok(Verdict::Refused(why)) => Err(No::Refused(decode(why).expect("the refusal has another type"))),
+            Ok(Verdict::Failed(failure)) => Err(No::Failed(failure.clone())),
+            Err(rejection) => Err(No::TurnedAway(rejection.clone())),
+        })
+    }
+}

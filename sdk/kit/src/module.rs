@@ -1,0 +1,26 @@
+use std::collections::BTreeMap;
+use std::env;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+
+/// A cell's code.
+#[derive(Clone)]
+pub struct Module(pub(crate) Arc<[u8]>);
+
+impl Module {
+    /// The cell whose tests these are.
+    pub fn this_crate() -> Self {
+        Self::build(env::var_os("CARGO_MANIFEST_DIR").unwrap_or(".".into()))
+    }
+
+    /// Compiles a crate as `tess build` does, once for all tests. Cargo runs tests in their crate's folder.
+    pub fn build(folder: impl AsRef<Path>) -> Self {
+        static BUILT: Mutex<BTreeMap<PathBuf, Module>> = Mutex::new(BTreeMap::new());
+        let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+        let build = |folder: &PathBuf| match tess_build::build_cell(folder) {
+            Ok(wasm) => Self(wasm.into()),
+            Err(error) => panic!("{error:#}"),
+        };
+        built.entry(folder.as_ref().into()).or_insert_with_key(build).clone()
+    }
+}

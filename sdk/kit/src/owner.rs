@@ -1,0 +1,68 @@
+//! What a tenant's owner and the operator do through the managers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_cell::{Call, CellId, Raw};
+use tess_crypto::Hash;
+use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, Tenant, UPGRADE, Upgrade};
+use tess_protocol::{TenantId, encode, keys};
+
+use crate::{Module, Net, Outcome, User, address};
+
+impl Net {
+    /// Creates a cell of tenant 1 on subnet 0, with the lowest free number. Several arguments for `init` make a tuple.
+    #[track_caller]
+    pub fn create(&mut self, module: &Module, args: &impl BorshSerialize) -> CellId {
+        let mut cell = CellId { subnet: 0, tenant: 1, number: 1 };
+        while self.subnet(0).state.get(&keys::cell(address(cell))).is_some() {
+            cell.number += 1;
+        }
+        self.create_at(cell, module, args).expect("the cell was not created");
+        cell
+    }
+
+    /// Creates a cell at any address, admitting its tenant if need be. A refusal is `init`'s.
+    #[track_caller]
+    pub fn create_at(
+        &mut self,
+        cell: CellId,
+        module: &Module,
+        args: &impl BorshSerialize,
+    ) -> Outcome<(), Raw> {
+        if self.subnet(cell.subnet).state.get(&keys::tenant(TenantId(cell.tenant))).is_none() {
+            self.set_quotas(cell.tenant, Quotas::default());
+        }
+        let module = self.deploy(cell, module)?;
+        let create = Create { number: cell.number, name: None, module, args: encode(args) };
+        self.manage::<Raw>(cell, CREATE, &create).map(drop)
+    }
+
+    /// Moves a cell to another module. If that module's `upgrade` refuses or fails, the old one stays.
+    #[track_caller]
+    pub fn upgrade(&mut self, cell: CellId, module: &Module, args: &impl BorshSerialize) -> Outcome<(), Raw> {
+        let upgrade = Upgrade { number: cell.number, module: self.deploy(cell, module)?, args: encode(args) };
+        self.manage::<Raw>(cell, UPGRADE, &upgrade).map(drop)
+    }
+
+    /// On every subnet.
+    pub fn set_quotas(&mut self, tenant: u16, quotas: Quotas) {
+        let terms = Tenant { name: format!("tenant {tenant}"), owner: User::owner().0.public(), quotas };
+        let admit = Admit { id: TenantId(tenant), tenant: terms };
+        for subnet in 0..self.subnets.len() as u16 {
+            let operator = CellId { subnet, tenant: TenantId::OPERATOR.0, number: 0 };
+            self.manage::<()>(operator, ADMIT, &admit).expect("the operator may admit anyone");
+        }
+    }
+
+    fn deploy(&mut self, cell: CellId, module: &Module) -> Outcome<Hash, Raw> {
+        self.manage(cell, DEPLOY, &Raw(module.0.to_vec()))
+    }
+
+    fn manage<R: BorshDeserialize>(
+        &mut self,
+        cell: CellId,
+        method: &str,
+        args: &impl BorshSerialize,
+    ) -> Outcome<R, Raw> {
+        self.call(&User::owner(), Call::new(CellId { number: 0, ..cell }, method, args))
+    }
+}

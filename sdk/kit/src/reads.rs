@@ -1,0 +1,50 @@
+//! A cell's store and log, as of the newest block.
+
+use tess_cell::{CellId, Data, Key, Map, Value};
+use tess_protocol::keys::{self, KeyRange, LogLine};
+
+use crate::{Net, address};
+
+impl Net {
+    #[track_caller]
+    pub fn get<T: Data>(&mut self, cell: CellId, value: &Value<T>) -> Option<T> {
+        self.stored(cell, value.key())
+    }
+
+    #[track_caller]
+    pub fn entry<K: Key, V: Data>(&mut self, cell: CellId, map: &Map<K, V>, key: &K) -> Option<V> {
+        self.stored(cell, &map.key(key))
+    }
+
+    /// In order.
+    pub fn entries<K: Key, V: Data>(&mut self, cell: CellId, map: &Map<K, V>) -> Vec<(K, V)> {
+        let rows = self.rows(cell, keys::cell_data(address(cell), &map.prefix()));
+        let entry = |(key, value): &(Vec<u8>, Vec<u8>)| K::read(&mut &key[..]).zip(tess_cell::decode(value));
+        rows.iter().map(|row| entry(row).expect("an entry has another type")).collect()
+    }
+
+    /// The newest lines, oldest first.
+    pub fn logs(&mut self, cell: CellId) -> Vec<String> {
+        let rows = self.rows(cell, keys::cell_logs(address(cell)));
+        rows.iter()
+            .flat_map(|(_, line)| tess_protocol::decode::<LogLine>(line))
+            .map(|line| line.text)
+            .collect()
+    }
+
+    #[track_caller]
+    fn stored<T: Data>(&mut self, cell: CellId, key: &[u8]) -> Option<T> {
+        let bytes = self.subnet(cell.subnet).state.get(&keys::cell_data(address(cell), key))?;
+        Some(tess_cell::decode(bytes).expect("the stored value has another type"))
+    }
+
+    /// With the prefix cut from their keys.
+    fn rows(&mut self, cell: CellId, prefix: Vec<u8>) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let (range, mut rows) = (KeyRange::under(prefix), Vec::new());
+        self.subnet(cell.subnet).state.scan(&range.start, &range.end, |key, value| {
+            rows.push((key[range.start.len()..].to_vec(), value.to_vec()));
+            true
+        });
+        rows
+    }
+}
