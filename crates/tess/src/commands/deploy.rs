@@ -93,13 +93,9 @@ impl Deployment<'_> {
         let (old, module) =
             (gateway.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
         if old == module {
-            return self.report(
-                "unchanged",
-                cell,
-                module,
-                0,
-                format!("{} runs this module already.", self.name),
-            );
+            let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
+            let text = format!("{} runs this module already.{hint}", self.name);
+            return self.report("unchanged", cell, module, 0, text);
         }
         let upgrade = |number| Upgrade { number, module, args: args.clone() };
         let mut upgraded = 1;

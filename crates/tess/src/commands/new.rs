@@ -8,12 +8,13 @@ use crate::Globals;
 use crate::output::Exit;
 
 const COUNTER: &str = include_str!("../../../../examples/counter/src/lib.rs");
+const TEST: &str = include_str!("../../../../examples/counter/tests/counter.rs");
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The folder to make. Its last part names the crate and the cell
     folder: PathBuf,
-    /// The folder of the `tess-cell` crate [default: the one that this program was built beside]
+    /// The `sdk` folder of a copy of the source [default: the one that this program was built from]
     #[arg(long, env = "TESS_SDK", value_name = "FOLDER")]
     sdk: Option<PathBuf>,
 }
@@ -26,23 +27,40 @@ pub(crate) fn run(Args { folder, sdk }: Args, globals: &Globals) -> Result<Exit>
             && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '-' || it == '_'),
         "`{name}` cannot name a crate; start with a letter, and go on with letters, digits, `-` and `_`"
     );
-    let sdk = sdk.unwrap_or_else(|| concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/cell").into());
-    let sdk =
-        sdk.canonicalize().with_context(|| format!("the SDK is not in {}; use --sdk", sdk.display()))?;
+    let sdk = sdk.unwrap_or_else(|| concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk").into());
+    let part = |name| {
+        let mend = "get a copy of the source, and name its `sdk` folder with --sdk or TESS_SDK";
+        sdk.join(name).canonicalize().with_context(|| format!("the SDK is not in {}; {mend}", sdk.display()))
+    };
+    let (cell, kit) = (json!(part("cell")?), json!(part("kit")?));
 
     // The empty workspace keeps cargo from looking for one in the folders above.
     let manifest = format!(
         "[package]\nname = \"{name}\"\nversion = \"0.1.0\"\nedition = \"2024\"\n\n\
-         [dependencies]\ntess-cell = {{ path = {} }}\n\n[workspace]\n",
-        json!(sdk)
+         [dependencies]\ntess-cell = {{ path = {cell} }}\n\n\
+         [dev-dependencies]\ntess-kit = {{ path = {kit} }}\n\n[workspace]\n"
     );
-    fs::create_dir_all(folder.join("src")).with_context(|| format!("cannot create {}", folder.display()))?;
+    let test = TEST.replace("use counter::", &format!("use {}::", name.replace('-', "_")));
+    for part in ["src", "tests"] {
+        fs::create_dir_all(folder.join(part))
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+    }
     fs::write(folder.join("Cargo.toml"), manifest)?;
     fs::write(folder.join(".gitignore"), "/target\n/.tess\n*.wasm\n")?;
     fs::write(folder.join("src/lib.rs"), COUNTER)?;
+    fs::write(folder.join("tests/cell.rs"), test)?;
+    // Starts from the versions that the SDK was tested with. Cargo drops the rest.
+    if let Ok(lock) = fs::read(sdk.join("../Cargo.lock")) {
+        fs::write(folder.join("Cargo.lock"), lock)?;
+    }
 
     let shown = folder.display();
-    globals.output().result(json!({ "folder": folder }), format!("Made a counter in {shown}/src/lib.rs."));
-    globals.output().remark(format!("Next: `tess deploy {shown}`, then `tess call {name} add 5`."));
+    globals
+        .output()
+        .result(json!({ "folder": folder }), format!("Made a counter in {shown}/src/lib.rs, with tests."));
+    globals
+        .output()
+        .remark(format!("Next: `tess dev {shown}`, or `tess deploy {shown}` if a network is up."));
+    globals.output().remark(format!("Then, from this folder: `tess call {name} add 5`."));
     Ok(Exit::Done)
 }

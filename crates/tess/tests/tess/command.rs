@@ -37,6 +37,7 @@ async fn a_network_resumes_from_its_folder_and_leaves_no_process_behind() {
 async fn a_new_cell_is_deployed_called_and_upgraded_when_its_source_is_saved() {
     let (desk, _room) = (Desk::new(), room().await);
     desk.expect("new tally", 0, "tess deploy tally");
+    assert!(fs::read_to_string(desk.path("tally/tests/cell.rs")).unwrap().contains("use tally::"));
     let mut dev = desk.start("dev tally --nodes 1");
     assert_eq!(dev.next()["action"], "created");
     assert_eq!(desk.json("call tally add 5")["value"], 5);
