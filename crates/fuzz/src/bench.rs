@@ -29,13 +29,15 @@ const TICK: Duration = Duration::from_millis(20);
 const SAMPLES_OF_A_KIND_MAX: usize = 8;
 const SAMPLE_BYTES_MAX: usize = 8 << 10;
 
+type Node = (Replica, BTreeMap<Lane, Box<dyn Worker>>);
+
 pub(crate) struct Bench {
     pub(crate) network: Arc<Network>,
     pub(crate) identities: Vec<Identity>,
     pub(crate) messages: Samples,
     pub(crate) requests: Samples,
     pub(crate) responses: Samples,
-    nodes: Vec<(Replica, BTreeMap<Lane, Box<dyn Worker>>)>,
+    nodes: Vec<Node>,
     now: Time,
     in_flight: Vec<(usize, Input)>,
     clients: u64,
