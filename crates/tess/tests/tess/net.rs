@@ -84,11 +84,13 @@ pub(crate) struct Net {
 
 impl Net {
     pub(crate) async fn of_13() -> Self {
+        Self::launched_with(tess_cluster::Options::new(TESS)).await
+    }
+
+    pub(crate) async fn launched_with(options: tess_cluster::Options) -> Self {
         LazyLock::force(&PROBE);
         let (_room, dir) = (room().await, TempDir::new().unwrap());
-        let cluster =
-            Cluster::create(&dir, tess_cluster::Options { nodes: 13, ..tess_cluster::Options::new(TESS) });
-        let cluster = cluster.unwrap();
+        let cluster = Cluster::create(&dir, tess_cluster::Options { nodes: 13, ..options }).unwrap();
         cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
         let gateway =
             Gateway::new(cluster.network().clone(), Options { timeout: PATIENCE, ..Options::default() });

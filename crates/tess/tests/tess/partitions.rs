@@ -1,0 +1,64 @@
+//! Partitions made by the kernel's firewall, of which the nodes are told nothing.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tess_client::Error;
+use tess_protocol::keys::{self, KeyRange};
+
+use crate::hosts::Hosts;
+use crate::net::*;
+
+#[tokio::test]
+async fn a_firewall_can_stop_a_subnet_but_not_fork_it() {
+    let Some(hosts) = Hosts::for_test("partitions::a_firewall_can_stop_a_subnet_but_not_fork_it").await
+    else {
+        return;
+    };
+    let (net, alice) = (Net::launched_with(hosts.launcher()).await, user(1));
+    let (is_over, sums) = (Cell::new(false), RefCell::new(Vec::new()));
+    let crowd = join_all((100..140).map(user).map(async |client| {
+        while !is_over.get() {
+            let receipt = net.add(&client, 1).await;
+            sums.borrow_mut().push(sum(&receipt));
+        }
+    }));
+
+    let story = async {
+        net.add(&alice, 0).await;
+        hosts.partition(0..4);
+        // Enough blocks that none of the four can have had a hand in the last.
+        for _ in 0..5 {
+            net.add(&alice, 0).await;
+        }
+        let saved = net.add(&alice, 0).await.height;
+        for index in 0..4 {
+            let read = net.gateway.read_from(node(index), saved, vec![KeyRange::only(keys::last_block())]);
+            assert!(matches!(read.await, Err(Error::Declined(..))), "node {index} is cut off, but answered");
+        }
+        hosts.heal();
+        join_all((0..4).map(|index| net.reaches(index, saved))).await;
+
+        hosts.partition(0..6);
+        let stuck = net.sign_add(&alice, 0);
+        let sent = net.gateway.with_timeout(Duration::from_secs(6)).send(&alice, stuck.clone()).await;
+        assert!(matches!(sent, Err(Error::CallTimedOut { .. })), "neither side has a quorum: {sent:?}");
+        hosts.heal();
+        let resumed = net.gateway.resend(&alice, stuck).await.unwrap().certificate;
+        is_over.set(true);
+
+        for index in ALL {
+            net.reaches(index, resumed.header.height).await;
+            let theirs = net.gateway.certificate(node(index), Some(resumed.header.height)).await.unwrap();
+            assert!(theirs.is_none_or(|theirs| theirs == resumed), "node {index} has forked");
+        }
+    };
+    tokio::join!(crowd, story);
+
+    // Each call saw the sum that the one before it left: none ran twice, and none that was saved was lost.
+    let mut sums = sums.into_inner();
+    sums.sort_unstable();
+    assert!(sums.iter().copied().eq(1..=sums.len() as u64), "{sums:?}");
+    net.expect_unharmed(sums.len() as u64).await;
+}
