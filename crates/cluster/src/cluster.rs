@@ -12,6 +12,7 @@ use tess_protocol::api::{Phase, Status};
 use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::fault::Ailments;
+use crate::folder::split;
 use crate::keeper::{Kept, Step};
 use crate::probe::Probe;
 use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Usage, limits, needs_rogue, usage};
@@ -209,6 +210,16 @@ impl Cluster {
         self.probe(node).and_then(Probe::status).with_context(|| format!("node {node} gave no status"))
     }
 
+    /// The samples that are whole numbers, by name and labels. Blocks, and needs [`Options::admin`].
+    pub fn metrics(&self, node: NodeId) -> Result<BTreeMap<String, u64>> {
+        let (host, api_port) = split(&self.folder.addresses(node)?.api)?;
+        Probe::send(&format!("{host}:{}", u32::from(api_port) + 1), "/metrics")?.metrics()
+    }
+
+    pub fn usage_of(&self, node: NodeId) -> Option<Usage> {
+        self.nodes.get(&node).map(Kept::usage)
+    }
+
     pub fn usage(&self) -> Vec<Usage> {
         self.nodes.values().map(Kept::usage).collect()
     }
@@ -229,7 +240,7 @@ impl Cluster {
     }
 
     fn probe(&self, node: NodeId) -> Result<Probe> {
-        Probe::send(&self.folder.addresses(node)?.api)
+        Probe::send(&self.folder.addresses(node)?.api, "/v1/status")
     }
 
     fn not_serving(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> + use<> {

@@ -1,6 +1,7 @@
-//! Asks a node for its status, without an async runtime. Asking and hearing are apart, so that many nodes
+//! Asks a node for its status or metrics, without an async runtime. Asking and hearing are apart, so that many nodes
 //! can be asked within one round trip.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
@@ -14,18 +15,30 @@ const REPLY_BYTES_MAX: u64 = 1 << 20;
 pub(crate) struct Probe(TcpStream);
 
 impl Probe {
-    pub(crate) fn send(api: &str) -> Result<Self> {
-        let address = api.to_socket_addrs()?.next().with_context(|| format!("cannot resolve {api}"))?;
+    pub(crate) fn send(port: &str, path: &str) -> Result<Self> {
+        let address = port.to_socket_addrs()?.next().with_context(|| format!("cannot resolve {port}"))?;
         let mut socket = TcpStream::connect_timeout(&address, PATIENCE)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        socket.write_all(b"GET /v1/status HTTP/1.0\r\n\r\n")?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
         Ok(Self(socket))
     }
 
     pub(crate) fn status(self) -> Result<Status> {
+        Ok(serde_json::from_str(&self.body()?)?)
+    }
+
+    pub(crate) fn metrics(self) -> Result<BTreeMap<String, u64>> {
+        let sample = |line: &str| {
+            let (name, value) = line.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
+        };
+        Ok(self.body()?.lines().filter_map(sample).collect())
+    }
+
+    fn body(self) -> Result<String> {
         let mut reply = String::new();
         self.0.take(REPLY_BYTES_MAX).read_to_string(&mut reply)?;
         let (_, body) = reply.split_once("\r\n\r\n").context("the reply is not HTTP")?;
-        Ok(serde_json::from_str(body)?)
+        Ok(body.to_owned())
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Ledger {
     /// When the last block came back.
     progress_at: Time,
     is_held: bool,
+    /// Of all the batches handed over.
+    bytes: u64,
 }
 
 impl Ledger {
@@ -39,6 +41,7 @@ impl Ledger {
             executing: VecDeque::new(),
             progress_at: now,
             is_held: false,
+            bytes: 0,
         };
         for record in records.iter().rev() {
             if let Record::Adopted(chain) = record {
@@ -56,6 +59,10 @@ impl Ledger {
 
     pub(crate) fn executed_height(&self) -> Height {
         self.executed
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub(crate) fn executed_time(&self) -> Time {
@@ -127,6 +134,7 @@ impl Ledger {
             {
                 keep_batches(block, pool, out);
                 self.executing.push_back(now);
+                self.bytes += batches.iter().map(|batch| batch.size() as u64).sum::<u64>();
                 out.state(StateTask::Execute(FinalizedBlock { block: block.clone(), batches }));
             }
         }

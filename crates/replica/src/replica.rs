@@ -115,6 +115,7 @@ impl Core for Replica {
     fn status(&self, now: Time) -> Status {
         let gauges = [
             ("tess_checkpoint_height", self.retention.durable().0),
+            ("tess_finalized_bytes_total", self.ledger.bytes()),
             ("tess_quorum_executed_height", self.certifier.frontier().0),
             ("tess_snapshot_target_height", self.catch_up.target().0),
             ("tess_admission_queue_calls", self.intake.waiting_calls() as u64),

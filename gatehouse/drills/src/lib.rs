@@ -12,8 +12,15 @@ mod comebacks;
 mod drill;
 mod far_behind;
 mod figures;
+mod flood;
+mod gauges;
+mod greedy_tenant;
+mod neighbour;
 mod nodes;
+mod slow_execution;
+mod slow_subnet;
 mod soak;
+mod weak_makers;
 
 use anyhow::Result;
 pub use drill::{Drill, Form};
@@ -35,6 +42,14 @@ pub enum Name {
     Ceremony,
     /// Memory and disk level off under 20 minutes of steady load
     Soak,
+    /// Full blocks over capped links, with makers that are crashed, late and equivocating
+    WeakMakers,
+    /// Costly calls at three times what execution can run
+    SlowExecution,
+    /// One subnet of four is throttled, and then cut off until the streams to it are full
+    SlowSubnet,
+    /// A neighbour and its clients take all that they can
+    GreedyTenant,
 }
 
 impl Name {
@@ -48,6 +63,10 @@ impl Name {
             Self::BadDisks => bad_disks::run(drill),
             Self::Ceremony => ceremony::run(drill),
             Self::Soak => soak::run(drill),
+            Self::WeakMakers => weak_makers::run(drill),
+            Self::SlowExecution => slow_execution::run(drill),
+            Self::SlowSubnet => slow_subnet::run(drill),
+            Self::GreedyTenant => greedy_tenant::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;
         Ok(figures)

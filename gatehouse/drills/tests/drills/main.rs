@@ -44,3 +44,23 @@ fn blackout() {
 fn bad_disks() {
     passes(Name::BadDisks);
 }
+
+#[test]
+fn weak_makers() {
+    passes(Name::WeakMakers);
+}
+
+#[test]
+fn slow_execution() {
+    passes(Name::SlowExecution);
+}
+
+#[test]
+fn slow_subnet() {
+    passes(Name::SlowSubnet);
+}
+
+#[test]
+fn greedy_tenant() {
+    passes(Name::GreedyTenant);
+}

@@ -147,6 +147,18 @@ pub enum Taken {
     Sold { user: u32 },
 }
 
+impl Entry {
+    /// `None` for what is not an event of the trace.
+    pub fn due_us(&self) -> Option<u64> {
+        match self {
+            Self::Call(Call { due_us, .. })
+            | Self::Resend(Resend { due_us, .. })
+            | Self::Read(Read { due_us, .. }) => Some(*due_us),
+            Self::Certificate(_) | Self::CatchUp(_) | Self::Final(_) => None,
+        }
+    }
+}
+
 impl From<Call> for Entry {
     fn from(call: Call) -> Self {
         Self::Call(call)

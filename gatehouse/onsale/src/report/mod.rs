@@ -15,7 +15,7 @@ use tally::{OpTally, Tally};
 use tess_cluster::Fault;
 pub use waits::{Spread, Wait, Waits};
 
-use crate::record::{self, Applied, Measured, Record, Run};
+use crate::record::{self, Applied, Entry, Measured, Record, Run};
 use crate::trace::{Kind, World};
 
 #[derive(Clone, Debug, Serialize)]
@@ -100,8 +100,13 @@ pub fn first_row_ms(kind: Kind) -> u64 {
 
 impl Report {
     pub fn of(record: &Record, violations: Vec<Violation>) -> Result<Self> {
+        Ok(Self { violations, ..Self::of_those(record, |_| true)? })
+    }
+
+    /// The report on some of a record's entries, which says nothing of violations.
+    pub fn of_those(record: &Record, counts: impl Fn(&Entry) -> bool + Sync) -> Result<Self> {
         let run = record.run()?;
-        let mut tally = Tally::of(record, &run)?;
+        let mut tally = Tally::of(record, &run, counts)?;
         let seconds = run.end_us.div_ceil(1_000_000).max(1);
         let ops: BTreeMap<_, _> = Kind::ALL.into_iter().zip(tally.ops.iter_mut().map(OpReport::of)).collect();
         let total = |reads, of: fn(&OpReport) -> u64| {
@@ -144,7 +149,7 @@ impl Report {
             forged_calls: tally.forged_calls,
             faults,
             catch_ups,
-            violations,
+            violations: Vec::new(),
             heights: tally.heights,
         })
     }

@@ -35,11 +35,14 @@ pub(super) struct OpTally {
 }
 
 impl Tally {
-    pub(super) fn of(record: &Record, run: &Run) -> Result<Self> {
+    pub(super) fn of(record: &Record, run: &Run, counts: impl Fn(&Entry) -> bool + Sync) -> Result<Self> {
         let tallies = record.readers()?.into_par_iter().map(|entries| {
             let mut tally = Self::default();
             for entry in entries {
-                tally.add(run, entry?);
+                let entry = entry?;
+                if counts(&entry) {
+                    tally.add(run, entry);
+                }
             }
             Ok(tally)
         });
