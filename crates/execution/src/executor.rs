@@ -34,6 +34,7 @@ pub struct Summary {
     pub block: Block,
     /// With their owners. The operator is always among them.
     pub tenants: Vec<(TenantId, PublicKey)>,
+    pub assured_gas: Vec<(TenantId, u64)>,
     /// A subnet that is left out has the default head.
     pub streams: Vec<(SubnetId, StreamHead)>,
     /// So much is waiting for these that ingress should refuse more.
@@ -61,6 +62,8 @@ pub struct Executed {
     pub messages: u64,
     /// The few cells that ran most messages in this block, and how many.
     pub busiest: Vec<(CellId, u64)>,
+    /// New modules, which a replica should start to compile.
+    pub deployed: Vec<Vec<u8>>,
 }
 
 impl Executor {
@@ -101,6 +104,7 @@ impl Executor {
         let mut runner = Runner::new(&mut self.sandbox, traffic);
         scheduler::spend(&mut runner, block.payload.gas.min(BLOCK_GAS_MAX));
 
+        let deployed = std::mem::take(&mut runner.deployed);
         let (router, returned, routed) = runner.into_traffic().close();
         *state = returned;
         state.write(&keys::last_block(), block);
@@ -108,7 +112,7 @@ impl Executor {
         let root = state.commit(block.height.0)?;
         self.router = Some(router);
         let Routed { outcomes, turned_away, gas_used, messages, busiest } = routed;
-        Ok(Executed { root, summary, outcomes, turned_away, gas_used, messages, busiest })
+        Ok(Executed { root, summary, outcomes, turned_away, gas_used, messages, busiest, deployed })
     }
 
     /// Work that is under way goes into the inboxes ahead of new work.
@@ -146,6 +150,7 @@ impl Executor {
                 .filter(|id| router.is_congested(*id))
                 .collect(),
             tenants,
+            assured_gas: router.accounts().map(|(id, it)| (id, it.terms.quotas.assured_gas)).collect(),
             streams: router.streams().collect(),
             congested: router.congested_cells().collect(),
             has_backlog: router.has_backlog(),

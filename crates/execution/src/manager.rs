@@ -1,5 +1,7 @@
 //! The built-in cell through which a tenant deploys modules, and creates and upgrades cells.
 
+use std::time::Duration;
+
 use borsh::BorshDeserialize;
 use tess_crypto::Hash;
 use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
@@ -17,6 +19,8 @@ const MANAGER_GAS: u64 = 20_000;
 const VALIDATED_BYTE_GAS: u64 = 20;
 /// Paid at deployment, because when a replica really compiles a module depends on its caches.
 const COMPILED_BYTE_GAS: u64 = 1_000;
+/// Rule G6. How long a manager rests after a deployment: a few times what compiling it takes.
+const COMPILED_BYTE_TIME: Duration = Duration::from_micros(10);
 /// What a cell's own row counts for in its tenant's storage.
 const CELL_ROW_BYTES: u64 = 128;
 
@@ -66,6 +70,9 @@ impl Runner<'_> {
             account.usage.storage_bytes += row_bytes(&key, wasm);
             traffic.charge(tenant, wasm.len() as u64 * COMPILED_BYTE_GAS);
             traffic.state.put(&key, wasm);
+            traffic.usage_mut(tenant).manager_wakes_at =
+                traffic.time() + COMPILED_BYTE_TIME * wasm.len() as u32;
+            self.deployed.push(wasm.to_vec());
         }
         Ok(Answer::Replied(module.0.to_vec()))
     }

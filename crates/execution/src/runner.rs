@@ -13,6 +13,7 @@ pub(crate) struct Runner<'a> {
     sandbox: &'a mut Sandbox<Box<World>>,
     /// Absent only while the sandbox has it.
     world: Option<Box<World>>,
+    pub(crate) deployed: Vec<Vec<u8>>,
 }
 
 /// What is asked of a cell's code.
@@ -25,7 +26,7 @@ pub(crate) struct Task<'a> {
 
 impl<'a> Runner<'a> {
     pub(crate) fn new(sandbox: &'a mut Sandbox<Box<World>>, traffic: Traffic) -> Self {
-        Self { sandbox, world: Some(Box::new(World::new(traffic))) }
+        Self { sandbox, world: Some(Box::new(World::new(traffic))), deployed: Vec::new() }
     }
 
     pub(crate) fn world(&mut self) -> &mut World {

@@ -4,6 +4,7 @@ use std::time::Duration;
 use tess_protocol::{SignedCall, TenantId, Time};
 
 use crate::allowance::Allowance;
+use crate::portions::Portions;
 use crate::usage::Usage;
 
 /// Clients are classed by the logarithm of their recent calls: 0 to 2, 3 to 6, 7 to 14, and so on.
@@ -14,12 +15,13 @@ const WAIT_MAX: Duration = Duration::from_millis(400);
 
 /// The calls that wait for a place in one of this node's batches. `T` says whom to tell what became of each.
 ///
-/// Tenants take turns by bytes. Within a tenant the clients who have called least go first, and all but the
-/// lightest share an allowance that shrinks when the node is short of CPU.
+/// Tenants take turns by bytes, each within its portion. Within a tenant the clients who have called least go first,
+/// and all but the lightest share an allowance that shrinks when the node is short of CPU.
 pub struct Admission<T> {
     tenants: BTreeMap<TenantId, Queue<T>>,
     usage: Usage,
     heavy: Allowance,
+    portions: Portions,
 }
 
 struct Queue<T> {
@@ -35,7 +37,17 @@ struct Waiting<T> {
 
 impl<T> Admission<T> {
     pub fn new(seed: u64) -> Self {
-        Self { tenants: BTreeMap::new(), usage: Usage::new(seed), heavy: Allowance::new() }
+        Self {
+            tenants: BTreeMap::new(),
+            usage: Usage::new(seed),
+            heavy: Allowance::new(),
+            portions: Portions::new(),
+        }
+    }
+
+    /// Sets a tenant's portion by its quota. Each of the subnet's nodes gives an equal part of it.
+    pub fn assure(&mut self, tenant: TenantId, assured_gas: u64, nodes: usize) {
+        self.portions.assure(tenant, assured_gas, nodes);
     }
 
     pub fn len(&self) -> usize {
@@ -46,7 +58,7 @@ impl<T> Admission<T> {
         self.tenants.is_empty()
     }
 
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         self.tenants.values().map(|queue| queue.bytes).sum()
     }
 
@@ -59,25 +71,31 @@ impl<T> Admission<T> {
     }
 
     /// Counts calls whose signatures are good against their senders, whichever replica admitted them.
-    pub fn observe(&mut self, calls: &[SignedCall]) {
-        calls.iter().for_each(|call| self.usage.count(&call.sender()));
+    pub fn observe(&mut self, now: Time, calls: &[SignedCall]) {
+        for call in calls {
+            self.usage.count(&call.sender());
+            self.portions.saw(now, call.cell().tenant);
+        }
     }
 
     /// To be told after each block whether executing it took much longer than its gas accounts for.
     pub fn review(&mut self, now: Time, strained: bool) {
         self.heavy.review(now, strained);
+        self.portions.review(strained);
         self.usage.age(now);
     }
 
     /// The calls for the next batch. Only a call that goes alone may be larger than `bytes_max`.
     pub fn take(&mut self, now: Time, bytes_max: usize) -> Vec<(SignedCall, T)> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
-        let mut turns: Vec<_> = self.tenants.values_mut().map(|queue| (0, queue)).collect();
+        let mut turns: Vec<_> = self.tenants.iter_mut().map(|(tenant, queue)| (0, *tenant, queue)).collect();
         while let Some(turn) = (0..turns.len()).min_by_key(|turn| turns[*turn].0) {
-            let (given, queue) = &mut turns[turn];
-            let fits = |size| taken.is_empty() || bytes + size <= bytes_max;
+            let (given, tenant, queue) = &mut turns[turn];
+            let has_portion = self.portions.allows(now, *tenant);
+            let fits = |size| has_portion && (taken.is_empty() || bytes + size <= bytes_max);
             match queue.pop_lightest(|class, size| fits(size) && (class == 0 || self.heavy.spend(now))) {
                 Some(waiting) => {
+                    self.portions.spend(*tenant, waiting.call.bytes().len());
                     *given += waiting.call.bytes().len();
                     bytes += waiting.call.bytes().len();
                     taken.push((waiting.call, waiting.from));

@@ -7,6 +7,7 @@ mod admission;
 mod allowance;
 mod checkers;
 mod pool;
+mod portions;
 mod recent;
 mod signatures;
 mod usage;

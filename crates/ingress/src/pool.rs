@@ -258,8 +258,12 @@ impl Pool {
 
     /// Batches for a new block, apart from those `in_chain`. Senders take turns, so none can crowd out another.
     pub fn pick(&self, in_chain: &BTreeSet<BatchId>, bytes_max: usize) -> Vec<BatchId> {
-        let mut senders: Vec<_> =
-            self.unfinalized.values().map(|sent| (0, self.candidates(sent, in_chain))).collect();
+        // A full block may have no room for everyone's first turn, so whoever has waited longest begins.
+        let mut sent: Vec<_> = self.unfinalized.values().collect();
+        sent.sort_by_cached_key(|sent| {
+            self.candidates(sent, in_chain).next().map(|it| self.held[&it.id()].since)
+        });
+        let mut senders: Vec<_> = sent.into_iter().map(|sent| (0, self.candidates(sent, in_chain))).collect();
         let (mut picked, mut bytes) = (Vec::new(), 0);
         // One place is left for the maker's own batch of parcels.
         while picked.len() < BLOCK_BATCHES_MAX - 1
@@ -272,7 +276,7 @@ impl Pool {
                     bytes += batch.size();
                     picked.push(batch.id());
                 }
-                None => drop(senders.swap_remove(turn)),
+                None => drop(senders.remove(turn)),
             }
         }
         picked

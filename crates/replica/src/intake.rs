@@ -17,8 +17,12 @@ use crate::{ConnectionId, PeerMessage, Timing};
 
 /// Even with unpaced rounds, a batch is not worth its messages more often than this.
 const BATCH_PACE_MIN: Duration = Duration::from_millis(10);
-const BATCH_BYTES: usize = 256 << 10;
-/// With this much of its own unfinalized a node seals no more, so calls wait where fairness still applies.
+const BATCH_BYTES: usize = 128 << 10;
+/// Rule A6. Sealed calls wait in the order of their batches, whoever's they are. With about two blocks' worth
+/// unfinalized, a node seals only a small batch each round, in which every tenant has its turn.
+const OWN_BYTES: usize = 384 << 10;
+const SMALL_BATCH_BYTES: usize = 48 << 10;
+/// With this much of its own unfinalized a node seals no more.
 const OWN_BATCHES_MAX: usize = 32;
 const OWN_BYTES_MAX: usize = 768 << 10;
 
@@ -30,7 +34,10 @@ pub(crate) struct Intake {
     congested_cells: BTreeSet<CellId>,
     congested_tenants: BTreeSet<TenantId>,
     forwarded: BTreeSet<(BatchId, NodeIndex)>,
+    nodes: usize,
     screening: bool,
+    /// Whether the last batch was cut short by its size alone.
+    overflowed: bool,
     verifying: bool,
     /// Batches that this node has checked, and has yet to tell its peers of.
     attestations: Vec<BatchId>,
@@ -54,7 +61,9 @@ impl Intake {
             congested_cells: BTreeSet::new(),
             congested_tenants: BTreeSet::new(),
             forwarded: BTreeSet::new(),
+            nodes: subnet.members.len(),
             screening: false,
+            overflowed: false,
             verifying: false,
             attestations: Vec::new(),
             pace: timing.busy_pace.max(BATCH_PACE_MIN),
@@ -67,6 +76,9 @@ impl Intake {
 
     pub(crate) fn follow(&mut self, summary: &Summary) {
         self.owners = summary.tenants.iter().copied().collect();
+        for (tenant, assured_gas) in &summary.assured_gas {
+            self.admission.assure(*tenant, *assured_gas, self.nodes);
+        }
         self.congested_cells = summary.congested.iter().copied().collect();
         self.congested_tenants = summary.congested_tenants.iter().copied().collect();
     }
@@ -86,7 +98,9 @@ impl Intake {
         if cell.is_manager() && call.sender() != *owner {
             return Err(Rejection::NotOwner);
         }
-        if self.congested_cells.contains(&cell) || self.congested_tenants.contains(&cell.tenant) {
+        // The owner must be able to upgrade the very cells that have run away.
+        let tenant_is_congested = self.congested_tenants.contains(&cell.tenant) && !cell.is_manager();
+        if self.congested_cells.contains(&cell) || tenant_is_congested {
             return Err(Rejection::Overloaded);
         }
         self.admission.offer(now, call, from);
@@ -159,7 +173,7 @@ impl Intake {
     pub(crate) fn poll(&mut self, now: Time, proposal_due: Option<Time>, out: &mut Outbox) {
         self.recent.age(now);
         for batch in self.pool.take_validated() {
-            self.admission.observe(batch.calls());
+            self.admission.observe(now, batch.calls());
             batch.calls().iter().for_each(|call| self.recent.insert(call.id()));
         }
 
@@ -187,10 +201,13 @@ impl Intake {
     }
 
     fn start_batch(&mut self, now: Time, out: &mut Outbox) {
-        self.sealed_at = now;
+        (self.sealed_at, self.overflowed) = (now, false);
         let (batches, bytes) = self.pool.own_backlog();
         if batches < OWN_BATCHES_MAX && bytes < OWN_BYTES_MAX {
-            let calls = self.admission.take(now, BATCH_BYTES);
+            let room = OWN_BYTES.saturating_sub(bytes);
+            let calls = self.admission.take(now, room.clamp(SMALL_BATCH_BYTES, BATCH_BYTES));
+            let taken: usize = calls.iter().map(|(call, _)| call.bytes().len()).sum();
+            self.overflowed = taken > BATCH_BYTES * 3 / 4 && !self.admission.is_empty();
             self.screening = !calls.is_empty();
             if self.screening {
                 out.verifier(VerifierTask::Screen(calls));
@@ -204,8 +221,8 @@ impl Intake {
             return Time::NEVER;
         }
         let in_time = self.proposal_due.map(|due| due - self.lead).filter(|time| *time > self.sealed_at);
-        let is_full = self.admission.bytes() >= BATCH_BYTES;
-        let due = if is_full { self.sealed_at } else { in_time.unwrap_or(self.sealed_at + self.pace) };
+        let due =
+            if self.overflowed { self.sealed_at } else { in_time.unwrap_or(self.sealed_at + self.pace) };
         due.max(self.sealed_at + BATCH_PACE_MIN)
     }
 

@@ -104,7 +104,7 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
         (Lane::Log, Box::new(LogWorker::new(log, disk))),
         (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet))),
         (Lane::State, Box::new(state)),
-        (Lane::Checkpoint, Box::new(CheckpointWorker)),
+        (Lane::Checkpoint, Box::new(CheckpointWorker { module_cache: config.module_cache.clone() })),
     ];
     Ok((Replica::new(config, restored, entries, now)?, workers))
 }

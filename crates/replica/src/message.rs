@@ -46,6 +46,10 @@ pub struct HeaderShare {
 impl PeerMessage {
     /// Whether the other messages should be allowed to overtake this one.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Piece(_))
+        match self {
+            // A batch without calls is part of a block that is being voted on.
+            Self::Batch(batch) => !batch.calls().is_empty(),
+            _ => matches!(self, Self::Piece(_)),
+        }
     }
 }

@@ -428,6 +428,7 @@ impl Replica {
         self.tallies.add("tess_call_wait_microseconds_count", waits);
         self.tallies.add("tess_call_wait_microseconds_sum", waited.as_micros() as u64);
         executed.turned_away.iter().for_each(|(call, _)| self.intake.recent.remove(*call));
+        executed.deployed.iter().for_each(|wasm| self.out.work(Task::Compile(wasm.clone())));
         self.follow(now, &executed.summary);
     }
 

@@ -24,6 +24,8 @@ pub struct Usage {
     pub next_timer: Option<Time>,
     /// The cell whose backlog was last given a turn.
     pub last_served: u32,
+    /// Until then its manager runs nothing (rule G6).
+    pub manager_wakes_at: Time,
     /// In all of the tenant's inboxes.
     pub(crate) waiting: u64,
     pub(crate) unanswered: Unanswered,

@@ -146,6 +146,9 @@ impl Traffic {
 
     /// Takes the cell's next message, which must now be run, and counts it in the cell's `seq`.
     pub fn take(&mut self, slot: Slot) -> Option<Message> {
+        if self.is_resting(slot) {
+            return None;
+        }
         let cell = &mut self.cells[slot.0];
         let message: Message = if cell.row.stored() == 0 {
             cell.arrivals.pop_front()?
@@ -180,7 +183,14 @@ impl Traffic {
     pub fn end_turn(&mut self, slot: Slot) -> bool {
         let cell = &mut self.cells[slot.0];
         cell.is_awake = cell.waiting() > 0;
-        cell.is_awake
+        cell.is_awake && !self.is_resting(slot)
+    }
+
+    /// Rule G6.
+    fn is_resting(&self, slot: Slot) -> bool {
+        let id = self.id(slot);
+        id.is_manager()
+            && self.router.account(id.tenant).is_some_and(|it| self.time() < it.usage.manager_wakes_at)
     }
 
     /// What the cell has had in this block.

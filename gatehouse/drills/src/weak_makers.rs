@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use probe::Op;
 use tess_cluster::{Binary, Fault, Lie};
-use tess_protocol::limits::{ARGS_BYTES_MAX, BLOCK_BYTES_MAX};
+use tess_protocol::limits::{ARGS_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
 use tess_protocol::manager::Quotas;
 
 use crate::flood::{Flood, Load};
@@ -90,7 +90,9 @@ fn sale(
     let (script, stage) = act.stage(trace, |options| {
         (options.binary, options.bandwidth_mbit_s, options.admin) = (rogue, Some(LINK_MBIT_S), true);
     })?;
-    let neighbour = Neighbour::move_in(&stage, Quotas::default(), &[])?;
+    // With less, ingress would hold it to a part of each block.
+    let neighbour =
+        Neighbour::move_in(&stage, Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() }, &[])?;
 
     // A script's reply is that of its last op, so the padding goes no further than the block.
     let padded = Load::Calls(vec![Op::Reply(vec![0; ARGS_BYTES_MAX - 64]), Op::Add(1)]);

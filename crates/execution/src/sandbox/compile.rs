@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError};
 use std::{fs, io};
 
 use tess_crypto::Hash;
@@ -40,17 +40,23 @@ pub(super) fn compiled(
     wasm: &[u8],
     cache_dir: Option<&Path>,
 ) -> Result<Arc<Compiled>, InvalidModule> {
-    static COMPILED: Mutex<Recent<Arc<Compiled>>> = Mutex::new(Recent::new(COMPILED_MAX));
-    // Held while compiling: whoever is waiting most likely wants the same module.
+    /// Whoever wants a module that is being compiled waits for it, and for no other.
+    type Place = Arc<OnceLock<Result<Arc<Compiled>, InvalidModule>>>;
+    static COMPILED: Mutex<Recent<Place>> = Mutex::new(Recent::new(COMPILED_MAX));
+
     let mut known = COMPILED.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(compiled) = known.get(hash) {
-        return Ok(compiled.clone());
-    }
-    let outline = validate(wasm)?;
-    let metered = instrument(wasm, &outline).map_err(|error| InvalidModule(error.to_string()))?;
-    let compiled = Arc::new(Compiled { code: machine_code(&metered, cache_dir)?, outline });
-    known.insert(hash, compiled.clone());
-    Ok(compiled)
+    let place = known.get(hash).cloned().unwrap_or_else(|| {
+        let place = Place::default();
+        known.insert(hash, place.clone());
+        place
+    });
+    drop(known);
+    let compile = || {
+        let outline = validate(wasm)?;
+        let metered = instrument(wasm, &outline).map_err(|error| InvalidModule(error.to_string()))?;
+        Ok(Arc::new(Compiled { code: machine_code(&metered, cache_dir)?, outline }))
+    };
+    place.get_or_init(compile).clone()
 }
 
 /// The folder is only ever a shortcut. There is no lock on it, which a paused process could hold for ever.

@@ -13,7 +13,7 @@ mod message;
 mod recent;
 mod validate;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tess_crypto::Hash;
 use wasmtime::Linker;
@@ -38,6 +38,12 @@ pub struct Sandbox<H: Host> {
 /// Whether these bytes may be deployed. The answer is the same on every machine, and takes linear time.
 pub fn validate(wasm: &[u8]) -> Result<(), InvalidModule> {
     validate::validate(wasm).map(drop)
+}
+
+/// Does the slow part of [`Sandbox::load`] ahead of time, on any thread, for every sandbox of this process.
+pub fn precompile(wasm: &[u8], cache_dir: Option<&Path>) {
+    // A failure is for `load` to report.
+    let _ = compile::compiled(Hash::of(wasm), wasm, cache_dir);
 }
 
 impl<H: Host> Sandbox<H> {

@@ -42,6 +42,24 @@ fn an_empty_state_knows_only_the_operator() {
 }
 
 #[test]
+fn a_manager_rests_while_a_new_module_is_compiled_and_its_cells_do_not() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let wasm = [&PROBE[..], &[0, 1, 0]].concat();
+    let create = encode(&Create { number: 2, name: None, module: Hash::of(&wasm), args: Vec::new() });
+    net.call(OWNER, manager(0, SHOP), DEPLOY, &wasm);
+    let creation = net.call(OWNER, manager(0, SHOP), CREATE, &create);
+    let addition = net.send(ALICE, cell, &[Add(1)]);
+
+    assert_eq!(net.block(0).deployed, [wasm]);
+    assert_eq!(net.verdict(addition), replied(&1u64));
+    assert_eq!(net.outcomes(creation).last().unwrap().verdict, Verdict::Accepted);
+
+    net.settle();
+    assert_eq!(net.verdict(creation), replied(&()));
+}
+
+#[test]
 fn only_the_owner_manages_and_only_the_operator_admits() {
     let mut net = Net::of(1);
     let [cell] = net.probes([0]);

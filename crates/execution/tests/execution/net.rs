@@ -116,10 +116,13 @@ impl Net {
         }
     }
 
-    /// Calls a manager as its owner, and makes one block.
+    /// Calls a manager as its owner, makes one block, and lets it rest if that was a deployment.
     pub(crate) fn manage(&mut self, manager: CellId, method: &str, args: &[u8]) -> Verdict {
         let call = self.call(OWNER, manager, method, args);
         self.block(manager.subnet.0);
+        if method == DEPLOY {
+            self.now = self.now + Duration::from_micros(10) * args.len() as u32;
+        }
         self.verdict(call)
     }
 

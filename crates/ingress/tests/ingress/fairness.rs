@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tess_ingress::Admission;
-use tess_protocol::{SignedCall, Time};
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::{SignedCall, TenantId, Time};
 
 use crate::{START, call};
 
@@ -20,7 +21,7 @@ fn count(calls: &[(SignedCall, &str)], name: &str) -> usize {
 /// A client that has made many calls lately.
 fn bot(door: &mut Door) -> SignedCall {
     let call = call(66, 1, 0, 100);
-    door.observe(&vec![call.clone(); 200]);
+    door.observe(START, &vec![call.clone(); 200]);
     call
 }
 
@@ -44,6 +45,29 @@ fn room_that_one_tenant_leaves_goes_to_another() {
     offer(&mut door, START, "modest", &call(2, 2, 0, 876), 1);
 
     assert_eq!(count(&door.take(START, 100_000), "greedy"), 99);
+}
+
+#[test]
+fn a_tenant_is_held_to_its_portion_only_while_another_is_calling() {
+    let (mut door, mut now) = (Door::new(0), START);
+    door.assure(TenantId(1), BLOCK_GAS_MAX / 4, 13);
+    let (large, other) = (call(1, 1, 0, 16_000), [call(2, 2, 0, 100)]);
+    let mut second = |company: &[SignedCall]| {
+        let round = |_| {
+            now = now + Duration::from_millis(100);
+            door.observe(now, company);
+            offer(&mut door, now, "greedy", &large, 10);
+            door.take(now, 170_000).len()
+        };
+        (0..10).map(round).sum::<usize>()
+    };
+
+    assert_eq!(second(&[]), 100);
+    second(&other);
+    // A quarter of 16 MiB a second, over 13 nodes.
+    assert!((18..=20).contains(&second(&other)));
+    second(&[]);
+    assert_eq!(second(&[]), 100);
 }
 
 #[test]

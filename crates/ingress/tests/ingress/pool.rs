@@ -74,6 +74,16 @@ fn senders_take_turns_in_a_full_block() {
 }
 
 #[test]
+fn with_room_for_one_batch_the_oldest_goes_whoever_sent_it() {
+    let mut pool = pool();
+    let oldest = spread(&mut pool, PEER, 0..1, 1);
+    let newer = Arc::new(Batch::seal(1, &[call(0, 1, 0, 16_000)], &[], &[]));
+    pool.add_own(START + Duration::from_millis(1), newer);
+
+    assert_eq!(pool.pick(&BTreeSet::new(), 20_000), oldest);
+}
+
+#[test]
 fn a_batch_in_the_chain_or_finalized_is_not_picked_again() {
     let mut pool = pool();
     let batches = spread(&mut pool, PEER, 0..3, 1);
