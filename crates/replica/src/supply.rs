@@ -13,7 +13,7 @@ use crate::outbox::Outbox;
 
 /// With more finalized heights than this waiting for a quorum to execute them, blocks shrink.
 const LAG_TOLERATED: u64 = 2;
-/// With more than this, they are empty.
+/// With more than this, they are empty, and come at the idle pace.
 const LAG_MAX: u64 = 6;
 /// With more than this, a maker that asks for work ignores rule H4.
 const LAG_REFUSED: u64 = 2 * LAG_MAX;
@@ -33,6 +33,10 @@ pub(crate) struct Supply<'a> {
 
 impl Payloads for Supply<'_> {
     fn has_work(&self, unfinalized: &[&Block]) -> bool {
+        // Empty blocks at the busy pace would only widen the gap, and take CPU from closing it.
+        if self.lag > LAG_MAX {
+            return false;
+        }
         let chain = self.unexecuted_batches(unfinalized);
         self.state_has_work
             || self.intake.pool.has_candidates(&chain.iter().copied().collect())
