@@ -1,11 +1,14 @@
 //! What a tenant may use of this subnet, and what it does use.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::Tenant;
 use tess_protocol::{Height, Time};
 
 use crate::backlogs::GasEstimate;
-use crate::bounds::{GAS_MEMORY_BLOCKS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR};
+use crate::bounds::{
+    GAS_MEMORY_BLOCKS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR, STREAM_BLOCK_BYTES,
+};
 use crate::quotas::Unanswered;
 
 #[derive(Debug)]
@@ -14,6 +17,8 @@ pub struct Account {
     pub usage: Usage,
     /// Whether it began this block under [`Account::FULL_STRAIN`].
     pub began_rested: bool,
+    /// What it has put in streams in this block.
+    streamed_bytes: u64,
 }
 
 /// One row, written once by each block that does anything for the tenant.
@@ -44,7 +49,7 @@ impl Account {
     pub const FULL_STRAIN: u64 = 1 << 20;
 
     pub(crate) fn new(terms: Tenant, usage: Usage) -> Self {
-        Self { terms, usage, began_rested: true }
+        Self { terms, usage, began_rested: true, streamed_bytes: 0 }
     }
 
     /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.
@@ -54,6 +59,17 @@ impl Account {
 
     fn recent_gas_max(&self) -> u64 {
         self.terms.quotas.assured_gas.saturating_mul(GAS_MEMORY_BLOCKS).max(1)
+    }
+
+    /// Rule G7. Counts bytes that go into a stream, and returns how many of them are beyond the tenant's part.
+    pub(crate) fn stream(&mut self, bytes: u64) -> u64 {
+        self.streamed_bytes += bytes;
+        match self.terms.quotas.assured_gas {
+            BLOCK_GAS_MAX.. => 0,
+            assured => {
+                self.streamed_bytes.saturating_sub(STREAM_BLOCK_BYTES * assured / BLOCK_GAS_MAX).min(bytes)
+            }
+        }
     }
 
     /// Rule Q5. Whether the tenant's storage would be within its quota with `added` bytes more.
@@ -88,6 +104,7 @@ impl Account {
         self.usage.recent_gas = fade(self.usage.recent_gas.min(remembered));
         self.usage.peak_gas = fade(self.usage.peak_gas);
         self.usage.active_at = height;
+        self.streamed_bytes = 0;
         self.began_rested = self.strain() < Self::FULL_STRAIN;
     }
 }

@@ -53,5 +53,9 @@ pub const ROW_BYTE_GAS: u64 = 4;
 /// A byte that travels with a certificate, in a stream or an outcome. Every replica stores, hashes and sends
 /// it, and a stream carries so much a block and no more.
 pub const CERTIFIED_BYTE_GAS: u64 = 64;
+/// About what a stream carries in a block. A tenant's part of it is the part of a block's gas that it is assured.
+pub const STREAM_BLOCK_BYTES: u64 = 512 * KIB;
+/// For each byte past that part. A whole block's gas buys only a quarter of what a stream carries.
+pub const EXCESS_BYTE_GAS: u64 = 1_024;
 /// A call to another tenant's cell, which takes a place in that cell's inbox and a part of that tenant's gas.
 pub const FOREIGN_CALL_GAS: u64 = 100_000;

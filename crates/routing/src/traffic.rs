@@ -9,7 +9,9 @@ use tess_protocol::manager::Tenant;
 use tess_protocol::{Block, CallId, CellId, Failure, Height, SubnetId, TenantId, Time, keys};
 use tess_state::State;
 
-use crate::bounds::{CERTIFIED_BYTE_GAS, FOREIGN_CALL_GAS, ROW_BYTE_GAS, ROW_GAS, RUNNING_STEP_MAX};
+use crate::bounds::{
+    CERTIFIED_BYTE_GAS, EXCESS_BYTE_GAS, FOREIGN_CALL_GAS, ROW_BYTE_GAS, ROW_GAS, RUNNING_STEP_MAX,
+};
 use crate::inbox::OpenCell;
 use crate::layout::{self, Rows};
 use crate::message::Step;
@@ -161,7 +163,8 @@ impl Traffic {
     fn send(&mut self, payer: TenantId, message: Message) {
         let bytes = self.route(message);
         if bytes > 0 {
-            self.charge(payer, bytes * CERTIFIED_BYTE_GAS);
+            let excess = self.account(payer).stream(bytes);
+            self.charge(payer, bytes * CERTIFIED_BYTE_GAS + excess * EXCESS_BYTE_GAS);
         }
     }
 

@@ -35,9 +35,10 @@ enum Attack {
 /// Those that leave lasting harm come last, since a tenant that is full or congested is easily turned away.
 fn attacks() -> Vec<(&'static str, Attack)> {
     let calls = |ops: &[Op], per_s| Attack::Flood(Load::Calls(ops.to_vec()), per_s);
-    // Both cross to the other subnet, in the stream that Gatehouse's buys take.
+    // These cross to the other subnet, in the stream that Gatehouse's buys take.
     let far = address(1, 0);
     let junk = Message::run(far, &[Op::Reply(vec![0; 4 << 10]), Op::Add(1)], 0);
+    let small = Message::run(far, &[Op::Reply(vec![0; 128]), Op::Add(1)], 0);
     let ping = Message::new(far, "ping", encode(&(Neighbour::cell(0, 0), u64::MAX)), 0);
     let ping_at_home = Message { to: address(0, 1), ..ping.clone() };
     vec![
@@ -51,6 +52,7 @@ fn attacks() -> Vec<(&'static str, Attack)> {
         ("deployments", Attack::Deployments),
         ("spinning", calls(&[Op::Spin], 200.0)),
         ("flooding a cell", calls(&[Op::Flood(junk, 32)], 200.0)),
+        ("flooding it with small calls", calls(&[Op::Flood(small, 400)], 200.0)),
         ("filling storage", calls(&[Op::Fill { values: 16, bytes: 16 << 10 }], 200.0)),
         ("endless calls", calls(&[Op::Send(ping), Op::Send(ping_at_home)], 200.0)),
     ]

@@ -3,7 +3,8 @@
 use probe::Op::{Add, Burn, Flood, Forward, Put, Spin};
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::Quotas;
-use tess_protocol::{CellId, Failure, Verdict, encode, keys};
+use tess_protocol::{CellId, Failure, SubnetId, Verdict, encode, keys};
+use tess_routing::bounds::STREAM_BLOCK_BYTES;
 
 use crate::net::*;
 
@@ -142,4 +143,21 @@ fn a_handler_cannot_stuff_a_stream_for_less_than_the_postage() {
     assert_eq!(net.run(sender, &[Flood(bulky.clone(), 40)]), Verdict::Failed(Failure::OutOfGas));
     assert_eq!(net.head(0, 1).sent, 0);
     assert_eq!(net.run(sender, &[Flood(bulky, 20)]), replied(&20u32));
+}
+
+#[test]
+fn a_flood_cannot_put_more_in_a_stream_than_the_stream_carries() {
+    let mut net = Net::of(2);
+    let [sender, receiver] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+    let bulky = ask(receiver, &[Put(vec![], vec![0; 4_000])], 0);
+
+    for _ in 0..10 {
+        (0..20).for_each(|client| _ = net.send(client, sender, &[Flood(bulky.clone(), 16)]));
+        net.block(0);
+    }
+
+    let slices = net.entries(0, keys::stream(SubnetId(1)));
+    let bytes: usize = slices.iter().map(|(_, slice)| slice.len()).sum();
+    assert!((1 << 20..10 * STREAM_BLOCK_BYTES as usize).contains(&bytes), "{bytes}");
 }
