@@ -25,6 +25,7 @@ pub struct Executor {
     /// Absent until it has been read from the state, and after a block that failed.
     router: Option<Router>,
     deduplicates: bool,
+    managers_rest: bool,
 }
 
 /// What the rest of a replica needs to know about a state.
@@ -68,7 +69,19 @@ pub struct Executed {
 
 impl Executor {
     pub fn new(network: Arc<Network>, subnet: SubnetId, module_cache: Option<PathBuf>) -> Self {
-        Self { network, subnet, sandbox: Sandbox::new(module_cache), router: None, deduplicates: true }
+        Self {
+            network,
+            subnet,
+            sandbox: Sandbox::new(module_cache),
+            router: None,
+            deduplicates: true,
+            managers_rest: true,
+        }
+    }
+
+    /// Waives rule G6, for a test kit whose clock stands still. No replica may.
+    pub fn without_rests(self) -> Self {
+        Self { managers_rest: false, ..self }
     }
 
     /// Runs a stream's slices as often as they come, so that a test can show that it would notice.
@@ -101,7 +114,7 @@ impl Executor {
         }
         let mut traffic = Traffic::open(router, std::mem::replace(state, State::in_memory()), block);
         self.take_input(&mut traffic, finalized);
-        let mut runner = Runner::new(&mut self.sandbox, traffic);
+        let mut runner = Runner::new(&mut self.sandbox, traffic, self.managers_rest);
         scheduler::spend(&mut runner, block.payload.gas.min(BLOCK_GAS_MAX));
 
         let deployed = std::mem::take(&mut runner.deployed);

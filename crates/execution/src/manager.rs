@@ -70,8 +70,11 @@ impl Runner<'_> {
             account.usage.storage_bytes += row_bytes(&key, wasm);
             traffic.charge(tenant, wasm.len() as u64 * COMPILED_BYTE_GAS);
             traffic.state.put(&key, wasm);
-            traffic.usage_mut(tenant).manager_wakes_at =
-                traffic.time() + COMPILED_BYTE_TIME * wasm.len() as u32;
+            if self.managers_rest {
+                let traffic = self.traffic();
+                traffic.usage_mut(tenant).manager_wakes_at =
+                    traffic.time() + COMPILED_BYTE_TIME * wasm.len() as u32;
+            }
             self.deployed.push(wasm.to_vec());
         }
         Ok(Answer::Replied(module.0.to_vec()))

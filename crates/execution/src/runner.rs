@@ -13,6 +13,7 @@ pub(crate) struct Runner<'a> {
     sandbox: &'a mut Sandbox<Box<World>>,
     /// Absent only while the sandbox has it.
     world: Option<Box<World>>,
+    pub(crate) managers_rest: bool,
     pub(crate) deployed: Vec<Vec<u8>>,
 }
 
@@ -25,8 +26,8 @@ pub(crate) struct Task<'a> {
 }
 
 impl<'a> Runner<'a> {
-    pub(crate) fn new(sandbox: &'a mut Sandbox<Box<World>>, traffic: Traffic) -> Self {
-        Self { sandbox, world: Some(Box::new(World::new(traffic))), deployed: Vec::new() }
+    pub(crate) fn new(sandbox: &'a mut Sandbox<Box<World>>, traffic: Traffic, managers_rest: bool) -> Self {
+        Self { sandbox, world: Some(Box::new(World::new(traffic))), managers_rest, deployed: Vec::new() }
     }
 
     pub(crate) fn world(&mut self) -> &mut World {
