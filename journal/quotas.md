@@ -34,7 +34,7 @@ way store more than the other half (2 GiB at the default quota).
 
 - Quotas count calls, not bytes. At the default, 48,000 calls of 16 KiB towards a dead subnet are 750 MiB of state. Postage
   slows that, and the trie keeps cold leaves on disk, but an operator should give an untrusted tenant less.
-- A stream is one queue for all tenants. Postage bounds what a greedy one adds to it in a block (about 570 KiB at the
-  default assured gas), but others' messages do wait behind that.
+- A stream is one queue for all tenants. Postage bounds what a greedy one adds to it in a block, but others' messages do
+  wait behind that. At first the bound was too loose: see [fairness](fairness.md).
 - A chain through a healthy subnet to a slow one holds its room towards the healthy one. Giving it back early would take a
   message of its own, and would end the bound on live chains.

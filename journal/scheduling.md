@@ -67,6 +67,5 @@ spent most of that again on building keys and on its own walk. Neither change wa
 
 ## What is left
 
-Compiling a module stops the executor for everybody, for up to a second, when its first cell is created or after it has left the
-sandbox's cache. Gas can make that rare for one tenant's deployments, but not short, and not for a tenant that cycles through more
-modules than the cache holds.
+A new module is now compiled beside execution ([fairness](fairness.md)). One that has left the sandbox's cache still stops the
+executor for everybody, for up to a second, so a tenant that cycles through more modules than the cache holds can do harm.
