@@ -219,12 +219,6 @@ impl Consensus {
         self.recovery.is_done().then(|| latest + self.timing.busy_pace)
     }
 
-    /// Who has rank 0 in the current round, once its beacon is known.
-    pub fn first_maker(&self) -> Option<NodeIndex> {
-        let shuffle = self.rounds.get(&self.round())?.beacon.shuffle();
-        crate::ranking::Ranking::new(shuffle, self.tree.tip_block()).into_makers().first().copied()
-    }
-
     /// The height that this node is trying to notarize.
     fn round(&self) -> Height {
         self.notarized().next()

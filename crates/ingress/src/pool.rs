@@ -116,7 +116,7 @@ impl Pool {
             return self.hold(now, from, batch, Standing::Valid);
         }
         // A maker's parcels come with its block, which cannot wait for attestations.
-        let is_urgent = want.is_some() || batch.calls().is_empty() || cfg!(feature = "calls-in-block");
+        let is_urgent = want.is_some() || batch.calls().is_empty();
         self.hold(now, from, batch, Standing::AwaitingAttestations);
         self.unfinalized.entry(from).or_default().push_back(id);
         if is_urgent {
@@ -302,16 +302,6 @@ impl Pool {
         fresh
             .filter(|held| held.standing == Standing::Valid && !held.batch.calls().is_empty())
             .map(|held| &*held.batch)
-    }
-
-    pub fn is_kept(&self, id: BatchId) -> bool {
-        self.held.get(&id).is_some_and(|held| held.kept_for.is_some())
-    }
-
-    /// This node's own batches of calls that are not finalized.
-    pub fn own(&self) -> Vec<Arc<Batch>> {
-        let own = self.unfinalized.get(&self.me).into_iter().flatten().filter_map(|id| self.get(*id));
-        own.filter(|batch| !batch.calls().is_empty()).cloned().collect()
     }
 
     /// How many of this node's own batches of calls are not finalized, and their bytes.

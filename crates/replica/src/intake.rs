@@ -33,7 +33,6 @@ pub(crate) struct Intake {
     owners: BTreeMap<TenantId, PublicKey>,
     congested_cells: BTreeSet<CellId>,
     congested_tenants: BTreeSet<TenantId>,
-    forwarded: BTreeSet<(BatchId, NodeIndex)>,
     nodes: usize,
     screening: bool,
     /// Whether the last batch was cut short by its size alone.
@@ -60,14 +59,13 @@ impl Intake {
             owners: BTreeMap::new(),
             congested_cells: BTreeSet::new(),
             congested_tenants: BTreeSet::new(),
-            forwarded: BTreeSet::new(),
             nodes: subnet.members.len(),
             screening: false,
             overflowed: false,
             verifying: false,
             attestations: Vec::new(),
             pace: timing.busy_pace.max(BATCH_PACE_MIN),
-            lead: timing.rank_delay * if cfg!(feature = "calls-in-block") { 2 } else { 3 } / 10,
+            lead: timing.rank_delay * 3 / 10,
             proposal_due: None,
             sealed_at: Time::default(),
             salt: now.0 ^ u64::from(me.0) << 56,
@@ -112,22 +110,7 @@ impl Intake {
         self.screening = false;
         if !calls.is_empty() {
             let batch = Batch::seal(self.salt(), &calls, &[], &[]);
-            if cfg!(feature = "calls-in-block") {
-                self.pool.add_own(now, Arc::new(batch));
-            } else {
-                self.spread(now, batch, out);
-            }
-        }
-    }
-
-    /// Hands each of this node's batches that no block names to the round's maker, once for each maker.
-    pub(crate) fn forward(&mut self, maker: NodeIndex, out: &mut Outbox) {
-        let own = self.pool.own();
-        self.forwarded.retain(|(id, _)| own.iter().any(|batch| batch.id() == *id));
-        for batch in own {
-            if !self.pool.is_kept(batch.id()) && self.forwarded.insert((batch.id(), maker)) {
-                out.tell(maker, PeerMessage::Batch(batch));
-            }
+            self.spread(now, batch, out);
         }
     }
 
@@ -153,8 +136,7 @@ impl Intake {
 
     /// Everyone checks a maker's parcels, so only calls are worth attesting to.
     fn attest(&mut self, batch: &Batch) {
-        let is_worth_it = !batch.calls().is_empty() && !cfg!(feature = "calls-in-block");
-        self.attestations.extend(is_worth_it.then(|| batch.id()));
+        self.attestations.extend((!batch.calls().is_empty()).then(|| batch.id()));
     }
 
     /// Sends a peer about a block's worth of the batches it asks for, and returns their size.

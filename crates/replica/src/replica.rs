@@ -83,11 +83,6 @@ impl Core for Replica {
             self.certify(now);
             self.draws.poll(now, &mut self.certifier, &mut self.out);
         }
-        if cfg!(feature = "calls-in-block")
-            && let Some(maker) = self.consensus.first_maker().filter(|maker| *maker != self.me.index)
-        {
-            self.intake.forward(maker, &mut self.out);
-        }
         self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.out);
         self.desk.poll(now, self.certifier.height(), &mut self.out);
 

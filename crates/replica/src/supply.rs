@@ -70,13 +70,7 @@ impl Payloads for Supply<'_> {
             self.intake.spread(now, batch, self.out);
         }
 
-        let picked = self.intake.pool.pick(&chain.into_iter().collect(), bytes_max);
-        if cfg!(feature = "calls-in-block") {
-            for batch in picked.iter().filter_map(|id| self.intake.pool.get(*id)) {
-                self.out.broadcast(crate::PeerMessage::Batch(batch.clone()));
-            }
-        }
-        batches.extend(picked);
+        batches.extend(self.intake.pool.pick(&chain.into_iter().collect(), bytes_max));
         Payload { batches, gas: BLOCK_GAS_MAX >> halvings }
     }
 
