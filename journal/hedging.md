@@ -53,6 +53,21 @@ call; its budget (half as many extra copies as there were recent requests) does 
 time. We keep the fan-out as the default because it does not depend on having enough traffic to learn from. Always asking
 five wins in the model, where copies are free. On real nodes they are not, and it had the worse p99 when nothing was wrong.
 
+## Settled on the on-sale
+
+Then all three ran against nodes that really swallow calls: two subnets of 13 at 4,800 calls/s, four of each turning
+`mute` at 8 s of 25, on an 8-core EPYC VM. Worst-window p99 in ms and the replicas' CPU in seconds, for two runs each:
+
+| Policy | hold | buy | CPU |
+|---|---|---|---|
+| one at a time | 760, 788 | 884, 1,063 | 87, 100 |
+| **one, then f more** | **774, 750** | **876, 1,127** | **100, 95** |
+| always f + 1 | 579, 515 | 1,262, 946 | 125, 122 |
+
+Always asking five buys 200 ms in the one window where the fault begins, and pays a quarter more CPU at all times. The other
+two cannot be told apart here, because a busy gateway learns whom to avoid within a few calls; a lone browser cannot, and
+needs the fan-out. All three, and the switch for scores, are in `f413734`. Only the fan-out with scores is left.
+
 ## What went wrong
 
 - At first each further copy needed fresh evidence, and evidence was a later *time* of sending. The model showed calls

@@ -7,11 +7,10 @@ use tokio::sync::mpsc;
 
 use crate::dispatch::{Dispatcher, Job};
 use crate::switchboard::{self, Order};
-use crate::{Answer, Client, Error, Policy, Reading, Receipt, Verifier};
+use crate::{Answer, Client, Error, Reading, Receipt, Verifier};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    pub policy: Policy,
     /// How long to keep trying each request.
     pub timeout: Duration,
     /// The least time between two frames to one subnet. A frame costs both ends more than the requests in it.
@@ -20,7 +19,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { policy: Policy::default(), timeout: Duration::from_secs(30), linger: Duration::from_millis(2) }
+        Self { timeout: Duration::from_secs(30), linger: Duration::from_millis(2) }
     }
 }
 
@@ -54,7 +53,7 @@ impl Gateway {
     pub fn sharing(verifier: Arc<Verifier>, options: Options) -> Self {
         let network = verifier.network();
         let subnets = network.subnet_ids().zip(&network.subnets).filter_map(|(id, subnet)| {
-            let dispatcher = Dispatcher::new(verifier.clone(), id, options.policy)?;
+            let dispatcher = Dispatcher::new(verifier.clone(), id)?;
             Some(switchboard::spawn(dispatcher, subnet, options.linger))
         });
         let subnets = subnets.collect();

@@ -33,7 +33,6 @@ mod verifier;
 pub use answer::Answer;
 pub use cell::{CellReading, Keys};
 pub use client::{Client, ClientState};
-pub use dispatch::{Hedging, Policy};
 pub use error::{Error, Invalid, Trouble};
 pub use gateway::{Gateway, Options};
 pub use manager::Manager;

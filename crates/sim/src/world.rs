@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tess_client::dispatch::Dispatcher;
-use tess_client::{Client, Policy, Verifier};
+use tess_client::{Client, Verifier};
 use tess_crypto::{Hash, SecretKey};
 use tess_liar::Liar;
 use tess_protocol::api::{Request, Response};
@@ -65,7 +65,7 @@ impl Sim {
             Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
         let network = Arc::new(network);
         let verifier = Arc::new(Verifier::new(network.clone()).expect("dealt keys are valid"));
-        let dispatcher = |subnet| Dispatcher::new(verifier.clone(), subnet, Policy::default());
+        let dispatcher = |subnet| Dispatcher::new(verifier.clone(), subnet);
 
         let mut sim = Self {
             now: EPOCH,

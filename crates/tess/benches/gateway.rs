@@ -1,6 +1,6 @@
 //! What the client library costs: one gateway on one thread, open loop, against one subnet of 13 processes.
 //!
-//!     cargo bench -p tess --bench gateway -- [CALLS_PER_S] [LINGER_MS] [one|fan|always] [FAULT]
+//!     cargo bench -p tess --bench gateway -- [CALLS_PER_S] [LINGER_MS] [FAULT]
 //!
 //! Each call comes with two reads of a 2 KiB value. FAULT is `kill` or `pause`, for four nodes after two seconds.
 
@@ -10,7 +10,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use probe::{Op, script};
-use tess_client::{Client, Error, Gateway, Hedging, Keys, Options, Policy};
+use tess_client::{Client, Error, Gateway, Keys, Options};
 use tess_cluster::{Cluster, Fault};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::manager::{Create, Quotas, Tenant};
@@ -52,21 +52,15 @@ async fn main() -> Result<()> {
     let args: Vec<_> = env::args().skip(1).filter(|arg| arg != "--bench").collect();
     let arg = |index: usize, default| args.get(index).map_or(default, String::as_str);
     let (rate, linger): (u32, _) = (arg(0, "7500").parse()?, Duration::from_millis(arg(1, "2").parse()?));
-    let hedging = match arg(2, "fan") {
-        "one" => Hedging::OneAtATime,
-        "always" => Hedging::Always,
-        _ => Hedging::FanOut,
-    };
     let mut fault: Option<Fault> =
-        args.get(3).map(|fault| serde_json::from_value(serde_json::json!({ "fault": fault }))).transpose()?;
+        args.get(2).map(|fault| serde_json::from_value(serde_json::json!({ "fault": fault }))).transpose()?;
 
     let dir = tempfile::TempDir::new()?;
     let mut options = tess_cluster::Options::new(env!("CARGO_BIN_EXE_tess"));
     (options.nodes, options.rtt) = (13, Duration::from_millis(30));
     let cluster = Cluster::create(&dir, options)?;
     cluster.wait_ready(Duration::from_secs(60), |_, _| {})?;
-    let policy = Policy { hedging, ..Policy::default() };
-    let gateway = Gateway::new(cluster.network().clone(), Options { policy, linger, ..Options::default() })?;
+    let gateway = Gateway::new(cluster.network().clone(), Options { linger, ..Options::default() })?;
     lay_out(&cluster, &gateway).await?;
     let users: Vec<_> = (0..USERS).map(|user| Client::newcomer(key(user))).collect();
 

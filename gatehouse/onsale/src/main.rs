@@ -7,11 +7,10 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use gatehouse_onsale::apart::{self, Machines, Plan};
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
-use tess_client::{Hedging, Policy};
 use tess_cluster::Pace;
 
 #[global_allocator]
@@ -94,19 +93,9 @@ struct Load {
 
 #[derive(Default, clap::Args)]
 struct Tuning {
-    /// How clients get past a replica that does not answer.
-    #[arg(long)]
-    hedging: Option<Hedge>,
     /// How long requests gather before they are sent together.
     #[arg(long)]
     linger_ms: Option<u64>,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum Hedge {
-    OneAtATime,
-    FanOut,
-    Always,
 }
 
 /// One machine's place in a plan.
@@ -184,14 +173,9 @@ impl Role {
 
 impl Tuning {
     fn sale_options(&self, progress: Progress) -> sale::Options {
-        let hedging = self.hedging.map_or(Hedging::default(), |hedge| match hedge {
-            Hedge::OneAtATime => Hedging::OneAtATime,
-            Hedge::FanOut => Hedging::FanOut,
-            Hedge::Always => Hedging::Always,
-        });
         let usual = sale::Options::default();
         let linger = self.linger_ms.map_or(usual.linger, Duration::from_millis);
-        sale::Options { policy: Policy { hedging, ..usual.policy }, linger, progress, ..usual }
+        sale::Options { linger, progress, ..usual }
     }
 }
 

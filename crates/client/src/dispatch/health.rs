@@ -20,7 +20,6 @@ pub(super) enum Kind {
 }
 
 pub(super) struct Health {
-    keeps_scores: bool,
     faults: usize,
     everyone: NodeSet,
     unreachable: NodeSet,
@@ -37,11 +36,10 @@ struct Scores {
 }
 
 impl Health {
-    pub(super) fn new(subnet: &Subnet, keeps_scores: bool) -> Self {
+    pub(super) fn new(subnet: &Subnet) -> Self {
         let nodes = subnet.members.len();
         let scores = Scores { strikes: vec![0; nodes], doubted: NodeSet::EMPTY, requests: 0 };
         Self {
-            keeps_scores,
             faults: subnet.faults(),
             everyone: subnet.everyone(),
             unreachable: NodeSet::EMPTY,
@@ -129,7 +127,7 @@ impl Health {
         let strikes = &mut scores.strikes[usize::from(replica.0)];
         *strikes = change(*strikes);
         scores.doubted = scores.doubted.without(replica);
-        if self.keeps_scores && *strikes >= STRIKES_DOUBTED {
+        if *strikes >= STRIKES_DOUBTED {
             scores.doubted.insert(replica);
         }
     }

@@ -31,36 +31,10 @@ use crate::{Client, Trouble, Verifier};
 /// make every read wait for the slower replicas.
 const FRESHNESS_LAG: Duration = Duration::from_millis(400);
 
-/// How to get past replicas that do not answer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Hedging {
-    /// Ask one replica, then another each time the wait runs out.
-    OneAtATime,
-    /// Ask one replica, and when the wait runs out, f more. One of them is honest.
-    #[default]
-    FanOut,
-    /// Ask f + 1 replicas from the start.
-    Always,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Policy {
-    pub hedging: Hedging,
-    /// Whether to steer around replicas that have been missing their answers.
-    pub health_scores: bool,
-}
-
-impl Default for Policy {
-    fn default() -> Self {
-        Self { hedging: Hedging::default(), health_scores: true }
-    }
-}
-
 pub struct Dispatcher {
     verifier: Arc<Verifier>,
     subnet: SubnetId,
     faults: usize,
-    hedging: Hedging,
 
     pending: FxHashMap<Tag, Pending>,
     /// Outcomes name calls, not tags. A resend waits beside its original.
@@ -82,20 +56,19 @@ pub struct Dispatcher {
 
 impl Dispatcher {
     /// `None` if the verifier's network has no such subnet.
-    pub fn new(verifier: Arc<Verifier>, subnet: SubnetId, policy: Policy) -> Option<Self> {
+    pub fn new(verifier: Arc<Verifier>, subnet: SubnetId) -> Option<Self> {
         let members = verifier.network().subnet(subnet)?;
         let millis = Duration::from_millis;
         Some(Self {
             subnet,
             faults: members.faults(),
-            hedging: policy.hedging,
             pending: FxHashMap::default(),
             calls: FxHashMap::default(),
             paused: BTreeMap::new(),
             timers: BinaryHeap::new(),
             jobs: 0,
             outboxes: vec![Vec::new(); members.members.len()],
-            health: Health::new(members, policy.health_scores),
+            health: Health::new(members),
             paces: [Pace::new(millis(250), millis(100)), Pace::new(millis(50), millis(50))],
             budgets: Default::default(),
             floor: Lagged::new(FRESHNESS_LAG),
@@ -167,10 +140,9 @@ impl Dispatcher {
         let kind = work.kind();
         self.budgets[kind as usize].earn(now);
         let (tag, pending) = self.admit(now, deadline, work);
-        match (self.hedging, self.health.probe(kind)) {
-            (Hedging::Always, _) => self.send_to_next(now, tag, pending, self.faults + 1),
-            (_, Some(doubted)) => self.send(now, tag, pending, NodeSet::only(doubted)),
-            (_, None) => self.send_to_next(now, tag, pending, 1),
+        match self.health.probe(kind) {
+            Some(doubted) => self.send(now, tag, pending, NodeSet::only(doubted)),
+            None => self.send_to_next(now, tag, pending, 1),
         }
     }
 

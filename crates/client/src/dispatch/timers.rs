@@ -6,9 +6,9 @@ use std::time::Duration;
 use tess_protocol::api::Tag;
 use tess_protocol::{NodeIndex, Time};
 
+use super::Dispatcher;
 use super::health::Kind;
 use super::job::{Pending, Work};
-use super::{Dispatcher, Hedging};
 use crate::Trouble;
 
 /// With no more requests than this there is little to compare a wait with, and too few to overload anyone.
@@ -123,7 +123,6 @@ impl Dispatcher {
         }
         pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
         let wanted = (self.faults + 1).saturating_sub(pending.copies);
-        let fans_out = self.hedging == Hedging::FanOut && wanted > 1;
-        if fans_out && self.budgets[kind as usize].try_spend(wanted) { wanted } else { 1 }
+        if wanted > 1 && self.budgets[kind as usize].try_spend(wanted) { wanted } else { 1 }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_client::{Client, Error, Hedging, Policy, Reading, Receipt, Trouble};
+use tess_client::{Client, Error, Reading, Receipt, Trouble};
 use tess_protocol::api::{Rejection, Request};
 use tess_protocol::{Height, Verdict};
 
@@ -66,8 +66,8 @@ fn faults() -> [Manner; 8] {
 }
 
 /// The p99 of calls and of reads, and the copies of each call, from the moment that four replicas go wrong.
-fn trial(policy: Policy, fault: Manner, duration: Duration) -> (Duration, Duration, f64) {
-    let mut model = Model::with(policy);
+fn trial(fault: Manner, duration: Duration) -> (Duration, Duration, f64) {
+    let mut model = Model::new();
     let mut crowd = Crowd::warm(&mut model);
     model.make(FOUR, fault);
     crowd.press(&mut model, duration);
@@ -77,27 +77,16 @@ fn trial(policy: Policy, fault: Manner, duration: Duration) -> (Duration, Durati
 
 #[test]
 fn a_healthy_subnet_gets_each_call_once() {
-    let (_, _, copies) = trial(Policy::default(), Manner::Honest, ms(2000));
+    let (_, _, copies) = trial(Manner::Honest, ms(2000));
     assert_eq!(copies, 1.0);
 }
 
 #[test]
 fn four_faulty_replicas_of_any_kind_keep_waits_within_the_target() {
     for fault in faults() {
-        let (calls, reads, copies) = trial(Policy::default(), fault.clone(), ms(3000));
+        let (calls, reads, copies) = trial(fault.clone(), ms(3000));
         assert!(calls < ms(1000) && reads < ms(500), "{fault:?}: calls {calls:?}, reads {reads:?}");
         assert!(copies < 1.3, "{fault:?}: {copies} copies of each call");
-    }
-}
-
-/// With `--nocapture` this prints the table in `journal/hedging.md`.
-#[test]
-fn every_policy_gets_every_call_past_replicas_that_swallow() {
-    for hedging in [Hedging::OneAtATime, Hedging::FanOut, Hedging::Always] {
-        for health_scores in [false, true] {
-            let (calls, _, copies) = trial(Policy { hedging, health_scores }, Manner::Swallows, ms(10_000));
-            println!("{hedging:?}, health scores {health_scores}: p99 {calls:?}, {copies:.2} copies");
-        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tess_client::dispatch::{Dispatcher, Done, Job};
-use tess_client::{Client, Error, Policy, Reading, Receipt, Verifier};
+use tess_client::{Client, Error, Reading, Receipt, Verifier};
 use tess_crypto::threshold::{self, SecretShare};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::api::{Read, Rejection, Request, Response};
@@ -145,13 +145,9 @@ pub(crate) struct Model {
 
 impl Model {
     pub(crate) fn new() -> Self {
-        Self::with(Policy::default())
-    }
-
-    pub(crate) fn with(policy: Policy) -> Self {
         let chain = Chain::new();
         Self {
-            dispatcher: Dispatcher::new(chain.verifier.clone(), SUBNET, policy).unwrap(),
+            dispatcher: Dispatcher::new(chain.verifier.clone(), SUBNET).unwrap(),
             chain,
             timeout: ms(30_000),
             has_quorum: true,

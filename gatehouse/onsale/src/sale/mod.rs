@@ -19,7 +19,7 @@ use director::Director;
 use lane::Lane;
 use ledger::Ledger;
 pub use part::Part;
-use tess_client::{Gateway, Policy};
+use tess_client::Gateway;
 use tess_cluster::Cluster;
 use tess_protocol::SubnetId;
 use tokio::sync::{oneshot, watch as signal};
@@ -50,7 +50,6 @@ pub struct Sale<'a> {
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    pub policy: Policy,
     /// How long requests for one subnet gather before they are sent together. It is part of every wait.
     pub linger: Duration,
     pub part: Part,
@@ -61,8 +60,8 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let (policy, part, start, progress) = Default::default();
-        Self { policy, linger: Duration::from_millis(10), part, start, progress }
+        let (part, start, progress) = Default::default();
+        Self { linger: Duration::from_millis(10), part, start, progress }
     }
 }
 
@@ -161,7 +160,9 @@ impl Sale<'_> {
     /// It never gives up on a request: the director decides when the sale is over.
     fn gateway(&self) -> Gateway {
         let timeout = Duration::from_micros(self.script.end_us) + Duration::from_secs(3_600);
-        let Options { policy, linger, .. } = *self.options;
-        Gateway::sharing(self.shop.verifier.clone(), tess_client::Options { policy, linger, timeout })
+        Gateway::sharing(
+            self.shop.verifier.clone(),
+            tess_client::Options { linger: self.options.linger, timeout },
+        )
     }
 }
