@@ -26,7 +26,7 @@ The standard on-sale on an 8-core EPYC VM. Worst-window p99 in ms; CPU of all re
 | 2 subnets, 4 of 13 killed | **563**, 108 | **952**, 103; a top-up missed the second row |
 
 We expected the block to lose clearly on CPU, since all 13 check every signature. It nearly tied. One check of a thousand
-signatures is the cheapest kind, and it sends about half the messages, which cost more than we had allowed. It is also
+signatures is the cheapest kind, and it saves two of a round's five broadcasts, which cost more than we had allowed. It is also
 10 ms quicker. It loses where it matters: calls handed to a dead maker wait for the next round, and the rank that steps in
 has nothing to put in its block. It also sends a whole block down one node's link on the critical path, which loopback
 hides (2 MB to 12 peers is a second at 200 Mbit/s; reasoned, not run). Batches stay spread ahead.
@@ -38,7 +38,7 @@ over an authenticated link, so it needs no signature. A node that has waited 60 
 the latecomers next time, so four dead nodes cost one wait and not one a round. It adds one message delay before a maker
 can use a batch.
 
-With it, the verifier is 12% of a node's CPU (about 4 µs a call). This went in together with one batch a round and a new
+With it, the verifier is 12% of a node's CPU (about 3 µs a call). This went in together with one batch a round and a new
 allocator, so the gain in total CPU is not separated.
 
 ## When to seal

@@ -4,8 +4,8 @@
 
 In the first profile of the on-sale (two subnets at the launch rate, on the 32-core Xeon) the state's thread was 52% of a
 node's CPU. Running the cells was a small part of that. The descent through the trie was 28% of the thread and the system's
-allocator 22%, and two thirds of the descent's samples were on one instruction: the load of the next node. A block touches
-4 to 8 MB, 26 processes share the caches, and each level of a descent waits for the one before.
+allocator 22%. Even after the changes below, two thirds of the descent's samples are on one instruction: the load of the next
+node. By our estimate a block touches 4 to 8 MB; 26 processes share the caches, and each level of a descent waits for the one before.
 
 ## What we tried
 

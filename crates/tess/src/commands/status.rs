@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
-use tess_client::Error;
+use tess_client::{Error, Gateway};
 use tess_consensus::Equivocation;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Network, NodeId, Subnet, SubnetId, decode, encode};
@@ -17,20 +17,20 @@ use crate::session::Session;
 /// A frozen node should not keep the user from seeing the others.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// But a subnet is not called down on so short a look: its nodes may only be busy.
+const SECOND_PATIENCE: Duration = Duration::from_secs(12);
+
 type Report = (NodeId, Result<Status, Error>);
 
 /// Fails if any subnet has fewer nodes serving than its quorum.
 pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals)?;
-    let gateway = session.gateway.with_timeout(PATIENCE.min(session.gateway.timeout()));
-    let network = gateway.network();
-    let reports = join_all(network.nodes().map(async |node| (node, gateway.status(node).await))).await;
+    let network = session.gateway.network();
+    let reports = join_all(network.subnet_ids().map(|id| survey(&session.gateway, id))).await;
 
     let mut exit = Exit::Done;
-    let subnets = reports.chunk_by(|(one, _), (other, _)| one.subnet == other.subnet);
-    for ((id, subnet), reports) in network.subnet_ids().zip(&network.subnets).zip(subnets) {
-        let is_serving = |(_, status): &&Report| status.as_ref().is_ok_and(|it| it.phase == Phase::Serving);
-        let serving = reports.iter().filter(is_serving).count();
+    for ((id, subnet), reports) in network.subnet_ids().zip(&network.subnets).zip(&reports) {
+        let serving = serving(reports);
         if serving < subnet.quorum() {
             exit = Exit::Error;
         }
@@ -50,6 +50,21 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
         session.output.result(json, text);
     }
     Ok(exit)
+}
+
+async fn survey(gateway: &Gateway, id: SubnetId) -> Vec<Report> {
+    let ask_all = async |patience: Duration| {
+        let gateway = gateway.with_timeout(patience.min(gateway.timeout()));
+        let nodes = gateway.network().nodes().filter(|node| node.subnet == id);
+        join_all(nodes.map(async |node| (node, gateway.status(node).await))).await
+    };
+    let reports = ask_all(PATIENCE).await;
+    let has_quorum = gateway.network().subnet(id).is_some_and(|subnet| serving(&reports) >= subnet.quorum());
+    if has_quorum { reports } else { ask_all(SECOND_PATIENCE).await }
+}
+
+fn serving(reports: &[Report]) -> usize {
+    reports.iter().flat_map(|(_, status)| status).filter(|status| status.phase == Phase::Serving).count()
 }
 
 /// Each proof is checked here, since a liar may accuse too.
