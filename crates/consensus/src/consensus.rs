@@ -43,6 +43,7 @@ pub struct Consensus {
     rounds: BTreeMap<Height, Round>,
     clock: RoundClock,
 
+    looks_ahead: bool,
     recovery: Recovery,
     relay: Relay,
     outbox: Outbox,
@@ -91,6 +92,7 @@ impl Consensus {
             tree: Tree::new(base),
             rounds: BTreeMap::new(),
             clock: RoundClock::starting(now),
+            looks_ahead: false,
             recovery: Recovery::starting(now),
             relay: Relay::new(&committee),
             outbox: Outbox::default(),
@@ -219,6 +221,25 @@ impl Consensus {
         self.recovery.is_done().then(|| latest + self.timing.busy_pace)
     }
 
+    /// Rule B1. Whether to help make each beacon a round early, so that makers have notice of their turns.
+    pub fn look_ahead(&mut self, looks_ahead: bool) {
+        self.looks_ahead = looks_ahead;
+    }
+
+    /// This round or the next, if this node has rank 0 in it. For the next that is a guess: the bench may change.
+    pub fn own_turn_ahead(&self) -> Option<Height> {
+        let benched = &self.tree.tip_block().standings.benched;
+        [self.round().next(), self.round()].into_iter().find(|height| {
+            let shuffle = self.rounds.get(height).map_or(&[][..], |round| round.beacon.shuffle());
+            shuffle.iter().find(|node| !benched.contains(node)) == Some(&self.committee.me)
+        })
+    }
+
+    /// The notarized chain above the finalized height, oldest first.
+    pub fn unfinalized(&self) -> Vec<&Block> {
+        self.tree.unfinalized(self.tree.tip())
+    }
+
     /// The height that this node is trying to notarize.
     fn round(&self) -> Height {
         self.notarized().next()
@@ -317,6 +338,9 @@ impl Consensus {
         if !resolve(self) {
             self.release_beacon_share(height);
             resolve(self);
+        }
+        if let Some(next) = self.rounds.get_mut(&height.next()).filter(|_| self.looks_ahead) {
+            next.beacon.resolve(height.next(), everyone, &mut self.combiner);
         }
     }
 

@@ -51,6 +51,8 @@ impl Corrupt {
                 self.share(&mut share.0);
             }
             PeerMessage::HeaderShare(signed) if self.turn.is_multiple_of(3) => signed.header.root.0[0] ^= 1,
+            // With a true share, so that only a check of the signature itself keeps it out of honest parcels.
+            PeerMessage::HeaderShare(signed) if self.turn % 3 == 1 => signed.signature.0[0] ^= 1,
             PeerMessage::HeaderShare(signed) => self.share(&mut signed.share.0),
             PeerMessage::Certificate(certificate) => certificate.header.root.0[0] ^= 1,
             PeerMessage::Snapshots(offers) if self.turn.is_multiple_of(2) => {
@@ -64,7 +66,8 @@ impl Corrupt {
             PeerMessage::Parcel(parcel) if self.turn.is_multiple_of(3) => {
                 *parcel = self.old_parcels.entry(subnet).or_insert_with(|| parcel.clone()).clone();
             }
-            PeerMessage::Parcel(Parcel(proof)) => self.proof(proof),
+            PeerMessage::Parcel(parcel) => self.parcel(parcel),
+            PeerMessage::Collect(from_slice) if self.turn.is_multiple_of(2) => *from_slice = u64::MAX,
             _ => {}
         }
     }
@@ -102,6 +105,18 @@ impl Corrupt {
             proof.witness = self.flip(&proof.witness);
         } else {
             proof.certificate.header.height = proof.certificate.header.height.next();
+        }
+    }
+
+    fn parcel(&mut self, Parcel { endorsement, witness }: &mut Parcel) {
+        match self.turn % 4 {
+            0 => *witness = self.flip(witness),
+            1 => endorsement.header.height = endorsement.header.height.next(),
+            2 => endorsement.signatures.iter_mut().take(1).for_each(|signature| signature.0[0] ^= 1),
+            _ => {
+                endorsement.signers = endorsement.signers.iter().skip(1).collect();
+                endorsement.signatures = endorsement.signatures.iter().skip(1).copied().collect();
+            }
         }
     }
 

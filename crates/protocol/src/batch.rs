@@ -5,11 +5,7 @@ use bytes::Bytes;
 use tess_crypto::{Hash, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
-use crate::{BatchId, Height, Malformed, NetworkId, Proof, SignedCall, SubnetId, decode, encode};
-
-/// Slices of another subnet's stream to this one, and that subnet's acknowledgement, under its certificate.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Parcel(pub Proof);
+use crate::{BatchId, Height, Malformed, NetworkId, Parcel, SignedCall, SubnetId, decode, encode};
 
 /// Randomness for the cells that asked for it at `height`, signed only after that height was finalized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -31,7 +31,7 @@ pub struct Certificate {
     pub signature: threshold::Signature,
 }
 
-/// Part of a subnet's state, as anyone can check it. Replies, reads and streams all take this form.
+/// Part of a subnet's state, as anyone can check it. Replies and reads both take this form.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proof {
     pub certificate: Certificate,

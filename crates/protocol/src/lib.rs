@@ -14,9 +14,10 @@ pub mod limits;
 pub mod manager;
 mod network;
 mod outcome;
+mod parcel;
 mod time;
 
-pub use batch::{Batch, Draw, Parcel};
+pub use batch::{Batch, Draw};
 pub use block::{Block, FinalizedBlock, Payload, Standings};
 pub use call::{Call, Caller, SignedCall};
 pub use certificate::{Certificate, Header, Proof};
@@ -27,4 +28,5 @@ pub use ids::{
 };
 pub use network::{Addresses, Identity, Member, Network, Subnet};
 pub use outcome::{Failure, Outcome, OutcomeChunk, Verdict};
+pub use parcel::{Endorsement, Parcel};
 pub use time::Time;

@@ -1,13 +1,16 @@
-//! Turns the replicas' shares on a header into a certificate.
+//! Turns the replicas' shares on a header into a certificate, and their signatures into an endorsement.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tess_crypto::SecretKey;
 use tess_crypto::threshold::{self, Combiner, SecretShare, Share, Shares, Signature};
-use tess_protocol::{Certificate, Header, Height, Identity, NetworkId, NodeIndex, NodeSet, Subnet, Time};
+use tess_protocol::{
+    Certificate, Endorsement, Header, Height, Identity, NetworkId, NodeIndex, NodeSet, Subnet, Time,
+};
 
 use crate::outbox::Outbox;
-use crate::{HeaderShare, PeerMessage};
+use crate::{HeaderShare, PeerMessage, endorsements};
 
 /// How many executed heights may wait for a certificate. Older ones are certified through their successors.
 pub(crate) const UNCERTIFIED_MAX: usize = 48;
@@ -23,8 +26,10 @@ const RESEND: Duration = Duration::from_millis(400);
 pub(crate) struct Certifier {
     network: NetworkId,
     me: NodeIndex,
+    subnet: Subnet,
     quorum: usize,
     secret: SecretShare,
+    voting: SecretKey,
     combiner: Combiner,
     executed: Height,
     /// This replica's own headers that have no certificate yet.
@@ -41,18 +46,18 @@ pub(crate) struct Certifier {
 struct Tally {
     signers: NodeSet,
     shares: BTreeMap<Header, Shares>,
+    /// Unchecked, in the order they came.
+    signatures: Vec<(NodeIndex, tess_crypto::Signature)>,
     /// Whole certificates, yet to be checked, and everyone who has sent one.
     offered: Vec<Certificate>,
     offered_by: NodeSet,
 }
 
 pub(crate) enum Finding {
-    Certified(Certificate),
+    /// Without an endorsement only if the certificate was fetched whole.
+    Certified(Certificate, Option<Endorsement>),
     /// The subnet certified another header than this replica's own, or more nodes signed one than can lie.
-    Diverged {
-        ours: Header,
-        theirs: Header,
-    },
+    Diverged { ours: Header, theirs: Header },
 }
 
 impl Certifier {
@@ -60,7 +65,9 @@ impl Certifier {
         Ok(Self {
             network: identity.network,
             me: identity.node.index,
+            subnet: subnet.clone(),
             quorum: subnet.quorum(),
+            voting: identity.voting.clone(),
             secret: identity.certifying.clone(),
             combiner: Combiner::new(&subnet.certifying)?,
             executed: Height::GENESIS,
@@ -133,7 +140,8 @@ impl Certifier {
             self.tallies.retain(|height, _| *height >= header.height.minus(UNCERTIFIED_MAX as u64));
         }
         if self.frontier().above(header.height) < UNCERTIFIED_MAX as u64 {
-            let share = HeaderShare { header, share: self.sign(&header.message(self.network)) };
+            let signature = endorsements::sign(&self.voting, self.network, &header);
+            let share = HeaderShare { header, share: self.sign(&header.message(self.network)), signature };
             self.receive_share(self.me, share);
             out.broadcast(PeerMessage::HeaderShare(share));
             self.own_share = Some(share);
@@ -141,12 +149,14 @@ impl Certifier {
         }
     }
 
-    pub(crate) fn receive_share(&mut self, from: NodeIndex, HeaderShare { header, share }: HeaderShare) {
+    pub(crate) fn receive_share(&mut self, from: NodeIndex, signed: HeaderShare) {
+        let HeaderShare { header, share, signature } = signed;
         self.reached[usize::from(from.0)] = header.height;
         if let Some(tally) = self.tally(header.height)
             && tally.signers.insert(from)
         {
             tally.shares.entry(header).or_default().add(from.0.into(), share);
+            tally.signatures.push((from, signature));
         }
     }
 
@@ -215,7 +225,10 @@ impl Certifier {
             self.certificates.pop_front();
         }
         self.certificates.push_back(certificate);
-        Some(Finding::Certified(certificate))
+        Some(Finding::Certified(
+            certificate,
+            endorsements::gather(self.network, &self.subnet, ours, tally.signatures),
+        ))
     }
 
     pub(crate) fn deadline(&self) -> Time {

@@ -9,8 +9,8 @@ use tess_execution::{Executed, Summary};
 use tess_protocol::api::{Response, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{
-    Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel,
-    SignedCall, Time,
+    Batch, Block, CallId, Certificate, Endorsement, FinalizedBlock, Header, Height, NodeId, NodeIndex,
+    NodeSet, Parcel, SignedCall, Time,
 };
 use tess_routing::ParcelSpan;
 use tess_state::{Checkpoint, SnapshotRequest, SnapshotResponse, Written};
@@ -78,6 +78,7 @@ pub(crate) enum StateTask {
     Pack {
         to: NodeId,
         from_slice: u64,
+        endorsement: Arc<Endorsement>,
     },
     StartCheckpoint,
     ContinueCheckpoint(Written),

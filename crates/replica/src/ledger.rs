@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tess_consensus::Record;
 use tess_ingress::Pool;
-use tess_protocol::{Block, FinalizedBlock, Height, Time};
+use tess_protocol::{BatchId, Block, FinalizedBlock, Height, Time};
 
 use crate::job::{Entry, StateTask};
 use crate::outbox::Outbox;
@@ -83,7 +83,13 @@ impl Ledger {
         self.blocks.insert(block.height, block);
     }
 
-    pub(crate) fn unexecuted(&self) -> impl Iterator<Item = &Block> {
+    /// The batches that the state has yet to take on its way to the end of `unfinalized`, in order.
+    pub(crate) fn unexecuted_batches(&self, unfinalized: &[&Block]) -> Vec<BatchId> {
+        let blocks = self.unexecuted().chain(unfinalized.iter().copied());
+        blocks.flat_map(|block| &block.payload.batches).copied().collect()
+    }
+
+    fn unexecuted(&self) -> impl Iterator<Item = &Block> {
         self.blocks.range(self.executed.next()..).map(|(_, block)| block)
     }
 

@@ -10,6 +10,7 @@ mod certifier;
 mod courier;
 mod desk;
 mod draws;
+mod endorsements;
 mod evidence;
 mod intake;
 mod job;
@@ -59,6 +60,10 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rigging {
     pub log_segment_bytes: Option<u64>,
+    /// How many streams may be busy before their lanes rest.
+    pub busy_streams_max: Option<usize>,
+    /// Sends parcels under the threshold signature, to compare that with endorsements.
+    pub certifies_parcels: bool,
     /// Runs a stream's slices as often as they come.
     pub repeats_slices: bool,
     /// Gets the state wrong, once, at the first height from this one on.

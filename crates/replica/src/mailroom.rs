@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_protocol::limits::BATCH_PARCELS_MAX;
-use tess_protocol::{BatchId, Network, NodeId, NodeIndex, NodeSet, Parcel, SubnetId, Time};
+use tess_protocol::{BatchId, Height, Network, NodeId, NodeIndex, NodeSet, Parcel, SubnetId, Time};
 use tess_routing::{ParcelSpan, StreamHead};
 
 use crate::PeerMessage;
@@ -20,6 +20,10 @@ const LANE_PARCELS_MAX: usize = 64;
 const TRIAL: Duration = Duration::from_millis(400);
 /// Liars are heard again this often. Only f lie at once, but over time any node may, and each takes a lane with it.
 const PARDON: Duration = Duration::from_secs(10);
+/// A stream is busy while two of its slices have been taken within this time.
+const BUSY_WITHIN: Duration = Duration::from_secs(2);
+/// Up to this many busy streams cost a node fewer messages than one broadcast, which is not worth saving.
+pub(crate) const BUSY_STREAMS_MAX: usize = 12;
 
 pub(crate) struct Mailroom {
     network: Arc<Network>,
@@ -28,16 +32,25 @@ pub(crate) struct Mailroom {
     sources: BTreeMap<SubnetId, Source>,
     /// What the batches in the pool carry.
     carried: BTreeMap<BatchId, Vec<ParcelSpan>>,
+    busy_streams_max: usize,
+    /// Whether more than that were busy, as of the newest block executed.
+    is_crowded: bool,
+    /// The height of the newest block that this node has collected for.
+    collected_for: Height,
 }
 
 #[derive(Default)]
 struct Source {
     executed: Progress,
     lanes: BTreeMap<NodeIndex, Lane>,
-    /// Nodes that have sent a parcel with a false certificate since `pardoned_at`.
+    /// Nodes that have sent a parcel with a false endorsement since `pardoned_at`.
     liars: NodeSet,
     pardoned_at: Time,
     subscription: Option<Subscription>,
+    /// When the last two blocks that took slices were executed, the older first.
+    advanced_at: [Time; 2],
+    /// While the standing lane rests, the slice that it was last asked to start from.
+    collected_from: Option<u64>,
 }
 
 /// How far a stream has got, in each direction.
@@ -74,12 +87,21 @@ impl Progress {
 }
 
 impl Mailroom {
-    pub(crate) fn new(network: Arc<Network>, me: NodeId) -> Self {
+    pub(crate) fn new(network: Arc<Network>, me: NodeId, busy_streams_max: usize) -> Self {
         let keys = SubnetKeys::new(network.clone());
-        Self { network, me, keys, sources: BTreeMap::new(), carried: BTreeMap::new() }
+        Self {
+            network,
+            me,
+            keys,
+            sources: BTreeMap::new(),
+            carried: BTreeMap::new(),
+            busy_streams_max,
+            is_crowded: false,
+            collected_for: Height::GENESIS,
+        }
     }
 
-    /// Returns whether the parcel only repeats slices that have been taken. Its certificate is left unchecked
+    /// Returns whether the parcel only repeats slices that have been taken. Its endorsement is left unchecked
     /// until it is needed, which for most parcels is never.
     pub(crate) fn receive(&mut self, from: NodeId, parcel: Parcel) -> bool {
         let Ok(span) = tess_routing::inspect(&parcel, self.me.subnet) else { return false };
@@ -126,6 +148,9 @@ impl Mailroom {
         for (subnet, head) in heads {
             let source = self.sources.entry(*subnet).or_default();
             let advanced = head.received > source.executed.received;
+            if advanced {
+                source.advanced_at = [source.advanced_at[1], now];
+            }
             source.executed = Progress { received: head.received, acknowledged: head.acknowledged };
             for lane in source.lanes.values_mut() {
                 let is_spent = |span: &ParcelSpan| span.slices.is_empty() || span.slices.end <= head.received;
@@ -140,6 +165,44 @@ impl Mailroom {
             {
                 out.send_abroad(NodeId { subnet: *subnet, index }, PeerMessage::Subscribe(head.received));
             }
+        }
+        self.is_crowded =
+            self.sources.values().filter(|source| source.is_busy(now)).count() > self.busy_streams_max;
+    }
+
+    /// Whether it would pay to know the makers a round ahead.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    /// Rule L4. This node expects to make the block at `height`. Among many busy streams it collects from each, which
+    /// lets the lane rest until its next turn. It wakes any other lane that rests.
+    pub(crate) fn collect(
+        &mut self,
+        now: Time,
+        height: Height,
+        chain: impl FnOnce() -> Vec<BatchId>,
+        out: &mut Outbox,
+    ) {
+        if height <= self.collected_for {
+            return;
+        }
+        self.collected_for = height;
+        let progress = self.progress_after(&chain());
+        for (subnet, source) in &mut self.sources {
+            let from_slice = progress[subnet].received;
+            let message = if self.is_crowded && source.is_busy(now) {
+                source.collected_from = Some(from_slice);
+                PeerMessage::Collect(from_slice)
+            } else if source.collected_from.take().is_some() {
+                PeerMessage::Subscribe(from_slice)
+            } else {
+                continue;
+            };
+            out.send_abroad(
+                NodeId { subnet: *subnet, index: partner(&self.network, self.me.index, *subnet) },
+                message,
+            );
         }
     }
 
@@ -161,15 +224,15 @@ impl Mailroom {
     ) -> Vec<(ParcelSpan, Parcel)> {
         loop {
             let picked = self.pick_unchecked(chain, turn, bytes_max);
-            if self.keys.certify_all(picked.iter().map(|(_, _, parcel)| &parcel.0.certificate)) {
+            if self.keys.certify_all(picked.iter().map(|(_, _, parcel)| &parcel.endorsement)) {
                 return picked.into_iter().map(|(_, span, parcel)| (span, parcel)).collect();
             }
             for (lane, span, parcel) in picked {
                 if let Some(source) = self.sources.get_mut(&span.source)
                     && !source.liars.contains(lane)
-                    && !self.keys.certify_all([&parcel.0.certificate])
+                    && !self.keys.certify_all([&parcel.endorsement])
                 {
-                    tracing::warn!(subnet = %span.source, node = %lane, "a parcel bears a false certificate");
+                    tracing::warn!(subnet = %span.source, node = %lane, "a parcel bears a false endorsement");
                     source.liars.insert(lane);
                     source.lanes.remove(&lane);
                 }
@@ -196,9 +259,9 @@ impl Mailroom {
                     (span.slices.contains(&progress.received).then_some(span.slices.end), span.acknowledges)
                 });
             if let Some((node, (span, parcel))) = best
-                && bytes + parcel.0.witness.len() <= bytes_max
+                && bytes + parcel.size() <= bytes_max
             {
-                bytes += parcel.0.witness.len() + size_of::<Parcel>();
+                bytes += parcel.size();
                 progress.advance(span);
                 picked.push((node, span.clone(), parcel.clone()));
                 waiting.push_back((subnet, progress));
@@ -219,7 +282,7 @@ impl Mailroom {
 
 impl Lane {
     fn is_full(&self) -> bool {
-        let bytes: usize = self.parcels.iter().map(|(_, parcel)| parcel.0.witness.len()).sum();
+        let bytes: usize = self.parcels.iter().map(|(_, parcel)| parcel.size()).sum();
         bytes >= LANE_BYTES_MAX || self.parcels.len() >= LANE_PARCELS_MAX
     }
 }
@@ -229,11 +292,18 @@ impl Source {
         self.lanes.values().flat_map(|lane| &lane.parcels)
     }
 
+    fn is_busy(&self, now: Time) -> bool {
+        now.since(self.advanced_at[0]) < BUSY_WITHIN
+    }
+
     /// Rule L3. If other makers have brought slices that the standing lane has not, it is failing. Keep another
     /// beside it, moving on from each that fails too.
     fn node_to_subscribe_to(&mut self, now: Time, partner: NodeIndex, nodes: u8) -> Option<NodeIndex> {
-        let keeps_up = |node| self.lanes.get(&node).is_some_and(|lane| lane.end >= self.executed.received);
-        if keeps_up(partner) {
+        let has_brought = |node, end| self.lanes.get(&node).is_some_and(|lane| lane.end >= end);
+        let keeps_up = |node| has_brought(node, self.executed.received);
+        // A resting lane owes only the slice that it was last asked for.
+        let owes_nothing = |from: u64| self.executed.received <= from || has_brought(partner, from + 1);
+        if keeps_up(partner) || self.collected_from.is_some_and(owes_nothing) {
             return None;
         }
         match &mut self.subscription {

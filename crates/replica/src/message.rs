@@ -1,11 +1,12 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Signature;
 use tess_crypto::threshold::Share;
 use tess_protocol::{Batch, BatchId, Block, Certificate, Header, Height, Parcel};
 use tess_state::{SnapshotRequest, SnapshotResponse};
 
-/// All that nodes say to each other. Only the last two cross between subnets.
+/// All that nodes say to each other. Only the last three cross between subnets.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Consensus(tess_consensus::Message),
@@ -34,13 +35,16 @@ pub enum PeerMessage {
     Parcel(Parcel),
     /// Asks for a while for the stream to the sender's subnet, from this slice on.
     Subscribe(u64),
+    /// The sender is about to make a block. It wants the stream from this slice on, and then a rest.
+    Collect(u64),
 }
 
-/// One replica's part of a certificate.
+/// One replica's part of a certificate, and of an endorsement.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct HeaderShare {
     pub header: Header,
     pub share: Share,
+    pub signature: Signature,
 }
 
 impl PeerMessage {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use tess_consensus::{Consensus, Output};
 use tess_execution::{Executed, Summary};
 use tess_protocol::api::{Evidence, Phase, Rejection, Request, Response, Status};
-use tess_protocol::{Certificate, Header, Height, NetworkId, NodeId, NodeIndex, SignedCall, Time, encode};
+use tess_protocol::{
+    Certificate, Endorsement, Header, Height, NetworkId, NodeId, NodeIndex, SignedCall, Time, encode,
+};
 
 use crate::catch_up::CatchUp;
 use crate::certifier::{Certifier, Finding};
@@ -16,7 +18,7 @@ use crate::draws::Draws;
 use crate::intake::Intake;
 use crate::job::{Entry, LogTask, Report, Restored, StateTask, Task};
 use crate::ledger::{Ledger, keep_batches};
-use crate::mailroom::Mailroom;
+use crate::mailroom::{BUSY_STREAMS_MAX, Mailroom};
 use crate::outbox::Outbox;
 use crate::rations::Rations;
 use crate::retention::Retention;
@@ -44,6 +46,7 @@ pub struct Replica {
     desk: Desk,
     courier: Courier,
     mailroom: Mailroom,
+    certifies_parcels: bool,
     draws: Draws,
     retention: Retention,
     catch_up: CatchUp,
@@ -78,6 +81,7 @@ impl Core for Replica {
 
     fn poll(&mut self, now: Time) -> Vec<Effect> {
         self.run_consensus(now);
+        self.collect_parcels(now);
         if !self.catch_up.is_syncing() {
             self.ledger.poll(now, &mut self.intake.pool, &mut self.out);
             self.certify(now);
@@ -140,7 +144,7 @@ impl Replica {
         log: Vec<Entry>,
         now: Time,
     ) -> Result<Self, OpenError> {
-        let Config { network, identity, timing, .. } = config;
+        let Config { network, identity, timing, rigging, .. } = config;
         let me = identity.node;
         let subnet = network.subnet(me.subnet).ok_or(OpenError::Stranger)?;
         // Secret, so that clients cannot choose ids that collide in this node's tables.
@@ -166,7 +170,12 @@ impl Replica {
             certifier: Certifier::new(subnet, &identity)?,
             desk: Desk::new(seed),
             courier: Courier::new(&network, me.index),
-            mailroom: Mailroom::new(network.clone(), me),
+            mailroom: Mailroom::new(
+                network.clone(),
+                me,
+                rigging.busy_streams_max.unwrap_or(BUSY_STREAMS_MAX),
+            ),
+            certifies_parcels: rigging.certifies_parcels,
             draws: Draws::new(&identity),
             retention: Retention::new(now, me.index, subnet.members.len(), restored.summary.block.height),
             catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
@@ -290,7 +299,7 @@ impl Replica {
                 self.tallies.received_piece(&piece);
                 self.catch_up.receive_piece(now, from, piece, out);
             }
-            PeerMessage::Parcel(_) | PeerMessage::Subscribe(_) => {}
+            PeerMessage::Parcel(_) | PeerMessage::Subscribe(_) | PeerMessage::Collect(_) => {}
         }
     }
 
@@ -305,6 +314,7 @@ impl Replica {
             PeerMessage::Subscribe(from_slice) => {
                 self.courier.subscribe(now, from, from_slice, &mut self.out)
             }
+            PeerMessage::Collect(from_slice) => self.courier.collect(now, from, from_slice, &mut self.out),
             _ => {}
         }
     }
@@ -411,6 +421,14 @@ impl Replica {
         }
     }
 
+    fn collect_parcels(&mut self, now: Time) {
+        self.consensus.look_ahead(self.mailroom.is_crowded());
+        if let Some(height) = self.consensus.own_turn_ahead() {
+            let chain = || self.ledger.unexecuted_batches(&self.consensus.unfinalized());
+            self.mailroom.collect(now, height, chain, &mut self.out);
+        }
+    }
+
     fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
         tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
@@ -440,7 +458,9 @@ impl Replica {
     fn certify(&mut self, now: Time) {
         for finding in self.certifier.poll(now, &mut self.out) {
             match finding {
-                Finding::Certified(certificate) => self.on_certified(now, certificate),
+                Finding::Certified(certificate, endorsement) => {
+                    self.on_certified(now, certificate, endorsement)
+                }
                 Finding::Diverged { ours, theirs } => {
                     tracing::error!(
                         height = %ours.height, ours = %ours.root, certified = %theirs.root,
@@ -452,12 +472,15 @@ impl Replica {
         }
     }
 
-    fn on_certified(&mut self, now: Time, certificate: Certificate) {
+    fn on_certified(&mut self, now: Time, certificate: Certificate, mut endorsement: Option<Endorsement>) {
         let height = certificate.header.height;
+        if let Some(endorsement) = endorsement.as_mut().filter(|_| self.certifies_parcels) {
+            (endorsement.signatures, endorsement.threshold) = (Vec::new(), Some(certificate.signature));
+        }
         tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
         self.certified_live = true;
         let history_moved = self.retention.certified(certificate, &mut self.out);
-        self.courier.certified(now, height, &mut self.out);
+        self.courier.certified(now, height, endorsement, &mut self.out);
         self.desk.certified(height);
         self.retention.checkpoint_if_due(now, height, &mut self.out);
         if history_moved {

@@ -37,7 +37,7 @@ impl Payloads for Supply<'_> {
         if self.lag > LAG_MAX {
             return false;
         }
-        let chain = self.unexecuted_batches(unfinalized);
+        let chain = self.ledger.unexecuted_batches(unfinalized);
         self.state_has_work
             || self.intake.pool.has_candidates(&chain.iter().copied().collect())
             || self.mailroom.has_messages(&chain)
@@ -54,7 +54,7 @@ impl Payloads for Supply<'_> {
             return Payload::default();
         }
         let halvings = self.lag.saturating_sub(LAG_TOLERATED).div_ceil(2);
-        let chain = self.unexecuted_batches(unfinalized);
+        let chain = self.ledger.unexecuted_batches(unfinalized);
 
         // Streams go first: they finish calls that were accepted already.
         let parcel_bytes_max = ((BATCH_BYTES_MAX * 3 / 4) >> halvings).max(2 * PARCEL_BYTES_MAX);
@@ -86,11 +86,6 @@ impl Payloads for Supply<'_> {
 }
 
 impl Supply<'_> {
-    fn unexecuted_batches(&self, unfinalized: &[&Block]) -> Vec<BatchId> {
-        let blocks = self.ledger.unexecuted().chain(unfinalized.iter().copied());
-        blocks.flat_map(|block| &block.payload.batches).copied().collect()
-    }
-
     fn new_draw(&self, chain: &[BatchId]) -> Option<Draw> {
         let mut batches = chain.iter().filter_map(|id| self.intake.pool.get(*id));
         self.draws.ready().filter(|draw| !batches.any(|batch| batch.draws().contains(draw)))

@@ -9,7 +9,7 @@ use tess_state::{State, Witness};
 use crate::StreamHead;
 use crate::layout::{self, decode_row, number_of, numbered};
 
-/// A witness ends with the slice that takes it past its limit, and the way to that slice.
+/// A witness ends with the slice that takes it past its limit, and the way to that slice. The endorsement comes on top.
 const WITNESS_BYTES_MAX: usize = PARCEL_BYTES_MAX - SLICE_BYTES_MAX - 16 * 1024;
 
 /// What a parcel would bring to the subnet that takes it.
@@ -28,7 +28,7 @@ pub enum BadParcel {
     TooLarge,
     #[error("the parcel's witness is malformed")]
     Malformed,
-    #[error("the parcel's witness does not hash to its certified root")]
+    #[error("the parcel's witness does not hash to its endorsed root")]
     WrongRoot,
     #[error("the parcel shows no stream from another subnet to this one")]
     NotForUs,
@@ -56,13 +56,13 @@ pub fn pack(
     Ok((bytes, end.max(from_slice)))
 }
 
-/// Checks all of a parcel but the signature on its certificate.
-pub fn inspect(Parcel(proof): &Parcel, here: SubnetId) -> Result<ParcelSpan, BadParcel> {
-    let header = &proof.certificate.header;
-    if proof.witness.len() > PARCEL_BYTES_MAX {
+/// Checks all of a parcel but the signatures of its endorsement.
+pub fn inspect(parcel: &Parcel, here: SubnetId) -> Result<ParcelSpan, BadParcel> {
+    let header = &parcel.endorsement.header;
+    if parcel.size() > PARCEL_BYTES_MAX {
         return Err(BadParcel::TooLarge);
     }
-    let witness = Witness::parse(&proof.witness).map_err(|_| BadParcel::Malformed)?;
+    let witness = Witness::parse(&parcel.witness).map_err(|_| BadParcel::Malformed)?;
     if witness.root() != header.root {
         return Err(BadParcel::WrongRoot);
     }

@@ -42,15 +42,15 @@ impl Outbox {
 }
 
 impl Traffic {
-    /// The parcel's certificate, and its witness's root, must have been checked. It may still be old, out of
+    /// The parcel's endorsement, and its witness's root, must have been checked. It may still be old, out of
     /// order, or meant for another subnet.
-    pub fn take_parcel(&mut self, Parcel(proof): &Parcel) {
-        let (source, here) = (proof.certificate.header.subnet, self.router.here);
+    pub fn take_parcel(&mut self, parcel: &Parcel) {
+        let (source, here) = (parcel.endorsement.header.subnet, self.router.here);
         self.gas_used += LOOKUP_GAS;
         if self.router.destination(source) == here {
             return;
         }
-        let Ok(witness) = Witness::parse(&proof.witness) else { return };
+        let Ok(witness) = Witness::parse(&parcel.witness) else { return };
         let Some(contents) = Contents::of(&witness, here) else { return };
 
         let before = self.router.streams.get(&source).copied().unwrap_or_default();

@@ -151,6 +151,9 @@ impl Consensus {
         }
         if vote.ballot.step == Step::Notarize {
             self.release_beacon_share(height.next());
+            if self.looks_ahead {
+                self.release_beacon_share(height.plus(2));
+            }
         }
     }
 

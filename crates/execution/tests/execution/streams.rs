@@ -60,10 +60,10 @@ fn a_parcel_means_nothing_to_any_subnet_but_its_own() {
         assert_eq!(net.head(stranger, 0), StreamHead::default());
     }
 
-    let mut altered = parcel.0.witness.to_vec();
+    let mut altered = parcel.witness.to_vec();
     let inside_the_slice = altered.windows(500).position(|run| run == [0; 500]).unwrap() + 250;
     altered[inside_the_slice] = 1;
-    parcel.0.witness = altered.into();
+    parcel.witness = altered.into();
     assert_eq!(inspect(&parcel, SubnetId(1)), Err(BadParcel::WrongRoot));
 }
 

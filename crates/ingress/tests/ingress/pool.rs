@@ -5,8 +5,7 @@ use std::time::Duration;
 use tess_crypto::PublicKey;
 use tess_ingress::{Holding, Pool};
 use tess_protocol::{
-    Addresses, Batch, BatchId, Certificate, Draw, Height, Network, NodeIndex, NodeSet, Parcel, Proof, decode,
-    encode,
+    Addresses, Batch, BatchId, Draw, Endorsement, Height, Network, NodeIndex, NodeSet, Parcel, decode, encode,
 };
 
 use crate::{START, call};
@@ -157,8 +156,9 @@ fn a_flood_does_not_keep_another_senders_batch_from_being_checked() {
 fn a_batch_of_many_certificates_is_refused_before_any_is_checked() {
     let signature = tess_crypto::threshold::Signature([0; 48]);
     let header = decode(&[0; 82]).unwrap();
-    let parcel =
-        Parcel(Proof { certificate: Certificate { header, signature }, witness: Default::default() });
+    let endorsement =
+        Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new(), threshold: None };
+    let parcel = Parcel { endorsement, witness: Default::default() };
     let is_read = |parcels, draws| {
         let draws = vec![Draw { height: Height(1), signature }; draws];
         decode::<Batch>(&encode(&Batch::seal(0, &[], &vec![parcel.clone(); parcels], &draws))).is_ok()

@@ -6,8 +6,8 @@ use tess_protocol::api::{Rejection, Response};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::{FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{
-    Certificate, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel, Proof, SubnetId, Time,
-    decode, encode,
+    Certificate, Endorsement, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel, Proof,
+    SubnetId, Time, decode, encode,
 };
 use tess_state::{Download, Error, Progress, State, Written};
 
@@ -117,7 +117,7 @@ impl StateWorker {
                 }
             }
             StateTask::Prove(questions) => self.prove(questions),
-            StateTask::Pack { to, from_slice } => self.pack(to, from_slice),
+            StateTask::Pack { to, from_slice, endorsement } => self.pack(to, from_slice, &endorsement),
             StateTask::StartCheckpoint => self.start_checkpoint(),
             StateTask::ContinueCheckpoint(written) => self.continue_checkpoint(written),
             StateTask::ServePiece(peer, request) => {
@@ -208,15 +208,15 @@ impl StateWorker {
         Some(Proof { certificate, witness: witness.into() })
     }
 
-    fn pack(&mut self, to: NodeId, from_slice: u64) {
+    fn pack(&mut self, to: NodeId, from_slice: u64, endorsement: &Endorsement) {
         let (mut parcels, mut end) = (Vec::new(), from_slice);
-        while let Some(certificate) = self.certificate
+        while self.certificate.is_some_and(|certificate| certificate.header == endorsement.header)
             && let Ok((witness, next)) =
-                tess_routing::pack(&mut self.state, certificate.header.height, to.subnet, end)
+                tess_routing::pack(&mut self.state, endorsement.header.height, to.subnet, end)
             && (next > end || parcels.is_empty())
         {
             let is_full = witness.len() >= tess_protocol::limits::SLICE_BYTES_MAX;
-            parcels.push(Parcel(Proof { certificate, witness: witness.into() }));
+            parcels.push(Parcel { endorsement: endorsement.clone(), witness: witness.into() });
             end = next;
             if !is_full || parcels.len() == PARCELS_AT_ONCE_MAX {
                 break;

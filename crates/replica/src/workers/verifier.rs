@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tess_crypto::threshold::{self, Signature, Verifier};
-use tess_protocol::{Batch, Certificate, Draw, Network, NodeIndex, NodeSet, SignedCall, SubnetId};
+use tess_protocol::{Batch, Draw, Endorsement, Network, NodeIndex, NodeSet, SignedCall, SubnetId};
 use tess_routing::ParcelSpan;
 
 use crate::job::{Report, Task, VerifierTask};
@@ -70,7 +70,7 @@ impl VerifierWorker {
             .draws()
             .iter()
             .map(|draw| (here, Draw::message(network, here, draw.height), draw.signature));
-        let certified = self.keys.certify_all(batch.parcels().iter().map(|parcel| &parcel.0.certificate));
+        let certified = self.keys.certify_all(batch.parcels().iter().map(|parcel| &parcel.endorsement));
         (certified && self.keys.verify_all(draws.collect())).then_some(spans)
     }
 }
@@ -88,12 +88,15 @@ impl SubnetKeys {
 
     pub(crate) fn certify_all<'a>(
         &mut self,
-        certificates: impl IntoIterator<Item = &'a Certificate>,
+        endorsements: impl IntoIterator<Item = &'a Endorsement>,
     ) -> bool {
-        let claim = |Certificate { header, signature }: &Certificate| {
-            (header.subnet, header.message(self.network.id), *signature)
+        let (certified, endorsed): (Vec<_>, Vec<_>) =
+            endorsements.into_iter().partition(|endorsement| endorsement.threshold.is_some());
+        let claim = |Endorsement { header, threshold, .. }: &Endorsement| {
+            Some((header.subnet, header.message(self.network.id), (*threshold)?))
         };
-        self.verify_all(certificates.into_iter().map(claim).collect())
+        let claims = certified.into_iter().filter_map(claim).collect();
+        crate::endorsements::all_true(&self.network, endorsed) && self.verify_all(claims)
     }
 
     fn verify_all(&mut self, mut claims: Vec<(SubnetId, Vec<u8>, Signature)>) -> bool {

@@ -1,0 +1,40 @@
+//! What one subnet shows another.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tess_crypto::{Signature, threshold};
+
+use crate::{Header, NodeSet};
+
+/// Slices of another subnet's stream to this one, and that subnet's acknowledgement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    pub endorsement: Endorsement,
+    /// The source's state trie, pruned to the stream. It must hash to the endorsed root.
+    pub witness: Bytes,
+}
+
+/// A header under the voting keys of f + 1 of its subnet's nodes.
+///
+/// It says what a [`crate::Certificate`] says, in more bytes but for a tenth of the checking. That suits a subnet,
+/// which checks one from every other in each round.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsement {
+    pub header: Header,
+    pub signers: NodeSet,
+    /// On [`Header::message`], in the order of the signers.
+    pub signatures: Vec<Signature>,
+    /// In place of the signatures, to compare the two.
+    pub threshold: Option<threshold::Signature>,
+}
+
+impl Endorsement {
+    pub const NAMESPACE: &[u8] = b"tess/endorsement";
+}
+
+impl Parcel {
+    /// About what it adds to a batch, and never less.
+    pub fn size(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.endorsement.signatures[..]) + self.witness.len()
+    }
+}
