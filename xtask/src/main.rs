@@ -31,6 +31,9 @@ enum Task {
     /// Check the record of an on-sale again
     #[command(disable_help_flag = true)]
     Check(onsale::Words),
+    /// Plot what a call cost in some on-sales against their number of subnets
+    #[command(disable_help_flag = true)]
+    Growth(onsale::Words),
     /// Run a long scenario on real nodes, and hold its figures to their limits
     #[command(disable_help_flag = true)]
     Drill(onsale::Words),
@@ -52,6 +55,7 @@ fn main() -> anyhow::Result<()> {
         Task::Demo(words) => onsale::run_with_pages("demo", words),
         Task::Shop(words) => onsale::run_with_pages("shop", words),
         Task::Onsale(words) => onsale::run("onsale", words),
+        Task::Growth(words) => onsale::run("growth", words),
         Task::Check(words) => onsale::run("check", words),
     }
 }

@@ -15,7 +15,7 @@ use crate::fault::Ailments;
 use crate::folder::split;
 use crate::keeper::{Kept, Step};
 use crate::probe::Probe;
-use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Usage, limits, needs_rogue, usage};
+use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Sent, Usage, limits, needs_rogue, usage};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_AT_ONCE: usize = 128;
@@ -222,6 +222,12 @@ impl Cluster {
 
     pub fn usage(&self) -> Vec<Usage> {
         self.nodes.values().map(Kept::usage).collect()
+    }
+
+    /// Since each node last started. It leaves out those that do not answer, or have no admin port.
+    pub fn sent(&self) -> Sent {
+        let pages = self.running().into_iter().filter_map(|node| self.metrics(node).ok());
+        pages.fold(Sent::default(), |sent, metrics| sent.with_metrics(&metrics))
     }
 
     pub fn disk_bytes(&self, node: NodeId) -> u64 {

@@ -1,5 +1,6 @@
-//! What a node has used, as the operating system counts it.
+//! What nodes have used.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -7,6 +8,33 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tess_protocol::NodeId;
 
+/// What nodes have sent to other nodes, by their own count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+impl Sent {
+    #[must_use]
+    pub fn since(self, before: Self) -> Self {
+        Self {
+            messages: self.messages.saturating_sub(before.messages),
+            bytes: self.bytes.saturating_sub(before.bytes),
+        }
+    }
+
+    /// Adds one node's.
+    pub(crate) fn with_metrics(self, metrics: &BTreeMap<String, u64>) -> Self {
+        let counter = |name| metrics.get(name).copied();
+        Self {
+            messages: self.messages + counter("tess_peer_sent_messages_total").unwrap_or(0),
+            bytes: self.bytes + counter("tess_peer_sent_bytes_total").unwrap_or(0),
+        }
+    }
+}
+
+/// As the operating system counts it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub node: NodeId,

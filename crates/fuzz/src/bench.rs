@@ -165,6 +165,7 @@ impl Bench {
             self.send(LIAR, VICTIM, message);
         }
         self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Subscribe(0));
+        self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Collect(0));
     }
 
     /// The victim's newest.

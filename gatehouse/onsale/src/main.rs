@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use clap::Parser;
 use gatehouse_onsale::apart::{self, Machines, Plan};
+use gatehouse_onsale::report::plot_growth;
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
 use tess_cluster::Pace;
@@ -23,6 +24,14 @@ enum Task {
     Onsale(Box<Onsale>),
     /// Check a saved record again, and rewrite its reports
     Check { dir: PathBuf },
+    /// Plot what a call cost in some runs against their number of subnets
+    Growth {
+        #[arg(long, value_name = "SVG")]
+        out: PathBuf,
+        /// Those in one folder make one line.
+        #[arg(required = true)]
+        runs: Vec<PathBuf>,
+    },
     /// Describe an on-sale on separate machines, and deal its network's keys
     Plan {
         /// Gets the plan, which every machine needs.
@@ -115,6 +124,7 @@ fn main() -> ExitCode {
     let passed = match Task::parse() {
         Task::Onsale(onsale) => onsale.run(progress),
         Task::Check { dir } => check(&dir, progress),
+        Task::Growth { out, runs } => plot_growth(&runs, &out).map(|()| ExitCode::SUCCESS),
         Task::Plan { out, machines, load } => load.plan(machines, &out),
         Task::Host { role, data } => role.host(&data),
         Task::Drive { role, out, tuning } => role.drive(tuning.sale_options(progress), &out),

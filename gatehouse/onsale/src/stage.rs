@@ -39,7 +39,7 @@ pub(crate) struct Nodes {
 impl Stage {
     /// The nodes that the script needs, which a caller may want to adjust. Builds their program.
     pub fn cluster_options(script: &Script) -> Result<tess_cluster::Options> {
-        Self::options_for(script.world, &script.faults)
+        Ok(tess_cluster::Options { admin: true, ..Self::options_for(script.world, &script.faults)? })
     }
 
     pub(crate) fn options_for(world: World, faults: &[Scheduled]) -> Result<tess_cluster::Options> {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 pub use entry::*;
 use serde::{Deserialize, Serialize};
-use tess_cluster::{Scheduled, Usage};
+use tess_cluster::{Scheduled, Sent, Usage};
 
 use crate::tape;
 use crate::trace::World;
@@ -48,6 +48,9 @@ pub struct Measured {
     pub node_peak_rss_mib: f64,
     pub yardstick_us: f64,
     pub layout_s: f64,
+    /// From node to node. Counted only on one machine, and too low if nodes were restarted.
+    #[serde(default)]
+    pub sent: Sent,
     /// Nodes that stopped without being told to.
     pub crashes: Vec<String>,
 }

@@ -115,7 +115,7 @@ fn round_numbers() -> impl Iterator<Item = f64> {
     (0..).flat_map(|power| [1.0, 2.0, 5.0].map(|digit| digit * 10f64.powi(power)))
 }
 
-fn even_ticks(low: f64, high: f64) -> Vec<f64> {
+pub(super) fn even_ticks(low: f64, high: f64) -> Vec<f64> {
     let step = round_numbers().find(|step| step * 7.0 >= high - low).expect("round numbers never end");
     let first = (low / step).floor() as u64;
     (first..=((high / step).ceil() as u64).max(first + 1)).map(|tick| tick as f64 * step).collect()

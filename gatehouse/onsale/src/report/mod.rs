@@ -1,6 +1,7 @@
 //! `report.json` and `report.html`. Both are made from the record alone, so any saved record can be reported on.
 
 mod chart;
+mod growth;
 mod html;
 mod tally;
 mod waits;
@@ -10,6 +11,7 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::Result;
+pub use growth::plot_growth;
 use serde::Serialize;
 use tally::{OpTally, Tally};
 use tess_cluster::Fault;

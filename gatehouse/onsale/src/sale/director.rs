@@ -84,12 +84,17 @@ impl<'a> Director<'a> {
 
     async fn measure(&self) -> Measured {
         let usage = || self.sale.cluster.as_ref().map(|cluster| cluster.usage()).unwrap_or_default();
+        let count_sent = || {
+            let cluster = self.sale.cluster.clone();
+            tokio::task::spawn_blocking(move || cluster.map(|cluster| cluster.sent()).unwrap_or_default())
+        };
         self.clock.until(0).await;
-        let (before, driver_before) = (usage(), cost::process_cpu());
+        let (sent_before, before, driver_before) = (count_sent(), usage(), cost::process_cpu());
         self.clock.until(self.sale.script.end_us).await;
-        let (after, driver_after) = (usage(), cost::process_cpu());
+        let (sent_after, after, driver_after) = (count_sent(), usage(), cost::process_cpu());
         let driver_cpu_s = (driver_after - driver_before).as_secs_f64();
-        Measured { cores: cost::cores(), driver_cpu_s, ..Measured::of_nodes(&before, &after) }
+        let sent = sent_after.await.unwrap_or_default().since(sent_before.await.unwrap_or_default());
+        Measured { cores: cost::cores(), driver_cpu_s, sent, ..Measured::of_nodes(&before, &after) }
     }
 
     /// Brings every call that has started to its end, so that the record accounts for the final state. A stage
