@@ -3,3 +3,4 @@ mod controls;
 mod regressions;
 mod seeds;
 mod stories;
+mod streams;
