@@ -8,11 +8,11 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gatehouse_archive::ROW_BYTES;
 use gatehouse_onsale::{Progress, Stage};
-use tess_client::{Client, Gateway, Options};
+use tess_client::{Client, Error, Gateway, Options, Receipt};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Create, Quotas, Tenant};
-use tess_protocol::{CellId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, SignedCall, TenantId, Verdict, decode, encode};
 use tokio::runtime::Runtime;
 
 use crate::nodes::{PATIENCE, SUBNET};
@@ -26,7 +26,7 @@ const USERS: u32 = 1_000;
 
 pub(crate) struct Archive {
     pub(crate) rows: u32,
-    pub(crate) runtime: Runtime,
+    runtime: Runtime,
     gateway: Gateway,
     users: Vec<Client>,
 }
@@ -72,7 +72,8 @@ impl Archive {
     ) -> Result<()> {
         let (count, total, done) = (ROWS_A_SHELF / step, shelves.len(), AtomicU32::new(0));
         let calls = stream::iter(shelves).map(async |shelf| {
-            let editions = self.call(shelf, shelf * ROWS_A_SHELF, count, step).await?;
+            let (user, call) = self.sign(shelf, shelf * ROWS_A_SHELF, count, step)?;
+            let editions = editions_in(self.gateway.send(user, call).await)?;
             ensure!(editions == edition * u64::from(count), "shelf {shelf} has rows of the wrong edition");
             done.fetch_add(1, Ordering::Relaxed);
             Ok(())
@@ -81,18 +82,29 @@ impl Archive {
         self.runtime.block_on(progress.during(calls.buffer_unordered(SHELVES_UNDER_WAY).try_collect(), line))
     }
 
-    /// Returns the row's new edition.
-    pub(crate) async fn revise_row(&self, user: u32, row: u32) -> Result<u64> {
-        self.call(user, row, 1, 1).await
+    /// `done` gets the row's new edition, and must not block.
+    pub(crate) fn revise_row(
+        &self,
+        user: u32,
+        row: u32,
+        done: impl FnOnce(Result<u64>) + Send + 'static,
+    ) -> Result<()> {
+        let (user, call) = self.sign(user, row, 1, 1)?;
+        self.gateway.send_then(user, call, |receipt| done(editions_in(receipt)));
+        Ok(())
     }
 
-    async fn call(&self, user: u32, first: u32, count: u32, step: u32) -> Result<u64> {
+    fn sign(&self, user: u32, first: u32, count: u32, step: u32) -> Result<(&Client, SignedCall)> {
         let cell = CellId { subnet: SUBNET, tenant: TENANT, number: 1 + first / ROWS_A_CELL };
         let (user, args) =
             (&self.users[(user % USERS) as usize], encode(&(first % ROWS_A_CELL, count, step)));
-        match self.gateway.call(user, cell, "revise", &args).await?.verdict {
-            Verdict::Replied(reply) => Ok(decode(&reply)?),
-            verdict => bail!("cell {cell} answered with {verdict:?}"),
-        }
+        Ok((user, user.sign(self.gateway.network().id, cell, "revise", &args)?))
+    }
+}
+
+fn editions_in(receipt: Result<Receipt, Error>) -> Result<u64> {
+    match receipt?.verdict {
+        Verdict::Replied(reply) => Ok(decode(&reply)?),
+        verdict => bail!("the archive answered with {verdict:?}"),
     }
 }

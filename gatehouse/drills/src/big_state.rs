@@ -2,10 +2,12 @@
 //! a second, and the standard on-sale runs beside them.
 
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::mpsc;
 use std::time::Instant;
+use std::{fs, thread};
 
 use anyhow::Result;
-use futures_util::{StreamExt, stream};
 use gatehouse_onsale::Standard;
 use gatehouse_onsale::report::{Waits, first_row_ms};
 use gatehouse_onsale::sale::Clock;
@@ -22,6 +24,7 @@ const MEMORY_MB_MAX: f64 = 1_000.0;
 struct Revision {
     row: u32,
     due_us: u64,
+    sent_us: u64,
     ended_us: u64,
     edition: Result<u64>,
 }
@@ -36,7 +39,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
     let mut revisions = Vec::new();
     stage.play(&script, &drill.sale_options(), |clock| {
-        revisions = revise_evenly(&archive, clock, drill.pick(2_000.0, 100.0), script.end_us);
+        revisions = revise_evenly(&archive, clock, drill.pick(2_000.0, 100.0), script.end_us)?;
         Ok(())
     })?;
 
@@ -54,31 +57,33 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
     let report = drill.conclude(stage, &mut figures)?;
     judge(&revisions, &mut figures);
+    save_waits(&revisions, &drill.out.join("revisions.csv"))?;
     figures.waits(&report, 1);
     Ok(figures)
 }
 
 /// Open loop, with random arrivals.
-fn revise_evenly(archive: &Archive, clock: Clock, calls_per_s: f64, end_us: u64) -> Vec<Revision> {
-    let (mut rng, mut now_us) = (fastrand::Rng::with_seed(1), 0.0);
-    let calls = std::iter::from_fn(|| {
-        now_us -= 1e6 / calls_per_s * (1.0 - rng.f64()).ln();
-        ((now_us as u64) < end_us).then(|| (now_us as u64, rng.u32(..), rng.u32(..archive.rows)))
-    });
-    let due = stream::iter(calls).then(async |call| {
-        clock.until(call.0).await;
-        call
-    });
-    let revisions = due.map(async |(due_us, user, row)| {
-        let edition = archive.revise_row(user, row).await;
-        Revision { row, due_us, ended_us: clock.now_us(), edition }
-    });
-    archive.runtime.block_on(revisions.buffer_unordered(usize::MAX).collect())
+fn revise_evenly(archive: &Archive, clock: Clock, calls_per_s: f64, end_us: u64) -> Result<Vec<Revision>> {
+    let (mut rng, mut due_us) = (fastrand::Rng::with_seed(1), 0);
+    let (ended, revisions) = mpsc::channel();
+    loop {
+        due_us += (-1e6 / calls_per_s * (1.0 - rng.f64()).ln()) as u64;
+        if due_us >= end_us {
+            drop(ended);
+            return Ok(revisions.into_iter().collect());
+        }
+        thread::sleep(clock.instant(due_us).saturating_duration_since(Instant::now()));
+        let (user, row, sent_us, ended) =
+            (rng.u32(..), rng.u32(..archive.rows), clock.now_us(), ended.clone());
+        archive.revise_row(user, row, move |edition| {
+            let _ = ended.send(Revision { row, due_us, sent_us, ended_us: clock.now_us(), edition });
+        })?;
+    }
 }
 
 fn judge(revisions: &[Revision], figures: &mut Figures) {
     let (mut waits, mut editions) = (Waits::default(), BTreeMap::<_, Vec<_>>::new());
-    for Revision { row, due_us, ended_us, edition } in revisions {
+    for Revision { row, due_us, ended_us, edition, .. } in revisions {
         waits.add(*due_us, edition.is_ok().then_some(*ended_us));
         editions.entry(*row).or_default().extend(edition.as_ref().ok().copied());
     }
@@ -97,4 +102,9 @@ fn judge(revisions: &[Revision], figures: &mut Figures) {
     figures.add("revise: p50", p50_ms, "ms");
     let target_ms = first_row_ms(Kind::Hold) as f64;
     figures.add("revise: p99 in the worst window", p99_ms, "ms").in_full().at_most(target_ms);
+}
+
+fn save_waits(revisions: &[Revision], path: &Path) -> Result<()> {
+    let lines = revisions.iter().map(|it| format!("{},{},{}\n", it.due_us, it.sent_us, it.ended_us));
+    Ok(fs::write(path, format!("due_us,sent_us,ended_us\n{}", lines.collect::<String>()))?)
 }
