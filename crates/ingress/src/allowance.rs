@@ -6,6 +6,8 @@ const RATE_MIN: f64 = 20.0;
 const RATE_MAX: f64 = 20_000.0;
 /// Unused allowance is saved up for this long at most.
 const BURST: Duration = Duration::from_millis(200);
+/// A slow block with no other this near it was a hiccup, not a shortage.
+const HICCUPS_APART: Duration = Duration::from_secs(1);
 
 /// How many calls a second this node takes from heavy clients. It falls fast under strain and recovers slowly.
 pub(crate) struct Allowance {
@@ -15,6 +17,7 @@ pub(crate) struct Allowance {
     spent: f64,
     filled_at: Time,
     reviewed_at: Time,
+    strained_at: Option<Time>,
 }
 
 impl Allowance {
@@ -25,6 +28,7 @@ impl Allowance {
             spent: 0.0,
             filled_at: Time::default(),
             reviewed_at: Time::default(),
+            strained_at: None,
         }
     }
 
@@ -41,10 +45,17 @@ impl Allowance {
     }
 
     pub(crate) fn review(&mut self, now: Time, strained: bool) {
+        let persists =
+            strained && self.strained_at.replace(now).is_some_and(|at| now.since(at) < HICCUPS_APART);
+        // A node that is catching up is strained too, but admits nobody, and must not start out stingy.
+        let is_their_doing = persists && self.spent > 0.0;
         // Cutting from what was really used makes the first cut bite, however high the rate had drifted.
         let used = self.spent / now.since(self.reviewed_at).as_secs_f64().max(0.001);
-        let rate =
-            if strained { self.rate.min(used.max(self.rate / 8.0)) * 0.7 } else { self.rate * 1.08 + 5.0 };
+        let rate = if is_their_doing {
+            self.rate.min(used.max(self.rate / 8.0)) * 0.7
+        } else {
+            self.rate * 1.08 + 5.0
+        };
         self.rate = rate.clamp(RATE_MIN, RATE_MAX);
         self.spent = 0.0;
         self.reviewed_at = now;

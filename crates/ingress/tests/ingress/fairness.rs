@@ -101,6 +101,22 @@ fn strain_holds_back_bots_alone_and_only_while_it_lasts() {
 }
 
 #[test]
+fn neither_a_hiccup_nor_catching_up_is_held_against_heavy_clients() {
+    let (mut door, mut now) = (Door::new(0), START);
+    let mut round = |calls, strained| {
+        now = now + Duration::from_millis(100);
+        let bot = bot(&mut door);
+        offer(&mut door, now, "bot", &bot, calls);
+        let taken = door.take(now, 1 << 20).len();
+        door.review(now, strained);
+        taken
+    };
+
+    assert!((0..30).all(|_| round(0, true) == 0));
+    assert!((1..60).all(|block| round(500, block % 20 == 0) == 500));
+}
+
+#[test]
 fn an_overflow_falls_on_the_heaviest_client_of_the_fullest_tenant() {
     let mut door = Door::new(0);
     let bot = bot(&mut door);
