@@ -48,8 +48,8 @@ impl Folder {
         ensure!(!Self::exists(&path), "{} holds a network already; resume it, or delete it", path.display());
         ensure!(options.subnets > 0, "a network needs at least one subnet");
         ensure!(
-            nodes % 3 == 1 && nodes <= SUBNET_NODES_MAX,
-            "a subnet cannot have {nodes} nodes; it has 1, 4, 7, 10, 13 and so on, up to {SUBNET_NODES_MAX}"
+            (1..=SUBNET_NODES_MAX).contains(&nodes),
+            "a subnet cannot have {nodes} nodes; it has 1 to {SUBNET_NODES_MAX}"
         );
         let hosts = if options.hosts.is_empty() { vec![private_host()?] } else { options.hosts.clone() };
         let ports = PORTS_PER_NODE * (usize::from(options.subnets) * nodes).div_ceil(hosts.len());

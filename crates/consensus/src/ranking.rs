@@ -66,6 +66,6 @@ impl Ranking {
 
 /// The bench seats 2f. That leaves an honest maker off it, and lets an honest one stumble without freeing a dead one.
 fn make_room(benched: &mut Vec<NodeIndex>, seats_wanted: usize, nodes: usize) {
-    let seats = 2 * (nodes / 3);
+    let seats = 2 * (nodes.saturating_sub(1) / 3);
     benched.drain(..benched.len().saturating_sub(seats.saturating_sub(seats_wanted)));
 }

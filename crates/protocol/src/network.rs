@@ -91,9 +91,10 @@ impl Network {
     pub fn validate(&self) -> Result<(), Malformed> {
         for (id, subnet) in self.subnets.iter().enumerate() {
             let n = subnet.members.len();
-            if n % 3 != 1 || n > SUBNET_NODES_MAX {
-                let sizes = format!("1, 4, 7, 10, 13 and so on, up to {SUBNET_NODES_MAX}");
-                return Err(Malformed(format!("subnet {id} has {n} nodes; a subnet has {sizes}")));
+            if !(1..=SUBNET_NODES_MAX).contains(&n) {
+                return Err(Malformed(format!(
+                    "subnet {id} has {n} nodes; a subnet has 1 to {SUBNET_NODES_MAX}"
+                )));
             }
             let fits = |group: &Group, threshold| group.members.len() == n && group.threshold == threshold;
             if !fits(&subnet.beacon, subnet.faults() + 1) || !fits(&subnet.certifying, subnet.quorum()) {

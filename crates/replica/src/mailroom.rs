@@ -317,7 +317,7 @@ impl Source {
             subscription => {
                 // A stride of several, because neighbours in the network file often share a machine.
                 let last = subscription.as_ref().map_or(partner, |subscription| subscription.node);
-                let node = NodeIndex((last.0 + 3) % nodes);
+                let node = NodeIndex((last.0 + if nodes.is_multiple_of(3) { 1 } else { 3 }) % nodes);
                 *subscription = Some(Subscription { node, since: now, renewed_at: now });
                 Some(node)
             }

@@ -23,7 +23,7 @@ pub(crate) fn comes_back(sim: &mut Sim, node: usize, within: Duration) {
 
 #[test]
 fn subnets_of_every_small_size_run_calls() {
-    for nodes in [1, 4, 7, 13] {
+    for nodes in [1, 2, 3, 4, 5, 6, 7, 13] {
         let mut sim = Sim::subnet_of(nodes);
         let cell = sim.install_probe(0, 1);
         assert_eq!((add(&mut sim, cell, 2), add(&mut sim, cell, 3)), (2, 5));

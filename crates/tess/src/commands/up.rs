@@ -27,7 +27,7 @@ pub(crate) struct Args {
     /// How many subnets a new network has [default: 1]
     #[arg(long)]
     subnets: Option<u16>,
-    /// How many nodes each has: 1, 4, 7, 10, 13 and so on [default: 4]
+    /// How many nodes each has; it takes 3f + 1 to survive f faults [default: 4]
     #[arg(long)]
     nodes: Option<u8>,
     /// A round trip to add between any two nodes, and between a client and a node

@@ -74,7 +74,7 @@ async fn mistakes_get_errors_that_say_what_to_do() {
     let (desk, _room) = (Desk::new(), room().await);
     fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
     fs::write(desk.path("junk.wasm"), "junk").unwrap();
-    desk.expect("up --nodes 5", 1, "1, 4, 7");
+    desk.expect("up --nodes 65", 1, "1 to 64");
     let _up = desk.start("up --nodes 1");
     desk.json("deploy probe.wasm");
 
