@@ -2,13 +2,23 @@
 
 use std::env;
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
 pub(crate) fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is a folder of the repository")
+}
+
+/// Tells tests and drivers where the node programs are. Left to build those themselves, they would choose other
+/// features than the build before, and so compile every library again.
+pub(crate) const BINARIES: &str = "TESS_BINARIES";
+
+/// Where cargo puts the programs of a profile, such as `debug`. This program is in one such folder.
+pub(crate) fn programs(folder: &str) -> Result<PathBuf> {
+    let running = env::current_exe()?;
+    Ok(running.ancestors().nth(2).context("xtask is not in a target folder")?.join(folder))
 }
 
 /// `cargo` followed by these words.

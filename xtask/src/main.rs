@@ -2,7 +2,6 @@
 
 mod cargo;
 mod deny;
-mod drill;
 mod fuzz;
 mod onsale;
 mod sim;
@@ -51,7 +50,7 @@ fn main() -> anyhow::Result<()> {
         Task::TestWeb => web::test(),
         Task::Sim(words) => sim::run(words),
         Task::Fuzz(words) => fuzz::run(words),
-        Task::Drill(words) => drill::run(words),
+        Task::Drill(words) => onsale::become_program("gatehouse-drills", words),
         Task::Demo(words) => onsale::run_with_pages("demo", words),
         Task::Shop(words) => onsale::run_with_pages("shop", words),
         Task::Onsale(words) => onsale::run("onsale", words),

@@ -1,4 +1,4 @@
-//! `demo`, `shop`, `onsale` and `check` are Gatehouse's driver, built for speed. It reads their options itself.
+//! The tasks that are Gatehouse's own programs, built for speed. They read their options themselves.
 
 use std::env;
 use std::ffi::OsString;
@@ -14,11 +14,9 @@ pub(crate) struct Words {
     pub(crate) words: Vec<OsString>,
 }
 
-/// Becomes the driver, so that signals and the exit code are its own, and paths mean what the user meant.
-pub(crate) fn run(task: &str, Words { words }: Words) -> Result<()> {
-    let mut command = cargo::command("run --release --package gatehouse-onsale --manifest-path");
-    command.arg(cargo::root().join("Cargo.toml")).args(["--", task]).args(words);
-    Err(command.current_dir(env::current_dir()?).exec()).context("cannot start cargo")
+pub(crate) fn run(task: &str, mut words: Words) -> Result<()> {
+    words.words.insert(0, task.into());
+    become_program("gatehouse-onsale", words)
 }
 
 /// The sale is worth watching even where the pages cannot be built.
@@ -27,4 +25,13 @@ pub(crate) fn run_with_pages(task: &str, words: Words) -> Result<()> {
         eprintln!("warning: the web pages will not work: {error:#}");
     }
     run(task, words)
+}
+
+/// Replaces this process, so that signals and the exit code are the program's own.
+pub(crate) fn become_program(package: &str, Words { words }: Words) -> Result<()> {
+    cargo::run(cargo::command("build --release --package tess --package tess-rogue --package").arg(package))?;
+    let programs = cargo::programs("release")?;
+    let mut command = cargo::program(programs.join(package), "");
+    command.env(cargo::BINARIES, programs).args(words).current_dir(env::current_dir()?);
+    Err(command.exec()).with_context(|| format!("cannot start {package}"))
 }

@@ -5,10 +5,12 @@ use anyhow::Result;
 use crate::{cargo, deny, web};
 
 pub(crate) fn run() -> Result<()> {
-    let step = |words| cargo::run(&mut cargo::command(words));
+    let programs = cargo::programs("debug")?;
+    let step = |words| cargo::run(cargo::command(words).env(cargo::BINARIES, &programs));
     step("fmt --all --check")?;
     deny::check()?;
     step("clippy --workspace --all-targets -- --deny warnings")?;
+    step("build --workspace --bins --tests")?;
 
     if cargo::command("nextest --version").output().is_ok_and(|output| output.status.success()) {
         step("nextest run --workspace --no-fail-fast")?;
