@@ -19,7 +19,9 @@ const VERIFY_TURN_BYTES: usize = 256 << 10;
 /// Checking a certificate costs about as much as checking this many bytes of calls.
 const CERTIFICATE_BYTES: usize = 16 << 10;
 /// A block often overtakes a batch that is already on its way.
-const FETCH_PATIENCE: Duration = Duration::from_millis(30);
+const FETCH_PATIENCE_MIN: Duration = Duration::from_millis(30);
+/// On full links it is longer on its way, and a second copy fills them further.
+const FETCH_PATIENCE_MAX: Duration = Duration::from_millis(400);
 const FETCH_RETRY: Duration = Duration::from_millis(120);
 /// A batch that nobody has asked after for this long belonged to a block that lost.
 const WANT_LIFETIME: Duration = Duration::from_secs(2);
@@ -36,6 +38,8 @@ pub struct Pool {
     unfinalized: BTreeMap<NodeIndex, VecDeque<BatchId>>,
     kept: BTreeSet<(Height, BatchId)>,
     wanted: BTreeMap<BatchId, Want>,
+    /// Grows with each fetch that proves needless, and shrinks with each block.
+    fetch_patience: Duration,
     checkers: Checkers,
     /// Those that this node is to check itself, and when it should start.
     unverified: Vec<BatchId>,
@@ -50,6 +54,8 @@ struct Held {
     since: Time,
     standing: Standing,
     kept_for: Option<Height>,
+    /// This node asked for it, and has had only one copy so far.
+    was_fetched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +94,7 @@ impl Pool {
             unfinalized: BTreeMap::new(),
             kept: BTreeSet::new(),
             wanted: BTreeMap::new(),
+            fetch_patience: FETCH_PATIENCE_MIN,
             checkers: Checkers::new(me, subnet, patience),
             unverified: Vec::new(),
             verify_at: Time::NEVER,
@@ -107,17 +114,22 @@ impl Pool {
     /// A batch that a peer spread, or sent on request.
     pub fn receive(&mut self, now: Time, from: NodeIndex, batch: Arc<Batch>) {
         let id = batch.id();
-        if self.held.contains_key(&id) {
+        if let Some(held) = self.held.get_mut(&id) {
+            if std::mem::take(&mut held.was_fetched) {
+                self.fetch_patience = FETCH_PATIENCE_MAX.min(self.fetch_patience * 3 / 2);
+            }
             return;
         }
         let want = self.wanted.remove(&id);
+        let was_fetched = want.as_ref().is_some_and(|want| want.asked > 0);
         if want.as_ref().is_some_and(|want| want.finalized) {
             // Not counted against the sender, who may be serving us many blocks.
-            return self.hold(now, from, batch, Standing::Valid);
+            self.hold(now, from, batch, Standing::Valid).was_fetched = was_fetched;
+            return;
         }
         // A maker's parcels come with its block, which cannot wait for attestations.
         let is_urgent = want.is_some() || batch.calls().is_empty();
-        self.hold(now, from, batch, Standing::AwaitingAttestations);
+        self.hold(now, from, batch, Standing::AwaitingAttestations).was_fetched = was_fetched;
         self.unfinalized.entry(from).or_default().push_back(id);
         if is_urgent {
             self.verify_by(now, id);
@@ -156,8 +168,15 @@ impl Pool {
         self.keep(height, id);
     }
 
-    fn hold(&mut self, now: Time, sender: NodeIndex, batch: Arc<Batch>, standing: Standing) {
-        self.held.entry(batch.id()).or_insert(Held { batch, sender, since: now, standing, kept_for: None });
+    fn hold(&mut self, now: Time, sender: NodeIndex, batch: Arc<Batch>, standing: Standing) -> &mut Held {
+        self.held.entry(batch.id()).or_insert(Held {
+            batch,
+            sender,
+            since: now,
+            standing,
+            kept_for: None,
+            was_fetched: false,
+        })
     }
 
     fn standing(&self, id: BatchId) -> Option<Standing> {
@@ -234,6 +253,7 @@ impl Pool {
 
     /// Takes a finalized block's batches out of the running for later blocks.
     pub fn retire(&mut self, now: Time, batches: &[BatchId]) {
+        self.fetch_patience = FETCH_PATIENCE_MIN.max(self.fetch_patience * 31 / 32);
         for id in batches {
             self.held.entry(*id).and_modify(|held| (held.standing, held.since) = (Standing::Valid, now));
         }
@@ -313,7 +333,8 @@ impl Pool {
 
     fn want(&mut self, now: Time, batches: &[BatchId], holders: NodeSet, finalized: bool) {
         for id in batches.iter().filter(|id| !self.held.contains_key(id)) {
-            let fresh = Want { holders, asked: 0, ask_at: now + FETCH_PATIENCE, wanted_at: now, finalized };
+            let fresh =
+                Want { holders, asked: 0, ask_at: now + self.fetch_patience, wanted_at: now, finalized };
             let want = self.wanted.entry(*id).or_insert(fresh);
             want.holders = want.holders.union(holders).without(self.me);
             want.wanted_at = now;
@@ -333,7 +354,7 @@ impl Pool {
                 fetches.entry(holder).or_default().push(*id);
             }
             want.asked += at_once;
-            want.ask_at = now + FETCH_RETRY * want.asked.clamp(1, 4) as u32;
+            want.ask_at = now + FETCH_RETRY.max(self.fetch_patience) * want.asked.clamp(1, 4) as u32;
         }
         fetches
     }

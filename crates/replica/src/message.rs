@@ -50,10 +50,7 @@ pub struct HeaderShare {
 impl PeerMessage {
     /// Whether the other messages should be allowed to overtake this one.
     pub fn is_bulk(&self) -> bool {
-        match self {
-            // A batch without calls is part of a block that is being voted on.
-            Self::Batch(batch) => !batch.calls().is_empty(),
-            _ => matches!(self, Self::Piece(_)),
-        }
+        // Not a batch: blocks that overtook their batches would have them fetched again, over links already full.
+        matches!(self, Self::Piece(_))
     }
 }

@@ -166,3 +166,21 @@ fn a_batch_of_many_certificates_is_refused_before_any_is_checked() {
 
     assert_eq!([is_read(128, 1), is_read(129, 1), is_read(128, 2)], [true, false, false]);
 }
+
+#[test]
+fn a_fetch_that_proves_needless_makes_the_next_wait_longer() {
+    let mut pool = pool();
+    let mut patience = |salt| {
+        let batch = Arc::new(Batch::seal(salt, &[call(1, 1, 0, 100)], &[], &[]));
+        pool.check(START, &[batch.id()], NodeSet::only(PEER));
+        let asked_at = pool.next_fetch();
+        assert!(!pool.fetches(asked_at).is_empty());
+        [LIAR, PEER].into_iter().for_each(|from| pool.receive(asked_at, from, batch.clone()));
+        asked_at.since(START)
+    };
+
+    let waits: Vec<_> = (0..10).map(&mut patience).collect();
+
+    assert!(waits.is_sorted() && waits[0] == Duration::from_millis(30), "{waits:?}");
+    assert_eq!(waits[9], Duration::from_millis(400));
+}
