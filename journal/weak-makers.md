@@ -69,3 +69,20 @@ Refusing blocks over 1 s old would deadlock after any outage, because a maker ca
 stale block is only put last. We thought that was enough. It was not: with 1.2 s of delay on every link, or clocks
 seconds apart, every block looked stale to someone, who made a rival, and little or nothing was finalized. Staleness is now
 waived while finalization lags, which is when block time promises nothing.
+
+## On real processes, with full blocks
+
+The `weak-makers` drill adds what the simulation above lacks: 2 MB blocks, and 200 Mbit/s a node. Consensus needed no change. Blocks
+name batches by hash, so a rival block costs a kilobyte, and no run had more than two heights unfinalized. All that went wrong was
+in how batches travel. The runs are in [docs/drills.md](../docs/drills.md).
+
+**Letting votes overtake batches was a mistake.** A batch takes 60 ms or more to leave on such a link, and votes wait behind it, so we
+moved batches to the links' bulk lane. The longest pause did fall, from 1.09 s to 0.78 s. But bytes sent for each finalized byte went
+from 1.03 to 1.78 times those of the run without faults, and stayed there after the late makers had healed. Our reading: blocks now
+overtook their batches, a node that lacked one for 30 ms fetched it, and each second copy made the links slower still. Other changes
+lay between those two runs, so the lane may not have been the only cause.
+
+We put batches back in the one lane, where a full link slows the rounds that feed it. A node also now waits longer before it fetches, up to
+400 ms, each time that a fetched batch arrives twice.
+
+**Full blocks made every tenant wait**, 963 ms at the median with no fault at all. That is in [fairness](fairness.md); it is now 538 ms.

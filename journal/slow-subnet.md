@@ -1,0 +1,27 @@
+# A slow subnet
+
+**The problem.** Messages for a subnet that has slowed must not pile up without end, nor hold up those for others, and none that was
+accepted may be lost. The runs are in [docs/drills.md](../docs/drills.md).
+
+## The design
+
+Each pair of subnets has a stream of its own, so nothing for a healthy subnet ever stands behind a message for a slow one. A lane sends at
+most 48 slices past the acknowledgement (rule L1), so the slow subnet is not buried when it returns. And a tenant's unanswered calls are
+counted towards each subnet: past the quota a new chain fails at once with `busy`, while later steps always go through. The options, and why
+nothing may wait for room, are in [quotas](quotas.md).
+
+## The drill
+
+At the drill's load the default quota of 48,000 calls would take minutes to fill, so it is lowered to 2,000. A stream counts as full when
+its source has answered `busy`, and all three did. Until then no run on real processes had ever said it.
+
+## What `busy` cannot tell
+
+In both runs so far the machine gave the nodes too little CPU before any fault began, so containment is unmeasured. Streams between *healthy* subnets
+then filled too, and the checker rightly reported refusals that no fault excused (P18), 200,000 in the first run. A quota cannot tell a subnet that is slow
+from one that is overloaded, and the rules allow `busy` only for the first. So the quota must cover the worst queue that overload can
+build, which is a reason to leave the default as large as it is.
+
+The first run shows something else: short of CPU, subnets slowed to under two heights a second, and nodes went in and out of service as their
+certificates aged past five seconds (rule H5). Rule H4 never shrinks a block below 1 MiB of calls, which is thousands, whatever the lag.
+We have not changed that.
