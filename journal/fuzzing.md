@@ -26,6 +26,7 @@ A counting allocator allows one input 4 MiB, and 256 bytes for each of its own. 
 
 Nothing was found. The runs shared a 32-core Xeon VM whose load average was 140 to 220, so times would mean nothing. Our crates were
 at `opt-level = 1`, with overflow checks. The last two targets and `checkpoint` add up several seeds, on two nearby commits.
+All were made before parcels carried endorsements.
 
 | Target | Also checked | Inputs | Accepted | Most KiB for one |
 |---|---|---|---|---|

@@ -60,8 +60,9 @@ impl Subnet {
         let witness = packed.expect("the newest state is held").0.into();
         let root = self.state.root(height.0).expect("the newest state is held");
         let header = Header { subnet: self.id, height, time, block: self.summary.block.hash(), root };
-        let certificate = Certificate { header, signature: threshold::Signature([0; 48]) };
-        Parcel(Proof { certificate, witness })
+        let endorsement =
+            Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new(), threshold: None };
+        Parcel { endorsement, witness }
     }
 
     pub(crate) fn execute(&mut self, time: Time, parcels: &[Parcel], seed: u64) -> Executed {

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use tess_consensus::{Message, Proposal};
 use tess_protocol::api::Request;
-use tess_protocol::{Call, Draw, Height, SubnetId, decode};
+use tess_protocol::{Call, Draw, Endorsement, Height, SubnetId, decode};
 use tess_replica::{ConnectionId, Input, PeerMessage};
 
 use crate::Target;
@@ -74,7 +74,11 @@ fn as_peer(bench: &mut Bench, input: &[u8]) -> Option<Input> {
                 proposal.block.maker = liar.node.index;
                 *proposal = Proposal::sign(proposal.block.clone(), liar);
             }
-            PeerMessage::HeaderShare(it) => it.share = liar.certifying.sign(&it.header.message(liar.network)),
+            PeerMessage::HeaderShare(it) => {
+                let signed = it.header.message(liar.network);
+                it.share = liar.certifying.sign(&signed);
+                it.signature = liar.voting.sign(Endorsement::NAMESPACE, &signed);
+            }
             PeerMessage::DrawShare(height, share) => {
                 *share = liar.certifying.sign(&Draw::message(liar.network, SubnetId(0), *height));
             }

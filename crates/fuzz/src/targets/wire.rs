@@ -46,11 +46,11 @@ pub(super) fn responses() -> Box<dyn Target> {
     let verifier = Verifier::new(bench.network.clone()).expect("dealt keys are valid");
     let believed = move |response: &Response| {
         let (Response::Outcomes(proof) | Response::Read(_, Ok(proof))) = response else { return None };
-        let subnet = parcel.endorsement.header.subnet;
+        let subnet = proof.certificate.header.subnet;
         _ = verifier.receipts(subnet, proof, |_| true);
         _ = verifier.reading(subnet, proof, &[KeyRange::only(keys::cell(probe(0)))]);
         let witness = verifier.witness(subnet, proof).ok()?;
-        Some(encode(&(parcel.endorsement.header, witness.entries().collect::<Vec<_>>())))
+        Some(encode(&(proof.certificate.header, witness.entries().collect::<Vec<_>>())))
     };
     let samples = bench.responses.all();
     let frames = samples.iter().flat_map(|frame| decode::<Vec<Response>>(frame));
@@ -87,7 +87,7 @@ pub(super) fn parcel() -> Box<dyn Target> {
         let Some(mut parcel) = canonical::<Parcel>(input) else { return false };
         let Ok(witness) = Witness::parse(&parcel.witness) else { return false };
         parcel.endorsement.header.root = witness.root();
-        let here = SubnetId(proof.certificate.header.subnet.0 ^ 1);
+        let here = SubnetId(parcel.endorsement.header.subnet.0 ^ 1);
         tess_routing::inspect(&parcel, here).is_ok()
     })
 }
@@ -95,7 +95,7 @@ pub(super) fn parcel() -> Box<dyn Target> {
 pub(super) fn slice() -> Box<dyn Target> {
     let mut slices = Vec::new();
     for parcel in parcels() {
-        let prefix = layout::slices(SubnetId(proof.certificate.header.subnet.0 ^ 1));
+        let prefix = layout::slices(SubnetId(parcel.endorsement.header.subnet.0 ^ 1));
         let witness = Witness::parse(&parcel.witness).expect("a replica made it");
         slices.extend(witness.entries().filter(|(key, _)| key.starts_with(&prefix)).map(|it| it.1.to_vec()));
     }
