@@ -21,4 +21,4 @@ pub use folder::{Folder, listening_host};
 pub use keeper::Exit;
 pub use options::Options;
 pub use tess_node::{Lie, Pace};
-pub use usage::{Sent, Usage};
+pub use usage::{Sent, Usage, process_cpu};

@@ -56,14 +56,15 @@ impl Usage {
         let bytes = |field| kib_field(&status, field).unwrap_or(0) << 10;
         Self {
             node: self.node,
-            cpu: self.cpu + cpu(pid).unwrap_or_default(),
+            cpu: self.cpu + process_cpu(pid).unwrap_or_default(),
             rss_bytes: bytes("VmRSS"),
             peak_rss_bytes: self.peak_rss_bytes.max(bytes("VmHWM")),
         }
     }
 }
 
-fn cpu(pid: u32) -> Option<Duration> {
+/// User and system time, of any process on this machine.
+pub fn process_cpu(pid: u32) -> Option<Duration> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // utime and stime are the 12th and 13th fields after the program's name, which may hold anything.
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);

@@ -27,29 +27,7 @@ impl Debian {
     }
 
     pub(crate) fn install(&self) -> Result<()> {
-        let work = self.root.with_extension("partial");
-        if work.exists() {
-            fs::remove_dir_all(&work)?;
-        }
-        let root = work.join("root");
-        for folder in ["lists/partial", "archives/partial", "root"] {
-            fs::create_dir_all(work.join(folder))?;
-        }
-
-        // Lists of our own, since the system's may be missing or name versions that have been withdrawn.
-        run(apt(&work).arg("update"))?;
-        // Apt works out which libraries this machine lacks. Their names change with each update.
-        let download = ["install", "--yes", "--download-only", "--reinstall", "--no-install-recommends"];
-        run(apt(&work).args(download).args(PACKAGES))?;
-        for entry in fs::read_dir(work.join("archives"))? {
-            let package = entry?.path();
-            if package.extension().is_some_and(|extension| extension == "deb") {
-                run(Command::new("dpkg-deb").arg("--extract").arg(package).arg(&root))?;
-            }
-        }
-
-        fs::rename(root, &self.root)?;
-        Ok(fs::remove_dir_all(work)?)
+        unpack_debian(&PACKAGES, &self.root)
     }
 
     pub(crate) fn cargo(&self) -> Command {
@@ -63,6 +41,34 @@ impl Debian {
         cargo.env("RUSTC_BOOTSTRAP", "1");
         cargo
     }
+}
+
+/// Makes the folder `into`, with these packages and what they need that this machine lacks.
+#[doc(hidden)]
+pub fn unpack_debian(packages: &[&str], into: &Path) -> Result<()> {
+    let work = into.with_extension("partial");
+    if work.exists() {
+        fs::remove_dir_all(&work)?;
+    }
+    let root = work.join("root");
+    for folder in ["lists/partial", "archives/partial", "root"] {
+        fs::create_dir_all(work.join(folder))?;
+    }
+
+    // Lists of our own, since the system's may be missing or name versions that have been withdrawn.
+    run(apt(&work).arg("update"))?;
+    // Apt works out which libraries this machine lacks. Their names change with each update.
+    let download = ["install", "--yes", "--download-only", "--reinstall", "--no-install-recommends"];
+    run(apt(&work).args(download).args(packages))?;
+    for entry in fs::read_dir(work.join("archives"))? {
+        let package = entry?.path();
+        if package.extension().is_some_and(|extension| extension == "deb") {
+            run(Command::new("dpkg-deb").arg("--extract").arg(package).arg(&root))?;
+        }
+    }
+
+    fs::rename(root, into)?;
+    Ok(fs::remove_dir_all(work)?)
 }
 
 fn apt(work: &Path) -> Command {

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+pub use debian::unpack_debian;
 use serde_json::Value;
 
 use crate::toolchain::Toolchain;
