@@ -1,3 +1,4 @@
+mod apart;
 mod reports;
 mod sales;
 mod standard;
