@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use probe::{Message, Op, Record, script};
-use tess_crypto::{Hash, SecretKey, threshold};
+use tess_crypto::{Hash, SecretKey};
 use tess_execution::{Executed, Executor, Summary};
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};

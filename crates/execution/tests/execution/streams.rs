@@ -98,7 +98,7 @@ fn a_long_backlog_arrives_in_parcels_that_fit() {
     net.settle();
 
     for from_slice in 0..=net.head(0, 1).sent {
-        assert!(net.parcel(0, 1, from_slice).0.witness.len() <= PARCEL_BYTES_MAX);
+        assert!(net.parcel(0, 1, from_slice).size() <= PARCEL_BYTES_MAX);
     }
     net.cut_off.clear();
     net.settle();
