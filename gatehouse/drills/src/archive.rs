@@ -1,7 +1,6 @@
 //! A second tenant, whose cells hold as many rows of 1 KiB as a drill wants.
 
 use std::ops::Range;
-use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Result, bail, ensure};
@@ -34,7 +33,7 @@ pub(crate) struct Archive {
 impl Archive {
     /// Fills at least this many bytes, in the first edition.
     pub(crate) fn lay_out(stage: &Stage, bytes: u64, progress: Progress) -> Result<Self> {
-        let module = tess_build::build_cell(Path::new(env!("CARGO_MANIFEST_DIR")).join("../cells/archive"))?;
+        let module = gatehouse_onsale::shop::module("gatehouse_archive", "gatehouse/cells/archive")?;
         let cells = bytes.div_ceil(u64::from(ROWS_A_CELL) * ROW_BYTES as u64) as u32;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let options = Options { timeout: PATIENCE, ..Options::default() };

@@ -1,6 +1,5 @@
 //! A second tenant beside Gatehouse. Its cells are probes, which do whatever a call tells them to.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -27,8 +26,7 @@ pub(crate) struct Neighbour {
 impl Neighbour {
     /// Each of its cells starts by running `init`.
     pub(crate) fn move_in(stage: &Stage, quotas: Quotas, init: &[Op]) -> Result<Self> {
-        let probe = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/execution/tests/cells/probe");
-        let module = tess_build::build_cell(probe)?;
+        let module = gatehouse_onsale::shop::module("probe", "crates/execution/tests/cells/probe")?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
         let gateway = runtime.block_on(async { Gateway::new(stage.cluster.network().clone(), options) })?;

@@ -28,12 +28,13 @@ struct Modules {
     wallet: Vec<u8>,
 }
 
-/// Built from source, unless this machine was given its programs ready-made, with this module among them.
-fn module(cell: &str) -> Result<Vec<u8>> {
-    let ready_made = tess_cluster::prebuilt().map(|folder| folder.join(format!("gatehouse_{cell}.wasm")));
+/// A cell's module: built from its folder of this repository, unless this machine was given its programs ready-made
+/// with `NAME.wasm` among them.
+pub fn module(name: &str, folder: &str) -> Result<Vec<u8>> {
+    let ready_made = tess_cluster::prebuilt().map(|programs| programs.join(name).with_extension("wasm"));
     match ready_made.filter(|path| path.exists()) {
         Some(path) => Ok(std::fs::read(path)?),
-        None => tess_build::build_cell(Path::new(env!("CARGO_MANIFEST_DIR")).join("../cells").join(cell)),
+        None => tess_build::build_cell(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(folder)),
     }
 }
 
@@ -41,7 +42,10 @@ impl Shop {
     /// Admits the tenant and creates its cells, each with its ballast and users.
     pub fn lay_out(&self, progress: Progress) -> Result<()> {
         progress.show("building the cells");
-        let modules = Modules { section: module("section")?, wallet: module("wallet")? };
+        let modules = Modules {
+            section: module("gatehouse_section", "gatehouse/cells/section")?,
+            wallet: module("gatehouse_wallet", "gatehouse/cells/wallet")?,
+        };
 
         let (created, cells) = (AtomicU64::new(0), self.world.cells().count());
         crate::runtime()?.block_on(async {

@@ -3,6 +3,7 @@
 mod answers;
 mod layout;
 
+pub use layout::module;
 use std::sync::Arc;
 
 pub use answers::{account, claims, outcome, view};
