@@ -216,8 +216,9 @@ impl Consensus {
     /// When the next block of rank 0 will probably be made, if there is work by then. It may be in the past.
     pub fn next_proposal_due(&self) -> Option<Time> {
         let made = self.rounds.get(&self.round()).into_iter().flat_map(|round| &round.candidates);
-        let latest = made.map(|candidate| candidate.proposal.block.time).max();
-        let latest = latest.unwrap_or_default().max(self.tree.tip_block().time).min(self.now);
+        // A block that is dated ahead counts from when it came, or the next would never seem to draw near.
+        let latest = made.map(|candidate| candidate.proposal.block.time.min(candidate.seen)).max();
+        let latest = latest.unwrap_or_default().max(self.tree.tip_block().time.min(self.clock.entered));
         self.recovery.is_done().then(|| latest + self.timing.busy_pace)
     }
 

@@ -68,9 +68,13 @@ impl Promises {
         self.finalized.is_none_or(|finalized| finalized == block)
     }
 
+    pub(crate) fn is_bound(&self) -> bool {
+        self.finalized.is_some()
+    }
+
     /// Rules M2 and F2. A block of our own would be a rival too.
     pub(crate) fn may_propose(&self) -> bool {
-        !self.has_proposed && self.finalized.is_none()
+        !self.has_proposed && !self.is_bound()
     }
 
     pub(crate) fn add(&mut self, ballot: Ballot) {

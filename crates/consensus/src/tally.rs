@@ -22,14 +22,26 @@ struct Votes {
 
 impl Tally {
     /// Takes a vote on the word of its voter's link. An honest node backs at most one block of each maker and
-    /// finalizes one, so twice the subnet's size is room enough.
+    /// finalizes one, so twice the subnet's size is room enough. Past that, the vote with least company makes room:
+    /// a liar may be repaired, and the round may need what it says next.
     pub(crate) fn add(&mut self, voter: NodeIndex, vote: Vote, committee: &Committee) {
-        if self.cast_by(voter).count() < 2 * committee.size {
-            let votes = self.ballots.entry(vote.ballot).or_default();
-            if votes.voters.insert(voter) {
-                votes.signatures.push((voter, vote.signature));
-            }
+        if self.voters(vote.ballot).contains(voter) {
+            return;
         }
+        if self.cast_by(voter).count() >= 2 * committee.size {
+            self.drop_loneliest(voter);
+        }
+        let votes = self.ballots.entry(vote.ballot).or_default();
+        votes.voters.insert(voter);
+        votes.signatures.push((voter, vote.signature));
+    }
+
+    fn drop_loneliest(&mut self, voter: NodeIndex) {
+        let cast = self.ballots.values_mut().filter(|votes| votes.voters.contains(voter));
+        if let Some(votes) = cast.min_by_key(|votes| votes.voters.len()) {
+            votes.remove(voter);
+        }
+        self.ballots.retain(|_, votes| !votes.voters.is_empty());
     }
 
     /// Takes a vote whose signature is known to be good.

@@ -16,6 +16,9 @@ const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
 /// A block whose time is further behind is stale.
 const BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 
+/// The least by which a block's time follows its parent's.
+const TICK: Duration = Duration::from_micros(1);
+
 /// With more unfinalized heights than this, a slow network or a wrong clock may be making every block look stale.
 const LAGGING_HEIGHTS: u64 = 3;
 
@@ -77,6 +80,9 @@ impl Consensus {
 
         let contenders = self.contenders();
         let best = contenders.iter().copied().find(|contender| {
+            if !self.current().promises.may_back(contender.hash) {
+                return false;
+            }
             // Rank 0 need not wait for `opens`: its maker may know of work that this node does not.
             let is_due =
                 contender.rank == Rank(0) || self.has_come(opens + self.rank_delay.of(contender.rank));
@@ -89,8 +95,11 @@ impl Consensus {
         }
 
         // Rule N5. Some voter is bound to a block that is not the best, and the quorum may depend on it.
-        let stalemate = self.clock.voted.map_or(Time::NEVER, |voted| voted + self.patience());
-        if contenders.len() > 1 && self.has_come(stalemate) {
+        // Rule R4. That voter may be this node, and its promise a lie that it told before it was repaired.
+        let is_bound = self.current().promises.is_bound();
+        let waiting_since = self.clock.voted.or(is_bound.then_some(opens));
+        let stalemate = waiting_since.map_or(Time::NEVER, |since| since + self.patience());
+        if (contenders.len() > 1 || is_bound) && self.has_come(stalemate) {
             for Contender { hash, .. } in contenders {
                 if self.has_honest_backer(hash) && self.is_valid(hash, opens, payloads) {
                     self.back(hash);
@@ -167,7 +176,7 @@ impl Consensus {
             height: self.round(),
             parent: tip.1,
             maker,
-            time: self.now.max(self.tree.tip_block().time + Duration::from_micros(1)),
+            time: self.now.max(self.tree.tip_block().time + TICK),
             standings: ranking.standings_after(maker),
             payload,
         };
@@ -194,8 +203,7 @@ impl Consensus {
             let parent = self.tree.get(parent_of(block))?;
             let ranking = Ranking::new(round.beacon.shuffle(), parent);
             let follows = block.time > parent.time && block.standings == ranking.standings_after(block.maker);
-            (follows && round.promises.may_back(*hash))
-                .then(|| Contender { rank: ranking.rank(block.maker), hash: *hash })
+            follows.then(|| Contender { rank: ranking.rank(block.maker), hash: *hash })
         };
         let mut contenders: Vec<_> = round.candidates.iter().filter_map(contender).collect();
         contenders.sort();
@@ -240,10 +248,16 @@ impl Consensus {
     fn timely_from(&self, hash: BlockHash, opens: Time) -> Time {
         let Candidate { proposal: Proposal { block, .. }, seen, .. } = self.candidate(hash);
         let is_finalizing = self.notarized().above(self.finalized()) <= LAGGING_HEIGHTS;
-        if self.backers(hash).contains(self.committee.me) || self.has_honest_backer(hash) {
+        let is_stale = self.now.since(block.time) > BLOCK_AGE_MAX && is_finalizing;
+        // Wrong clocks may have left the chain hours ahead. A block that takes it no further need not wait for them.
+        let is_earliest =
+            self.tree.get(parent_of(block)).is_some_and(|parent| block.time == parent.time + TICK);
+        if self.has_honest_backer(hash) {
             self.now
-        } else if self.now.since(block.time) > BLOCK_AGE_MAX && is_finalizing {
+        } else if is_stale && !self.backers(hash).contains(self.committee.me) {
             opens.max(*seen) + self.patience()
+        } else if is_earliest {
+            self.now
         } else {
             block.time - CLOCK_SKEW_MAX
         }
