@@ -18,14 +18,15 @@ pub(super) fn turn_of(call: &SignedCall) -> Turn {
 }
 
 impl Dispatcher {
-    /// They start afresh, so that all go to one replica and arrive in order.
+    /// They start afresh, so that all go to one replica and arrive in order, and so that if that one is of no use
+    /// they move on at once, not after the pause that the outage taught them.
     pub(super) fn send_followers(&mut self, now: Time, leader: Turn) {
         let (client, cell, nonce) = leader;
         let later = (client, cell, nonce.next())..=(client, cell, Nonce(u64::MAX));
         let followers: Vec<_> = self.paused.extract_if(later, |_, _| true).take(FOLLOWERS_MAX).collect();
         for (_, tag) in followers {
             if let Some(mut pending) = self.pending.remove(&tag) {
-                pending.tried = NodeSet::EMPTY;
+                (pending.tried, pending.copies) = (NodeSet::EMPTY, 0);
                 self.send_to_next(now, tag, pending, 1);
             }
         }
