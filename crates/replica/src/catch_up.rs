@@ -18,6 +18,8 @@ const STALL: Duration = Duration::from_secs(1);
 /// Further behind than this, a snapshot is quicker than the blocks.
 const REPLAY_MAX: Duration = Duration::from_secs(20);
 const OFFERS_MAX: usize = 4;
+/// A peer that leaves this many questions in a row unanswered is taken for dead, and its offers with it.
+const UNANSWERED_MAX: u32 = 4;
 const FAILURES_REMEMBERED: usize = 16;
 /// One peer's pieces that wait for the state worker. A download asks it for two at a time.
 const PIECES_MAX: usize = 8;
@@ -29,6 +31,7 @@ pub(crate) struct CatchUp {
     faults: usize,
     /// What each peer last said it can serve. Checked only when chosen.
     offers: BTreeMap<NodeIndex, Vec<Certificate>>,
+    unanswered: BTreeMap<NodeIndex, u32>,
     /// The latest snapshots that could not be fetched. They are tried again only if there is no other.
     failed: VecDeque<Height>,
     /// The last f peers that had a turn and did not finish, so that liars cannot take every turn.
@@ -55,6 +58,7 @@ impl CatchUp {
             subnet,
             faults,
             offers: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             failed: VecDeque::new(),
             doubted: VecDeque::new(),
             turn_ends: now,
@@ -100,6 +104,7 @@ impl CatchUp {
         offers.retain(|offer| offer.header.subnet == self.subnet);
         offers.truncate(OFFERS_MAX);
         self.offers.insert(from, offers);
+        self.unanswered.insert(from, 0);
     }
 
     pub(crate) fn receive_piece(
@@ -126,6 +131,9 @@ impl CatchUp {
             return;
         }
         self.ask_at = now + ASK_PACE;
+        self.unanswered.retain(|_, questions| *questions < UNANSWERED_MAX);
+        self.offers.retain(|peer, _| self.unanswered.contains_key(peer));
+        self.unanswered.values_mut().for_each(|questions| *questions += 1);
         out.broadcast(PeerMessage::FetchSnapshots);
         if let Some(height) = ledger.gap_below().filter(|_| !self.is_syncing()) {
             out.broadcast(PeerMessage::FetchBlocks(height));

@@ -258,6 +258,7 @@ impl StateWorker {
             }
             Some(_) => {}
         }
+        self.download.iter_mut().for_each(|(_, download)| download.keep_only(&peers));
     }
 
     fn advance_download(&mut self, now: Time) -> Result<(), Error> {

@@ -75,6 +75,15 @@ impl Download {
         }
     }
 
+    /// Gives up on all but `peers`, without waiting for them to stall one after another.
+    pub fn keep_only(&mut self, peers: &[Peer]) {
+        let useful = self.sources.iter().filter(|(_, source)| matches!(source, Source::Useful { .. }));
+        let relied_on = useful.map(|(peer, _)| *peer).chain(self.asked.values().map(|asked| asked.peer));
+        for peer in relied_on.filter(|peer| !peers.contains(peer)).collect::<Vec<_>>() {
+            self.drop_source(peer, Source::Dropped);
+        }
+    }
+
     pub fn version(&self) -> Version {
         self.version
     }
