@@ -137,6 +137,15 @@ impl Sim {
         self.nodes.iter().for_each(|node| self.observer.allow_skew(node.skew));
     }
 
+    /// Restarts them with their clocks set right.
+    pub fn unskew(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            self.kill([number]);
+            self.nodes[number].skew = Duration::ZERO;
+            self.boot(number);
+        }
+    }
+
     /// Adds this to every job of one of their workers.
     pub fn slow(&mut self, nodes: impl IntoIterator<Item = usize>, lane: Lane, by: Duration) {
         self.each(nodes, |node| _ = node.slowness.insert(lane, by));

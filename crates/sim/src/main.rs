@@ -67,8 +67,8 @@ fn main() -> ExitCode {
         passed.len(),
         start.elapsed()
     );
-    show_spread("finalizing again", &passed, |trial| trial.resumed_in);
-    show_spread("all serving and answered", &passed, |trial| trial.recovered_in);
+    show_spread("the longest pause in finalizing", &passed, |trial| trial.longest_pause);
+    show_spread("until all serve and are answered", &passed, |trial| trial.recovered_in);
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
@@ -77,6 +77,6 @@ fn show_spread(what: &str, passed: &[(u64, Passed)], wait: impl Fn(&Passed) -> D
     waits.sort();
     if let Some((worst, seed)) = waits.last() {
         let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100].0);
-        println!("from healing to {what}: p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?} (seed {seed})");
+        println!("after healing, {what}: p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?} (seed {seed})");
     }
 }

@@ -33,6 +33,8 @@ impl Sim {
 
     /// Sends a message that the node itself would not.
     pub fn inject(&mut self, from: usize, to: usize, message: &PeerMessage) {
+        let node = &self.nodes[from];
+        self.observer.sent(self.now, node.identity.node, node.conduct(), message);
         self.transmit(from, to, &Arc::new(encode(message)), Duration::ZERO);
     }
 }

@@ -15,7 +15,7 @@ use crate::setup::pick;
 use crate::{Lane, Lie, Sim, Weather};
 
 /// A clock that is further ahead is set right when its node is healed.
-const SKEW_TOLERATED: Duration = Duration::from_millis(90);
+pub(crate) const SKEW_TOLERATED: Duration = Duration::from_millis(90);
 const SKEW_MAX: Duration = Duration::from_secs(6);
 /// Nodes take votes for this many rounds ahead, so a key may have signed that far.
 const ROUNDS_AHEAD: u64 = 6;
@@ -116,8 +116,6 @@ impl Nemesis {
         for subnet in 0..sim.setup.subnets {
             let mut nodes: Vec<_> = members(sim, subnet).collect();
             self.rng.shuffle(&mut nodes);
-            // Such a node is faulty until its round ends, so it cannot be one of the quorum that must end it.
-            nodes.sort_by_key(|node| sim.observer.is_bound_by_a_lie(sim.nodes[*node].identity.node));
             let left = nodes.split_off(nodes.len() - if self.rng.u8(0..5) == 0 { 0 } else { faults(sim) });
             let stopped: Vec<_> = left.iter().copied().filter(|_| self.rng.bool()).collect();
             tracing::info!(now = ?sim.elapsed(), healed = ?nodes, ?left, ?stopped, "relenting");
@@ -129,8 +127,7 @@ impl Nemesis {
             sim.heal([node]);
             sim.resume([node]);
             if sim.nodes[node].skew > SKEW_TOLERATED || sim.nodes[node].disk_fails {
-                sim.kill([node]);
-                sim.nodes[node].skew = Duration::ZERO;
+                sim.unskew([node]);
             }
             sim.start([node]);
         }

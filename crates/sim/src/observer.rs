@@ -64,17 +64,6 @@ impl Observer {
         last_height(&self.chains[usize::from(subnet.0)].finalized)
     }
 
-    /// Whether the node has voted to finalize a block that is not notarized, in a round that may still be open. Only
-    /// a liar does that, and rule R3 holds it to the lie after it has mended its ways.
-    pub(crate) fn is_bound_by_a_lie(&self, node: NodeId) -> bool {
-        let chain = &self.chains[usize::from(node.subnet.0)];
-        let open = Ballot::finalize(self.finalized(node.subnet).next(), BlockHash::default())..;
-        chain.voters.range(open).any(|(ballot, voters)| {
-            let notarized = chain.notarized.get(&ballot.height);
-            voters.contains(node.index) && !notarized.is_some_and(|blocks| blocks.contains(&ballot.block))
-        })
-    }
-
     pub(crate) fn sent(&mut self, now: Time, from: NodeId, conduct: Conduct, message: &PeerMessage) {
         let chain = &mut self.chains[usize::from(from.subnet.0)];
         let (ballot, is_own_block) = match message {

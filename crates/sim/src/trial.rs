@@ -6,14 +6,16 @@ use fastrand::Rng;
 use tess_consensus::Flaw;
 use tess_crypto::Hash;
 use tess_protocol::api::{Phase, Status};
-use tess_protocol::{CellId, SubnetId};
+use tess_protocol::{CellId, Height, SubnetId, Time};
 
 use crate::audit::audit;
-use crate::nemesis::{Nemesis, faults, members};
+use crate::nemesis::{Nemesis, SKEW_TOLERATED, faults, members};
 use crate::setup::pick;
 use crate::workload::Workload;
 use crate::{Lie, Setup, Sim};
 
+/// The longest that a subnet with a quorum may go without finalizing, from the moment that it has one again.
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// From the healing until every healed node serves and every call is answered: the deadline for a wiped node.
 const RECOVERY_MAX: Duration = Duration::from_secs(30);
 /// From then until the last messages have run and been acknowledged.
@@ -40,8 +42,8 @@ pub struct Passed {
     pub digest: Hash,
     pub simulated: Duration,
     pub calls: usize,
-    /// From the healing until every subnet had finalized a block.
-    pub resumed_in: Duration,
+    /// The longest that any subnet went without finalizing, from the healing on.
+    pub longest_pause: Duration,
     /// From the healing until every healed node served and every call was answered.
     pub recovered_in: Duration,
 }
@@ -73,39 +75,84 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
         workload.act(&mut sim);
         sim.run_for(Duration::from_micros(rng.u64(1..20_000)));
     }
-    let latest_clock = sim.nodes.iter().map(|node| sim.now() + node.skew).max().unwrap_or_default();
+    let timely_from = timely_from(&sim);
     let healed = nemesis.relent(&mut sim);
     workload.finish(&mut sim);
 
-    let (resumed_in, recovered_in) = recover(&mut sim, &healed, &workload);
-    drain(&mut sim, &healed);
-    // Block time cannot go back with the clocks that were set right.
-    sim.run_for(latest_clock.since(sim.now()));
+    let mut pulse = Pulse::new(&sim);
+    let recovered_in = recover(&mut sim, &mut pulse, &healed, &workload);
+    drain(&mut sim, &mut pulse, &healed);
+    sim.run_for(timely_from.since(sim.now()));
     check_block_time(&mut sim, &workload.cells);
     audit(&mut sim, &workload);
     Passed {
         digest: sim.digest,
         simulated: sim.elapsed(),
         calls: workload.calls.len(),
-        resumed_in,
+        longest_pause: pulse.longest_pause,
         recovered_in,
     }
 }
 
-fn recover(sim: &mut Sim, healed: &[usize], workload: &Workload) -> (Duration, Duration) {
-    let finalized =
-        |sim: &Sim| (0..sim.setup.subnets).map(|id| sim.observer.finalized(SubnetId(id))).collect();
-    let (start, before): (_, Vec<_>) = (sim.now(), finalized(sim));
-    let mut resumed_in = Duration::ZERO;
-    loop {
+/// Holds every subnet to finalizing, once it has been healed.
+struct Pulse {
+    /// For each subnet, the height to pass and when it began to wait for that.
+    awaited: Vec<(Height, Time)>,
+    longest_pause: Duration,
+}
+
+impl Pulse {
+    fn new(sim: &Sim) -> Self {
+        // Votes that were under way at the healing show nothing of what came after it.
+        let begun = |subnet| sim.observer.notarized(subnet).max(finalized(sim, subnet));
+        let awaited = sim.network.subnet_ids().map(|subnet| (begun(subnet), sim.now())).collect();
+        Self { awaited, longest_pause: Duration::ZERO }
+    }
+
+    fn step(&mut self, sim: &mut Sim) {
         sim.run_for(STEP);
-        let waited = sim.now().since(start);
-        if sim.setup.nodes > 1 && before.iter().zip(finalized(sim)).any(|(before, now)| *before == now) {
-            resumed_in = waited;
+        for (subnet, (height, since)) in sim.network.subnet_ids().zip(&mut self.awaited) {
+            let pause = sim.now().since(*since);
+            assert!(
+                pause <= PAUSE_MAX,
+                "progress: subnet {subnet} has not finalized for {pause:?}\n{}",
+                sim.describe()
+            );
+            self.longest_pause = self.longest_pause.max(pause);
+            if finalized(sim, subnet) > *height {
+                (*height, *since) = (finalized(sim, subnet), sim.now());
+            }
         }
+    }
+}
+
+fn finalized(sim: &Sim, subnet: SubnetId) -> Height {
+    match sim.setup.nodes {
+        // It shows its votes to nobody.
+        1 => sim.status(subnet.0.into()).map_or(Height::GENESIS, |status| status.finalized),
+        _ => sim.observer.finalized(subnet),
+    }
+}
+
+/// Block time cannot go back with clocks that are set right. But it takes more than f fast clocks and liars to drag
+/// it ahead, and then it is excused only until the fastest of those clocks is close enough to the truth.
+fn timely_from(sim: &Sim) -> Time {
+    let lead = |subnet: SubnetId| {
+        let nodes = &sim.nodes[members(sim, subnet.0)];
+        let unreliable = nodes.iter().filter(|node| node.skew > SKEW_TOLERATED || node.is_two_faced);
+        nodes.iter().map(|node| node.skew).max().filter(|_| unreliable.count() > faults(sim))
+    };
+    sim.now() + sim.network.subnet_ids().filter_map(lead).max().unwrap_or_default() - BLOCK_AGE_MAX
+}
+
+fn recover(sim: &mut Sim, pulse: &mut Pulse, healed: &[usize], workload: &Workload) -> Duration {
+    let start = sim.now();
+    loop {
+        pulse.step(sim);
+        let waited = sim.now().since(start);
         if workload.unanswered().next().is_none() && all(sim, healed, |status| status.phase == Phase::Serving)
         {
-            return (resumed_in, waited);
+            return waited;
         }
         assert!(
             waited < RECOVERY_MAX,
@@ -116,10 +163,10 @@ fn recover(sim: &mut Sim, healed: &[usize], workload: &Workload) -> (Duration, D
     }
 }
 
-fn drain(sim: &mut Sim, healed: &[usize]) {
+fn drain(sim: &mut Sim, pulse: &mut Pulse, healed: &[usize]) {
     let (start, mut busy_at) = (sim.now(), sim.now());
     while sim.now().since(busy_at) < QUIET {
-        sim.run_for(STEP);
+        pulse.step(sim);
         if !all(sim, healed, |status| status.phase == Phase::Serving && status.backlogs.is_empty()) {
             busy_at = sim.now();
         }

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Message, Proposal};
+use tess_consensus::{Ballot, Message, Proposal};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, Height, NodeIndex, NodeSet, decode, encode};
+use tess_protocol::{Batch, Height, NodeIndex, NodeSet, SignedCall, decode, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Lie, Sending, Setup, Sim};
 
@@ -199,4 +199,44 @@ fn a_liar_cannot_keep_a_call_out_by_showing_it_in_batches_that_it_takes_back() {
     (0..60).for_each(|_| show_and_take_back(&mut sim));
 
     assert!(matches!(ticket.answer(), Some(Ok(_))));
+}
+
+/// The first few of seven nodes spread a call that nobody signed, attest to it, and vote for every block.
+fn forged_call_runs_with(liars: usize) -> bool {
+    let mut sim = subnet_of(7);
+    let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
+    let mut bytes = sim.sign(&client, cell, "add", &encode(&1u64)).bytes().to_vec();
+    bytes[0] ^= 1;
+    let forgery = Arc::new(Batch::seal(0, &[SignedCall::parse(bytes.into()).unwrap()], &[], &[]));
+    let keys: Vec<_> = (0..liars).map(|liar| sim.take_over(liar)).collect();
+    let made = Rc::new(RefCell::new(Vec::new()));
+    let seen = made.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message {
+            seen.borrow_mut().push(proposal.vote().ballot);
+        }
+    });
+    let tell_everyone =
+        |sim: &mut Sim, liar, message| (0..7).for_each(|node| sim.inject(liar, node, &message));
+
+    (0..liars).for_each(|liar| tell_everyone(&mut sim, liar, PeerMessage::Attest(vec![forgery.id()])));
+    sim.run_for(5 * MILLISECOND);
+    tell_everyone(&mut sim, 0, PeerMessage::Batch(forgery));
+    for _ in 0..500 {
+        sim.run_for(10 * MILLISECOND);
+        let ballots =
+            made.take().into_iter().flat_map(|made| [made, Ballot::finalize(made.height, made.block)]);
+        for ballot in ballots {
+            for (liar, key) in keys.iter().enumerate() {
+                tell_everyone(&mut sim, liar, PeerMessage::Consensus(Message::Vote(ballot.sign(key))));
+            }
+        }
+    }
+    add(&mut sim, cell, 0) == 1
+}
+
+#[test]
+fn it_takes_one_liar_too_many_to_have_a_forged_call_run() {
+    assert!(!forged_call_runs_with(2));
+    assert!(forged_call_runs_with(3));
 }

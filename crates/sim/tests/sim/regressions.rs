@@ -1,8 +1,12 @@
 //! What seeds have found, told so that it does not depend on the mix of faults. See `journal/simulator.md`.
 
-use tess_protocol::Height;
-use tess_replica::Rigging;
-use tess_sim::{Lane, Lie, Setup, Sim};
+use tess_client::Receipt;
+use tess_consensus::{Ballot, Message};
+use tess_crypto::Hash;
+use tess_protocol::api::Phase;
+use tess_protocol::{BlockHash, CellId, Height};
+use tess_replica::{PeerMessage, Rigging};
+use tess_sim::{Lane, Lie, Setup, Sim, Ticket};
 
 use crate::stories::{SECOND, add, add_at, comes_back};
 
@@ -14,6 +18,17 @@ fn subnet_of(nodes: u8) -> Sim {
 fn metric(sim: &Sim, node: usize, name: &str) -> u64 {
     let metrics = sim.status(node).unwrap().metrics;
     metrics.into_iter().find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
+}
+
+fn finalizes_in_time(sim: &mut Sim, node: usize) {
+    let begun = sim.status(node).unwrap().notarized;
+    let has_finalized = |sim: &Sim| sim.status(node).unwrap().finalized > begun;
+    assert!(sim.run_until(5 * SECOND, has_finalized), "{}", sim.describe());
+}
+
+fn tell_everyone(sim: &mut Sim, liar: usize, nodes: usize, ballot: Ballot) {
+    let vote = PeerMessage::Consensus(Message::Vote(ballot.sign(&sim.take_over(liar))));
+    (0..nodes).for_each(|node| sim.inject(liar, node, &vote));
 }
 
 #[test]
@@ -69,21 +84,40 @@ fn a_power_cut_between_a_snapshot_and_its_checkpoint_forgets_no_round() {
     assert!(sim.status(0).unwrap().notarized >= before.minus(1) && before > Height(40));
 }
 
-#[test]
-fn a_long_line_of_calls_moves_at_once_after_an_outage() {
-    let mut sim = subnet_of(4);
+/// Leaves 150 calls of one client waiting, with two nodes of four down.
+fn long_line(sim: &mut Sim) -> (CellId, Vec<Ticket<Receipt>>) {
     let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
     sim.kill(0..2);
     sim.run_for(6 * SECOND);
     // Far more bytes than may wait in the state for an earlier nonce.
     let script = vec![probe::Op::Reply(vec![0; 8_000]), probe::Op::Add(1)];
-    let calls: Vec<_> = (0..150).map(|_| sim.begin_call(&client, cell, "run", &script)).collect();
+    let calls = (0..150).map(|_| sim.begin_call(&client, cell, "run", &script)).collect();
     sim.run_for(20 * SECOND);
+    (cell, calls)
+}
+
+#[test]
+fn a_long_line_of_calls_moves_at_once_after_an_outage() {
+    let mut sim = subnet_of(4);
+    let (cell, calls) = long_line(&mut sim);
 
     sim.start(0..2);
 
     assert!(sim.run_until(15 * SECOND, |_| calls.iter().all(|call| call.answer().is_some())));
     assert_eq!(sim.read(cell, b"count"), Some(150u64));
+}
+
+#[test]
+fn so_it_does_when_the_clients_favourite_replica_is_still_cut_off() {
+    for cut_off in 0..4 {
+        let mut sim = subnet_of(4);
+        let (_, calls) = long_line(&mut sim);
+        sim.partition([cut_off]);
+
+        sim.start(0..2);
+
+        assert!(sim.run_until(15 * SECOND, |_| calls.iter().all(|call| call.answer().is_some())));
+    }
 }
 
 #[test]
@@ -118,4 +152,61 @@ fn a_draw_is_made_once_those_who_spoiled_it_are_repaired() {
     sim.run_for(5 * SECOND);
 
     assert_eq!(sim.read(cell, b"record_count"), Some(1u64));
+}
+
+#[test]
+fn a_repaired_liar_makes_up_the_quorum_though_its_false_promise_is_handed_back() {
+    let mut sim = subnet_of(4);
+    sim.run_for(2 * SECOND);
+    sim.kill(2..4);
+    sim.run_for(2 * SECOND);
+    let round = sim.status(1).unwrap().notarized.next();
+    tell_everyone(&mut sim, 0, 4, Ballot::finalize(round, BlockHash::default()));
+    sim.run_for(SECOND);
+    sim.kill([0]);
+
+    sim.start([0, 2]);
+
+    finalizes_in_time(&mut sim, 1);
+}
+
+#[test]
+fn repaired_liars_are_heard_in_a_round_that_they_flooded_with_votes() {
+    let mut sim = subnet_of(7);
+    sim.run_for(2 * SECOND);
+    sim.kill(5..7);
+    let round = sim.status(2).unwrap().notarized.next();
+
+    for (liar, junk) in (0..2).flat_map(|liar| (0..20).map(move |junk| (liar, junk))) {
+        tell_everyone(&mut sim, liar, 7, Ballot::notarize(round, BlockHash(Hash::of(&[junk]))));
+    }
+
+    finalizes_in_time(&mut sim, 2);
+}
+
+#[test]
+fn a_subnet_whose_clocks_were_an_hour_ahead_does_not_wait_an_hour() {
+    let mut sim = subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    sim.skew(0..4, 3600 * SECOND);
+    add(&mut sim, cell, 1);
+
+    sim.unskew(0..4);
+
+    finalizes_in_time(&mut sim, 0);
+    assert_eq!(add(&mut sim, cell, 1), 2);
+}
+
+#[test]
+fn a_snapshot_is_not_asked_of_one_dead_peer_after_another() {
+    let mut sim = subnet_of(13);
+    sim.install_probe(0, 1);
+    sim.kill([12]);
+    sim.run_for(60 * SECOND);
+    sim.start([12]);
+    assert!(sim.run_until(SECOND, |sim| sim.status(12).unwrap().phase == Phase::Syncing));
+
+    sim.kill(0..4);
+
+    finalizes_in_time(&mut sim, 4);
 }

@@ -6,8 +6,8 @@ use tess_sim::{search, trial};
 /// Each of these once failed. A change to the mix of faults gives a seed another history, so what they found is also
 /// told in `regressions.rs`.
 const ONCE_FAILED: &[u64] = &[
-    6, 11, 19, 22, 51, 65, 91, 98, 104, 109, 110, 128, 203, 221, 239, 338, 454, 814, 1022, 1169, 1414, 1749,
-    1911, 2759, 2955, 3191,
+    6, 11, 19, 22, 51, 65, 68, 82, 91, 98, 104, 109, 110, 128, 153, 175, 203, 221, 239, 263, 321, 338, 454,
+    456, 459, 477, 481, 814, 1022, 1169, 1414, 1749, 1911, 2759, 2955, 3191,
 ];
 
 pub(crate) fn cores() -> usize {
