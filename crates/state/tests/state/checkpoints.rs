@@ -107,20 +107,22 @@ fn a_state_many_times_the_budget_is_written_and_read_within_it() {
 
 #[test]
 fn a_state_says_when_its_writes_have_outrun_a_checkpoint() {
-    let (mut state, _) = open(&MemoryDisk::new(), 500_000);
+    const BUDGET: usize = 500_000;
+    let (mut state, _) = open(&MemoryDisk::new(), BUDGET);
     (0..1_000u32).for_each(|key| state.put(&key.to_be_bytes(), &[7; 1024]));
     state.commit(1).unwrap();
     assert!(!state.is_outrun(), "there is no checkpoint to wait for");
 
     let mut part = state.checkpoint(1, Vec::new()).unwrap();
+    assert!(state.is_outrun());
     while state.is_outrun() {
+        assert!(state.resident_bytes() > BUDGET, "execution is held for no reason");
         let Progress::More(next) = state.checkpointed(part.write().unwrap()).unwrap() else {
             panic!("it should not take the whole checkpoint to get back within the budget");
         };
         part = next;
     }
-    state.get(b"");
-    assert!(state.resident_bytes() < 550_000, "{}", state.resident_bytes());
+    assert!(state.resident_bytes() <= BUDGET, "execution goes on with {} bytes", state.resident_bytes());
 }
 
 #[test]
