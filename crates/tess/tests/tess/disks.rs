@@ -3,7 +3,7 @@
 use std::os::unix::fs::symlink;
 
 use futures_util::future::join_all;
-use tess_client::Error;
+use tess_client::{Error, Trouble};
 use tess_cluster::Fault;
 use tess_protocol::Height;
 use tess_protocol::api::Rejection;
@@ -26,7 +26,10 @@ async fn a_node_on_an_empty_or_old_disk_answers_nothing_until_it_has_caught_up()
         net.gateway.read_from(node(index), Height::GENESIS, vec![KeyRange::only(keys::last_block())]).await
     };
     for index in 0..2 {
-        let is_reply = |read: &Result<_, _>| !matches!(read, Err(Error::ReadTimedOut { .. }));
+        // Only a link that is not up yet earns another try. The first thing that the node says is judged.
+        let is_reply = |read: &Result<_, _>| {
+            !matches!(read, Err(Error::ReadTimedOut { trouble: Trouble::Unreachable(_), .. }))
+        };
         let reply = eventually("a reply", async || Some(read(index).await).filter(is_reply)).await;
         assert!(matches!(reply, Err(Error::Declined(_, Rejection::Unavailable))), "{reply:?}");
     }
