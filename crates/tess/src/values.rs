@@ -7,10 +7,17 @@ use tess_interface::{Handler, Interface, Item, StoredMap, Type};
 
 pub(crate) fn methods(interface: &Interface) -> Vec<String> {
     let methods = interface.items.iter().filter_map(|item| match item {
-        Item::Call(handler) => Some(format!("{} -> {}", signature(handler), handler.reply)),
+        Item::Call(handler) => Some(format!("{} -> {}", signature(handler), endings(handler))),
         _ => None,
     });
     methods.collect()
+}
+
+fn endings(Handler { reply, refusal, .. }: &Handler) -> String {
+    match refusal {
+        Type::Enum(reasons) if reasons.is_empty() => reply.to_string(),
+        _ => format!("{reply}, or refuses with {refusal}"),
+    }
 }
 
 pub(crate) fn call_args(interface: &Interface, method: &str, words: &[String]) -> Result<Vec<u8>> {

@@ -46,7 +46,7 @@ pub(crate) fn run(Args { folder, sdk }: Args, globals: &Globals) -> Result<Exit>
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
     fs::write(folder.join("Cargo.toml"), manifest)?;
-    fs::write(folder.join(".gitignore"), "/target\n/.tess\n*.wasm\n")?;
+    fs::write(folder.join(".gitignore"), "/target\n/.tess\n*.key\n*.wasm\n")?;
     fs::write(folder.join("src/lib.rs"), COUNTER)?;
     fs::write(folder.join("tests/cell.rs"), test)?;
     // Starts from the versions that the SDK was tested with. Cargo drops the rest.
@@ -60,7 +60,7 @@ pub(crate) fn run(Args { folder, sdk }: Args, globals: &Globals) -> Result<Exit>
         .result(json!({ "folder": folder }), format!("Made a counter in {shown}/src/lib.rs, with tests."));
     globals
         .output()
-        .remark(format!("Next: `tess dev {shown}`, or `tess deploy {shown}` if a network is up."));
-    globals.output().remark(format!("Then, from this folder: `tess call {name} add 5`."));
+        .remark(format!("Next: `cd {shown}` and `tess dev`, or `tess deploy` if a network is up."));
+    globals.output().remark(format!("Then, in that folder: `tess call {name} add 5`."));
     Ok(Exit::Done)
 }

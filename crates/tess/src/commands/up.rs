@@ -127,6 +127,6 @@ pub(crate) async fn supervise(cluster: &Cluster, output: Output) -> Result<Exit>
         ensure!(!cluster.running().is_empty(), "no node is left running");
     }
     cluster.stop();
-    output.remark("Stopped. `tess up` resumes the network.");
+    output.remark("Stopped. The same command resumes the network.");
     Ok(Exit::Done)
 }

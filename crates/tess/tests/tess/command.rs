@@ -17,6 +17,7 @@ async fn a_network_resumes_from_its_folder_and_leaves_no_process_behind() {
 
     let up = desk.start("up --subnets 2 --nodes 4 --rtt 10");
     assert_eq!(desk.json("deploy seats.wasm --subnet 1")["cell"], "1.1.1");
+    desk.expect("call seats", 0, "or refuses with Taken");
     desk.expect("call seats claim 14C", 0, "done");
     desk.expect("status", 0, "subnet 1: ");
     desk.expect("up", 1, "running already");
@@ -36,7 +37,8 @@ async fn a_network_resumes_from_its_folder_and_leaves_no_process_behind() {
 #[tokio::test]
 async fn a_new_cell_is_deployed_called_and_upgraded_when_its_source_is_saved() {
     let (desk, _room) = (Desk::new(), room().await);
-    desk.expect("new tally", 0, "tess deploy tally");
+    desk.expect("new tally", 0, "cd tally");
+    assert!(fs::read_to_string(desk.path("tally/.gitignore")).unwrap().contains("*.key"));
     assert!(fs::read_to_string(desk.path("tally/tests/cell.rs")).unwrap().contains("use tally::"));
     let mut dev = desk.start("dev tally --nodes 1");
     assert_eq!(dev.next()["action"], "created");
