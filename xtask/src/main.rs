@@ -36,6 +36,9 @@ enum Task {
     /// Run a long scenario on real nodes, and hold its figures to their limits
     #[command(disable_help_flag = true)]
     Drill(onsale::Words),
+    /// Play odd on-sales under hard faults, and hold each record to the promises
+    #[command(disable_help_flag = true)]
+    Gauntlet(onsale::Words),
     /// Measure one subnet and etcd in turn, on the same holds and the same cores
     #[command(disable_help_flag = true)]
     Peers(onsale::Words),
@@ -55,6 +58,7 @@ fn main() -> anyhow::Result<()> {
         Task::Fuzz(words) => fuzz::run(words),
         Task::Drill(words) => onsale::become_program("gatehouse-drills", words),
         Task::Peers(words) => onsale::become_program("gatehouse-peers", words),
+        Task::Gauntlet(words) => onsale::become_program("gatehouse-gauntlet", words),
         Task::Demo(words) => onsale::run_with_pages("demo", words),
         Task::Shop(words) => onsale::run_with_pages("shop", words),
         Task::Onsale(words) => onsale::run("onsale", words),
