@@ -32,6 +32,10 @@ pub(crate) enum Trial {
     Hermits,
     /// Subnets of four, 200 ms apart, split in half and slowed
     FarApart,
+    /// Sixteen subnets of two, so many that lanes rest, lose power and are cut off in turn
+    Archipelago,
+    /// Subnets of six, which is not 3f + 1, are split down the middle with a liar among them
+    Sixes,
     /// Overlapping faults of every kind, drawn from the seed, on any number of nodes
     Storm,
 }
@@ -74,6 +78,8 @@ impl Trial {
                 (World { subnets: 5, nodes: 1, rtt_ms: 0, cell_kib: 0, hold_ms: 1, ..TOWN }, hermits)
             }
             Self::FarApart => (World { subnets: 3, nodes: 4, rtt_ms: 200, cell_kib: 0, ..TOWN }, far_apart),
+            Self::Archipelago => (World { subnets: 16, nodes: 2, wallets: 64, ..TOWN }, archipelago),
+            Self::Sixes => (World { subnets: 3, nodes: 6, ..TOWN }, sixes),
             Self::Storm => (World { subnets: 3, nodes: 7, rtt_ms: 10, users: 2_000, ..TOWN }, storm),
         };
         let mut script = Script::new(world, seed, load);
@@ -253,6 +259,25 @@ fn far_apart(s: &mut Script) {
     s.fault(26.0, "lie equivocate", 1, [1]);
     s.fault(28.0, "kill", 2, [0]);
     s.fault(30.0, "pause", 0, [1]);
+}
+
+fn archipelago(s: &mut Script) {
+    business(s, 36.0, 3_000);
+    for (subnet, fault) in (0..10).zip(["power_off", "isolate", "pause"].into_iter().cycle()) {
+        let (at, first) = (3.0 + f64::from(subnet), subnet % 2);
+        s.spell(at..at + 3.0, fault, subnet, first..2);
+    }
+}
+
+fn sixes(s: &mut Script) {
+    business(s, 30.0, 1_000);
+    s.fault(1.0, "lie equivocate", 0, [0]);
+    s.fault(1.0, "lie corrupt", 1, [5]);
+    s.spell(5.0..9.0, "partition", 0, 3..6);
+    s.spell(13.0..17.0, "partition", 0, 4..6);
+    s.spell(11.0..12.0, "power_off", 1, 0..6);
+    s.fault(8.0, "wipe", 2, [1]);
+    s.fault(20.0, "kill", 2, [2]);
 }
 
 fn storm(s: &mut Script) {
