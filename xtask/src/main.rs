@@ -58,7 +58,7 @@ fn main() -> anyhow::Result<()> {
         Task::Fuzz(words) => fuzz::run(words),
         Task::Drill(words) => onsale::become_program("gatehouse-drills", words),
         Task::Peers(words) => onsale::become_program("gatehouse-peers", words),
-        Task::Gauntlet(words) => onsale::become_program("gatehouse-gauntlet", words),
+        Task::Gauntlet(words) => onsale::become_beside("gatehouse-gauntlet", &["gatehouse-onsale"], words),
         Task::Demo(words) => onsale::run_with_pages("demo", words),
         Task::Shop(words) => onsale::run_with_pages("shop", words),
         Task::Onsale(words) => onsale::run("onsale", words),

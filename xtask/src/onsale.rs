@@ -27,9 +27,14 @@ pub(crate) fn run_with_pages(task: &str, words: Words) -> Result<()> {
     run(task, words)
 }
 
-/// Replaces this process, so that signals and the exit code are the program's own.
-pub(crate) fn become_program(package: &str, Words { words }: Words) -> Result<()> {
-    cargo::run(cargo::command("build --release --package tess --package tess-rogue --package").arg(package))?;
+pub(crate) fn become_program(package: &str, words: Words) -> Result<()> {
+    become_beside(package, &[], words)
+}
+
+/// Replaces this process, so that signals and the exit code are the program's own. It may run the nodes and `others`.
+pub(crate) fn become_beside(package: &str, others: &[&str], Words { words }: Words) -> Result<()> {
+    let packages = ["tess", "tess-rogue", package].into_iter().chain(others.iter().copied());
+    cargo::run(cargo::command("build --release").args(packages.flat_map(|name| ["--package", name])))?;
     let programs = cargo::programs("release")?;
     let mut command = cargo::program(programs.join(package), "");
     command.env(cargo::BINARIES, programs).args(words).current_dir(env::current_dir()?);

@@ -31,9 +31,9 @@ struct Options {
     /// Multiplies the crowd, which is about 1,000 events a second
     #[arg(long, default_value_t = 1)]
     load: u32,
-    /// A folder with `gatehouse-onsale`, `tess` and `tess-rogue`, to use instead of building them
+    /// A folder with `gatehouse-onsale`, `tess` and `tess-rogue`. xtask builds them and sets this
     #[arg(long, env = "TESS_BINARIES", value_name = "DIR")]
-    binaries: Option<PathBuf>,
+    binaries: PathBuf,
 }
 
 fn main() -> ExitCode {
@@ -60,7 +60,8 @@ fn play(trial: Trial, options: &Options, out: &Path) -> Result<Figures> {
     fs::write(&trace, trial.trace(options.seed, options.load))?;
 
     let log = File::create(&log_path)?;
-    let mut driver = driver(options.binaries.as_deref());
+    let mut driver = Command::new(options.binaries.join("gatehouse-onsale"));
+    driver.env("TESS_BINARIES", &options.binaries);
     driver.arg("onsale").arg("--trace").arg(trace).arg("--out").arg(out).stdout(log.try_clone()?).stderr(log);
     let status = driver.status().context("cannot start the driver")?;
     ensure!(status.success(), "a promise was broken, or the run broke off: see {}", log_path.display());
@@ -68,13 +69,4 @@ fn play(trial: Trial, options: &Options, out: &Path) -> Result<Figures> {
     let figures = Figures::of(&out.join("record"))?;
     ensure!(figures.unanswered == 0 && figures.tickets_moved > 0, "{figures}");
     Ok(figures)
-}
-
-fn driver(binaries: Option<&Path>) -> Command {
-    let mut command = Command::new(binaries.map_or(env!("CARGO").into(), |dir| dir.join("gatehouse-onsale")));
-    match binaries {
-        Some(dir) => command.env("TESS_BINARIES", dir),
-        None => command.arg("xtask"),
-    };
-    command
 }
