@@ -47,8 +47,8 @@ Both are in the code, since the fractions overflow in large groups. A bad share 
 used last, and only after a check of its own. Suspicion ends after 64 good checks. Without that, a repaired node would
 cost a pairing in every round that needs it, for ever. With it, a liar buys one slow round in 65.
 
-Many signatures under one key cost 296 each at eight. They get random weights: a plain aggregate is cheaper, but accepts
-two signatures swapped, and we pass certificates on one at a time.
+Many signatures under one key cost 296 each at eight, with random weights: a plain aggregate is cheaper, but accepts two
+signatures swapped. That check went when parcels stopped bearing certificates ([streams.md](streams.md)).
 
 ## In the simulator
 

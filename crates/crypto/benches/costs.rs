@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use tess_crypto::threshold::{Combiner, Shares, deal, verify_all};
+use tess_crypto::threshold::{Combiner, Shares, deal};
 use tess_crypto::{Hash, SecretKey, SignatureBatch, memo};
 
 fn report<T>(name: &str, items: usize, mut operation: impl FnMut() -> T) {
@@ -52,9 +52,7 @@ fn threshold() {
     report("combine and verify 9 neighbours", 1, || combine(&[0, 1, 2, 3, 4, 5, 6, 7, 8]));
     report("combine and verify 9 scattered", 1, || combine(&[0, 2, 3, 5, 6, 8, 9, 11, 12]));
     let signature = combine(&[0, 1, 2, 3, 4, 5, 6, 7, 8]);
-    let claim = (combiner.verifier(), b"root".as_slice(), &signature);
-    report("verify", 1, || verify_all(&[claim]));
-    report("verify 8 under one key, each", 8, || verify_all(&[claim; 8]));
+    report("verify", 1, || combiner.verifier().verify(b"root", &signature));
 }
 
 fn simulated_height() {

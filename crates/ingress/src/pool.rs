@@ -16,8 +16,10 @@ const LOOSE_LIFETIME: Duration = Duration::from_secs(20);
 const GATHERING: Duration = Duration::from_millis(3);
 /// How much of one sender's is checked in one go, so that its flood cannot keep the others' batches waiting.
 const VERIFY_TURN_BYTES: usize = 256 << 10;
-/// Checking a certificate costs about as much as checking this many bytes of calls.
-const CERTIFICATE_BYTES: usize = 16 << 10;
+/// Checking a draw costs about as much as checking this many bytes of calls.
+const DRAW_BYTES: usize = 16 << 10;
+/// And an endorsement, this many.
+const ENDORSEMENT_BYTES: usize = 1 << 10;
 /// A block often overtakes a batch that is already on its way.
 const FETCH_PATIENCE_MIN: Duration = Duration::from_millis(30);
 /// On full links it is longer on its way, and a second copy fills them further.
@@ -207,7 +209,9 @@ impl Pool {
             let spent = spent.entry(*sender).or_insert(0);
             let waits = *spent >= VERIFY_TURN_BYTES;
             if !waits {
-                *spent += batch.size() + CERTIFICATE_BYTES * (batch.parcels().len() + batch.draws().len());
+                *spent += batch.size()
+                    + ENDORSEMENT_BYTES * batch.parcels().len()
+                    + DRAW_BYTES * batch.draws().len();
                 taken.push((*sender, batch.clone()));
             }
             waits

@@ -124,13 +124,7 @@ impl Config {
         let identity =
             identity.with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
         Ok(tess_replica::Config {
-            rigging: tess_replica::Rigging {
-                busy_streams_max: std::env::var("TESS_BUSY_STREAMS_MAX")
-                    .ok()
-                    .and_then(|max| max.parse().ok()),
-                certifies_parcels: std::env::var_os("TESS_CERTIFY_PARCELS").is_some(),
-                ..Default::default()
-            },
+            rigging: Default::default(),
             network: Arc::new(network),
             identity,
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),

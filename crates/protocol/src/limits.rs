@@ -27,8 +27,9 @@ pub const CELL_KEY_BYTES_MAX: usize = 256;
 pub const CELL_VALUE_BYTES_MAX: usize = 64 * KIB;
 
 pub const BATCH_BYTES_MAX: usize = MIB;
-/// A certificate is small and costly to check, so bytes alone do not bound what a batch costs.
-pub const BATCH_PARCELS_MAX: usize = 128;
+/// Enough for a block to bring three from each of 76 subnets, and so make up for a round that brought none.
+pub const BATCH_PARCELS_MAX: usize = 256;
+/// A draw is small and costly to check, so bytes alone do not bound what a batch costs.
 pub const BATCH_DRAWS_MAX: usize = 1;
 /// The sum of a block's batches.
 pub const BLOCK_BYTES_MAX: usize = 2 * MIB;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tess_crypto::{Signature, threshold};
+use tess_crypto::Signature;
 
 use crate::{Header, NodeSet};
 
@@ -24,8 +24,6 @@ pub struct Endorsement {
     pub signers: NodeSet,
     /// On [`Header::message`], in the order of the signers.
     pub signatures: Vec<Signature>,
-    /// In place of the signatures, to compare the two.
-    pub threshold: Option<threshold::Signature>,
 }
 
 impl Endorsement {

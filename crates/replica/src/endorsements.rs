@@ -27,7 +27,6 @@ pub(crate) fn gather(
         header,
         signers: signers.into_iter().collect(),
         signatures,
-        threshold: None,
     })
 }
 
@@ -37,7 +36,7 @@ pub(crate) fn all_true<'a>(
     endorsements: impl IntoIterator<Item = &'a Endorsement>,
 ) -> bool {
     let mut batch = SignatureBatch::new();
-    for Endorsement { header, signers, signatures, .. } in endorsements {
+    for Endorsement { header, signers, signatures } in endorsements {
         let Some(subnet) = network.subnet(header.subnet) else { return false };
         if signers.len() != subnet.faults() + 1 || signatures.len() != signers.len() {
             return false;

@@ -31,6 +31,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tess_consensus::Record;
+use tess_crypto::threshold::Verifier;
 use tess_disk::{Disk, Log};
 use tess_protocol::{Height, Identity, Network, Time, decode};
 
@@ -62,8 +63,6 @@ pub struct Rigging {
     pub log_segment_bytes: Option<u64>,
     /// How many streams may be busy before their lanes rest.
     pub busy_streams_max: Option<usize>,
-    /// Sends parcels under the threshold signature, to compare that with endorsements.
-    pub certifies_parcels: bool,
     /// Runs a stream's slices as often as they come.
     pub repeats_slices: bool,
     /// Gets the state wrong, once, at the first height from this one on.
@@ -105,9 +104,11 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
     let entries = proofs.chain(recovered.records.iter().filter_map(|record| decode(record).ok())).collect();
     let (state, restored) = StateWorker::open(&config, disk.clone())?;
 
+    let subnet = network.subnet(identity.node.subnet).ok_or(OpenError::Stranger)?;
+    let certifying = Verifier::new(&subnet.certifying.key)?;
     let workers: Workers = vec![
         (Lane::Log, Box::new(LogWorker::new(log, disk))),
-        (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet))),
+        (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet, certifying))),
         (Lane::State, Box::new(state)),
         (Lane::Checkpoint, Box::new(CheckpointWorker { module_cache: config.module_cache.clone() })),
     ];

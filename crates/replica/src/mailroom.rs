@@ -8,10 +8,9 @@ use tess_protocol::limits::BATCH_PARCELS_MAX;
 use tess_protocol::{BatchId, Height, Network, NodeId, NodeIndex, NodeSet, Parcel, SubnetId, Time};
 use tess_routing::{ParcelSpan, StreamHead};
 
-use crate::PeerMessage;
 use crate::courier::{LEASE, partner};
 use crate::outbox::Outbox;
-use crate::workers::SubnetKeys;
+use crate::{PeerMessage, endorsements};
 
 /// What is held from one lane. Past this parcels are dropped, to be sent again once these are acknowledged.
 const LANE_BYTES_MAX: usize = 2 << 20;
@@ -28,7 +27,6 @@ pub(crate) const BUSY_STREAMS_MAX: usize = 12;
 pub(crate) struct Mailroom {
     network: Arc<Network>,
     me: NodeId,
-    keys: SubnetKeys,
     sources: BTreeMap<SubnetId, Source>,
     /// What the batches in the pool carry.
     carried: BTreeMap<BatchId, Vec<ParcelSpan>>,
@@ -88,11 +86,9 @@ impl Progress {
 
 impl Mailroom {
     pub(crate) fn new(network: Arc<Network>, me: NodeId, busy_streams_max: usize) -> Self {
-        let keys = SubnetKeys::new(network.clone());
         Self {
             network,
             me,
-            keys,
             sources: BTreeMap::new(),
             carried: BTreeMap::new(),
             busy_streams_max,
@@ -224,13 +220,14 @@ impl Mailroom {
     ) -> Vec<(ParcelSpan, Parcel)> {
         loop {
             let picked = self.pick_unchecked(chain, turn, bytes_max);
-            if self.keys.certify_all(picked.iter().map(|(_, _, parcel)| &parcel.endorsement)) {
+            if endorsements::all_true(&self.network, picked.iter().map(|(_, _, parcel)| &parcel.endorsement))
+            {
                 return picked.into_iter().map(|(_, span, parcel)| (span, parcel)).collect();
             }
             for (lane, span, parcel) in picked {
                 if let Some(source) = self.sources.get_mut(&span.source)
                     && !source.liars.contains(lane)
-                    && !self.keys.certify_all([&parcel.endorsement])
+                    && !endorsements::all_true(&self.network, [&parcel.endorsement])
                 {
                     tracing::warn!(subnet = %span.source, node = %lane, "a parcel bears a false endorsement");
                     source.liars.insert(lane);

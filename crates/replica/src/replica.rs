@@ -46,7 +46,6 @@ pub struct Replica {
     desk: Desk,
     courier: Courier,
     mailroom: Mailroom,
-    certifies_parcels: bool,
     draws: Draws,
     retention: Retention,
     catch_up: CatchUp,
@@ -175,7 +174,6 @@ impl Replica {
                 me,
                 rigging.busy_streams_max.unwrap_or(BUSY_STREAMS_MAX),
             ),
-            certifies_parcels: rigging.certifies_parcels,
             draws: Draws::new(&identity),
             retention: Retention::new(now, me.index, subnet.members.len(), restored.summary.block.height),
             catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
@@ -472,11 +470,8 @@ impl Replica {
         }
     }
 
-    fn on_certified(&mut self, now: Time, certificate: Certificate, mut endorsement: Option<Endorsement>) {
+    fn on_certified(&mut self, now: Time, certificate: Certificate, endorsement: Option<Endorsement>) {
         let height = certificate.header.height;
-        if let Some(endorsement) = endorsement.as_mut().filter(|_| self.certifies_parcels) {
-            (endorsement.signatures, endorsement.threshold) = (Vec::new(), Some(certificate.signature));
-        }
         tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
         self.certified_live = true;
         let history_moved = self.retention.certified(certificate, &mut self.out);

@@ -60,8 +60,7 @@ impl Subnet {
         let witness = packed.expect("the newest state is held").0.into();
         let root = self.state.root(height.0).expect("the newest state is held");
         let header = Header { subnet: self.id, height, time, block: self.summary.block.hash(), root };
-        let endorsement =
-            Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new(), threshold: None };
+        let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
         Parcel { endorsement, witness }
     }
 

@@ -128,19 +128,3 @@ fn impossible_keys_and_groups_are_errors() {
         assert_eq!(Combiner::new(&group).unwrap_err(), Error::InvalidSize { threshold, members: 4 });
     }
 }
-
-#[test]
-fn verifying_together_holds_each_signature_to_its_own_message() {
-    let (mut ours, mut theirs) = (Committee::new(1, 1), Committee::new(2, 2));
-    let [a, b] = [b"a", b"b"].map(|message| ours.sign(message, [0], &[]).unwrap());
-    let c = theirs.sign(b"c", 0..2, &[]).unwrap();
-    let (ours, theirs) = (ours.combiner.verifier(), theirs.combiner.verifier());
-
-    assert!(verify_all(&[]));
-    assert!(verify_all(&[(ours, b"a", &a), (theirs, b"c", &c), (ours, b"b", &b), (ours, b"a", &a)]));
-    // Swapped signatures have the right sum, and would pass a plain aggregate check.
-    assert!(!verify_all(&[(ours, b"a", &b), (ours, b"b", &a)]));
-    assert!(!verify_all(&[(ours, b"a", &c), (theirs, b"c", &a)]));
-    assert!(!verify_all(&[(ours, b"a", &a), (ours, b"c", &c)]));
-    assert!(!verify_all(&[(ours, b"a", &a), (theirs, b"c", &Signature([0; 48]))]));
-}

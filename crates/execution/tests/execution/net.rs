@@ -260,8 +260,7 @@ impl Net {
         let (witness, end) = tess_routing::pack(&mut host.state, height, SubnetId(to), from_slice).unwrap();
         let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
         let header = Header { subnet: SubnetId(source), height, time, block, root };
-        let endorsement =
-            Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new(), threshold: None };
+        let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
         let parcel = Parcel { endorsement, witness: witness.into() };
         let span = tess_routing::inspect(&parcel, SubnetId(to)).unwrap();
         assert!(end == from_slice || (span.slices.start <= from_slice && span.slices.end == end), "{span:?}");

@@ -153,18 +153,17 @@ fn a_flood_does_not_keep_another_senders_batch_from_being_checked() {
 }
 
 #[test]
-fn a_batch_of_many_certificates_is_refused_before_any_is_checked() {
+fn a_batch_of_many_parcels_or_draws_is_refused_before_any_is_checked() {
     let signature = tess_crypto::threshold::Signature([0; 48]);
     let header = decode(&[0; 82]).unwrap();
-    let endorsement =
-        Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new(), threshold: None };
+    let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
     let parcel = Parcel { endorsement, witness: Default::default() };
     let is_read = |parcels, draws| {
         let draws = vec![Draw { height: Height(1), signature }; draws];
         decode::<Batch>(&encode(&Batch::seal(0, &[], &vec![parcel.clone(); parcels], &draws))).is_ok()
     };
 
-    assert_eq!([is_read(128, 1), is_read(129, 1), is_read(128, 2)], [true, false, false]);
+    assert_eq!([is_read(256, 1), is_read(257, 1), is_read(256, 2)], [true, false, false]);
 }
 
 #[test]

@@ -8,4 +8,4 @@ mod verifier;
 pub(crate) use checkpoint::CheckpointWorker;
 pub(crate) use log::LogWorker;
 pub(crate) use state::StateWorker;
-pub(crate) use verifier::{SubnetKeys, VerifierWorker};
+pub(crate) use verifier::VerifierWorker;

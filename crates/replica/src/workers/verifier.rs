@@ -1,17 +1,18 @@
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tess_crypto::threshold::{self, Signature, Verifier};
-use tess_protocol::{Batch, Draw, Endorsement, Network, NodeIndex, NodeSet, SignedCall, SubnetId};
+use tess_crypto::threshold::Verifier;
+use tess_protocol::{Batch, Draw, Network, NodeIndex, NodeSet, SignedCall, SubnetId};
 use tess_routing::ParcelSpan;
 
 use crate::job::{Report, Task, VerifierTask};
-use crate::{ConnectionId, Done, Job, Worker};
+use crate::{ConnectionId, Done, Job, Worker, endorsements};
 
-/// Checks the signatures and certificates in batches.
+/// Checks the signatures in batches.
 pub(crate) struct VerifierWorker {
     here: SubnetId,
-    keys: SubnetKeys,
+    network: Arc<Network>,
+    /// This subnet's key, for draws.
+    certifying: Verifier,
     /// Peers that have sent an invalid batch. Theirs are checked apart, so as not to spoil the others' check.
     suspects: NodeSet,
 }
@@ -37,8 +38,8 @@ fn screen(calls: Vec<(SignedCall, ConnectionId)>) -> Report {
 }
 
 impl VerifierWorker {
-    pub(crate) fn new(network: Arc<Network>, here: SubnetId) -> Self {
-        Self { here, keys: SubnetKeys::new(network), suspects: NodeSet::EMPTY }
+    pub(crate) fn new(network: Arc<Network>, here: SubnetId, certifying: Verifier) -> Self {
+        Self { here, network, certifying, suspects: NodeSet::EMPTY }
     }
 
     fn verify(&mut self, batches: Vec<(NodeIndex, Arc<Batch>)>) -> Report {
@@ -58,62 +59,18 @@ impl VerifierWorker {
         Report::Verified(batches.into_iter().map(verify).collect())
     }
 
-    fn verify_all_but_calls(&mut self, batch: &Batch) -> Option<Vec<ParcelSpan>> {
-        let (network, here) = (self.keys.network.id, self.here);
+    fn verify_all_but_calls(&self, batch: &Batch) -> Option<Vec<ParcelSpan>> {
+        let (network, here) = (self.network.id, self.here);
         if batch.calls().iter().any(|call| call.network() != network || call.cell().subnet != here) {
             return None;
         }
         let spans = batch.parcels().iter().map(|parcel| tess_routing::inspect(parcel, here).ok());
         let spans = spans.collect::<Option<Vec<_>>>()?;
 
-        let draws = batch
-            .draws()
-            .iter()
-            .map(|draw| (here, Draw::message(network, here, draw.height), draw.signature));
-        let certified = self.keys.certify_all(batch.parcels().iter().map(|parcel| &parcel.endorsement));
-        (certified && self.keys.verify_all(draws.collect())).then_some(spans)
-    }
-}
-
-/// The certifying keys of all subnets, each prepared when it is first needed.
-pub(crate) struct SubnetKeys {
-    network: Arc<Network>,
-    verifiers: BTreeMap<SubnetId, Verifier>,
-}
-
-impl SubnetKeys {
-    pub(crate) fn new(network: Arc<Network>) -> Self {
-        Self { network, verifiers: BTreeMap::new() }
-    }
-
-    pub(crate) fn certify_all<'a>(
-        &mut self,
-        endorsements: impl IntoIterator<Item = &'a Endorsement>,
-    ) -> bool {
-        let (certified, endorsed): (Vec<_>, Vec<_>) =
-            endorsements.into_iter().partition(|endorsement| endorsement.threshold.is_some());
-        let claim = |Endorsement { header, threshold, .. }: &Endorsement| {
-            Some((header.subnet, header.message(self.network.id), (*threshold)?))
-        };
-        let claims = certified.into_iter().filter_map(claim).collect();
-        crate::endorsements::all_true(&self.network, endorsed) && self.verify_all(claims)
-    }
-
-    fn verify_all(&mut self, mut claims: Vec<(SubnetId, Vec<u8>, Signature)>) -> bool {
-        claims.sort();
-        claims.dedup();
-        for (subnet, ..) in &claims {
-            if !self.verifiers.contains_key(subnet) {
-                let prepared =
-                    self.network.subnet(*subnet).map(|subnet| Verifier::new(&subnet.certifying.key));
-                let Some(Ok(verifier)) = prepared else { return false };
-                self.verifiers.insert(*subnet, verifier);
-            }
-        }
-        let claims = claims
-            .iter()
-            .map(|(subnet, message, signature)| (&self.verifiers[subnet], &message[..], signature));
-        let claims: Vec<_> = claims.collect();
-        claims.is_empty() || threshold::verify_all(&claims)
+        let is_drawn =
+            |draw: &Draw| self.certifying.verify(&Draw::message(network, here, draw.height), &draw.signature);
+        let endorsements = batch.parcels().iter().map(|parcel| &parcel.endorsement);
+        (endorsements::all_true(&self.network, endorsements) && batch.draws().iter().all(is_drawn))
+            .then_some(spans)
     }
 }

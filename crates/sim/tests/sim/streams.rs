@@ -62,7 +62,7 @@ fn it_takes_five_of_thirteen_to_forge_a_parcel() {
         };
         let signatures = keys.iter().map(sign).collect();
         let signers = signers.iter().copied().map(NodeIndex).collect();
-        let endorsement = Endorsement { header, signers, signatures, threshold: None };
+        let endorsement = Endorsement { header, signers, signatures };
         let forgery = PeerMessage::Parcel(Parcel { endorsement, witness: witness.clone() });
         (13..26).for_each(|node| sim.inject(0, node, &forgery));
         sim.run_for(3 * SECOND);
