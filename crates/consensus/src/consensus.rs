@@ -11,13 +11,14 @@ use std::sync::Arc;
 use tess_crypto::threshold::Combiner;
 use tess_protocol::api::RoundStatus;
 use tess_protocol::limits::BLOCK_BATCHES_MAX;
-use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Time};
+use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Rank, Time};
 
 use self::recovery::Recovery;
 use self::relay::Relay;
 use crate::committee::Committee;
 use crate::history::History;
 use crate::outbox::Outbox;
+use crate::ranking::Ranking;
 use crate::round::{Candidate, Round};
 use crate::timing::RankDelay;
 use crate::tree::Tree;
@@ -229,10 +230,10 @@ impl Consensus {
 
     /// This round or the next, if this node has rank 0 in it. For the next that is a guess: the bench may change.
     pub fn own_turn_ahead(&self) -> Option<Height> {
-        let benched = &self.tree.tip_block().standings.benched;
         [self.round().next(), self.round()].into_iter().find(|height| {
             let shuffle = self.rounds.get(height).map_or(&[][..], |round| round.beacon.shuffle());
-            shuffle.iter().find(|node| !benched.contains(node)) == Some(&self.committee.me)
+            !shuffle.is_empty()
+                && Ranking::at(*height, shuffle, self.tree.tip_block()).rank(self.committee.me) == Rank(0)
         })
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tess_protocol::{Block, NodeIndex, Rank, Standings, Time};
+use tess_protocol::{Block, Height, NodeIndex, Rank, Standings, Time};
 
 /// At every height that is a multiple of this, one benched maker gets rank 0, to show whether it has recovered.
 const TRIAL_HEIGHTS: u64 = 32;
@@ -24,6 +24,11 @@ pub(crate) struct Ranking {
 
 impl Ranking {
     pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block) -> Self {
+        Self::at(parent.height.next(), shuffle, parent)
+    }
+
+    /// For a height above that of `parent`'s children this is a guess, which holds unless the bench changes.
+    pub(crate) fn at(Height(height): Height, shuffle: &[NodeIndex], parent: &Block) -> Self {
         let Standings { mut benched, mut busy_at } = parent.standings.clone();
         if !parent.payload.batches.is_empty() {
             busy_at = parent.time;
@@ -34,7 +39,6 @@ impl Ranking {
             make_room(&mut benched, 0, shuffle.len());
         }
 
-        let height = parent.height.next().0;
         let on_trial = (height.is_multiple_of(TRIAL_HEIGHTS) && !benched.is_empty())
             .then(|| benched[(height / TRIAL_HEIGHTS) as usize % benched.len()]);
         let mut makers = shuffle.to_vec();

@@ -47,8 +47,8 @@ struct Source {
     subscription: Option<Subscription>,
     /// When the last two blocks that took slices were executed, the older first.
     advanced_at: [Time; 2],
-    /// While the standing lane rests, the slice that it was last asked to start from.
-    collected_from: Option<u64>,
+    /// While the standing lane rests: when it was last collected from, and from which slice on.
+    collected: Option<(Time, u64)>,
 }
 
 /// How far a stream has got, in each direction.
@@ -161,6 +161,14 @@ impl Mailroom {
             {
                 out.send_abroad(NodeId { subnet: *subnet, index }, PeerMessage::Subscribe(head.received));
             }
+            // A turn as maker may be long in coming, and never comes to a node on the bench.
+            source.collected.take_if(|(at, _)| now.since(*at) >= LEASE);
+            if current && self.is_crowded && source.is_busy(now) && source.collected.is_none() {
+                out.send_abroad(
+                    NodeId { subnet: *subnet, index: partner },
+                    source.collect(now, head.received),
+                );
+            }
         }
         self.is_crowded =
             self.sources.values().filter(|source| source.is_busy(now)).count() > self.busy_streams_max;
@@ -188,9 +196,8 @@ impl Mailroom {
         for (subnet, source) in &mut self.sources {
             let from_slice = progress[subnet].received;
             let message = if self.is_crowded && source.is_busy(now) {
-                source.collected_from = Some(from_slice);
-                PeerMessage::Collect(from_slice)
-            } else if source.collected_from.take().is_some() {
+                source.collect(now, from_slice)
+            } else if source.collected.take().is_some() {
                 PeerMessage::Subscribe(from_slice)
             } else {
                 continue;
@@ -289,6 +296,11 @@ impl Source {
         self.lanes.values().flat_map(|lane| &lane.parcels)
     }
 
+    fn collect(&mut self, now: Time, from_slice: u64) -> PeerMessage {
+        self.collected = Some((now, from_slice));
+        PeerMessage::Collect(from_slice)
+    }
+
     fn is_busy(&self, now: Time) -> bool {
         now.since(self.advanced_at[0]) < BUSY_WITHIN
     }
@@ -299,8 +311,9 @@ impl Source {
         let has_brought = |node, end| self.lanes.get(&node).is_some_and(|lane| lane.end >= end);
         let keeps_up = |node| has_brought(node, self.executed.received);
         // A resting lane owes only the slice that it was last asked for.
-        let owes_nothing = |from: u64| self.executed.received <= from || has_brought(partner, from + 1);
-        if keeps_up(partner) || self.collected_from.is_some_and(owes_nothing) {
+        let owes_nothing =
+            |(_, from): (Time, u64)| self.executed.received <= from || has_brought(partner, from + 1);
+        if keeps_up(partner) || self.collected.is_some_and(owes_nothing) {
             return None;
         }
         match &mut self.subscription {
