@@ -12,7 +12,7 @@ use tess_protocol::api::Phase;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Batch, Height, NodeIndex, NodeSet, SignedCall, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Lie, Sending, Setup, Sim};
+use tess_sim::{Lane, Sending, Setup, Sim};
 
 use crate::stories::{SECOND, add, comes_back};
 
@@ -152,12 +152,18 @@ fn a_liars_full_blocks_get_no_votes_while_execution_is_far_behind() {
 fn a_liar_that_only_claims_to_keep_up_does_not_hide_that_execution_lags() {
     let mut sim = subnet_of(4);
     sim.install_probe(0, 1);
-    sim.lie([3], Lie::Corrupt);
+    let spoil = |sending: &mut Sending| match (sending.from, &mut sending.message) {
+        (3, PeerMessage::HeaderShare(signed)) => signed.share.0[47] ^= 1,
+        (3, PeerMessage::Certificate(certificate)) => certificate.header.root.0[0] ^= 1,
+        _ => {}
+    };
+    sim.meddle(spoil);
     sim.slow([0], Lane::State, 150 * SECOND);
     sim.run_for(30 * SECOND);
     let payloads = Rc::new(RefCell::new(Vec::new()));
     let seen = payloads.clone();
     sim.meddle(move |sending| {
+        spoil(sending);
         if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message
             && [1, 2].contains(&proposal.block.maker.0)
         {

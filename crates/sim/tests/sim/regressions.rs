@@ -4,7 +4,7 @@ use tess_client::Receipt;
 use tess_consensus::{Ballot, Message};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
-use tess_protocol::{BlockHash, CellId, Height};
+use tess_protocol::{BlockHash, CellId, Height, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Lie, Setup, Sim, Ticket};
 
@@ -160,7 +160,7 @@ fn a_repaired_liar_makes_up_the_quorum_though_its_false_promise_is_handed_back()
     sim.run_for(2 * SECOND);
     sim.kill(2..4);
     sim.run_for(2 * SECOND);
-    let round = sim.status(1).unwrap().notarized.next();
+    let round = sim.status(1).unwrap().notarized.plus(2);
     tell_everyone(&mut sim, 0, 4, Ballot::finalize(round, BlockHash::default()));
     sim.run_for(SECOND);
     sim.kill([0]);
@@ -175,13 +175,15 @@ fn repaired_liars_are_heard_in_a_round_that_they_flooded_with_votes() {
     let mut sim = subnet_of(7);
     sim.run_for(2 * SECOND);
     sim.kill(5..7);
-    let round = sim.status(2).unwrap().notarized.next();
+    let round = sim.status(2).unwrap().notarized.plus(2);
 
     for (liar, junk) in (0..2).flat_map(|liar| (0..20).map(move |junk| (liar, junk))) {
         tell_everyone(&mut sim, liar, 7, Ballot::notarize(round, BlockHash(Hash::of(&[junk]))));
     }
 
     finalizes_in_time(&mut sim, 2);
+    finalizes_in_time(&mut sim, 2);
+    assert!(sim.status(2).unwrap().finalized >= round);
 }
 
 #[test]
@@ -209,4 +211,26 @@ fn a_snapshot_is_not_asked_of_one_dead_peer_after_another() {
     sim.kill(0..4);
 
     finalizes_in_time(&mut sim, 4);
+}
+
+#[test]
+fn a_snapshot_is_fetched_from_peers_that_have_each_sent_a_false_piece() {
+    let mut sim = subnet_of(4);
+    sim.install_probe(0, 1);
+    sim.run_for(60 * SECOND);
+    let mut yet_to_lie = vec![1, 2, 3];
+    sim.meddle(move |sending| {
+        if let PeerMessage::Piece(piece) = &mut sending.message
+            && yet_to_lie.contains(&sending.from)
+        {
+            yet_to_lie.retain(|peer| *peer != sending.from);
+            let mut bytes = encode(piece);
+            *bytes.last_mut().unwrap() ^= 1;
+            *piece = decode(&bytes).unwrap();
+        }
+    });
+
+    sim.wipe([0]);
+
+    comes_back(&mut sim, 0, 5 * SECOND);
 }

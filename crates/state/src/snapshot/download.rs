@@ -63,13 +63,17 @@ impl Download {
     }
 
     /// Turns to another root, or other peers. What was fetched is used where it still applies.
+    ///
+    /// Liars stay out, unless nobody else was left: they may have been repaired, or have answered
+    /// the request that an earlier life of this node made under the same number.
     pub fn retarget(&mut self, version: Version, root: Hash, peers: &[Peer]) {
+        let pardons = self.is_stranded();
         if root != self.root {
             self.wants = None;
             self.asked.clear();
         }
         (self.version, self.root) = (version, root);
-        self.sources.retain(|_, source| *source == Source::Liar);
+        self.sources.retain(|_, source| *source == Source::Liar && !pardons);
         for peer in peers {
             self.sources.entry(*peer).or_insert(Source::Useful { answer_ms: None });
         }
