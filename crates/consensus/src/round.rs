@@ -46,7 +46,8 @@ impl Round {
 #[derive(Default)]
 pub(crate) struct Promises {
     backed: Vec<BlockHash>,
-    finalized: Option<BlockHash>,
+    /// More than one only if peers have handed back lies. Each must be known, or it would be logged again and again.
+    finalized: Vec<BlockHash>,
     pub(crate) has_proposed: bool,
 }
 
@@ -54,22 +55,22 @@ impl Promises {
     pub(crate) fn includes(&self, ballot: Ballot) -> bool {
         match ballot.step {
             Step::Notarize => self.backed.contains(&ballot.block),
-            Step::Finalize => self.finalized == Some(ballot.block),
+            Step::Finalize => self.finalized.contains(&ballot.block),
         }
     }
 
     /// Rule F1. Having backed a rival, we cannot promise that this block is alone at its height.
     pub(crate) fn may_finalize(&self, block: BlockHash) -> bool {
-        self.finalized.is_none() && self.backed.iter().all(|backed| *backed == block)
+        !self.is_bound() && self.backed.iter().all(|backed| *backed == block)
     }
 
     /// Rule F2. Having promised that, we back no rival.
     pub(crate) fn may_back(&self, block: BlockHash) -> bool {
-        self.finalized.is_none_or(|finalized| finalized == block)
+        self.finalized.iter().all(|finalized| *finalized == block)
     }
 
     pub(crate) fn is_bound(&self) -> bool {
-        self.finalized.is_some()
+        !self.finalized.is_empty()
     }
 
     /// Rules M2 and F2. A block of our own would be a rival too.
@@ -80,7 +81,7 @@ impl Promises {
     pub(crate) fn add(&mut self, ballot: Ballot) {
         match ballot.step {
             Step::Notarize => self.backed.push(ballot.block),
-            Step::Finalize => self.finalized = Some(ballot.block),
+            Step::Finalize => self.finalized.push(ballot.block),
         }
     }
 }

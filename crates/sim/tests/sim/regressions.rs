@@ -1,5 +1,8 @@
 //! What seeds have found, told so that it does not depend on the mix of faults. See `journal/simulator.md`.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tess_client::Receipt;
 use tess_consensus::{Ballot, Message};
 use tess_crypto::Hash;
@@ -233,4 +236,29 @@ fn a_snapshot_is_fetched_from_peers_that_have_each_sent_a_false_piece() {
     sim.wipe([0]);
 
     comes_back(&mut sim, 0, 5 * SECOND);
+}
+
+#[test]
+fn two_false_promises_are_not_doubled_in_the_log_by_every_restart() {
+    let mut sim = subnet_of(4);
+    sim.run_for(2 * SECOND);
+    sim.kill(2..4);
+    let round = sim.status(1).unwrap().notarized.plus(2);
+    (0..2)
+        .for_each(|lie| tell_everyone(&mut sim, 0, 4, Ballot::finalize(round, BlockHash(Hash::of(&[lie])))));
+    let votes = Rc::new(Cell::new(0));
+    let counted = votes.clone();
+    sim.meddle(move |sending| {
+        if matches!(sending.message, PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.height == round) {
+            counted.update(|votes| votes + 1);
+        }
+    });
+
+    for _ in 0..10 {
+        sim.kill([0]);
+        sim.start([0]);
+        sim.run_for(SECOND / 5);
+    }
+
+    assert_eq!(votes.get(), 2 * 10);
 }
