@@ -30,7 +30,8 @@ inside a quorum.
 
 **A recovered promise could stall a round.** A wiped node may get back its vote to finalize a block whose notarization
 nobody else holds, while the others prefer a better-ranked block. With nine up, neither gets nine votes. Rule N5 lets the
-others come over. We found this by reasoning, not by a failing run.
+others come over. We found this by reasoning, not by a failing run. It was not enough: a repaired liar may be
+handed a promise to a block that nobody else could back. Hence rule R4; see [the simulator](simulator.md).
 
 ## What the tests show
 

@@ -42,14 +42,34 @@ The fix for 4 brought a bug of its own, which is how 9 showed: with the base abo
 log were not replayed. Two first stories passed without their fixes (13 and 14), and were rewritten until they failed.
 No seed has found a fork.
 
-## Where the trial was wrong
+## Where the trial was let off, and should not have been
 
-- **A repaired liar is still faulty in the round that it lied in** (seeds 239, 454). It had voted to finalize a block
-  that was never notarized; after a restart, rule R3 held it to that. It cannot tell this from an honest vote that it has
-  forgotten. With f others down that is f + 1 faults, so such a node is no longer counted in the healed quorum. Every
-  other former liar still is.
-- **Block time cannot follow a clock back** (seed 1414). A lone node's clock ran seconds ahead and was set right. The 2 s
-  rule is now judged once real time has passed what any clock showed.
+Two failures were first put down to the trial. A second reader held both against the promises.
+
+- **A repaired liar was left out of the healed quorum** if peers had handed it a false vote to finalize (seeds 239, 454).
+  But a node that has stopped lying is not faulty, so that subnet had its quorum and stood still for good. The exception
+  is gone, and rule R4 lets the node follow f + 1 others. It cannot tell a lie from an honest vote that it has forgotten,
+  so this spends some of the slack that R3 gave; the safety argument never counted on it. Asking for proof that the
+  block was never notarized was only reasoned about: two liars bound to two blocks defeat it. The observer was not
+  told of R4, and still holds an honest node to all that it is handed back.
+- **Block time cannot follow a clock back** (seed 1414). That is true, but the trial waited out any one fast clock. It now
+  does so only in a subnet with over f fast clocks and liars, and only until the fastest is within 2 s.
+
+Nor did the trial enforce that a subnet finalizes within 5 s of healing; the 99th percentile was 5.9 s. Now no pause may
+pass 5 s from the healing until all is drained, even with wiped nodes in the quorum, and votes that were under way do not
+count. 11 of the first 500 seeds failed that.
+
+| | Found by | What happened | Fix |
+|---|---|---|---|
+| 15 | seed 82 | Fast clocks had dated the chain up to 6 s ahead. Once they were set right, no block was valid for that long | A block just after its parent is never early (N4) |
+| 16 | the story of 15 | The next block then always seemed a pace away, so no batch was sealed | Count from when a block came |
+| 17 | seed 321 | A snapshot was asked of dead peers one after another, for 2 s each | Offers lapse after four unanswered questions |
+| 18 | seed 51 | The followers of 5 went to a replica that was cut off, then paused for 2 s each time | They forget the outage's pauses |
+| 19 | reading | A liar's junk votes filled its room in a round, and it was not heard there once repaired | A new vote pushes out the loneliest |
+| 20 | seed 9447 | Every peer had been marked a liar in one fetch, probably for answering a twin's requests, and none was asked again | Pardon all when nobody is left |
+| 21 | two seeds that never ended | Two false votes to finalize displaced each other and were logged anew, so the log doubled at each restart. The search reached 55 GB | Remember both |
+
+Each has a story that was seen to fail without its fix. Those for R4 and 19 at first did not, and were rewritten.
 
 ## Controls
 
@@ -65,6 +85,6 @@ Of the first 60 seeds, these many fail with a rule broken on purpose. The tests 
 
 ## Not covered
 
-Links have no bandwidth and workers no cost per byte, so overload is left to the drills. There is one tenant. A forging
-liar does not vote for its forgeries, so a threshold of f attestations in place of f + 1 gets past its story; only the
-pool's own test guards that. No liar floods the pool, so 11 is tested on one voter alone.
+Links have no bandwidth and workers no cost per byte, so overload is left to the drills. There is one tenant.
+A forging liar does not vote for its forgeries, so one story scripts liars that do; it fails if f attestations suffice.
+No liar floods the pool, so 11 is tested on one voter alone.
