@@ -281,6 +281,7 @@ impl Pool {
     }
 
     /// Batches for a new block, apart from those `in_chain`. Senders take turns, so none can crowd out another.
+    /// Only a batch that goes alone may be larger than `bytes_max`.
     pub fn pick(&self, in_chain: &BTreeSet<BatchId>, bytes_max: usize) -> Vec<BatchId> {
         // A full block may have no room for everyone's first turn, so whoever has waited longest begins.
         let mut sent: Vec<_> = self.unfinalized.values().collect();
@@ -294,7 +295,7 @@ impl Pool {
             && let Some(turn) = (0..senders.len()).min_by_key(|turn| senders[*turn].0)
         {
             let (given, candidates) = &mut senders[turn];
-            match candidates.next().filter(|batch| bytes + batch.size() <= bytes_max) {
+            match candidates.next().filter(|batch| picked.is_empty() || bytes + batch.size() <= bytes_max) {
                 Some(batch) => {
                     *given += batch.size();
                     bytes += batch.size();

@@ -61,10 +61,11 @@ impl Payloads for Supply<'_> {
         let (spans, parcels): (Vec<_>, Vec<_>) =
             self.mailroom.pick(&chain, now.0 as usize, parcel_bytes_max).into_iter().unzip();
         let draw = self.new_draw(&chain);
-        let (mut batches, mut bytes_max) = (Vec::new(), (BLOCK_BYTES_MAX >> halvings).max(BATCH_BYTES_MAX));
+        // Bytes shrink with the gas: calls that a block has no gas for must be stored, which is more work still.
+        let (mut batches, mut bytes_max) = (Vec::new(), BLOCK_BYTES_MAX >> halvings);
         if !parcels.is_empty() || draw.is_some() {
             let batch = Batch::seal(self.intake.salt(), &[], &parcels, draw.as_slice());
-            bytes_max -= batch.size();
+            bytes_max = bytes_max.saturating_sub(batch.size());
             batches.push(batch.id());
             self.mailroom.note_carried(batch.id(), spans);
             self.intake.spread(now, batch, self.out);

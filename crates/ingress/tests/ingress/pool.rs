@@ -83,6 +83,14 @@ fn with_room_for_one_batch_the_oldest_goes_whoever_sent_it() {
 }
 
 #[test]
+fn a_batch_too_large_for_a_shrunken_block_goes_alone() {
+    let mut pool = pool();
+    let batches = spread(&mut pool, PEER, 0..2, 1);
+
+    assert_eq!(pool.pick(&BTreeSet::new(), 100), [batches[0]]);
+}
+
+#[test]
 fn a_batch_in_the_chain_or_finalized_is_not_picked_again() {
     let mut pool = pool();
     let batches = spread(&mut pool, PEER, 0..3, 1);
