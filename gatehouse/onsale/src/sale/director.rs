@@ -111,6 +111,9 @@ impl<'a> Director<'a> {
         if let Err(error) = audit(self.sale, &self.gateway, self.notes).await {
             eprintln!("\nwarning: the final reads are incomplete: {error:#}");
         }
+        // A subnet that came back in the last second has not been asked for its certificates yet.
+        join_all(self.gateway.network().subnet_ids().map(|subnet| self.watch.ask_everyone(subnet, None)))
+            .await;
         let verifier = self.gateway.verifier();
         let audited: Vec<_> =
             self.gateway.network().subnet_ids().map(|subnet| verifier.newest(subnet)).collect();

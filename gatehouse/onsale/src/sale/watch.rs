@@ -187,16 +187,19 @@ impl Watch {
         let (clock, mut common) = (self.ledger.clock, None);
         clock.until(0).await;
         loop {
-            let conditions = self.conditions.lock().clone();
-            let running =
-                conditions.into_iter().filter(|(node, now)| node.subnet == subnet && now.is_running());
-            let heights = [None].into_iter().chain(common.map(Some));
-            common = Some(self.gateway.verifier().newest(subnet));
+            let earlier = common.replace(self.gateway.verifier().newest(subnet));
             let next_us = (clock.now_us() + 1).next_multiple_of(SECOND_US);
-            join_all(running.flat_map(|(node, _)| heights.clone().map(move |height| self.ask(node, height))))
-                .await;
+            self.ask_everyone(subnet, earlier).await;
             clock.until(next_us).await;
         }
+    }
+
+    pub(super) async fn ask_everyone(&self, subnet: SubnetId, common: Option<Height>) {
+        let conditions = self.conditions.lock().clone();
+        let running = conditions.into_iter().filter(|(node, now)| node.subnet == subnet && now.is_running());
+        let heights = [None].into_iter().chain(common.map(Some));
+        join_all(running.flat_map(|(node, _)| heights.clone().map(move |height| self.ask(node, height))))
+            .await;
     }
 
     async fn ask(&self, node: NodeId, height: Option<Height>) {
