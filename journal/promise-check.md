@@ -1,0 +1,83 @@
+# The promises, checked by an outsider
+
+The standard on-sale is one shape of traffic under four schedules, and the system grew up with it. This check was made by
+someone who had written none of the system. It listed [the promises](../docs/promises.md) again from the documents, and
+wrote [the gauntlet](../gatehouse/gauntlet/README.md) to press on them with other shapes. Repeat it after the last fixes of
+any release:
+
+    cargo xtask gauntlet --out DIR
+
+## Results
+
+**No run broke a promise, left an event unanswered, or had a node stop unbidden.** Every run is listed. Reads were 100.00%
+fresh in all of them. The machine was a 32-core Xeon VM shared with builds and with runs of 988 nodes (load average 75 to
+1,025), and two trials ran at once, at raised priority. So the waits are those of a bad day.
+
+| Round | Code | Seed | Load | Trials |
+|---|---|---|---|---|
+| 1 | before 3e39082 | 1 | 1 | all but `backlog`, `archipelago` and `sixes`, which were not yet written. Figures are the driver's |
+| 2 | the same | 2 | 1 | `backlog`, `no-quorum`, `last-lane` |
+| 3 | the same | 3 | 8 | `storm`, `long-chains`, `hermits`, `bare-quorum`: 165,000 to 439,000 events each |
+| 4 | bca883e | 4 | 2 | all fifteen: 47,000 to 242,000 events each |
+| 5 | the same | 4 | 2 | `backlog`, to tell the system's waits from the machine's |
+| 6 | 964efc4 | 6 | 2 | `archipelago`, `sixes`, `storm`, `last-lane` |
+
+`backlog` was added because nothing in round 1 ever said `busy`; in it, some 48,000 calls do, all deservedly. `archipelago`
+and `sixes` were added when the documents began to promise resting lanes and subnets of any size.
+
+**Catch-up** met its targets throughout. The slowest return from a start, resume or heal took 5.3 s (limit 10; `storm`,
+round 4), and from a wipe or rewind 3.7 s (limit 30; the same run). These states are small: the drills have the large ones.
+
+**Containment**, as the worst op's p99 over the second row of the target:
+
+| Trial | Round | Bystanders | 20 s after the last repair | Driver late by |
+|---|---|---|---|---|
+| `no-quorum` | 2 | 39% | 35% | |
+| `no-quorum` | 4 | 42% | 35% | 20 ms |
+| `archipelago` | 4 | 64% | 31% | 103 ms |
+| `archipelago` | 6 | 27% | 31% | 23 ms |
+| `backlog` | 2 | **216%** | 38% | 1.9 s |
+| `backlog` | 4 | **1,233%** | 71% | 6.5 s |
+| `backlog` | 5 | 34% | 32% | 26 ms |
+
+The first guess about `backlog` was that 24,000 waiting calls slow the client library. But the driver used 11 and 12 s of
+CPU in the whole of those two runs, it stalled at different points of them (once long after the drain), and round 5 played
+round 4's very trace on the same programs without a stall. That points to the machine; what held the driver up is not known.
+
+## Misses that are the system's
+
+None is a broken promise, and none has been mended. The causes are reasoned from the rules, not traced.
+
+- **Changing which four are faulty costs 2 to 4 s.** In `bare-quorum` four nodes return as four others leave, so never more
+  than four are down, yet holds wait up to 3.1, 3.6 and 3.7 s (p99 of the worst seconds, in three runs) against a target of
+  1 s. One other second of round 3 had 5.2 s. The returning nodes must catch up and sit out R2's rounds before anything is
+  finalized, while the newly dead are not yet benched. The promise is 5 s, so there is not much slack. To an operator: wait
+  for `/readyz` before taking the next node down.
+- **A few calls miss a short spell of health.** In `no-quorum` the subnet has its quorum for 2 or 3 s between outages. In
+  rounds 1 and 4, over 1% of one second's holds sat through such a spell and waited 8 to 9 s, probably in the client's back-off.
+- `last-lane` missed the second row in round 1 (holds 1.6 s in the worst window, around the isolation). Round 2 showed
+  nothing at that moment.
+
+## What the checker does not see
+
+- It passes a record however many events are unanswered, and a run in which nothing is ever sold. The gauntlet fails both.
+- It allows a stall of 7 s, not 5, because block time may be 2 s off.
+- Timers and upgrades are in no record and no seed of the simulator, so **they have never been tried under faults**.
+  They live in the same trie as all else, which is a reason to hope, and not a test.
+- Real nodes have only run on clocks that agree, on one architecture.
+
+## A fault test that was changed
+
+`proof_of_a_lie_outlives_restarts_and_the_log` failed on four nodes, and its author moved it to seven. A failing fault test
+may be changed only if the test was wrong, and only for one as strict. This was judged by reading; the version for four was
+never committed, so it is known only from [its author's account](key-generation.md#a-wrong-guess-nearby).
+
+**The test was wrong, and the change is right.** It took for granted that an equivocator is always caught, which no document
+promises. Of four, the liar and the two that get one of its blocks are a quorum. The fourth node does come to hold both
+blocks, which at first looks like a gap in N3. But the second reaches it bare, in a chain, often under votes to finalize,
+which do not include the maker's signature on the proposal. So a proof need not exist anywhere. Of seven, each side has four
+votes and needs five, so that block cannot be notarized until some node has been offered both.
+
+**It is as strict**, since what it tests is the keeping, not the catching. It checks that nobody is accused before the lie,
+kills every node so that no peer can tell the story again, deletes the witness's log (the prefix does match the files'), and
+demands that the right node be named after a restart. That a liar may go free is now among the things not promised.
