@@ -16,6 +16,7 @@ pub(crate) struct Checkers {
     me: NodeIndex,
     everyone: NodeSet,
     faults: usize,
+    patience_min: Duration,
     patience: Duration,
     /// Nodes whose last attestation was late. Their duties pass to the next in line.
     tardy: NodeSet,
@@ -36,6 +37,7 @@ impl Checkers {
             me,
             everyone: subnet.everyone(),
             faults: subnet.faults(),
+            patience_min: patience,
             patience,
             tardy: NodeSet::EMPTY,
             inquiries: BTreeMap::new(),
@@ -73,6 +75,10 @@ impl Checkers {
             early.truncate(EARLY_MAX - 1);
             early.push_front(batch);
         }
+    }
+
+    pub(crate) fn expect_within(&mut self, time: Duration) {
+        self.patience = time.clamp(self.patience_min, self.patience_min * 3);
     }
 
     pub(crate) fn vouch_for(&self, batch: BatchId) -> bool {

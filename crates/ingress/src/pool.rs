@@ -150,6 +150,11 @@ impl Pool {
         }
     }
 
+    /// On a slow network, attestations get longer than the pool's least patience.
+    pub fn expect_attestations_within(&mut self, time: Duration) {
+        self.checkers.expect_within(time);
+    }
+
     fn accept_if_vouched_for(&mut self, id: BatchId) {
         if self.standing(id) == Some(Standing::AwaitingAttestations) && self.checkers.vouch_for(id) {
             self.verified(id, true);

@@ -12,6 +12,7 @@ use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
 use tess_protocol::{Batch, BatchId, CellId, NodeIndex, SignedCall, Subnet, TenantId, Time};
 
 use crate::job::VerifierTask;
+use crate::lead::Lead;
 use crate::outbox::Outbox;
 use crate::{ConnectionId, PeerMessage, Timing};
 
@@ -41,10 +42,11 @@ pub(crate) struct Intake {
     /// Batches that this node has checked, and has yet to tell its peers of.
     attestations: Vec<BatchId>,
     pace: Duration,
-    /// From sealing a batch until a maker can use it.
-    lead: Duration,
+    lead: Lead,
     proposal_due: Option<Time>,
     sealed_at: Time,
+    /// When the block was due that the last batch was in time for.
+    sealed_for: Time,
     /// Makes each of this node's batches differ from every other.
     salt: u64,
 }
@@ -65,9 +67,10 @@ impl Intake {
             verifying: false,
             attestations: Vec::new(),
             pace: timing.busy_pace.max(BATCH_PACE_MIN),
-            lead: timing.rank_delay * 3 / 10,
+            lead: Lead::new(subnet.faults(), timing.rank_delay * 3 / 10),
             proposal_due: None,
             sealed_at: Time::default(),
+            sealed_for: Time::default(),
             salt: now.0 ^ u64::from(me.0) << 56,
         }
     }
@@ -110,6 +113,7 @@ impl Intake {
         self.screening = false;
         if !calls.is_empty() {
             let batch = Batch::seal(self.salt(), &calls, &[], &[]);
+            self.lead.sealed(batch.id(), self.sealed_at);
             self.spread(now, batch, out);
         }
     }
@@ -132,6 +136,12 @@ impl Intake {
         if valid {
             self.attest(batch);
         }
+    }
+
+    pub(crate) fn attested(&mut self, now: Time, from: NodeIndex, batches: &[BatchId]) {
+        self.lead.attested(now, from, batches);
+        self.pool.attested(from, batches);
+        self.pool.expect_attestations_within(self.lead.get());
     }
 
     /// Everyone checks a maker's parcels, so only calls are worth attesting to.
@@ -184,6 +194,9 @@ impl Intake {
 
     fn start_batch(&mut self, now: Time, out: &mut Outbox) {
         (self.sealed_at, self.overflowed) = (now, false);
+        if let Some(due) = self.proposal_due.filter(|due| *due - self.lead() <= now) {
+            self.sealed_for = due;
+        }
         let (batches, bytes) = self.pool.own_backlog();
         if batches < OWN_BATCHES_MAX && bytes < OWN_BYTES_MAX {
             let room = OWN_BYTES.saturating_sub(bytes);
@@ -197,12 +210,17 @@ impl Intake {
         }
     }
 
+    /// Over long distances a batch aims at a later block than the next.
+    fn lead(&self) -> Duration {
+        Duration::from_micros((self.lead.get().as_micros() % self.pace.as_micros()) as u64)
+    }
+
     /// Rule A2. One batch a round, at the last moment that gets it into the next block.
     fn next_batch(&self) -> Time {
         if self.screening || self.admission.is_empty() {
             return Time::NEVER;
         }
-        let in_time = self.proposal_due.map(|due| due - self.lead).filter(|time| *time > self.sealed_at);
+        let in_time = self.proposal_due.filter(|due| *due > self.sealed_for).map(|due| due - self.lead());
         let due =
             if self.overflowed { self.sealed_at } else { in_time.unwrap_or(self.sealed_at + self.pace) };
         due.max(self.sealed_at + BATCH_PACE_MIN)

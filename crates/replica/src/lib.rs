@@ -14,6 +14,7 @@ mod endorsements;
 mod evidence;
 mod intake;
 mod job;
+mod lead;
 mod ledger;
 mod mailroom;
 mod message;

@@ -265,7 +265,7 @@ impl Replica {
         match message {
             PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => self.intake.pool.receive(now, from, batch),
-            PeerMessage::Attest(batches) => self.intake.pool.attested(from, &batches),
+            PeerMessage::Attest(batches) => self.intake.attested(now, from, &batches),
             PeerMessage::FetchBatches(wanted) => {
                 self.rations.serve(now, from, || self.intake.serve(from, &wanted, out))
             }
