@@ -69,8 +69,24 @@ kept another waiting for 9 seconds. Now a crowded node collects at once from any
 
 Commit 3844d52 has all three designs: `TESS_CERTIFY_PARCELS=1` chooses certificates, and `TESS_BUSY_STREAMS_MAX=999` keeps
 lanes open. Its certificate runs also pay for making endorsements, about 0.1 ms a round. d99a36f removed certificates from
-parcels; resting lanes were measured at 063d2d0. Every run is 10 s of the standard, uneven on-sale at 300 calls/s a subnet,
-on a 32-core VM that other work kept full.
+parcels; resting lanes were measured at 063d2d0. Every run is 10 s of the standard, uneven on-sale, on a 32-core VM that other
+work was using too.
+
+With 120 calls/s a subnet and rounds paced at 300 ms, nearly all runs fitted the machine. They are
+[plotted](../docs/benchmarks.md#growth). Each cell is CPU µs, messages and bytes for a call and a replica, then buy's worst p99.
+
+| Subnets of 13 | Certificates | Endorsements | And resting |
+|---|---|---|---|
+| 2 | 400, 2.33, 510; 1.05 s | 366, 2.32, 525; 1.05 s | 366, 2.31, 519; 1.07 s |
+| 8 | 520, 2.59, 778; 1.08 s | 406, 2.59, 874; 1.06 s | 408, 2.61, 863; 1.06 s |
+| 16 | 622, 2.77, 1,048; 1.14 s | 422, 2.73, 1,234; 1.08 s | 424, 2.58, 960; 1.08 s |
+| 32 | 479, 2.91, 1,480; 18 s, and a 7 s stall | 449, 3.07, 1,674; 2.9 s | 441, 2.92, 1,323; 2.4 s |
+
+Endorsements are the gain: they make CPU nearly flat, for up to 18% more bytes. Resting takes back a fifth of all bytes and
+a twentieth of the messages, and no CPU that shows on loopback, where a message is cheap. It stays for what 75 busy streams
+should cost between machines, which these runs do not show.
+
+The first runs were at 300 calls/s a subnet and the usual pace, while the machine was much busier.
 
 | Subnets × nodes | Design | Cores it got | CPU µs, messages, bytes a call a replica | buy p50, worst p99 (ms) |
 |---|---|---|---|---|
