@@ -102,6 +102,8 @@ impl Stage {
         const SAMPLE: Duration = Duration::from_millis(500);
         let cpu = || self.cluster.usage().iter().map(|node| node.cpu).sum::<Duration>();
         let allowed = SAMPLE.mul_f64(QUIET_CORES_A_NODE * self.cluster.running().len() as f64);
+        // The nodes notice a lull only with their next idle block.
+        thread::sleep(Duration::from_secs(2));
         let started = Instant::now();
         while started.elapsed() < QUIET_WITHIN {
             let before = cpu();

@@ -17,6 +17,8 @@ use crate::{Config, ConnectionId, Done, Job, Worker};
 
 /// Proofs made in one go, so that a flood of large reads can neither hold up a block nor fill memory.
 const PROOF_BYTES_MAX: usize = 16 << 20;
+/// This much is better written while there is nothing else to do than in the next surge.
+const LULL_CHECKPOINT_BYTES: usize = 16 << 20;
 const PARCELS_AT_ONCE_MAX: usize = 4;
 
 /// Owns the state: executes blocks, and between them makes proofs, checkpoints and snapshot pieces.
@@ -162,11 +164,9 @@ impl StateWorker {
         let header = Header { subnet: self.subnet, height, time, block: block.hash(), root: executed.root };
         // Further back than the certifier looks, since it hears of this block only later.
         self.release_below(height.minus(2 * UNCERTIFIED_MAX as u64));
-        self.reports.push(Report::Executed {
-            header,
-            executed,
-            wants_checkpoint: self.state.wants_checkpoint(),
-        });
+        let is_a_lull = executed.messages == 0 && self.state.changed_bytes() > LULL_CHECKPOINT_BYTES;
+        let wants_checkpoint = is_a_lull || self.state.wants_checkpoint();
+        self.reports.push(Report::Executed { header, executed, wants_checkpoint });
         Ok(())
     }
 

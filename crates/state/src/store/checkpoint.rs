@@ -107,6 +107,12 @@ impl State {
         self.store.as_ref().is_some_and(|store| store.writing)
     }
 
+    /// How much has changed since the last checkpoint.
+    pub fn changed_bytes(&self) -> usize {
+        let before = self.store.as_ref().map_or(usize::MAX, |store| store.unsaved_bytes_before);
+        self.trie.nodes.unsaved_bytes.saturating_sub(before)
+    }
+
     /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget.
     pub fn wants_checkpoint(&self) -> bool {
         let nodes = &self.trie.nodes;
