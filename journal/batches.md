@@ -52,3 +52,9 @@ batch whose attestations are on their way. The lead went down to 45 ms and the p
 
 **A wrong guess.** A run of slow blocks about 20 s into each trial looked like the cost of freeing a pinned state. Their
 times did not line up with the pins. It was the profiler starting.
+
+**The lead is learned.** A fixed 45 ms suits a 30 ms round trip and nothing else. Between loaded machines, whose tunnels added
+some 7 ms to each hop, most rounds ran to the end of the maker's wait and blocks again had from 11 to 21 batches. So a node
+now times its own batch until f attestations are back, which is the same journey as to a maker. At 16 subnets on 26 machines
+the p99 of a hold went from 520 and 518 ms to 459, and of a buy from about 1,000 to 902. The first version was no better
+(497 and 1,033): whenever the estimate shrank, the block just sealed for seemed due another batch, and blocks had 24.

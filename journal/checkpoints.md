@@ -53,3 +53,10 @@ still check would be kinder to a large state.
 We removed, in turn, the sync of a part, the rule about shared children, and the wait before closing a removed segment
 that an old version still reads. The power-cut test caught each. A fourth change, keeping the last path across an
 eviction, got through, and now has a test of its own.
+
+## Writing in a lull
+
+Checkpoints come every 30 s. A profile of 104 nodes on one machine showed the disk taking 600 to 700 MB/s in the first seconds of
+a sale: the nodes were still to write the world that had just been laid out, and had sat idle in between. A node now writes a
+checkpoint as soon as a block has no messages and 16 MiB has changed. The driver waits for that before it starts the clock, as it
+always meant to; the sale's own checkpoints fall within the run as before.
