@@ -56,6 +56,7 @@ who choose which messages arrive:
 No more than four were faulty at once. Had the two votes been handed back, R3 alone would have stopped this, and R4 would
 not. Nor does it help to count X until it has itself passed round h, since the others need not have. It must count until
 it has seen a block above H *finalized*: a quorum has then synced that height, and R1 keeps the next wiped node above it.
+A node now serves only from then on. The attack itself has not been played in the simulator.
 
 **E1 lets nobody forge a parcel with f keys.** The signers are distinct members of the source, the message names the network and
 subnet, it has a namespace of its own, and every batch is checked. But a false header can be signed at any time and never

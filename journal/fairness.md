@@ -56,3 +56,5 @@ that had run away. Now it can.
 - A tenant that is assured a whole block is trusted: A5 and G7 do not bind it. Four default tenants together can fill a stream.
 - Reads are shared between connections, not tenants. 5,000 of the largest a second did no harm; we did not look for the rate that does.
 - A module that has left the caches, or is first used after a restart with no cache folder, is still compiled by the executor.
+
+With 32 cores to itself the drill passed, at 36% of the limit under all attacks at once. On eight cores it missed by 6%.

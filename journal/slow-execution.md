@@ -30,3 +30,8 @@ It should stay above 80% of its peak, and in no run did it: the worst five secon
 with builds whose demand swung by more than that, and the capacity measured at the start ranged from 214 to 813 calls a second. So the
 figure shows neither that the design collapses nor that it does not. One suspect of our own: a block that has had to wait for a processor cuts
 the allowance of heavy clients, which the drill's are, and that recovers slowly. This needs a run on a quiet machine.
+
+## With enough CPU
+
+On an 8-core machine of its own the drill passed, paced and unpaced: useful work stayed at 97% and 89% of its peak, and no node was more than
+3 heights behind. So the collapse was the shared machine's. A node with less CPU than the quorum will still drift, as said above.

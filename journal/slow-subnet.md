@@ -25,3 +25,8 @@ build, which is a reason to leave the default as large as it is.
 The first run shows something else: short of CPU, subnets slowed to under two heights a second, and nodes went in and out of service as their
 certificates aged past five seconds (rule H5). Rule H4 never shrinks a block below 1 MiB of calls, which is thousands, whatever the lag.
 We have not changed that.
+
+## With enough CPU
+
+Given the 32 cores to itself, and with a block's bytes now shrinking along with its gas, the drill passed: holds on the healthy subnets waited
+393 ms and buys 867 while the fourth was cut off, and no refusal was undeserved. On eight cores it missed.

@@ -200,6 +200,7 @@ impl Replica {
             Phase::Syncing
         } else if self.certified_live
             && self.consensus.is_caught_up()
+            && self.consensus.has_outlived_its_past()
             && self.certifier.newest().is_some_and(is_fresh)
         {
             Phase::Serving

@@ -46,6 +46,12 @@ impl Recovery {
 }
 
 impl Consensus {
+    /// Whether any vote that this node may have forgotten is at a height that is now final. Until then it may be one
+    /// of the f, so it must not pass for repaired: its operator would go on to wipe the next node.
+    pub fn has_outlived_its_past(&self) -> bool {
+        matches!(self.recovery, Recovery::Done { horizon } if self.finalized() >= horizon.minus(1))
+    }
+
     pub(super) fn replay(&mut self, records: Vec<Record>) {
         let mut votes = Vec::new();
         for record in records {

@@ -175,6 +175,10 @@ fn reports_meant_for_an_earlier_life_do_not_count() {
 
     assert!(!recovers_on(started - ms(1)));
     assert!(recovers_on(started));
+    assert!(
+        !stage.net.node(voter).has_outlived_its_past(),
+        "it may vote, but nothing has been finalized since"
+    );
 }
 
 #[test]
