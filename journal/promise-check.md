@@ -81,3 +81,9 @@ votes and needs five, so that block cannot be notarized until some node has been
 **It is as strict**, since what it tests is the keeping, not the catching. It checks that nobody is accused before the lie,
 kills every node so that no peer can tell the story again, deletes the witness's log (the prefix does match the files'), and
 demands that the right node be named after a restart. That a liar may go free is now among the things not promised.
+
+## Again, after the last fix
+
+All 15 trials with a new seed (77), four at a time beside the simulator, on the commit that made a node wait for a finalization
+before it serves. Every promise was kept, nothing went unanswered, and all reads were fresh. Bystanders stayed under 34% of their
+target. The slowest return took 6.2 s (`bare-quorum`; the limit is 10). This repeated the trials; it wrote no new ones.

@@ -85,6 +85,13 @@ Of the first 60 seeds, these many fail with a rule broken on purpose. The tests 
 | slices run as often as they come | 31 | messages ran that were not sent |
 | five liars of 13 | 32 | a final block has a notarized rival |
 
+## A late find
+
+Rerun after the last fixes, 9,999 of 10,000 seeds passed. In seed 5128 a healed subnet took 5.1 s to finalize. Snapshots and a split round took
+2.7 s. Then the next round's first block came only after 2.25 s, which is three ranks at the 750 ms to which flapping partitions had driven
+the rank delay. Four silent makers could have cost 3 s of the 5 that are promised. The delay now stops at 450 ms; a network that is really
+slower than that is still served by the rule for 16 unfinalized heights.
+
 ## Not covered
 
 Links have no bandwidth and workers no cost per byte, so overload is left to the drills. There is one tenant.

@@ -47,8 +47,8 @@ pub(crate) struct RankDelay {
 }
 
 impl RankDelay {
-    /// So that, after any trouble, four dead makers in a row cost three seconds at the most.
-    const LEARNED_FACTOR_MAX: u32 = 5;
+    /// So that, after any trouble, four dead makers in a row cost under two seconds.
+    const LEARNED_FACTOR_MAX: u32 = 3;
     /// Beyond this many unfinalized heights the network must be slower than any delay tried so far.
     const HOPELESS_HEIGHTS: u64 = 16;
 
