@@ -87,3 +87,5 @@ demands that the right node be named after a restart. That a liar may go free is
 All 15 trials with a new seed (77), four at a time beside the simulator, on the commit that made a node wait for a finalization
 before it serves. Every promise was kept, nothing went unanswered, and all reads were fresh. Bystanders stayed under 34% of their
 target. The slowest return took 6.2 s (`bare-quorum`; the limit is 10). This repeated the trials; it wrote no new ones.
+
+One more fix followed, to the rank delay. All 15 were then played with seed 78, and again kept every promise.
