@@ -1,0 +1,69 @@
+//! What other replicas send, from this subnet and from others.
+
+use tess_protocol::{NodeId, NodeIndex, Time};
+
+use super::Replica;
+use crate::PeerMessage;
+use crate::job::StateTask;
+
+/// Snapshot pieces that one peer may have waiting for the state worker.
+const PIECES_ASKED_MAX: usize = 16;
+
+impl Replica {
+    pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
+        let out = &mut self.out;
+        match message {
+            PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
+            PeerMessage::Batch(batch) => self.intake.pool.receive(now, from, batch),
+            PeerMessage::Attest(batches) => self.intake.attested(now, from, &batches),
+            PeerMessage::FetchBatches(wanted) => {
+                self.rations.serve(now, from, || self.intake.serve(from, &wanted, out))
+            }
+            PeerMessage::HeaderShare(share) => self.certifier.receive_share(from, share),
+            PeerMessage::FetchCertificate(height) => {
+                if let Some(certificate) = self.certifier.at(height) {
+                    out.tell(from, PeerMessage::Certificate(*certificate));
+                }
+            }
+            PeerMessage::Certificate(certificate) => self.certifier.receive_certificate(from, certificate),
+            PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
+            PeerMessage::FetchBlocks(height) => self.rations.serve(now, from, || {
+                let blocks = self.ledger.blocks_below(height);
+                let bytes = borsh::object_length(&blocks).unwrap_or(0);
+                out.tell(from, PeerMessage::Blocks(blocks));
+                bytes
+            }),
+            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(&blocks),
+            PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
+            PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(from, offers),
+            PeerMessage::FetchPiece(request) => {
+                let asked = self.pieces_asked.entry(from).or_default();
+                if *asked < PIECES_ASKED_MAX {
+                    *asked += 1;
+                    out.state(StateTask::ServePiece(from, request));
+                }
+            }
+            PeerMessage::Piece(piece) => {
+                self.tallies.received_piece(&piece);
+                self.catch_up.receive_piece(now, from, piece, out);
+            }
+            PeerMessage::Parcel(_) | PeerMessage::Subscribe(_) | PeerMessage::Collect(_) => {}
+        }
+    }
+
+    pub(super) fn on_foreigner(&mut self, now: Time, from: NodeId, message: PeerMessage) {
+        match message {
+            PeerMessage::Parcel(parcel) => {
+                let repeats = self.mailroom.receive(from, parcel);
+                if repeats {
+                    self.courier.acknowledge_again(from.subnet);
+                }
+            }
+            PeerMessage::Subscribe(from_slice) => {
+                self.courier.subscribe(now, from, from_slice, &mut self.out)
+            }
+            PeerMessage::Collect(from_slice) => self.courier.collect(now, from, from_slice, &mut self.out),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The way of a block through a replica: finalized, executed, certified, and at last forgotten.
+
+use std::time::Duration;
+
+use tess_consensus::Output;
+use tess_execution::{Executed, Summary};
+use tess_protocol::api::Phase;
+use tess_protocol::{Certificate, Endorsement, Header, Height, Time};
+
+use super::Replica;
+use crate::PeerMessage;
+use crate::certifier::Finding;
+use crate::job::{Entry, LogTask, Task};
+use crate::ledger::keep_batches;
+use crate::supply::Supply;
+
+/// A block that takes this much longer than twice its gas accounts for has had to wait for a processor.
+const STRAIN: Duration = Duration::from_millis(40);
+
+impl Replica {
+    pub(super) fn run_consensus(&mut self, now: Time) {
+        let mut supply = Supply {
+            lag: self.certifier.lag_behind(self.consensus.finalized()),
+            faults: self.certifier.faults(),
+            state_has_work: now >= self.state_wakes_at,
+            intake: &mut self.intake,
+            mailroom: &mut self.mailroom,
+            draws: &self.draws,
+            ledger: &self.ledger,
+            out: &mut self.out,
+        };
+        for output in self.consensus.poll(now, &mut supply) {
+            match output {
+                Output::Send { to, message } => self.out.send(to, PeerMessage::Consensus(message)),
+                Output::Log(record) => {
+                    if let Some(block) = record.vouches_for() {
+                        keep_batches(block, &mut self.intake.pool, &mut self.out);
+                    }
+                    self.out.append(Entry::Consensus(Box::new(record)));
+                }
+                Output::Sync(token) => self.out.log(LogTask::Sync(token)),
+                Output::Finalized(block) => {
+                    let (age, batches) = (now.since(block.time), block.payload.batches.len());
+                    tracing::debug!(height = %block.height, maker = %block.maker, batches, ?age, "finalized");
+                    self.intake.pool.retire(now, &block.payload.batches);
+                    self.ledger.finalized(block);
+                }
+            }
+        }
+    }
+
+    pub(super) fn collect_parcels(&mut self, now: Time) {
+        self.consensus.look_ahead(self.mailroom.is_crowded());
+        if let Some(height) = self.consensus.own_turn_ahead() {
+            let chain = || self.ledger.unexecuted_batches(&self.consensus.unfinalized());
+            self.mailroom.collect(now, height, chain, &mut self.out);
+        }
+    }
+
+    pub(super) fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
+        let took = self.ledger.executed(now, &executed.summary.block);
+        tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
+        self.intake.review(now, took > 2 * Duration::from_nanos(executed.gas_used) + STRAIN);
+        self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
+        self.tallies.executed(executed);
+
+        self.certifier.executed(now, header, &mut self.out);
+        let (waits, waited) = self.desk.executed(now, header.height, executed, &mut self.out);
+        self.tallies.add("tess_call_wait_microseconds_count", waits);
+        self.tallies.add("tess_call_wait_microseconds_sum", waited.as_micros() as u64);
+        executed.turned_away.iter().for_each(|(call, _)| self.intake.recent.remove(*call));
+        executed.deployed.iter().for_each(|wasm| self.out.work(Task::Compile(wasm.clone())));
+        self.follow(now, &executed.summary);
+    }
+
+    /// Tells each part what it needs to know of the newest state.
+    pub(super) fn follow(&mut self, now: Time, summary: &Summary) {
+        self.intake.follow(summary);
+        self.mailroom.executed(now, &summary.streams, self.phase == Phase::Serving, &mut self.out);
+        self.courier.executed(summary.block.height, summary.streams.clone());
+        self.draws.want(now, summary.draw_wanted);
+        self.state_wakes_at =
+            if summary.has_backlog { now } else { summary.next_timer.unwrap_or(Time::NEVER) };
+    }
+
+    pub(super) fn certify(&mut self, now: Time) {
+        for finding in self.certifier.poll(now, &mut self.out) {
+            match finding {
+                Finding::Certified(certificate, endorsement) => {
+                    self.on_certified(now, certificate, endorsement)
+                }
+                Finding::Diverged { ours, theirs } => {
+                    tracing::error!(
+                        height = %ours.height, ours = %ours.root, certified = %theirs.root,
+                        "this replica's state differs from the certified one; answering nothing until it is fetched again"
+                    );
+                    return self.distrust_state();
+                }
+            }
+        }
+    }
+
+    fn on_certified(&mut self, now: Time, certificate: Certificate, endorsement: Option<Endorsement>) {
+        let height = certificate.header.height;
+        tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
+        self.certified_live = true;
+        let history_moved = self.retention.certified(certificate, &mut self.out);
+        self.courier.certified(now, height, endorsement, &mut self.out);
+        self.desk.certified(height);
+        self.retention.checkpoint_if_due(now, height, &mut self.out);
+        if history_moved {
+            self.forget_below(now, self.retention.history_from());
+        }
+    }
+
+    fn forget_below(&mut self, now: Time, height: Height) {
+        self.consensus.forget_below(height);
+        self.ledger.forget_below(height);
+        self.intake.pool.forget_below(now, height);
+        self.mailroom.retain_carried(|batch| self.intake.pool.get(batch).is_some());
+    }
+}

@@ -1,0 +1,61 @@
+//! What clients ask of a replica.
+
+use tess_protocol::api::{Phase, Rejection, Request, Response};
+use tess_protocol::{SignedCall, Time};
+
+use super::Replica;
+use crate::{ConnectionId, Core};
+
+impl Replica {
+    pub(super) fn on_request(&mut self, now: Time, phase: Phase, connection: ConnectionId, request: Request) {
+        let available = if phase == Phase::Serving { Ok(()) } else { Err(Rejection::Unavailable) };
+        match request {
+            Request::Call(call) => {
+                let id = call.id();
+                if let Err(why) = self
+                    .check_address(&call)
+                    .and(available)
+                    .and_then(|()| self.on_call(now, connection, call))
+                {
+                    self.out.reject(connection, id, why);
+                }
+            }
+            Request::Read(tag, read) => {
+                self.tallies.add("tess_reads_total", 1);
+                let certified = self.certifier.height();
+                if let Err(why) =
+                    available.and_then(|()| self.desk.read(now, certified, connection, tag, read))
+                {
+                    self.out.respond(connection, Response::Read(tag, Err(why)));
+                }
+            }
+            Request::Certificate(tag, height) => {
+                let certificate = height.map_or(self.certifier.newest(), |height| self.certifier.at(height));
+                self.out.respond(connection, Response::Certificate(tag, certificate.copied()));
+            }
+            Request::Status(tag) => {
+                self.out.respond(connection, Response::Status(tag, Box::new(self.status(now))))
+            }
+        }
+    }
+
+    fn check_address(&self, call: &SignedCall) -> Result<(), Rejection> {
+        if call.network() != self.network {
+            Err(Rejection::WrongNetwork)
+        } else if call.cell().subnet != self.me.subnet {
+            Err(Rejection::WrongSubnet(self.me.subnet))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn on_call(&mut self, now: Time, connection: ConnectionId, call: SignedCall) -> Result<(), Rejection> {
+        let is_coming = self.intake.recent.contains(call.id()) && !self.desk.loses_patience(now, call.id());
+        if is_coming || self.desk.knows(call.id()) {
+            self.desk.watch(now, connection, call.id(), &mut self.out);
+            Ok(())
+        } else {
+            self.intake.offer(now, call, connection)
+        }
+    }
+}
