@@ -37,7 +37,7 @@ Another reader, who wrote none of this, checked the later changes. All of it was
 
 ## Rules R4 and E1, read for an attack
 
-The code of both does what the documents say. These are arguments, and none has been played in the simulator.
+The code of both does what the documents say. These began as arguments, and only the wipes have been played in the simulator.
 
 **R4 gives no fork while at most f nodes lie or forget at one height.** A finalization and a rival notarization share f + 1
 signers, and a sound node is never one. The observer holds honest nodes to what they are handed back, and no seed fails,
@@ -56,7 +56,7 @@ who choose which messages arrive:
 No more than four were faulty at once. Had the two votes been handed back, R3 alone would have stopped this, and R4 would
 not. Nor does it help to count X until it has itself passed round h, since the others need not have. It must count until
 it has seen a block above H *finalized*: a quorum has then synced that height, and R1 keeps the next wiped node above it.
-A node now serves only from then on. The attack itself has not been played in the simulator.
+A node now serves only from then on. The attack has since been played: see [old-disks.md](old-disks.md#wipes-in-turn).
 
 **E1 lets nobody forge a parcel with f keys.** The signers are distinct members of the source, the message names the network and
 subnet, it has a namespace of its own, and every batch is checked. But a false header can be signed at any time and never

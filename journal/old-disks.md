@@ -46,3 +46,12 @@ seed 91. A lowered quorum and a missing sync are caught at seed 0.
 We then removed nine checks from the code, one at a time, and ran the stories. Seven removals went unnoticed, rule F2 among
 them: whole subnets seldom reach the states in which those checks matter. `one_voter.rs` now puts a single node in each
 state by hand, and catches all seven. The random schedules passed for seeds 0 to 19,999.
+
+## Wipes in turn
+
+A reader found that [wipes which follow one another inside one round](changed-tests.md#rules-r4-and-e1-read-for-an-attack) can fork
+a subnet, though no more than f nodes are forgetful at once. So a node serves only once it has seen a block above H finalized.
+`crates/sim/tests/sim/wipes.rs` plays it with four nodes and no liar. Without that wait, a final block gets a notarized rival.
+
+**Seeing is not enough.** A node that has seen the finalization need not have synced it, since only a vote asks for a sync. If it
+serves, and loses power before its next vote, it is forgetful again, and its operator has gone on to the next node. That forks too.

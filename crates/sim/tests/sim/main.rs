@@ -4,3 +4,4 @@ mod regressions;
 mod seeds;
 mod stories;
 mod streams;
+mod wipes;

@@ -1,0 +1,132 @@
+//! Two of four nodes are wiped in turn, within one round that a hostile network holds open. Nobody lies.
+//! See "Old disks" in `docs/protocol.md`.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tess_consensus::{Ballot, Message, Step};
+use tess_protocol::api::Phase;
+use tess_protocol::{BlockHash, Height, NodeSet};
+use tess_replica::PeerMessage;
+use tess_sim::{Setup, Sim};
+
+use crate::stories::{SECOND, comes_back};
+
+const MOMENT: Duration = Duration::from_millis(50);
+
+/// From `round` on, blocks, votes and quorums reach only those whom the story shows them to.
+struct Plot {
+    sim: Sim,
+    round: Height,
+    withheld: Rc<RefCell<Vec<(usize, Message)>>>,
+    /// The nodes by rank. The first two make `block` and `rival`.
+    nodes: [usize; 4],
+    block: BlockHash,
+    rival: BlockHash,
+}
+
+fn ballot_of(message: &Message) -> Option<Ballot> {
+    match message {
+        Message::Proposal(proposal) => Some(proposal.vote().ballot),
+        Message::Vote(vote) => Some(vote.ballot),
+        Message::Chain(chain) => Some(chain.quorum.ballot),
+        _ => None,
+    }
+}
+
+impl Plot {
+    /// All but rank 1 have backed `block`, and none of them knows that it is notarized.
+    fn new() -> Self {
+        let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+        sim.run_for(3 * SECOND);
+        let round = sim.status(0).unwrap().notarized.plus(2);
+        let withheld = Rc::new(RefCell::new(Vec::new()));
+        let kept = withheld.clone();
+        sim.meddle(move |sending| {
+            let PeerMessage::Consensus(message) = &sending.message else { return };
+            let is_later = |height: &Height| *height > round;
+            if ballot_of(message).is_some_and(|ballot| ballot.height >= round)
+                || matches!(message, Message::BeaconShare(height, _) | Message::Beacon(height, _) if is_later(height))
+            {
+                kept.borrow_mut().push((sending.from, message.clone()));
+                sending.to = NodeSet::EMPTY;
+            }
+        });
+        let made = |nth: usize| {
+            let block = |(_, message): &(usize, Message)| match message {
+                Message::Proposal(proposal) => Some(proposal.block.hash()),
+                _ => None,
+            };
+            withheld.borrow().iter().filter_map(block).nth(nth)
+        };
+        assert!(sim.run_until(5 * SECOND, |_| made(0).is_some()));
+        let ranking = sim.status(0).unwrap().rounds.pop().unwrap().ranking;
+        let nodes = [0, 1, 2, 3].map(|rank| usize::from(ranking[rank].0));
+
+        let block = made(0).unwrap();
+        let mut plot = Self { sim, round, withheld: withheld.clone(), nodes, block, rival: block };
+        plot.show(Step::Notarize, block, &nodes[2..]);
+        assert!(plot.sim.run_until(SECOND, |_| made(1).is_some()));
+        plot.rival = made(1).unwrap();
+        plot
+    }
+
+    /// Delivers all that has been sent so far on that step of that block.
+    fn show(&mut self, step: Step, block: BlockHash, nodes: &[usize]) {
+        let ballot = Ballot { step, height: self.round, block };
+        let withheld = self.withheld.borrow().clone();
+        for (from, message) in withheld.into_iter().filter(|(_, message)| ballot_of(message) == Some(ballot))
+        {
+            let message = PeerMessage::Consensus(message);
+            nodes.iter().filter(|to| **to != from).for_each(|to| self.sim.inject(from, *to, &message));
+        }
+        self.sim.run_for(MOMENT);
+    }
+
+    fn serves_soon(&mut self, node: usize) -> bool {
+        self.sim.run_until(2 * SECOND, |sim| sim.status(node).unwrap().phase == Phase::Serving)
+    }
+
+    /// The observer panics if that notarizes it beside a final block.
+    fn press_the_rival(&mut self) {
+        for _ in 0..40 {
+            self.show(Step::Notarize, self.rival, &self.nodes.clone()[1..]);
+        }
+    }
+
+    fn heal(mut self) {
+        self.sim.meddle(|_| {});
+        self.sim.heal(0..4);
+        (0..4).for_each(|node| comes_back(&mut self.sim, node, 10 * SECOND));
+    }
+}
+
+/// Each of the two votes to finalize, and forgets it.
+fn wipe_in_turn(waits_for_service: bool) {
+    let mut plot = Plot::new();
+    let [maker, _, first, second] = plot.nodes;
+    plot.show(Step::Notarize, plot.block, &[first]);
+    plot.sim.wipe([first]);
+    let first_serves = plot.serves_soon(first);
+
+    plot.show(Step::Notarize, plot.block, &[maker, second]);
+    plot.sim.partition([maker]);
+    if first_serves || !waits_for_service {
+        plot.sim.wipe([second]);
+    }
+
+    plot.press_the_rival();
+    plot.heal();
+}
+
+#[test]
+fn nodes_that_are_wiped_in_turn_cannot_fork_if_each_serves_before_the_next_goes() {
+    wipe_in_turn(true);
+}
+
+#[test]
+#[should_panic(expected = "has a notarized rival")]
+fn they_can_if_the_next_goes_sooner() {
+    wipe_in_turn(false);
+}
