@@ -90,8 +90,9 @@ impl Plot {
 
     /// The observer panics if that notarizes it beside a final block.
     fn press_the_rival(&mut self) {
+        let [_, others @ ..] = self.nodes;
         for _ in 0..40 {
-            self.show(Step::Notarize, self.rival, &self.nodes.clone()[1..]);
+            self.show(Step::Notarize, self.rival, &others);
         }
     }
 
