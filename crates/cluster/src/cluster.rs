@@ -12,7 +12,6 @@ use tess_protocol::api::{Phase, Status};
 use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::fault::Ailments;
-use crate::folder::split;
 use crate::keeper::{Kept, Step};
 use crate::probe::Probe;
 use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Sent, Usage, limits, needs_rogue, usage};
@@ -41,8 +40,11 @@ struct Faults {
 }
 
 impl Cluster {
-    /// Deals a new network's keys and starts its nodes.
+    /// Deals a new network's keys and starts its nodes. One that does not fit this machine leaves nothing behind.
     pub fn create(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        let (subnets, nodes) = options.shape()?;
+        let hosts = if options.only_host.is_some() { options.hosts.len().max(1) } else { 1 };
+        limits::check_room(subnets * nodes / hosts, subnets, nodes)?;
         Self::launch(Folder::create(dir, &options)?, options)
     }
 
@@ -57,7 +59,10 @@ impl Cluster {
             None => folder.network().nodes().collect(),
         };
         ensure!(!here.is_empty(), "the network has no nodes on `{}`", options.only_host.unwrap_or_default());
-        limits::check(&folder, &here)?;
+        let subnets = &folder.network().subnets;
+        let largest = subnets.iter().map(|subnet| subnet.members.len()).max().unwrap_or(0);
+        limits::check_room(here.len(), subnets.len(), largest)?;
+        here.iter().try_for_each(|&node| limits::check_ports(&folder, node, options.admin))?;
 
         let mut faults = Faults { healthy: options.conditions()?, ..Faults::default() };
         let mut nodes = BTreeMap::new();
@@ -212,8 +217,7 @@ impl Cluster {
 
     /// The samples that are whole numbers, by name and labels. Blocks, and needs [`Options::admin`].
     pub fn metrics(&self, node: NodeId) -> Result<BTreeMap<String, u64>> {
-        let (host, api_port) = split(&self.folder.addresses(node)?.api)?;
-        Probe::send(&format!("{host}:{}", u32::from(api_port) + 1), "/metrics")?.metrics()
+        Probe::send(&self.folder.admin_address(node)?, "/metrics")?.metrics()
     }
 
     pub fn usage_of(&self, node: NodeId) -> Option<Usage> {

@@ -17,7 +17,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tess_crypto::SecretKey;
 use tess_node::{Config, Listen};
-use tess_protocol::limits::SUBNET_NODES_MAX;
 use tess_protocol::{Addresses, Network, NodeId, NodeIndex, SubnetId};
 
 use crate::{Options, ceremony};
@@ -44,17 +43,15 @@ impl Folder {
 
     /// Makes a new network's keys, all on this machine, and starts no node.
     pub fn create(path: impl AsRef<Path>, options: &Options) -> Result<Self> {
-        let (path, nodes) = (path::absolute(path)?, usize::from(options.nodes));
+        let (path, (subnets, nodes)) = (path::absolute(path)?, options.shape()?);
         ensure!(!Self::exists(&path), "{} holds a network already; resume it, or delete it", path.display());
-        ensure!(options.subnets > 0, "a network needs at least one subnet");
-        ensure!(
-            (1..=SUBNET_NODES_MAX).contains(&nodes),
-            "a subnet cannot have {nodes} nodes; it has 1 to {SUBNET_NODES_MAX}"
-        );
         let hosts = if options.hosts.is_empty() { vec![private_host()?] } else { options.hosts.clone() };
-        let ports = PORTS_PER_NODE * (usize::from(options.subnets) * nodes).div_ceil(hosts.len());
+        let ports = PORTS_PER_NODE * (subnets * nodes).div_ceil(hosts.len());
         let base_port = usize::from(options.base_port);
-        ensure!(base_port + ports <= 1 << 16, "each host needs {ports} ports; lower the first, {base_port}");
+        ensure!(
+            base_port + ports <= 1 << 16,
+            "each host needs {ports} ports, and there are not so many from {base_port} up; ask for fewer nodes"
+        );
 
         let addresses = |node: NodeId| {
             // Node i streams to node i of other subnets. Each subnet is turned, or these could all share a host.

@@ -19,61 +19,61 @@ const NODE_THREADS: u64 = 7;
 /// Files that a process needs apart from those counted for each node or link.
 const SPARE_FILES: u64 = 512;
 
-pub(crate) fn check(folder: &Folder, nodes: &[NodeId]) -> Result<()> {
-    let (count, network) = (nodes.len() as u64, folder.network());
-    let neighbours = network.subnets.iter().map(|subnet| subnet.members.len()).max().unwrap_or(0);
-    let links = (neighbours + network.subnets.len()) as u64;
-
-    let (needed, limit) = (SPARE_FILES + 2 * count.max(links), tess_node::raise_open_files());
-    ensure!(limit >= needed, "{count} nodes need {needed} open files, not {limit}; raise `ulimit -H -n`");
-
-    if let Some(limit) = number("/proc/sys/fs/file-max") {
-        let needed = count * (links + 64);
-        ensure!(limit >= needed, "{count} nodes need {needed} files in all; raise `sysctl fs.file-max`");
-    }
-
+/// For `count` nodes here, of a network of that shape. The error names every limit that is too low.
+pub(crate) fn check_room(count: usize, subnets: usize, subnet_nodes: usize) -> Result<()> {
     let maximum = process::getrlimit(Resource::Nproc).maximum;
     process::setrlimit(Resource::Nproc, Rlimit { current: maximum, maximum })?;
-    let needed = count * NODE_THREADS;
-    let limits = [
-        (maximum.filter(|_| !process::getuid().is_root()), "ulimit -H -u"),
-        (number("/proc/sys/kernel/pid_max"), "sysctl kernel.pid_max"),
-        (number("/sys/fs/cgroup/pids.max"), "pids.max"),
-    ];
-    for (limit, name) in limits {
-        ensure!(
-            limit.is_none_or(|limit| limit >= needed),
-            "{count} nodes need {needed} threads; raise `{name}`"
-        );
-    }
+    let user_threads = maximum.filter(|_| !process::getuid().is_root());
 
-    if let Some(free) = available_mib() {
-        let needed = count * NODE_MIB;
-        ensure!(
-            free >= needed,
-            "{count} nodes need {needed} MiB of memory, and {free} are free; start fewer"
-        );
-    }
-    nodes.iter().try_for_each(|&node| check_ports(folder, node))
+    let (count, links) = (count as u64, (subnets + subnet_nodes) as u64);
+    let memory = (count * NODE_MIB, "MiB of memory");
+    let files = (SPARE_FILES + 2 * count.max(links), "open files");
+    let all_files = (count * (links + 64), "files in all");
+    let threads = (count * NODE_THREADS, "threads");
+    let limits = [
+        (memory, available_mib(), "free some"),
+        (memory, cgroup_limit("memory.max").map(|bytes| bytes >> 20), "raise the cgroup's `memory.max`"),
+        (files, Some(tess_node::raise_open_files()), "raise `ulimit -H -n`"),
+        (all_files, number("/proc/sys/fs/file-max"), "raise `sysctl fs.file-max`"),
+        (threads, user_threads, "raise `ulimit -H -u`"),
+        (threads, number("/proc/sys/kernel/pid_max"), "raise `sysctl kernel.pid_max`"),
+        (threads, cgroup_limit("pids.max"), "raise the cgroup's `pids.max`"),
+    ];
+    let shortage = |((needed, what), limit, remedy): ((u64, &str), Option<u64>, &str)| {
+        let limit = limit.filter(|limit| *limit < needed)?;
+        Some(format!("\n  they need {needed} {what}, and can have {limit}: {remedy}"))
+    };
+    let shortages: String = limits.into_iter().filter_map(shortage).collect();
+    ensure!(
+        shortages.is_empty(),
+        "{count} nodes do not fit, so none was started. Ask for fewer, or make room:{shortages}"
+    );
+    Ok(())
 }
 
 /// By connecting, because a port that we bound could live on for a moment in another thread's new child.
-fn check_ports(folder: &Folder, node: NodeId) -> Result<()> {
-    let addresses = folder.addresses(node)?;
-    for address in [&addresses.peer, &addresses.api] {
+pub(crate) fn check_ports(folder: &Folder, node: NodeId, with_admin: bool) -> Result<()> {
+    let (addresses, admin) = (folder.addresses(node)?, folder.admin_address(node)?);
+    for address in [&addresses.peer, &addresses.api].into_iter().chain(with_admin.then_some(&admin)) {
         let (host, port) = split(address)?;
         let host = if is_loopback(host) { host } else { "127.0.0.1" };
         ensure!(
             TcpStream::connect((host, port)).is_err(),
-            "node {node} needs {address}, which is in use; is this network running already?"
+            "node {node} needs {address}, which is in use. Is this network running already? If not, stop what is using it"
         );
     }
     Ok(())
 }
 
 fn available_mib() -> Option<u64> {
-    let machine = kib_field(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable")? >> 10;
-    Some(number("/sys/fs/cgroup/memory.max").map_or(machine, |container| machine.min(container >> 20)))
+    Some(kib_field(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable")? >> 10)
+}
+
+/// The lowest of this process's cgroup and those above it. Systemd sets such limits outside containers too.
+fn cgroup_limit(file: &str) -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let own = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    own.ancestors().filter_map(|group| number(Path::new("/sys/fs/cgroup").join(group).join(file))).min()
 }
 
 fn number(file: impl AsRef<Path>) -> Option<u64> {

@@ -1,15 +1,16 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tess_node::{Conditions, Pace};
+use tess_protocol::limits::SUBNET_NODES_MAX;
 
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Run as `BINARY node --config FILE --supervised`. See [`crate::Binary`].
     pub binary: PathBuf,
 
-    /// This and the next three shape a new network. One that exists keeps its own.
+    /// This and the next four shape a new network. One that exists keeps its own.
     pub subnets: u16,
     /// In each subnet.
     pub nodes: u8,
@@ -53,6 +54,17 @@ impl Options {
             kills_politely: false,
             only_host: None,
         }
+    }
+
+    /// The subnets of a new network, and the nodes of each.
+    pub(crate) fn shape(&self) -> Result<(usize, usize)> {
+        let nodes = usize::from(self.nodes);
+        ensure!(self.subnets > 0, "a network needs at least one subnet");
+        ensure!(
+            (1..=SUBNET_NODES_MAX).contains(&nodes),
+            "a subnet cannot have {nodes} nodes; it has 1 to {SUBNET_NODES_MAX}"
+        );
+        Ok((self.subnets.into(), nodes))
     }
 
     pub(crate) fn conditions(&self) -> Result<Conditions> {

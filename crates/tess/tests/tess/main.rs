@@ -7,6 +7,7 @@ mod desk;
 mod disks;
 mod founding;
 mod hosts;
+mod limits;
 mod net;
 mod partitions;
 mod repairs;
