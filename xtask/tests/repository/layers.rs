@@ -1,33 +1,37 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
 
 use crate::root;
 
-/// For each row of the code map, the places in its "Uses" column and all that those may use.
-fn permitted_uses() -> BTreeMap<String, BTreeSet<String>> {
-    let document = fs::read_to_string(root().join("ARCHITECTURE.md")).unwrap();
-    let rows = document.lines().skip_while(|line| !line.starts_with("| Place |")).skip(2);
-    let mut permitted: BTreeMap<String, BTreeSet<String>> = BTreeMap::new();
-    for row in rows.take_while(|line| line.starts_with('|')) {
-        let columns: Vec<_> = row.split('|').map(str::trim).collect();
-        let mut uses: BTreeSet<String> = match columns[3] {
-            "all of the above" => permitted.keys().cloned().collect(),
-            list => list.split_terminator(", ").map(String::from).collect(),
-        };
-        uses.extend(uses.clone().iter().filter_map(|used| permitted.get(used)).flatten().cloned());
-        permitted.insert(place_of(Path::new(columns[1].trim_matches('`'))), uses);
-    }
-    permitted
+/// A row of the code map. It is named after the last part of its path.
+struct Place {
+    name: String,
+    path: PathBuf,
+    uses: BTreeSet<String>,
 }
 
-/// `crates/state` is the place "state", and everything under `sdk/` is the place "sdk".
-fn place_of(path: &Path) -> String {
-    let path = path.strip_prefix(root()).unwrap_or(path);
-    path.iter().find(|&folder| folder != "crates").unwrap().to_string_lossy().into_owned()
+fn code_map() -> Vec<Place> {
+    let document = fs::read_to_string(root().join("ARCHITECTURE.md")).unwrap();
+    let rows = document.lines().skip_while(|line| !line.starts_with("| Place |")).skip(2);
+    let place = |row: &str| {
+        let columns: Vec<_> = row.split('|').map(str::trim).collect();
+        let path = root().join(columns[1].trim_matches('`'));
+        let name = path.file_name().unwrap().to_string_lossy().into_owned();
+        Place { name, path, uses: columns[3].split_terminator(", ").map(String::from).collect() }
+    };
+    rows.take_while(|line| line.starts_with('|')).map(place).collect()
+}
+
+/// The innermost, since one place may lie in another.
+fn place_of<'a>(map: &'a [Place], path: &Value) -> &'a Place {
+    let path = Path::new(path.as_str().unwrap());
+    let around = map.iter().filter(|place| path.starts_with(&place.path));
+    let innermost = around.max_by_key(|place| place.path.components().count());
+    innermost.unwrap_or_else(|| panic!("ARCHITECTURE.md has no place for {}", path.display()))
 }
 
 /// Every (user, used) pair of different places. A test may reach upwards, so those are optional.
@@ -35,38 +39,69 @@ fn dependencies(with_tests: bool) -> BTreeSet<(String, String)> {
     let mut cargo = Command::new(env!("CARGO"));
     let output =
         cargo.current_dir(root()).args(["metadata", "--no-deps", "--format-version=1"]).output().unwrap();
-    let metadata: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let (metadata, map): (Value, _) = (serde_json::from_slice(&output.stdout).unwrap(), code_map());
 
     let mut pairs = BTreeSet::new();
     for package in metadata["packages"].as_array().unwrap() {
-        let user = place_of(Path::new(package["manifest_path"].as_str().unwrap()));
+        let user = place_of(&map, &package["manifest_path"]);
         let declared = package["dependencies"].as_array().unwrap().iter();
-        let paths = declared
-            .filter(|used| with_tests || used["kind"] != "dev")
-            .filter_map(|used| used["path"].as_str());
-        pairs.extend(paths.map(|path| (user.clone(), place_of(Path::new(path)))));
+        let ours = declared.filter(|used| used["path"].is_string() && (with_tests || used["kind"] != "dev"));
+        pairs.extend(ours.map(|used| (user.name.clone(), place_of(&map, &used["path"]).name.clone())));
     }
     pairs.retain(|(user, used)| user != used);
     assert!(!pairs.is_empty(), "cargo's metadata has changed its shape");
     pairs
 }
 
-#[test]
-fn each_layer_uses_only_what_the_code_map_says() {
-    let permitted = permitted_uses();
-    let mut strays = dependencies(false);
-    // The SDK is beside the layers, not one of them: it shares the cells' interface with the
-    // sandbox, and its test kit runs that sandbox.
-    strays.retain(|(user, used)| user != "sdk" && used != "sdk");
-    strays.retain(|(user, used)| !permitted.get(user).is_some_and(|uses| uses.contains(used)));
-    assert!(strays.is_empty(), "ARCHITECTURE.md does not allow these (user, used) pairs: {strays:?}");
+/// What `name` uses, directly or not, and itself.
+fn reach(map: &[Place], name: &str) -> BTreeSet<String> {
+    assert!(map.iter().any(|place| place.name == name), "there is no place called {name}");
+    let mut reached = BTreeSet::from([name.to_owned()]);
+    for place in map.iter().rev() {
+        if reached.contains(&place.name) {
+            reached.extend(place.uses.clone());
+        }
+    }
+    reached
 }
 
 #[test]
-fn consensus_and_execution_never_meet() {
-    let permitted = permitted_uses();
-    assert!(["state", "routing", "execution"].iter().all(|&layer| !permitted["consensus"].contains(layer)));
-    assert!(!permitted["execution"].contains("consensus"));
+fn each_place_uses_exactly_what_the_code_map_says() {
+    let mut mapped = BTreeSet::new();
+    // The console has no Rust in it.
+    for Place { name, uses, .. } in code_map().into_iter().filter(|place| place.name != "console") {
+        mapped.extend(uses.into_iter().map(|used| (name.clone(), used)));
+    }
+    let strays: Vec<_> = mapped.symmetric_difference(&dependencies(false)).cloned().collect();
+    assert!(strays.is_empty(), "ARCHITECTURE.md and the manifests differ on these (user, used): {strays:?}");
+}
+
+#[test]
+fn each_place_uses_only_those_listed_before_it() {
+    let mut earlier = BTreeSet::new();
+    for Place { name, uses, .. } in code_map() {
+        assert!(uses.is_subset(&earlier), "{name} uses {:?}", uses.difference(&earlier));
+        earlier.insert(name);
+    }
+}
+
+#[test]
+fn no_place_can_reach_what_it_must_not_know() {
+    let forbidden: [(&str, &[&str]); 8] = [
+        ("state", &["protocol"]),
+        ("ingress", &["consensus", "state"]),
+        ("consensus", &["ingress", "state"]),
+        ("routing", &["consensus"]),
+        ("execution", &["consensus", "ingress"]),
+        ("client", &["consensus", "ingress", "routing"]),
+        ("sdk", &["protocol", "state"]),
+        ("tess", &["liar"]),
+    ];
+    let map = code_map();
+    for (user, strangers) in forbidden {
+        let reached = reach(&map, user);
+        assert!(strangers.iter().all(|stranger| !reached.contains(*stranger)), "{user} reaches {reached:?}");
+    }
 }
 
 #[test]

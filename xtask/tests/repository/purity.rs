@@ -2,8 +2,19 @@ use std::fs;
 
 use crate::root;
 
-const PURE: [&str; 10] =
-    ["crypto", "disk", "protocol", "state", "ingress", "consensus", "routing", "execution", "replica", "sim"];
+const PURE: [&str; 11] = [
+    "crypto",
+    "disk",
+    "protocol",
+    "state",
+    "ingress",
+    "consensus",
+    "routing",
+    "execution",
+    "replica",
+    "liar",
+    "sim",
+];
 
 const BANS: &str = "#![deny(clippy::disallowed_methods, clippy::disallowed_types)]";
 
@@ -11,7 +22,7 @@ const BANS: &str = "#![deny(clippy::disallowed_methods, clippy::disallowed_types
 fn the_pure_libraries_ban_clocks_threads_and_randomness() {
     let lacks_bans = |name: &&str| {
         let source = fs::read_to_string(root().join(format!("crates/{name}/src/lib.rs")));
-        source.is_ok_and(|source| !source.contains(BANS))
+        !source.unwrap().contains(BANS)
     };
     let lax: Vec<_> = PURE.into_iter().filter(lacks_bans).collect();
     assert!(lax.is_empty(), "add {BANS} to the lib.rs of {lax:?}");
