@@ -5,6 +5,7 @@
 
 mod log;
 mod memory;
+mod real;
 mod segment;
 
 use std::io;

@@ -1,6 +1,5 @@
 //! Real files in a temporary folder.
 
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -31,35 +30,11 @@ impl Disk for Folder {
         let path = self.0.path().join(name);
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         fs::File::open(&self.0)?.sync_all()?;
-        Ok(Arc::new(RealFile(file)))
+        Ok(Arc::new(file))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.0.path().join(name))?;
         fs::File::open(&self.0)?.sync_all()
-    }
-}
-
-struct RealFile(fs::File);
-
-impl File for RealFile {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
     }
 }
