@@ -1,14 +1,14 @@
-//! The project's chores, one module for each.
+//! The project's chores.
 
 mod cargo;
 mod deny;
-mod fuzz;
-mod onsale;
-mod sim;
+mod programs;
 mod test;
 mod web;
 
 use clap::Parser;
+
+use crate::programs::Words;
 
 /// Builds, tests and runs Tessellate Commons.
 #[derive(Parser)]
@@ -19,50 +19,40 @@ enum Task {
     /// Run only the tests of the TypeScript client and the web pages
     TestWeb,
     /// Watch a small on-sale, sized to this machine; then open the shop
-    #[command(disable_help_flag = true)]
-    Demo(onsale::Words),
+    Demo(Words),
     /// Open a shop with a storefront, a console and a crowd of buyers, and kill its nodes by hand
-    #[command(disable_help_flag = true)]
-    Shop(onsale::Words),
+    Shop(Words),
     /// Run an on-sale on real nodes, check its record and report on it
-    #[command(disable_help_flag = true)]
-    Onsale(onsale::Words),
+    Onsale(Words),
     /// Check the record of an on-sale again
-    #[command(disable_help_flag = true)]
-    Check(onsale::Words),
+    Check(Words),
     /// Plot what a call cost in some on-sales against their number of subnets
-    #[command(disable_help_flag = true)]
-    Growth(onsale::Words),
+    Growth(Words),
     /// Run a long scenario on real nodes, and hold its figures to their limits
-    #[command(disable_help_flag = true)]
-    Drill(onsale::Words),
+    Drill(Words),
     /// Play odd on-sales under hard faults, and hold each record to the promises
-    #[command(disable_help_flag = true)]
-    Gauntlet(onsale::Words),
+    Gauntlet(Words),
     /// Measure one subnet and etcd in turn, on the same holds and the same cores
-    #[command(disable_help_flag = true)]
-    Peers(onsale::Words),
+    Peers(Words),
     /// Search for broken promises in the simulator, seed by seed
-    #[command(disable_help_flag = true)]
-    Sim(onsale::Words),
+    Sim(Words),
     /// Feed damaged bytes to all that reads from a peer, a client or a disk
-    #[command(disable_help_flag = true)]
-    Fuzz(onsale::Words),
+    Fuzz(Words),
 }
 
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
-        Task::Sim(words) => sim::run(words),
-        Task::Fuzz(words) => fuzz::run(words),
-        Task::Drill(words) => onsale::become_program("gatehouse-drills", words),
-        Task::Peers(words) => onsale::become_program("gatehouse-peers", words),
-        Task::Gauntlet(words) => onsale::become_beside("gatehouse-gauntlet", &["gatehouse-onsale"], words),
-        Task::Demo(words) => onsale::run_with_pages("demo", words),
-        Task::Shop(words) => onsale::run_with_pages("shop", words),
-        Task::Onsale(words) => onsale::run("onsale", words),
-        Task::Growth(words) => onsale::run("growth", words),
-        Task::Check(words) => onsale::run("check", words),
+        Task::Sim(words) => programs::become_search("tess-sim", words),
+        Task::Fuzz(words) => programs::become_search("tess-fuzz", words),
+        Task::Drill(words) => programs::become_program("gatehouse-drills", words),
+        Task::Peers(words) => programs::become_program("gatehouse-peers", words),
+        Task::Gauntlet(words) => programs::become_beside("gatehouse-gauntlet", &["gatehouse-onsale"], words),
+        Task::Demo(words) => programs::onsale_with_pages("demo", words),
+        Task::Shop(words) => programs::onsale_with_pages("shop", words),
+        Task::Onsale(words) => programs::onsale("onsale", words),
+        Task::Growth(words) => programs::onsale("growth", words),
+        Task::Check(words) => programs::onsale("check", words),
     }
 }

@@ -1,4 +1,4 @@
-//! The tasks that are Gatehouse's own programs, built for speed. They read their options themselves.
+//! The tasks that are programs of their own, built for speed. They read their options themselves.
 
 use std::env;
 use std::ffi::OsString;
@@ -9,22 +9,29 @@ use anyhow::{Context, Result};
 use crate::{cargo, web};
 
 #[derive(clap::Args)]
+#[command(disable_help_flag = true)]
 pub(crate) struct Words {
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
-    pub(crate) words: Vec<OsString>,
+    words: Vec<OsString>,
 }
 
-pub(crate) fn run(task: &str, mut words: Words) -> Result<()> {
+pub(crate) fn onsale(task: &str, mut words: Words) -> Result<()> {
     words.words.insert(0, task.into());
     become_program("gatehouse-onsale", words)
 }
 
 /// The sale is worth watching even where the pages cannot be built.
-pub(crate) fn run_with_pages(task: &str, words: Words) -> Result<()> {
+pub(crate) fn onsale_with_pages(task: &str, words: Words) -> Result<()> {
     if let Err(error) = web::build() {
         eprintln!("warning: the web pages will not work: {error:#}");
     }
-    run(task, words)
+    onsale(task, words)
+}
+
+/// For the programs that search for bugs, and so keep their assertions.
+pub(crate) fn become_search(package: &str, Words { words }: Words) -> Result<()> {
+    let mut command = cargo::command("run --profile sim --package");
+    Err(command.args([package, "--"]).args(words).exec()).context("cannot start cargo")
 }
 
 pub(crate) fn become_program(package: &str, words: Words) -> Result<()> {
