@@ -26,6 +26,10 @@ pub(crate) fn command(words: &str) -> Command {
     program(env::var_os("CARGO").unwrap_or("cargo".into()), words)
 }
 
+pub(crate) fn has(subcommand: &str) -> bool {
+    command(subcommand).arg("--version").output().is_ok_and(|output| output.status.success())
+}
+
 /// Any other program, which may run cargo in its turn.
 pub(crate) fn program(name: impl AsRef<OsStr>, words: &str) -> Command {
     let mut command = Command::new(name);

@@ -15,8 +15,9 @@ pub(crate) fn build() -> Result<()> {
         install(&["nodejs", "npm"])?;
     }
     if !node_is_recent() {
-        // Debian 12's is too old, but the registry has Node.js itself as a package.
-        cargo::run(npm("install --no-save node@22 --prefix")?.arg(private_node()))?;
+        // Debian 12's is too old, but the registry has Node.js itself as a package. Debian's npm finds its
+        // libraries only under Debian's Node.js, so it is replaced too.
+        cargo::run(npm("install --no-save node@22 npm@10 --prefix")?.arg(private_node()))?;
     }
     cargo::run(&mut npm("ci --ignore-scripts")?)?;
     cargo::run(&mut npm("run --silent build")?)
@@ -71,7 +72,8 @@ fn install(packages: &[&str]) -> Result<()> {
         command.env("DEBIAN_FRONTEND", "noninteractive");
         command
     };
-    cargo::run(&mut apt("update -qq"))
-        .and_then(|()| cargo::run(apt("install -qq --yes --no-install-recommends").args(packages)))
+    // One source that cannot be reached fails this, though the others may have what we need.
+    let _ = cargo::run(&mut apt("update -qq"));
+    cargo::run(apt("install -qq --yes --no-install-recommends").args(packages))
         .with_context(|| format!("please install {}", packages.join(" and ")))
 }

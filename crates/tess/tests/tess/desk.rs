@@ -83,14 +83,7 @@ impl Running {
     }
 
     pub(crate) fn interrupt(mut self) {
-        assert!(
-            Command::new("sh")
-                .arg("-c")
-                .arg(format!("kill -INT {}", self.child.id()))
-                .status()
-                .unwrap()
-                .success()
-        );
+        signal(&self.child, "INT");
         assert!(self.child.wait().unwrap().success());
     }
 }
@@ -100,4 +93,10 @@ impl Drop for Running {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// Through the shell, since a bare system has no program called `kill`.
+pub(crate) fn signal(child: &Child, name: &str) {
+    let script = format!("kill -{name} {}", child.id());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
 }

@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use tess_cluster::{Fault, Folder};
 
+use crate::desk::signal;
 use crate::net::{PATIENCE, eventually, node};
 use crate::site::{Leashed, Site, options};
 
@@ -100,6 +100,6 @@ async fn a_dead_machine_is_replaced_at_a_new_address_with_tls_and_an_empty_disk(
     site.suffer(&[0], Fault::Kill);
     assert_eq!(site.add(2), 7);
 
-    assert!(Command::new("kill").arg(moved.0.id().to_string()).status().unwrap().success());
+    signal(&moved.0, "TERM");
     assert!(moved.0.wait().unwrap().success(), "SIGTERM should end it cleanly");
 }

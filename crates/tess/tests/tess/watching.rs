@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
@@ -21,21 +21,9 @@ fn prometheus(program: &str) -> Command {
     let (unpacked, lock) = (tools.join("prometheus"), File::create(tools.join("prometheus.lock")).unwrap());
     lock.lock().unwrap();
     if !unpacked.exists() {
-        let work = tempfile::tempdir_in(tools).unwrap();
-        fs::rename(fetch(work.path()), &unpacked).unwrap();
+        tess_build::unpack_debian(&["prometheus"], &unpacked).unwrap();
     }
     Command::new(unpacked.join("usr/bin").join(program))
-}
-
-/// With lists of its own, so that it needs no root and changes nothing elsewhere.
-fn fetch(work: &Path) -> PathBuf {
-    let script = r#"mkdir -p lists/partial
-        apt() { apt-get -q -o Debug::NoLocking=true -o Dir::State::Lists="$PWD/lists" -o Dir::Cache="$PWD" "$@"; }
-        apt update; apt download prometheus
-        apt download promtool || echo "before Debian 13 it is part of prometheus"
-        for package in *.deb; do dpkg-deb --extract "$package" root; done"#;
-    succeed(Command::new("sh").current_dir(work).args(["-ec", script]));
-    work.join("root")
 }
 
 #[track_caller]
