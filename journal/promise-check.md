@@ -63,7 +63,7 @@ None is a broken promise, and none has been mended. The causes are reasoned from
 - It passes a record however many events are unanswered, and a run in which nothing is ever sold. The gauntlet fails both.
 - It allows a stall of 7 s, not 5, because block time may be 2 s off.
 - Timers and upgrades are in no record and no seed of the simulator, so **they have never been tried under faults**.
-  They live in the same trie as all else, which is a reason to hope, and not a test.
+  They live in the same trie as all else, which is a reason to hope, and not a test. (The second check, below, tries them.)
 - Real nodes have only run on clocks that agree, on one architecture.
 
 ## A fault test that was changed
@@ -89,3 +89,48 @@ before it serves. Every promise was kept, nothing went unanswered, and all reads
 target. The slowest return took 6.2 s (`bare-quorum`; the limit is 10). This repeated the trials; it wrote no new ones.
 
 One more fix followed, to the rank delay. All 15 were then played with seed 78, and again kept every promise.
+
+## A second check
+
+Another outsider listed the promises afresh, and only then read the first list. It lacked nothing that a sale's record can
+show. It had no check on real processes under faults for timers, upgrades, atomic handlers, quotas, who may manage, or
+randomness: these are now P22 to P27. Ten new trials went for those and for other untried ground.
+
+### What the checker only seemed to check
+
+| Promise | The gap | Now |
+|---|---|---|
+| P7, finalizing | It went by block *times*. Blocks that are made during a stall and finalized after it fill the gap, so the very stall that the design fears could pass | it also goes by when clients verified each height. The gauntlet holds that to 5 s |
+| P2, one root | It compares certificates, and a replica that computes wrongly shows its peers'. So it could catch a fork, but never a lone replica that is not deterministic | the gauntlet fails on that line of a node's log. A node rigged with `miscompute` wrote it. An on-sale still does not look |
+| P7, P18 | A wiped node that never caught up excused its subnet for ever | the gauntlet fails a catch-up of over 30 s |
+| P6, stale reads | The client library drops them before they are recorded, so a replica that never refused would pass | unchanged. `wipe-relay` asks wiped nodes for any height at all, and checks their first answer |
+
+### Results
+
+On the 32-core Xeon VM at a load average of 26 to 48, with six to eight trials at once, at 6a81058 or just before. Every run is listed.
+
+| Round | Seed | Trials | Failed |
+|---|---|---|---|
+| 1 | 1 | the ten new ones, `hermits`, `hot-wallet`, `storm`. Stalls were not yet measured | |
+| 2 | 1 | `cut-downloads`, `furnace` and `stampede`, each made harder; `changing-guard`, `bare-quorum`, `seat-14c`, `far-apart` | **`changing-guard`, `bare-quorum`**; `furnace` |
+| 3 | 1 | `changing-guard` and `bare-quorum` again, for their debug logs; `no-quorum`, `gift-chains`, `last-lane`, `impostors`, `sixes` | **`changing-guard`, `bare-quorum`** |
+| 4 | 2 | `alarms`, `editions`, `quotas`, `furnace`, `long-chains`, `late-resends`, `backlog`, `archipelago` | |
+
+No run lost, repeated or reordered anything, or left a call unanswered, and no replica's state went wrong. A run of `alarms` has
+11,500 timers, and one of `editions` over 200 upgrades with about 5,000 errands in flight across them. `wipe-relay` wiped 133
+nodes in 36 s. `stampede` drained 300,000 calls in 10 s, with no `busy` and at most 378 MiB a node. The failure of `furnace` was
+the gauntlet's own: its record had passed, and a doctoring that did not apply to it was taken to apply.
+
+**Changing which four are down stopped all replies for 6.1 to 7.9 s**, in four runs of four, where 5 s is promised. The first
+check saw this as slow holds, and blamed R2 and the bench. Those cost 1.6 to 3 s. The rest comes after finalization is back:
+the four who return are needed for every certificate, and they execute nothing for 2 to 4 s, then 24 blocks in a moment, then
+nothing again. They gather the batches of 24 blocks at a time, and ask for each from one peer after another, the dead ones too,
+with a growing pause. Some batch always starts at the first of four dead neighbours. That cause is read from the code and the
+logs' times. In no other trial was a stall longer than 2.4 s.
+
+### Still untried
+
+- Liars who ignore rule H4 to keep execution full. No lie of the test build does that. `furnace` only overloads execution
+  beside the lies that there are.
+- Whether a cut download keeps what it has; two calls with one nonce; the overdrafts of quotas; clocks that disagree.
+- `wipe-relay` cannot aim at one round, as the simulator does, so its passing says little about [that fork](old-disks.md#wipes-in-turn).

@@ -12,7 +12,7 @@ use crate::record::{Asked, Reply, Run};
 /// How far block time may be from real time.
 pub(crate) const SKEW_US: u64 = 2_000_000;
 /// How long a subnet that has a quorum may go without finalizing.
-const STALL_US: u64 = 5_000_000;
+pub(crate) const STALL_US: u64 = 5_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Block {

@@ -1,6 +1,6 @@
 //! What the faults did to each subnet, and when.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use crate::load::Record;
 use crate::record::FaultKind;
@@ -42,6 +42,19 @@ impl Health {
     /// Whether more than two thirds of the subnet were connected, honest and at full speed throughout.
     pub(crate) fn had_quorum(&self, subnet: u16, during: RangeInclusive<u64>) -> bool {
         self.spells(subnet, during).all(|spell| spell.has_quorum(Node::is_sound))
+    }
+
+    /// The parts of that time in which it certainly had such a quorum.
+    pub(crate) fn spans_with_quorum(&self, subnet: u16, during: Range<u64>) -> Vec<Range<u64>> {
+        let spells = self.spells(subnet, during.start..=during.end);
+        let (mut spans, mut from_us) = (Vec::new(), during.start);
+        for outage in spells.filter(|spell| !spell.has_quorum(Node::is_sound)) {
+            spans.push(from_us..outage.from_us);
+            from_us = from_us.max(outage.until_us);
+        }
+        spans.push(from_us..during.end);
+        spans.retain(|span| !span.is_empty());
+        spans
     }
 
     /// Whether the subnet was slowed, cut off or without a quorum at any moment.

@@ -14,6 +14,7 @@ mod load;
 pub mod record;
 mod replay;
 mod section;
+mod stalls;
 mod wallet;
 mod wholeness;
 
@@ -44,8 +45,17 @@ pub fn check(dir: &Path) -> anyhow::Result<Vec<Violation>> {
         });
         scope.spawn(|_| calls::check(&record, &health, &findings));
         scope.spawn(|_| blocks::check(&record, &health, &findings));
+        scope.spawn(|_| stalls::check(&record, &health, &findings));
         scope.spawn(|_| floors::check(&record, &findings));
         scope.spawn(|_| ledger::check(&record, &findings));
     });
     Ok(findings.into_violations())
+}
+
+/// The longest that any subnet had a sound quorum and yet no client verified a new height of it. Only a record with
+/// steady traffic on every subnet gives this to better than a second or two.
+pub fn longest_stall_us(dir: &Path) -> anyhow::Result<u64> {
+    let record = load::Record::read(dir)?;
+    let stalls = stalls::all(&record, &health::Health::of(&record));
+    Ok(stalls.iter().map(|stall| stall.during.end - stall.during.start).max().unwrap_or(0))
 }

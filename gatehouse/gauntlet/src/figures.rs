@@ -8,6 +8,10 @@ use anyhow::Result;
 use gatehouse_checker::record::{Cell, Entry, FaultKind, Kind, Op, Run, Sender, Verdict, World};
 
 const SECOND_US: u64 = 1_000_000;
+/// The longest that any node is allowed. The checker excuses a subnet for as long as its wiped nodes stay behind.
+pub(crate) const CATCH_UP_US_MAX: u64 = 30 * SECOND_US;
+/// "A subnet finalizes again within 5 s of getting its quorum back."
+pub(crate) const STALL_US_MAX: u64 = 5 * SECOND_US;
 
 #[derive(Default)]
 pub(crate) struct Figures {
@@ -24,6 +28,8 @@ pub(crate) struct Figures {
     /// The slowest node, or the longest that one was watched in vain. A wait for a quorum is included.
     comeback_us: u64,
     refill_us: u64,
+    /// The longest that a subnet with a sound quorum showed no new height.
+    pub(crate) stall_us: u64,
     /// The most that the driver itself was late with a read. When this is large, the waits measure the machine.
     late_us: u64,
 }
@@ -40,6 +46,7 @@ impl Figures {
         let run: Run = serde_json::from_slice(&fs::read(record.join("run.json"))?)?;
         let (world, entries) = (&run.world, entries(record)?);
         let mut figures = Self { fresh_percent: fresh_percent(world, &entries), ..Self::default() };
+        figures.stall_us = gatehouse_checker::longest_stall_us(record)?;
         for entry in &entries {
             figures.count(&run, entry);
         }
@@ -56,6 +63,10 @@ impl Figures {
         let calm_us = last_us.unwrap_or(0) + 20 * SECOND_US;
         figures.aftermath = part_of_target(events.iter().filter(|event| event.due_us >= calm_us));
         Ok(figures)
+    }
+
+    pub(crate) fn slowest_return_us(&self) -> u64 {
+        self.comeback_us.max(self.refill_us)
     }
 
     fn count(&mut self, run: &Run, entry: &Entry) {
@@ -90,6 +101,7 @@ impl fmt::Display for Figures {
             "{events} events, {unanswered} unanswered, {tickets_moved} sales and gifts, {busy} busy, "
         )?;
         write!(f, "{fresh_percent:.2}% fresh")?;
+        write!(f, ", stalled for {:.1} s", self.stall_us as f64 / SECOND_US as f64)?;
         for (name, us) in [("back", self.comeback_us), ("refilled", self.refill_us)] {
             if us > 0 {
                 write!(f, ", {name} in {:.1} s", us as f64 / SECOND_US as f64)?;

@@ -5,6 +5,10 @@ use std::ops::Range;
 use fastrand::Rng;
 use serde::Serialize;
 use serde_json::{Value, json};
+use tess_cell::CellId;
+
+use crate::beside::{Beside, Relay};
+use crate::lodger::{Act, Order, Who};
 
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct World {
@@ -29,11 +33,12 @@ pub(crate) struct Script {
     /// Multiplies the rates of crowds and pests.
     pub(crate) load: u32,
     lines: Vec<(u64, String)>,
+    beside: Beside,
 }
 
 impl Script {
     pub(crate) fn new(world: World, seed: u64, load: u32) -> Self {
-        Self { world, rng: Rng::with_seed(seed), load, lines: Vec::new() }
+        Self { world, rng: Rng::with_seed(seed), load, lines: Vec::new(), beside: Beside::default() }
     }
 
     pub(crate) fn event(&mut self, at: f64, user: u32, mut event: Value) {
@@ -60,6 +65,14 @@ impl Script {
         self.fault(span.end, repair(fault), subnet, nodes);
     }
 
+    pub(crate) fn order(&mut self, at: f64, who: Who, cell: CellId, act: Act) {
+        self.beside.orders.push(Order { at_us: micros(at), who, cell, act });
+    }
+
+    pub(crate) fn relay(&mut self, span: Range<f64>, subnet: u16, nodes: Range<u8>) {
+        self.beside.relays.push(Relay { span_us: micros(span.start)..micros(span.end), subnet, nodes });
+    }
+
     /// The moments of a Poisson process.
     pub(crate) fn arrivals(&mut self, span: Range<f64>, per_second: u32) -> Vec<f64> {
         let next = |at: &f64| Some(at - (1.0 - self.rng.f64()).ln() / f64::from(per_second));
@@ -80,17 +93,23 @@ impl Script {
         seats
     }
 
-    pub(crate) fn finish(mut self) -> String {
+    /// The trace, and what a trace cannot say.
+    pub(crate) fn finish(mut self) -> (String, Beside) {
+        self.beside.orders.sort_by_key(|order| order.at_us);
         self.lines.sort_by_key(|(at_us, _)| *at_us);
         let world = format!("{}\n", json!({"world": self.world}));
-        std::iter::once(world).chain(self.lines.into_iter().map(|(_, line)| line)).collect()
+        (std::iter::once(world).chain(self.lines.into_iter().map(|(_, line)| line)).collect(), self.beside)
     }
 
     fn line(&mut self, at: f64, mut line: Value) {
-        let at_us = (at * 1e6) as u64;
+        let at_us = micros(at);
         line["at_us"] = at_us.into();
         self.lines.push((at_us, format!("{line}\n")));
     }
+}
+
+fn micros(seconds: f64) -> u64 {
+    (seconds * 1e6) as u64
 }
 
 fn repair(fault: &str) -> &'static str {

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use gatehouse_diary::{Ending, Errand};
 use serde_json::{Value, json};
+use tess_cell::CellId;
 
+use crate::lodger::{Act, DIARIES, Who, cell};
 use crate::script::Script;
 
 impl Script {
@@ -67,6 +70,35 @@ impl Script {
                 self.event(at, giver, give(section, &seat, rival));
                 self.event(at + gap / 4.0, friend, json!({"op": "tickets"}));
             }
+        }
+    }
+
+    pub(crate) fn diary(&mut self) -> CellId {
+        cell(self.rng.u32(..self.world.subnets), self.rng.u32(1..=DIARIES))
+    }
+
+    /// From one of so few clients that each has many calls in flight.
+    pub(crate) fn errand(&mut self, at: f64, diary: CellId, errand: Errand) {
+        let who = Who::Client(self.rng.u32(..8));
+        self.order(at, who, diary, Act::Errand(errand));
+    }
+
+    /// The lodger's crowd. Its timers are for round times, so that many fall due together.
+    pub(crate) fn errands(&mut self, span: Range<f64>, per_second: u32) {
+        for at in self.arrivals(span, per_second * self.load) {
+            let (home, to) = (self.diary(), self.diary());
+            let errand = match self.rng.u32(..200) {
+                0..80 => Errand::Wake(to, [1, 250_000, 1_000_000, 5_000_000][self.rng.usize(..4)]),
+                80..115 => Errand::Send(to),
+                115..150 => Errand::Forward(to),
+                150..160 => Errand::Upset(to),
+                160..170 => Errand::Draw,
+                170..180 => Errand::Store(100),
+                180..190 => Errand::Spoil(to, Ending::Refuse),
+                190..199 => Errand::Spoil(to, Ending::Panic),
+                _ => Errand::Spoil(to, Ending::Spin),
+            };
+            self.errand(at, home, errand);
         }
     }
 }

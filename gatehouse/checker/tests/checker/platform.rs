@@ -212,6 +212,23 @@ fn only_a_subnet_without_a_quorum_may_stall() {
 }
 
 #[test]
+fn blocks_that_are_finalized_late_do_not_hide_a_stall() {
+    let (mut papers, ()) = story(|shop| shop.wait(30 * SECOND));
+    let is_stalled = |asked: &Asked| asked.subnet == 2 && (5 * SECOND..20 * SECOND).contains(&asked.asked_us);
+    let made: Vec<Asked> =
+        papers.asked().filter(|asked| is_stalled(asked)).map(|asked| asked.clone()).collect();
+    papers.asked().filter(|asked| is_stalled(asked)).for_each(|asked| asked.reply = made[0].reply.clone());
+    let late = |asked| Entry::Certificate(Asked { asked_us: 20 * SECOND, answered_us: 20 * SECOND, ..asked });
+    papers.entries.extend(made.into_iter().map(late));
+
+    papers.breaks(Promise::Finalizing);
+    assert!(papers.violations().iter().all(|found| found.evidence.contains("certified nothing new")));
+    let stall_s = gatehouse_checker::longest_stall_us(papers.save().path()).unwrap() / SECOND;
+    assert!((14..=15).contains(&stall_s), "{stall_s}");
+    papers.fault(5, Kill, 2, 5).fault(16, Start, 2, 5).passes();
+}
+
+#[test]
 fn a_cell_runs_a_later_block_first() {
     let (mut papers, [anns, bobs]) = story(|shop| [shop.call(ANN, hold(&[14])), shop.call(BOB, hold(&[15]))]);
     papers.outcome(anns).steps[0].seq += 1;

@@ -57,7 +57,9 @@ fn every_promise_names_doctored_tests_that_exist() {
         include_str!("platform.rs"),
         include_str!("wholeness.rs"),
     ];
-    let promises: Vec<&str> = include_str!("../../../../docs/promises.md").split("\n**P").skip(1).collect();
+    // The rest are the gauntlet's to check.
+    let (ours, _) = include_str!("../../../../docs/promises.md").split_once("\n## Any tenant").unwrap();
+    let promises: Vec<&str> = ours.split("\n**P").skip(1).collect();
     assert_eq!(promises.len(), Promise::WholeRecord as usize);
     for promise in promises {
         let (_, rest) = promise.split_once("*Doctored:*").unwrap();

@@ -1,5 +1,7 @@
 //! The trials. None has more than f nodes of a subnet lying or forgetful at once, so every promise applies.
 
+mod second;
+
 use clap::ValueEnum;
 use serde_json::json;
 
@@ -38,6 +40,26 @@ pub(crate) enum Trial {
     Sixes,
     /// Overlapping faults of every kind, drawn from the seed, on any number of nodes
     Storm,
+    /// Timers fall due while their subnets are without power, cut off, wiped or rewound
+    Alarms,
+    /// Cells are upgraded again and again with calls and timers in flight, while nodes crash and forget
+    Editions,
+    /// The operator tightens and loosens each quota, while nodes crash and forget
+    Quotas,
+    /// Downloads of a snapshot are cut short in every way, at either end
+    CutDownloads,
+    /// Beside three liars, each node is wiped the instant that the one before it answers
+    WipeRelay,
+    /// Four nodes are always down: others every second, or else for so long that their return needs a snapshot
+    ChangingGuard,
+    /// A tenant asks for more gas than honest nodes can run, while liars have whole processors
+    Furnace,
+    /// 300,000 calls in one second, half of them for one section, and then nodes lose power
+    Stampede,
+    /// Bots besiege one section, while nodes and then whole subnets fail
+    Siege,
+    /// One seat, three users and cells of 4 MiB, on subnets of ten that are 120 ms apart
+    OneSeat,
 }
 
 const TOWN: World = World {
@@ -57,7 +79,11 @@ const TOWN: World = World {
 };
 
 impl Trial {
-    pub(crate) fn trace(self, seed: u64, load: u32) -> String {
+    pub(crate) fn name(self) -> String {
+        self.to_possible_value().expect("no trial is hidden").get_name().to_owned()
+    }
+
+    pub(crate) fn script(self, seed: u64, load: u32) -> Script {
         let (world, write): (World, fn(&mut Script)) = match self {
             Self::Seat14c => (
                 World { users: 300, wallets: 3, sections: 16, rows: 14, letters: 3, hold_ms: 150, ..TOWN },
@@ -81,10 +107,25 @@ impl Trial {
             Self::Archipelago => (World { subnets: 16, nodes: 2, wallets: 64, ..TOWN }, archipelago),
             Self::Sixes => (World { subnets: 3, nodes: 6, ..TOWN }, sixes),
             Self::Storm => (World { subnets: 3, nodes: 7, rtt_ms: 10, users: 2_000, ..TOWN }, storm),
+            Self::Alarms => (World { nodes: 7, ..TOWN }, second::alarms),
+            Self::Editions => (World { subnets: 3, nodes: 4, rtt_ms: 80, ..TOWN }, second::editions),
+            Self::Quotas => (World { subnets: 3, nodes: 4, rtt_ms: 5, ..TOWN }, second::quotas),
+            Self::CutDownloads => {
+                (World { subnets: 1, nodes: 7, cell_kib: 400, ..TOWN }, second::cut_downloads)
+            }
+            Self::WipeRelay => (TOWN, second::wipe_relay),
+            Self::ChangingGuard => (TOWN, second::changing_guard),
+            Self::Furnace => (World { subnets: 1, nodes: 7, ..TOWN }, second::furnace),
+            Self::Stampede => (World { nodes: 4, users: 200_000, wallets: 200, ..TOWN }, second::stampede),
+            Self::Siege => (World { nodes: 7, ..TOWN }, second::siege),
+            Self::OneSeat => {
+                let shop = World { users: 3, wallets: 3, sections: 1, rows: 1, letters: 1, limit: 1, ..TOWN };
+                (World { nodes: 10, rtt_ms: 120, hold_ms: 40, cell_kib: 4_096, ..shop }, second::one_seat)
+            }
         };
         let mut script = Script::new(world, seed, load);
         write(&mut script);
-        script.finish()
+        script
     }
 }
 

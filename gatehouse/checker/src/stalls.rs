@@ -1,0 +1,76 @@
+//! P7 by the clients' clock. Block times cannot show every stall: rounds may go on while nothing is finalized, and
+//! then their blocks, once they are, fill the gap.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::blocks::{SKEW_US, STALL_US};
+use crate::findings::{Findings, broken};
+use crate::health::Health;
+use crate::load::Record;
+use crate::record::{Asked, Reply};
+
+/// The driver asks every node once a second.
+const POLL_US: u64 = 1_000_000;
+
+/// A subnet had a sound quorum all this while, and no client verified a new height of it.
+pub(crate) struct Stall {
+    subnet: u16,
+    pub(crate) during: Range<u64>,
+}
+
+/// The driver must have been hearing from the subnet, or the stall might be its own.
+pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
+    for Stall { subnet, during } in all(record, health) {
+        let is_witness = |asked: &Asked| {
+            (asked.subnet, asked.height) == (subnet, None)
+                && matches!(asked.reply, Reply::Certified { .. })
+                && asked.asked_us > during.start + STALL_US + SKEW_US
+                && asked.answered_us + POLL_US < during.end
+        };
+        if during.end - during.start > STALL_US && record.asked.iter().any(is_witness) {
+            broken!(findings, Finalizing, "subnet {subnet} certified nothing new during {during:?} us");
+        }
+    }
+}
+
+pub(crate) fn all(record: &Record, health: &Health) -> Vec<Stall> {
+    let mut stalls = Vec::new();
+    for sightings in first_sightings(record).chunk_by(|a, b| a.0 == b.0) {
+        let (subnet, mut since_us, mut newest) = sightings[0];
+        for &(_, at_us, height) in sightings {
+            if height > newest {
+                let spans = health.spans_with_quorum(subnet, since_us..at_us);
+                stalls.extend(spans.into_iter().map(|during| Stall { subnet, during }));
+                (since_us, newest) = (at_us, height);
+            }
+        }
+    }
+    stalls
+}
+
+/// (subnet, when, height) for each certificate, sorted.
+fn first_sightings(record: &Record) -> Vec<(u16, u64, u64)> {
+    let outcomes = record.calls.par_iter().filter_map(|call| call.outcome.as_ref());
+    let answers = record.reads.par_iter().filter_map(|read| read.answer.as_ref());
+    let asked = record.asked.par_iter().filter_map(|asked| match asked.reply {
+        Reply::Certified { height, .. } => Some((asked.subnet, asked.answered_us, height)),
+        _ => None,
+    });
+    let mut sightings: Vec<_> = outcomes
+        .map(|outcome| (outcome.subnet, outcome.verified_us, outcome.certified_height))
+        .chain(answers.map(|answer| (answer.at.subnet, answer.verified_us, answer.at.height)))
+        .chain(asked)
+        .filter(|(subnet, ..)| *subnet < record.run.world.subnets)
+        .fold(HashMap::new, |mut first, (subnet, at_us, height)| {
+            first.entry((subnet, height)).and_modify(|first| *first = at_us.min(*first)).or_insert(at_us);
+            first
+        })
+        .flatten_iter()
+        .map(|((subnet, height), at_us)| (subnet, at_us, height))
+        .collect();
+    sightings.par_sort_unstable();
+    sightings
+}

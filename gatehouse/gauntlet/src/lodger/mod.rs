@@ -1,0 +1,161 @@
+//! A second tenant, for what Gatehouse never does: timers, upgrades, randomness, failing handlers and tight quotas.
+//!
+//! Its cells are diaries. Its record is every order that was sent, the certified outcome of each, and a certified
+//! read of each diary once all is at rest.
+
+mod check;
+mod doctor;
+mod play;
+mod quotas;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gatehouse_diary::{Errand, Line};
+pub(crate) use play::Lodger;
+use tess_cell::{CellId, PublicKey};
+use tess_protocol::manager::Quotas;
+use tess_protocol::{Failure, Verdict};
+
+const TENANT: u16 = 2;
+/// On each subnet at the start, numbered from 1.
+pub(crate) const DIARIES: u32 = 4;
+const FILE: &str = "lodger.borsh";
+
+pub(crate) fn cell(subnet: u32, number: u32) -> CellId {
+    CellId { subnet: subnet as u16, tenant: TENANT, number }
+}
+
+/// An errand goes to its cell, and any other act to a manager on that cell's subnet.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Order {
+    pub(crate) at_us: u64,
+    pub(crate) who: Who,
+    pub(crate) cell: CellId,
+    pub(crate) act: Act,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Who {
+    Operator,
+    Owner,
+    Client(u32),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Act {
+    Errand(Errand),
+    Deploy { edition: u8 },
+    Upgrade { edition: u8, refuses: bool },
+    Create,
+    Admit(Quotas),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Record {
+    module_bytes: u64,
+    /// In the order signed. A call's tag is its place here.
+    calls: Vec<Call>,
+    diaries: BTreeMap<CellId, Diary>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Call {
+    order: Order,
+    key: PublicKey,
+    end: End,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+enum End {
+    Saved(Outcome),
+    NotOwner,
+    /// Any other error of the client library.
+    Unanswered(String),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Outcome {
+    verdict: Verdict,
+    seq: u64,
+    height: u64,
+}
+
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Diary {
+    seq: u64,
+    lines: Vec<Line>,
+}
+
+impl Record {
+    /// Then each kind of quota is meant to be reached.
+    fn has_tight_quotas(&self) -> bool {
+        let is_tight = |quotas: Quotas| quotas.cells < Quotas::default().cells;
+        self.calls.iter().any(|call| matches!(call.order.act, Act::Admit(quotas) if is_tight(quotas)))
+    }
+}
+
+impl Call {
+    fn outcome(&self) -> Option<&Outcome> {
+        if let End::Saved(outcome) = &self.end { Some(outcome) } else { None }
+    }
+
+    fn succeeded(&self) -> bool {
+        self.outcome().is_some_and(|outcome| matches!(outcome.verdict, Verdict::Replied(_)))
+    }
+
+    fn was_busy(&self) -> bool {
+        self.outcome().is_some_and(|outcome| outcome.verdict == Verdict::Failed(Failure::Busy))
+    }
+
+    fn was_over_quota(&self) -> bool {
+        self.outcome()
+            .is_some_and(|outcome| matches!(outcome.verdict, Verdict::Failed(Failure::OverQuota(_))))
+    }
+
+    /// The subnet that it has its cell call, if any.
+    fn destination(&self) -> Option<u16> {
+        match self.order.act {
+            Act::Errand(Errand::Draw) => Some(self.order.cell.subnet),
+            _ => self.host().map(|host| host.subnet),
+        }
+    }
+
+    /// The diary that it has its cell visit, if any.
+    fn host(&self) -> Option<CellId> {
+        use Errand::{Forward, Send, Spoil, Upset, Wake};
+        match self.order.act {
+            Act::Errand(Send(to) | Forward(to) | Upset(to) | Wake(to, _) | Spoil(to, _)) => Some(to),
+            _ => None,
+        }
+    }
+}
+
+/// Holds the record in a trial's folder to the promises, and then the check to doctored copies of that record.
+/// Returns what the lodger got done.
+pub(crate) fn judge(out: &Path) -> Result<String> {
+    let record: Record = borsh::from_slice(&std::fs::read(out.join(FILE))?)?;
+    let violations = check::check(&record);
+    let examples = violations.iter().take(5).map(|(promise, evidence)| format!("\n  P{promise}: {evidence}"));
+    ensure!(violations.is_empty(), "{} violations:{}", violations.len(), examples.collect::<String>());
+    let caught = doctor::try_all(&record)?;
+
+    let count = |counts: fn(&Call) -> bool| record.calls.iter().filter(|call| counts(call)).count();
+    let timers = count(|call| matches!(call.order.act, Act::Errand(Errand::Wake(..))));
+    let upgrades = count(|call| matches!(call.order.act, Act::Upgrade { .. }) && call.succeeded());
+    let outlasted = check::outlasted_an_upgrade(&record);
+    ensure!(upgrades == 0 || outlasted > 0, "nothing was in flight during any upgrade");
+
+    let busy = count(Call::was_busy);
+    let no_cell = count(|call| call.was_over_quota() && matches!(call.order.act, Act::Create));
+    let no_storage = count(Call::was_over_quota) - no_cell;
+    ensure!(!record.has_tight_quotas() || busy * no_cell * no_storage > 0, "some quota was never reached");
+    Ok(format!(
+        "lodger: {} calls, {timers} timers, {upgrades} upgrades with {outlasted} errands in flight, {} over a \
+         quota, {caught} doctored records caught",
+        record.calls.len(),
+        busy + no_cell + no_storage,
+    ))
+}
