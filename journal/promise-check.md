@@ -101,13 +101,14 @@ randomness: these are now P22 to P27. Ten new trials went for those and for othe
 | Promise | The gap | Now |
 |---|---|---|
 | P7, finalizing | It went by block *times*. Blocks that are made during a stall and finalized after it fill the gap, so the very stall that the design fears could pass | it also goes by when clients verified each height. The gauntlet holds that to 5 s |
-| P2, one root | It compares certificates, and a replica that computes wrongly shows its peers'. So it could catch a fork, but never a lone replica that is not deterministic | the gauntlet fails on that line of a node's log. A node rigged with `miscompute` wrote it. An on-sale still does not look |
+| P2, one root | It compares certificates, and a replica that computes wrongly shows its peers'. So it could catch a fork, but never a lone replica that is not deterministic | the gauntlet fails on that line of a node's log. A node rigged with `miscompute` wrote such a line. An on-sale still does not look |
 | P7, P18 | A wiped node that never caught up excused its subnet for ever | the gauntlet fails a catch-up of over 30 s |
 | P6, stale reads | The client library drops them before they are recorded, so a replica that never refused would pass | unchanged. `wipe-relay` asks wiped nodes for any height at all, and checks their first answer |
 
 ### Results
 
-On the 32-core Xeon VM at a load average of 26 to 48, with six to eight trials at once, at 6a81058 or just before. Every run is listed.
+On the 32-core Xeon VM at a load average of 26 to 48 (59 to 96 in rounds 5 and 6), with three to eight trials at once, on
+commits from 43f0aca to 2e751e5. Every run is listed.
 
 | Round | Seed | Trials | Failed |
 |---|---|---|---|
@@ -115,10 +116,12 @@ On the 32-core Xeon VM at a load average of 26 to 48, with six to eight trials a
 | 2 | 1 | `cut-downloads`, `furnace` and `stampede`, each made harder; `changing-guard`, `bare-quorum`, `seat-14c`, `far-apart` | **`changing-guard`, `bare-quorum`**; `furnace` |
 | 3 | 1 | `changing-guard` and `bare-quorum` again, for their debug logs; `no-quorum`, `gift-chains`, `last-lane`, `impostors`, `sixes` | **`changing-guard`, `bare-quorum`** |
 | 4 | 2 | `alarms`, `editions`, `quotas`, `furnace`, `long-chains`, `late-resends`, `backlog`, `archipelago` | |
+| 5 | 2 | `siege`, `one-seat`, `wipe-relay`, `stampede`, `cut-downloads`, `hermits`, `hot-wallet`, `storm` | **`stampede`** |
+| 6 | 2 | `stampede` for its debug logs, `furnace` and `siege`, each held to 8 cores | |
 
 No run lost, repeated or reordered anything, or left a call unanswered, and no replica's state went wrong. A run of `alarms` has
 11,500 timers, and one of `editions` over 200 upgrades with about 5,000 errands in flight across them. `wipe-relay` wiped 133
-nodes in 36 s. `stampede` drained 300,000 calls in 10 s, with no `busy` and at most 378 MiB a node. The failure of `furnace` was
+nodes in 36 s. `stampede` drained 300,000 calls in 10 s (20 s in round 5), with no `busy` and at most 378 MiB a node. The failure of `furnace` was
 the gauntlet's own: its record had passed, and a doctoring that did not apply to it was taken to apply.
 
 **Changing which four are down stopped all replies for 6.1 to 7.9 s**, in four runs of four, where 5 s is promised. The first
@@ -126,7 +129,12 @@ check saw this as slow holds, and blamed R2 and the bench. Those cost 1.6 to 3 s
 the four who return are needed for every certificate, and they execute nothing for 2 to 4 s, then 24 blocks in a moment, then
 nothing again. They gather the batches of 24 blocks at a time, and ask for each from one peer after another, the dead ones too,
 with a growing pause. Some batch always starts at the first of four dead neighbours. That cause is read from the code and the
-logs' times. In no other trial was a stall longer than 2.4 s.
+logs' times.
+
+**`stampede` stalled for 5.1 s in round 5**, 4.2 s in round 6 and 0.6 s in round 2. Finalization stops as the burst begins. The
+driver signs it at raised priority, and was itself 1.6 s, 0.7 s and 0.07 s late, so it probably starves the nodes where cores are
+short. That a flood of frames holds up the thread that votes has not been ruled out. The trial is left as it is. In no other was
+a stall longer than 2.5 s.
 
 ### Still untried
 
