@@ -55,3 +55,4 @@ a subnet, though no more than f nodes are forgetful at once. So a node serves on
 
 **Seeing is not enough.** A node that has seen the finalization need not have synced it, since only a vote asks for a sync. If it
 serves, and loses power before its next vote, it is forgetful again, and its operator has gone on to the next node. That forks too.
+So the node asks for a sync then, and serves after it.

@@ -1,76 +1,105 @@
-//! Rule B1. One threshold signature a round: unique, and unknown until an honest node has released its share.
+//! Rule B1. One threshold signature for each term: unique, and unknown until an honest node has released its share.
 
-use tess_crypto::threshold::{Combiner, SecretShare, Share, Shares, Signature};
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::threshold::{Combiner, Group, SecretShare, Share, Shares, Signature};
 use tess_crypto::{Hash, sha256};
 use tess_protocol::{Height, NodeIndex, NodeSet, encode};
 
-/// What the beacon key signs for a height. This is drand's unchained form, so its verifiers can check it.
-pub fn beacon_message(height: Height) -> [u8; 32] {
-    sha256(&height.0.to_be_bytes())
+use crate::Message;
+
+/// A beacon costs as much as all the votes of two rounds. The price of sharing it is that makers are known about a
+/// second ahead.
+const TERM_ROUNDS: u64 = 8;
+
+/// The consecutive rounds that one beacon ranks, each in an order of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Term(pub u64);
+
+impl Term {
+    pub fn of(height: Height) -> Self {
+        Self(height.0.div_ceil(TERM_ROUNDS))
+    }
+
+    /// What the beacon key signs. This is drand's unchained form, so its verifiers can check it.
+    pub fn message(self) -> [u8; 32] {
+        sha256(&self.0.to_be_bytes())
+    }
+}
+
+/// The beacons of the terms that are open.
+pub(crate) struct Beacons {
+    combiner: Combiner,
+    terms: BTreeMap<Term, Beacon>,
 }
 
 #[derive(Default)]
-pub(crate) struct Beacon {
+struct Beacon {
     shares: Shares,
     own_share: Option<Share>,
     /// Who has offered the whole signature. A check costs a pairing, so each peer gets one.
     offered: NodeSet,
     signature: Option<Signature>,
-    shuffle: Vec<NodeIndex>,
 }
 
-impl Beacon {
-    pub(crate) fn signature(&self) -> Option<Signature> {
-        self.signature
+impl Beacons {
+    pub(crate) fn new(key: &Group) -> Self {
+        Self { combiner: Combiner::new(key).expect("the network's keys are valid"), terms: BTreeMap::new() }
     }
 
-    pub(crate) fn own_share(&self) -> Option<Share> {
-        self.own_share
+    pub(crate) fn signature(&self, term: Term) -> Option<Signature> {
+        self.terms.get(&term)?.signature
     }
 
-    /// The subnet's nodes in this beacon's order; empty until it is known.
-    pub(crate) fn shuffle(&self) -> &[NodeIndex] {
-        &self.shuffle
+    /// For a peer that has missed them: each beacon, or else this node's share of it.
+    pub(crate) fn so_far(&self) -> impl Iterator<Item = Message> {
+        self.terms.iter().filter_map(|(&term, beacon)| {
+            let whole = beacon.signature.map(|signature| Message::Beacon(term, signature));
+            whole.or(beacon.own_share.map(|share| Message::BeaconShare(term, share)))
+        })
     }
 
-    pub(crate) fn add_share(&mut self, from: NodeIndex, share: Share) {
-        self.shares.add(from.0.into(), share);
+    pub(crate) fn forgers(&self) -> NodeSet {
+        self.combiner.suspects().map(|member| NodeIndex(member as u8)).collect()
+    }
+
+    pub(crate) fn add_share(&mut self, term: Term, from: NodeIndex, share: Share) {
+        self.terms.entry(term).or_default().shares.add(from.0.into(), share);
     }
 
     /// Returns this node's share, unless it has been released before.
-    pub(crate) fn release(&mut self, height: Height, me: NodeIndex, secret: &SecretShare) -> Option<Share> {
-        if self.own_share.is_some() {
+    pub(crate) fn release(&mut self, term: Term, me: NodeIndex, secret: &SecretShare) -> Option<Share> {
+        let beacon = self.terms.entry(term).or_default();
+        if beacon.own_share.is_some() {
             return None;
         }
-        let share = secret.sign(&beacon_message(height));
-        self.add_share(me, share);
-        self.own_share = Some(share);
-        self.own_share
+        let share = secret.sign(&term.message());
+        beacon.shares.add(me.0.into(), share);
+        beacon.own_share = Some(share);
+        beacon.own_share
     }
 
-    pub(crate) fn offer(
-        &mut self,
-        height: Height,
-        from: NodeIndex,
-        signature: Signature,
-        combiner: &Combiner,
-    ) {
-        let is_worth_checking = self.signature.is_none() && self.offered.insert(from);
-        if is_worth_checking && combiner.verifier().verify(&beacon_message(height), &signature) {
-            self.signature = Some(signature);
+    pub(crate) fn offer(&mut self, term: Term, from: NodeIndex, signature: Signature) {
+        let beacon = self.terms.entry(term).or_default();
+        let is_worth_checking = beacon.signature.is_none() && beacon.offered.insert(from);
+        if is_worth_checking && self.combiner.verifier().verify(&term.message(), &signature) {
+            beacon.signature = Some(signature);
         }
     }
 
-    /// Shuffles `nodes` as soon as the signature can be had. Returns whether that was now.
-    pub(crate) fn resolve(&mut self, height: Height, nodes: NodeSet, combiner: &mut Combiner) -> bool {
-        if !self.shuffle.is_empty() {
-            return false;
-        }
-        self.signature =
-            self.signature.or_else(|| combiner.combine(&beacon_message(height), &mut self.shares));
-        let Some(signature) = self.signature else { return false };
-        self.shuffle = nodes.iter().collect();
-        self.shuffle.sort_by_cached_key(|node| Hash::of(&encode(&(b"tess/rank", signature, node))));
-        true
+    /// Rule B2. `nodes` in the order of that round, as soon as its beacon can be had.
+    pub(crate) fn shuffle(&mut self, height: Height, nodes: NodeSet) -> Option<Vec<NodeIndex>> {
+        let term = Term::of(height);
+        let Beacon { signature, shares, .. } = self.terms.get_mut(&term)?;
+        *signature = signature.or_else(|| self.combiner.combine(&term.message(), shares));
+        let signature = (*signature)?;
+        let mut shuffle: Vec<_> = nodes.iter().collect();
+        shuffle.sort_by_cached_key(|node| Hash::of(&encode(&(b"tess/rank", signature, height, node))));
+        Some(shuffle)
+    }
+
+    pub(crate) fn forget_below(&mut self, term: Term) {
+        self.terms.retain(|held, _| *held >= term);
     }
 }

@@ -7,18 +7,19 @@ mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use tess_crypto::threshold::Combiner;
+use tess_crypto::threshold::Share;
 use tess_protocol::api::RoundStatus;
 use tess_protocol::limits::BLOCK_BATCHES_MAX;
-use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Rank, Time};
+use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Time};
 
 use self::recovery::Recovery;
 use self::relay::Relay;
+use crate::beacon::{Beacons, Term};
 use crate::committee::Committee;
 use crate::history::History;
 use crate::outbox::Outbox;
-use crate::ranking::Ranking;
 use crate::round::{Candidate, Round};
 use crate::timing::RankDelay;
 use crate::tree::Tree;
@@ -28,6 +29,8 @@ use crate::{
 
 /// Messages for rounds further ahead are dropped. A node that is so far behind pulls what it needs.
 const ROUNDS_AHEAD_MAX: u64 = 4;
+/// Rule B1. A beacon is begun this long before its first round, so that makers have notice of their turns.
+const NOTICE_ROUNDS: u64 = 2;
 /// Votes this far back are dropped even if nothing has been finalized since. A later round will do instead.
 const ROUNDS_BEHIND_MAX: u64 = 16;
 
@@ -35,7 +38,7 @@ const ROUNDS_BEHIND_MAX: u64 = 16;
 /// its [`Payloads`] may have changed their mind, and by its [`deadline`](Self::deadline).
 pub struct Consensus {
     committee: Committee,
-    combiner: Combiner,
+    beacons: Beacons,
     timing: Timing,
     rank_delay: RankDelay,
 
@@ -44,7 +47,7 @@ pub struct Consensus {
     rounds: BTreeMap<Height, Round>,
     clock: RoundClock,
 
-    looks_ahead: bool,
+    own_turn_ahead: Option<Height>,
     recovery: Recovery,
     relay: Relay,
     outbox: Outbox,
@@ -61,12 +64,14 @@ pub struct Consensus {
 struct RoundClock {
     entered: Time,
     work_since: Option<Time>,
+    /// How long this node had known of work when the round before ended with an idle block.
+    overlooked_for: Duration,
     voted: Option<Time>,
 }
 
 impl RoundClock {
     fn starting(now: Time) -> Self {
-        Self { entered: now, work_since: None, voted: None }
+        Self { entered: now, work_since: None, overlooked_for: Duration::ZERO, voted: None }
     }
 }
 
@@ -86,14 +91,14 @@ impl Consensus {
     ) -> Self {
         let committee = Committee::new(network, identity, timing.flaw);
         let mut consensus = Self {
-            combiner: Combiner::new(&committee.subnet().beacon).expect("the network's keys are valid"),
+            beacons: Beacons::new(&committee.subnet().beacon),
             timing,
             rank_delay: RankDelay::new(timing.rank_delay),
             history: History::from_log(&base, &records),
             tree: Tree::new(base),
             rounds: BTreeMap::new(),
             clock: RoundClock::starting(now),
-            looks_ahead: false,
+            own_turn_ahead: None,
             recovery: Recovery::starting(now),
             relay: Relay::new(&committee),
             outbox: Outbox::default(),
@@ -117,11 +122,11 @@ impl Consensus {
         match message {
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote) => self.on_vote(from, vote),
-            Message::BeaconShare(height, share) if self.is_open(height) => {
-                self.rounds.entry(height).or_default().beacon.add_share(from, share);
+            Message::BeaconShare(term, share) if self.is_open_term(term) => {
+                self.on_beacon_share(from, term, share)
             }
-            Message::Beacon(height, signature) if self.is_open(height) && height >= self.round() => {
-                self.rounds.entry(height).or_default().beacon.offer(height, from, signature, &self.combiner);
+            Message::Beacon(term, signature) if self.is_open_term(term) => {
+                self.beacons.offer(term, from, signature)
             }
             Message::BeaconShare(..) | Message::Beacon(..) => {}
             Message::Chain(chain) => self.on_chain(from, chain),
@@ -142,12 +147,14 @@ impl Consensus {
         (self.now, self.deadline) = (now, Time::NEVER);
         self.count_votes();
         self.recover();
+        self.outlive_the_past();
         self.draw_beacon();
         let opens = self.round_opens(payloads);
         if self.recovery.is_done() {
             self.vote_to_finalize();
             self.vote_to_notarize(opens, payloads);
         }
+        self.own_turn_ahead = self.foresee_own_turn();
         self.answer_peers();
         self.ask_peers(opens);
 
@@ -211,7 +218,7 @@ impl Consensus {
 
     /// The nodes that have been caught equivocating or forging. They are still heard, as they may be repaired.
     pub fn liars(&self) -> NodeSet {
-        self.liars.union(self.combiner.suspects().map(|member| NodeIndex(member as u8)).collect())
+        self.liars.union(self.beacons.forgers())
     }
 
     /// When the next block of rank 0 will probably be made, if there is work by then. It may be in the past.
@@ -223,18 +230,9 @@ impl Consensus {
         self.recovery.is_done().then(|| latest + self.timing.busy_pace)
     }
 
-    /// Rule B1. Whether to help make each beacon a round early, so that makers have notice of their turns.
-    pub fn look_ahead(&mut self, looks_ahead: bool) {
-        self.looks_ahead = looks_ahead;
-    }
-
-    /// This round or the next, if this node has rank 0 in it. For the next that is a guess: the bench may change.
+    /// This round or the next, if this node expects to make its block.
     pub fn own_turn_ahead(&self) -> Option<Height> {
-        [self.round().next(), self.round()].into_iter().find(|height| {
-            let shuffle = self.rounds.get(height).map_or(&[][..], |round| round.beacon.shuffle());
-            !shuffle.is_empty()
-                && Ranking::at(*height, shuffle, self.tree.tip_block()).rank(self.committee.me) == Rank(0)
-        })
+        self.own_turn_ahead
     }
 
     /// The notarized chain above the finalized height, oldest first.
@@ -255,8 +253,14 @@ impl Consensus {
         (self.lowest_open()..=self.round().plus(ROUNDS_AHEAD_MAX)).contains(&height)
     }
 
+    fn is_open_term(&self, term: Term) -> bool {
+        let furthest = self.round().plus(ROUNDS_AHEAD_MAX + NOTICE_ROUNDS);
+        (Term::of(self.round())..=Term::of(furthest)).contains(&term)
+    }
+
     fn close_old_rounds(&mut self) {
         self.rounds = self.rounds.split_off(&self.lowest_open());
+        self.beacons.forget_below(Term::of(self.notarized()));
     }
 
     /// Whether `time` has come. If not, the node will be polled when it does.
@@ -327,29 +331,43 @@ impl Consensus {
         is_first
     }
 
-    /// Rule B1. Shares normally arrive with the votes of the round before.
-    fn draw_beacon(&mut self) {
-        let (height, everyone) = (self.round(), self.committee.subnet().everyone());
-        let resolve = |this: &mut Self| {
-            let beacon = &mut this.rounds.entry(height).or_default().beacon;
-            if beacon.resolve(height, everyone, &mut this.combiner) {
-                this.clock.entered = this.now;
-            }
-            beacon.signature().is_some()
-        };
-        if !resolve(self) {
-            self.release_beacon_share(height);
-            resolve(self);
-        }
-        if let Some(next) = self.rounds.get_mut(&height.next()).filter(|_| self.looks_ahead) {
-            next.beacon.resolve(height.next(), everyone, &mut self.combiner);
+    /// A share for a term that has begun is from a node that has only just joined it, and needs its beacon.
+    fn on_beacon_share(&mut self, from: NodeIndex, term: Term, share: Share) {
+        match self.beacons.signature(term).filter(|_| term == Term::of(self.notarized())) {
+            Some(signature) => self.outbox.send(NodeSet::only(from), Message::Beacon(term, signature)),
+            None => self.beacons.add_share(term, from, share),
         }
     }
 
+    /// Rule B1. Shares normally arrive with the votes of an earlier round.
+    fn draw_beacon(&mut self) {
+        let height = self.round();
+        if !self.try_shuffle(height) {
+            self.release_beacon_share(height);
+            self.try_shuffle(height);
+        }
+        self.try_shuffle(height.next());
+    }
+
+    /// Returns whether the round has its order. The current one is not entered until it has.
+    fn try_shuffle(&mut self, height: Height) -> bool {
+        let is_current = height == self.round();
+        let round = self.rounds.entry(height).or_default();
+        if round.shuffle.is_empty()
+            && let Some(shuffle) = self.beacons.shuffle(height, self.committee.subnet().everyone())
+        {
+            round.shuffle = shuffle;
+            if is_current {
+                self.clock.entered = self.now;
+            }
+        }
+        !round.shuffle.is_empty()
+    }
+
     fn release_beacon_share(&mut self, height: Height) {
-        let beacon = &mut self.rounds.entry(height).or_default().beacon;
-        if let Some(share) = beacon.release(height, self.committee.me, &self.committee.identity.beacon) {
-            self.outbox.send(self.committee.peers, Message::BeaconShare(height, share));
+        let term = Term::of(height);
+        if let Some(share) = self.beacons.release(term, self.committee.me, &self.committee.identity.beacon) {
+            self.outbox.send(self.committee.peers, Message::BeaconShare(term, share));
         }
     }
 }

@@ -31,7 +31,7 @@ mod vote;
 
 use tess_protocol::{Block, NodeSet, Payload, Time};
 
-pub use beacon::beacon_message;
+pub use beacon::Term;
 pub use consensus::Consensus;
 pub use equivocation::Equivocation;
 pub use message::{Ask, Chain, Message, Position, Report};

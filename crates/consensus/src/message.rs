@@ -4,14 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold;
 use tess_protocol::{Block, BlockHash, Height, Time};
 
-use crate::{Proposal, Quorum, Vote};
+use crate::{Proposal, Quorum, Term, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Proposal(Proposal),
     Vote(Vote),
-    BeaconShare(Height, threshold::Share),
-    Beacon(Height, threshold::Signature),
+    BeaconShare(Term, threshold::Share),
+    Beacon(Term, threshold::Signature),
     Chain(Chain),
     Ask(Ask),
     Report(Report),

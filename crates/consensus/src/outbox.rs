@@ -36,6 +36,8 @@ pub(crate) struct Outbox {
     outputs: Vec<Output>,
     held: VecDeque<(SyncToken, Record)>,
     next_sync: SyncToken,
+    wants_sync: bool,
+    durable: Option<SyncToken>,
 }
 
 impl Outbox {
@@ -56,22 +58,35 @@ impl Outbox {
     /// Logs a vote, and keeps it from everyone, this node's own tallies included, until the next sync is done.
     pub(crate) fn hold(&mut self, record: Record) {
         self.log(record.clone());
-        self.held.push_back((self.next_sync, record));
+        let token = self.ask_for_sync();
+        self.held.push_back((token, record));
+    }
+
+    /// Once the token [is done](Self::is_done), all that has been logged so far is on disk.
+    pub(crate) fn ask_for_sync(&mut self) -> SyncToken {
+        self.wants_sync = true;
+        self.next_sync
+    }
+
+    pub(crate) fn is_done(&self, token: SyncToken) -> bool {
+        Some(token) <= self.durable
     }
 
     pub(crate) fn release(&mut self, done: SyncToken) -> Option<Synced> {
+        self.durable = self.durable.max(Some(done));
         self.held.pop_front_if(|(token, _)| *token <= done).map(|(_, record)| Synced(record))
     }
 
-    /// The token of the sync that [`Self::take`] will ask for, if any vote needs one.
+    /// The token of the sync that [`Self::take`] will ask for, if one is needed.
     pub(crate) fn sync_wanted(&self) -> Option<SyncToken> {
-        self.held.back().map(|(token, _)| *token).filter(|token| *token == self.next_sync)
+        self.wants_sync.then_some(self.next_sync)
     }
 
     pub(crate) fn take(&mut self) -> Vec<Output> {
         if let Some(token) = self.sync_wanted() {
             self.outputs.push(Output::Sync(token));
             self.next_sync.0 += 1;
+            self.wants_sync = false;
         }
         mem::take(&mut self.outputs)
     }

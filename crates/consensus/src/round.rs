@@ -2,13 +2,13 @@
 
 use tess_protocol::{BlockHash, NodeIndex, Time};
 
-use crate::beacon::Beacon;
 use crate::tally::Tally;
 use crate::{Ballot, Proposal, Step, Validity};
 
 #[derive(Default)]
 pub(crate) struct Round {
-    pub(crate) beacon: Beacon,
+    /// The nodes in the order that the beacon gives this round; empty until that is known.
+    pub(crate) shuffle: Vec<NodeIndex>,
     /// At most two for each maker: the second is proof that it lies.
     pub(crate) candidates: Vec<Candidate>,
     pub(crate) tally: Tally,

@@ -21,8 +21,9 @@ const TRIAL: Duration = Duration::from_millis(400);
 const PARDON: Duration = Duration::from_secs(10);
 /// A stream is busy while two of its slices have been taken within this time.
 const BUSY_WITHIN: Duration = Duration::from_secs(2);
-/// Up to this many busy streams cost a node fewer messages than one broadcast, which is not worth saving.
-pub(crate) const BUSY_STREAMS_MAX: usize = 12;
+/// Collecting costs about three messages a round for each stream, however many nodes there are.
+/// With as few streams as this, open lanes are cheap enough, and quicker to get past a faulty maker.
+pub(crate) const BUSY_STREAMS_MAX: usize = 2;
 
 pub(crate) struct Mailroom {
     network: Arc<Network>,
@@ -172,11 +173,6 @@ impl Mailroom {
         }
         self.is_crowded =
             self.sources.values().filter(|source| source.is_busy(now)).count() > self.busy_streams_max;
-    }
-
-    /// Whether it would pay to know the makers a round ahead.
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.is_crowded
     }
 
     /// Rule L4. This node expects to make the block at `height`. Among many busy streams it collects from each, which

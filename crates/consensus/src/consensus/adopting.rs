@@ -6,7 +6,7 @@ use tess_protocol::{Block, NodeIndex};
 use super::{Consensus, RoundClock};
 use crate::ranking::Ranking;
 use crate::tree::{Place, parent_of};
-use crate::{Ballot, Chain, Quorum, Record, Step};
+use crate::{Ballot, Chain, Proposal, Quorum, Record, Step, Vote};
 
 /// How many ended rounds [`Consensus::rounds`] shows.
 const ROUNDS_SHOWN: usize = 16;
@@ -43,10 +43,31 @@ impl Consensus {
             return;
         };
         if chain.is_linked() && self.committee.accepts(&chain.quorum) {
+            self.look_for_equivocation(&chain);
             self.adopt_and_log(chain);
         } else {
             self.liars.insert(from);
             self.relay.forged(from, self.now);
+        }
+    }
+
+    /// Rule N3. A maker's vote for its block is its signature on it. So one that showed this node one block, and got
+    /// another notarized, may have left the proof among the votes.
+    fn look_for_equivocation(&mut self, Chain { blocks, quorum }: &Chain) {
+        let proposal_of = |block: &Block| {
+            let round = self.rounds.get(&block.height)?;
+            let ballot = Ballot::notarize(block.height, block.hash());
+            round.made_by(block.maker).next().filter(|_| !round.is_disqualified(block.maker))?;
+            let in_quorum = quorum.signatures.iter().filter(|(voter, _)| *voter == block.maker);
+            let in_quorum = in_quorum.map(|&(_, signature)| Vote { ballot: quorum.ballot, signature });
+            let vote =
+                in_quorum.chain(round.tally.cast_by(block.maker)).find(|vote| vote.ballot == ballot)?;
+            let is_rival =
+                round.candidate(ballot.block).is_none() && self.committee.is_signed_by(block.maker, &vote);
+            is_rival.then(|| Proposal { block: block.clone(), signature: vote.signature })
+        };
+        for proposal in blocks.iter().filter_map(proposal_of).collect::<Vec<_>>() {
+            self.add_candidate(proposal);
         }
     }
 
@@ -101,7 +122,11 @@ impl Consensus {
         if self.ended.len() > ROUNDS_SHOWN {
             self.ended.pop_front();
         }
-        self.clock = RoundClock::starting(self.now);
+        let was_idle =
+            winner.payload.is_empty() && winner.time >= self.tree.tip_block().time + self.timing.idle_pace;
+        let overlooked_since = self.clock.work_since.filter(|_| was_idle).unwrap_or(self.now);
+        self.clock =
+            RoundClock { overlooked_for: self.now.since(overlooked_since), ..RoundClock::starting(self.now) };
     }
 
     fn finalize(&mut self, finalization: Quorum) {
@@ -131,7 +156,7 @@ impl Consensus {
         let candidates = round.into_iter().flat_map(|round| &round.candidates);
         RoundStatus {
             height,
-            ranking: Ranking::new(round.map_or(&[], |round| round.beacon.shuffle()), parent).into_makers(),
+            ranking: Ranking::new(round.map_or(&[], |round| &round.shuffle), parent).into_makers(),
             proposed: candidates.map(|candidate| candidate.proposal.block.maker).collect(),
             winner: winner.map(|block| block.maker),
             time: winner.map_or(self.clock.entered, |block| block.time),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tess_protocol::{Height, NodeIndex, Time};
 
 use super::Consensus;
-use crate::{Ballot, Proposal, Record, Report, Vote};
+use crate::{Ballot, Proposal, Record, Report, SyncToken, Vote};
 
 /// How many of the least rank delays to wait for the remaining peers, once enough have reported.
 const STRAGGLER_DELAYS: u32 = 3;
@@ -21,6 +21,8 @@ pub(super) enum Recovery {
     Done {
         /// The highest round in which an earlier life of this node can have voted.
         horizon: Height,
+        /// The sync that records a finalization past any vote that it may have forgotten.
+        outlived: Option<SyncToken>,
     },
 }
 
@@ -41,15 +43,25 @@ impl Recovery {
     }
 
     pub(super) fn may_have_entered(&self, round: Height) -> bool {
-        !matches!(self, Self::Done { horizon } if round > *horizon)
+        !matches!(self, Self::Done { horizon, .. } if round > *horizon)
     }
 }
 
 impl Consensus {
-    /// Whether any vote that this node may have forgotten is at a height that is now final. Until then it may be one
-    /// of the f, so it must not pass for repaired: its operator would go on to wipe the next node.
+    /// Rule R5. Until then this node may be one of the f, so it must not pass for repaired: its operator would go on
+    /// to wipe the next.
     pub fn has_outlived_its_past(&self) -> bool {
-        matches!(self.recovery, Recovery::Done { horizon } if self.finalized() >= horizon.minus(1))
+        matches!(self.recovery, Recovery::Done { outlived: Some(sync), .. } if self.outbox.is_done(sync))
+    }
+
+    /// Rule R5. A finalization that has only been seen would be forgotten in a power cut.
+    pub(super) fn outlive_the_past(&mut self) {
+        let finalized = self.finalized();
+        if let Recovery::Done { horizon, outlived: outlived @ None } = &mut self.recovery
+            && finalized >= horizon.minus(1)
+        {
+            *outlived = Some(self.outbox.ask_for_sync());
+        }
     }
 
     pub(super) fn replay(&mut self, records: Vec<Record>) {
@@ -118,7 +130,7 @@ impl Consensus {
         if matched == self.committee.size || self.has_come(stragglers_due) {
             // Rule R2. A node that is alone has no peer to have shown another vote to.
             let horizon = if self.committee.peers.is_empty() { notarized } else { notarized.plus(2) };
-            self.recovery = Recovery::Done { horizon };
+            self.recovery = Recovery::Done { horizon, outlived: None };
             self.clock.entered = self.now;
         }
     }

@@ -211,18 +211,15 @@ impl Consensus {
     /// All that this node has said in the current round, the blocks it backs, and any proof of equivocation.
     fn round_so_far(&self) -> Vec<Message> {
         let (me, height, round) = (self.committee.me, self.round(), self.current());
-        let mut messages =
-            Vec::from_iter(round.beacon.signature().map(|beacon| Message::Beacon(height, beacon)));
+        let mut messages = Vec::from_iter(self.beacons.so_far());
         for candidate in &round.candidates {
             let is_backed = round.promises.includes(Ballot::notarize(height, candidate.hash));
             if is_backed || round.is_disqualified(candidate.proposal.block.maker) {
                 messages.push(Message::Proposal(candidate.proposal.clone()));
             }
         }
-        for (&height, round) in self.rounds.range(self.notarized()..=height.next()) {
-            messages.extend(round.tally.cast_by(me).map(Message::Vote));
-            messages.extend(round.beacon.own_share().map(|share| Message::BeaconShare(height, share)));
-        }
+        let recent = self.rounds.range(self.notarized()..=height.next());
+        messages.extend(recent.flat_map(|(_, round)| round.tally.cast_by(me)).map(Message::Vote));
         messages
     }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tess_protocol::{Block, BlockHash, NodeSet, Payload, Rank, Time};
+use tess_protocol::{Block, BlockHash, Height, NodeSet, Payload, Rank, Time};
 
-use super::Consensus;
+use super::{Consensus, NOTICE_ROUNDS};
 use crate::outbox::Synced;
 use crate::ranking::Ranking;
 use crate::round::{Candidate, Round};
@@ -66,7 +66,7 @@ impl Consensus {
     /// Rules M2 and N2. Goes down the ranks whose turn has come, and backs the first valid block. If it gets to this
     /// node's own rank, it makes one.
     pub(super) fn vote_to_notarize(&mut self, opens: Time, payloads: &mut impl Payloads) {
-        let shuffle = self.current().beacon.shuffle();
+        let shuffle = &self.current().shuffle;
         if shuffle.is_empty() {
             return;
         }
@@ -111,8 +111,27 @@ impl Consensus {
     /// Rule M2. If f + 1 ranks pass in silence, an honest one knows of no work. A block is the way to tell it.
     fn own_delay(&self, rank: Rank) -> Duration {
         let past_an_honest_maker = Rank(self.committee.faults as u8 + 1);
-        let is_silent = self.current().candidates.is_empty();
-        self.rank_delay.of(if is_silent { rank.min(past_an_honest_maker) } else { rank })
+        if !self.current().candidates.is_empty() {
+            return self.rank_delay.of(rank);
+        }
+        // An idle block from a maker that had not heard is no reason to wait all over again.
+        let left = self.rank_delay.of(past_an_honest_maker).saturating_sub(self.clock.overlooked_for);
+        self.rank_delay.of(rank).min(left.max(self.rank_delay.one()))
+    }
+
+    /// Rank 0 knows a round ahead, unless the bench changes. Another rank is next once all before it are late.
+    pub(super) fn foresee_own_turn(&mut self) -> Option<Height> {
+        let own_rank = |height| {
+            let shuffle = &self.rounds.get(&height).filter(|round| !round.shuffle.is_empty())?.shuffle;
+            Some(Ranking::at(height, shuffle, self.tree.tip_block()).rank(self.committee.me))
+        };
+        let round = self.round();
+        if own_rank(round.next()) == Some(Rank(0)) {
+            return Some(round.next());
+        }
+        let Some(rank_before) = own_rank(round)?.0.checked_sub(1) else { return Some(round) };
+        let is_late = self.clock.entered + self.timing.busy_pace + self.rank_delay.of(Rank(rank_before));
+        (self.current().candidates.is_empty() && self.has_come(is_late)).then_some(round)
     }
 
     /// Rules F1 and R2.
@@ -159,10 +178,7 @@ impl Consensus {
             _ => self.outbox.send(peers, Message::Vote(vote)),
         }
         if vote.ballot.step == Step::Notarize {
-            self.release_beacon_share(height.next());
-            if self.looks_ahead {
-                self.release_beacon_share(height.plus(2));
-            }
+            self.release_beacon_share(height.plus(NOTICE_ROUNDS));
         }
     }
 
@@ -201,7 +217,7 @@ impl Consensus {
         let round = self.current();
         let contender = |Candidate { proposal: Proposal { block, .. }, hash, .. }: &Candidate| {
             let parent = self.tree.get(parent_of(block))?;
-            let ranking = Ranking::new(round.beacon.shuffle(), parent);
+            let ranking = Ranking::new(&round.shuffle, parent);
             let follows = block.time > parent.time && block.standings == ranking.standings_after(block.maker);
             follows.then(|| Contender { rank: ranking.rank(block.maker), hash: *hash })
         };

@@ -50,7 +50,6 @@ impl Replica {
     }
 
     pub(super) fn collect_parcels(&mut self, now: Time) {
-        self.consensus.look_ahead(self.mailroom.is_crowded());
         if let Some(height) = self.consensus.own_turn_ahead() {
             let chain = || self.ledger.unexecuted_batches(&self.consensus.unfinalized());
             self.mailroom.collect(now, height, chain, &mut self.out);

@@ -45,10 +45,7 @@ impl Plot {
         let kept = withheld.clone();
         sim.meddle(move |sending| {
             let PeerMessage::Consensus(message) = &sending.message else { return };
-            let is_later = |height: &Height| *height > round;
-            if ballot_of(message).is_some_and(|ballot| ballot.height >= round)
-                || matches!(message, Message::BeaconShare(height, _) | Message::Beacon(height, _) if is_later(height))
-            {
+            if ballot_of(message).is_some_and(|ballot| ballot.height >= round) {
                 kept.borrow_mut().push((sending.from, message.clone()));
                 sending.to = NodeSet::EMPTY;
             }
@@ -130,4 +127,26 @@ fn nodes_that_are_wiped_in_turn_cannot_fork_if_each_serves_before_the_next_goes(
 #[should_panic(expected = "has a notarized rival")]
 fn they_can_if_the_next_goes_sooner() {
     wipe_in_turn(false);
+}
+
+#[test]
+fn a_node_that_has_served_is_not_made_forgetful_again_by_a_power_cut() {
+    let mut plot = Plot::new();
+    let [maker, _, first, second] = plot.nodes;
+    plot.show(Step::Notarize, plot.block, &[first]);
+    plot.sim.wipe([first]);
+    plot.sim.run_for(SECOND);
+    plot.show(Step::Notarize, plot.block, &[maker, second, first]);
+    for _ in 0..10 {
+        plot.show(Step::Finalize, plot.block, &[maker, second, first]);
+    }
+    assert!(plot.serves_soon(first), "{}", plot.sim.describe());
+
+    plot.sim.partition([maker]);
+    plot.sim.power_off([first]);
+    plot.sim.start([first]);
+    plot.sim.wipe([second]);
+
+    plot.press_the_rival();
+    plot.heal();
 }
