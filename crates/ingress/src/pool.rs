@@ -27,6 +27,8 @@ const FETCH_PATIENCE_MAX: Duration = Duration::from_millis(400);
 const FETCH_RETRY: Duration = Duration::from_millis(120);
 /// A batch that nobody has asked after for this long belonged to a block that lost.
 const WANT_LIFETIME: Duration = Duration::from_secs(2);
+/// A holder that has been silent this much longer than another is probably down, and is asked only later.
+const SILENCE: Duration = Duration::from_millis(300);
 
 /// The batches that this node holds, and those it is looking for.
 ///
@@ -42,6 +44,7 @@ pub struct Pool {
     wanted: BTreeMap<BatchId, Want>,
     /// Grows with each fetch that proves needless, and shrinks with each block.
     fetch_patience: Duration,
+    heard_at: BTreeMap<NodeIndex, Time>,
     checkers: Checkers,
     /// Those that this node is to check itself, and when it should start.
     unverified: Vec<BatchId>,
@@ -97,6 +100,7 @@ impl Pool {
             kept: BTreeSet::new(),
             wanted: BTreeMap::new(),
             fetch_patience: FETCH_PATIENCE_MIN,
+            heard_at: BTreeMap::new(),
             checkers: Checkers::new(me, subnet, patience),
             unverified: Vec::new(),
             verify_at: Time::NEVER,
@@ -113,6 +117,11 @@ impl Pool {
         self.held.get(&id).filter(|held| held.standing == Standing::Valid).map(|held| &held.batch)
     }
 
+    /// The peer has said something, so it is up.
+    pub fn heard(&mut self, now: Time, from: NodeIndex) {
+        self.heard_at.insert(from, now);
+    }
+
     /// A batch that a peer spread, or sent on request.
     pub fn receive(&mut self, now: Time, from: NodeIndex, batch: Arc<Batch>) {
         let id = batch.id();
@@ -123,7 +132,8 @@ impl Pool {
             return;
         }
         let want = self.wanted.remove(&id);
-        let was_fetched = want.as_ref().is_some_and(|want| want.asked > 0);
+        // A second copy shows that the fetch was needless only if no second holder was asked.
+        let was_fetched = want.as_ref().is_some_and(|want| want.asked == 1);
         if want.as_ref().is_some_and(|want| want.finalized) {
             // Not counted against the sender, who may be serving us many blocks.
             self.hold(now, from, batch, Standing::Valid).was_fetched = was_fetched;
@@ -341,6 +351,12 @@ impl Pool {
         own.fold((0, 0), |(count, bytes), batch| (count + 1, bytes + batch.size()))
     }
 
+    /// Since when the oldest of them has been waiting.
+    pub fn own_backlog_since(&self) -> Option<Time> {
+        let mut own = self.unfinalized.get(&self.me)?.iter().filter_map(|id| self.held.get(id));
+        own.find(|held| !held.batch.calls().is_empty()).map(|held| held.since)
+    }
+
     fn want(&mut self, now: Time, batches: &[BatchId], holders: NodeSet, finalized: bool) {
         for id in batches.iter().filter(|id| !self.held.contains_key(id)) {
             let fresh =
@@ -357,9 +373,16 @@ impl Pool {
         self.wanted.retain(|_, want| now.since(want.wanted_at) < WANT_LIFETIME);
         let mut fetches: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (id, want) in self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now) {
-            let at_once = want.asked.clamp(1, 2).min(want.holders.len());
+            let heard_at = |holder| self.heard_at.get(&holder).copied().unwrap_or_default();
+            let latest = want.holders.iter().map(heard_at).max().unwrap_or_default();
+            let has_tried_the_lively = want.asked >= want.holders.len();
+            let is_worth_asking =
+                |holder: &NodeIndex| has_tried_the_lively || latest.since(heard_at(*holder)) < SILENCE;
+            let holders: NodeSet = want.holders.iter().filter(is_worth_asking).collect();
+
+            let at_once = want.asked.clamp(1, 2).min(holders.len());
             // Starting from the hash spreads a long catch-up over all peers.
-            let holders = want.holders.iter().cycle().skip(usize::from(id.0.0[0] % 16) + want.asked % 64);
+            let holders = holders.iter().cycle().skip(usize::from(id.0.0[0] % 16) + want.asked % 64);
             for holder in holders.take(at_once) {
                 fetches.entry(holder).or_default().push(*id);
             }

@@ -123,6 +123,7 @@ impl Shell {
                     self.clients.respond(departure, connection, &response)
                 }
                 Effect::Work(job) => workers.assign(job),
+                Effect::Straggling(is_straggling) => workers.give_way(is_straggling),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
             }
         }

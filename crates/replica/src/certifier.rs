@@ -37,6 +37,7 @@ pub(crate) struct Certifier {
     tallies: BTreeMap<Height, Tally>,
     /// The newest height that each node says it has executed.
     reached: Vec<Height>,
+    reached_by_quorum: Height,
     certificates: VecDeque<Certificate>,
     own_share: Option<HeaderShare>,
     resend_at: Time,
@@ -74,6 +75,7 @@ impl Certifier {
             uncertified: BTreeMap::new(),
             tallies: BTreeMap::new(),
             reached: vec![Height::GENESIS; subnet.members.len()],
+            reached_by_quorum: Height::GENESIS,
             certificates: VecDeque::new(),
             own_share: None,
             resend_at: Time::NEVER,
@@ -108,9 +110,7 @@ impl Certifier {
 
     /// The height that a quorum says it has executed. Liars cannot push it past what an honest node has done.
     pub(crate) fn frontier(&self) -> Height {
-        let mut reached = self.reached.clone();
-        reached.sort_unstable();
-        reached[reached.len() - self.quorum].max(self.height())
+        self.reached_by_quorum.max(self.height())
     }
 
     /// Rule H4. Liars can say that they keep up and so hide slow honest nodes, but cannot say it with a certificate.
@@ -152,6 +152,7 @@ impl Certifier {
     pub(crate) fn receive_share(&mut self, from: NodeIndex, signed: HeaderShare) {
         let HeaderShare { header, share, signature } = signed;
         self.reached[usize::from(from.0)] = header.height;
+        self.reached_by_quorum = *self.reached.clone().select_nth_unstable(self.faults()).1;
         if let Some(tally) = self.tally(header.height)
             && tally.signers.insert(from)
         {

@@ -21,7 +21,7 @@ const CALL_WAITERS_MAX: usize = 8;
 /// A client that still waits by then has sent its call again.
 const WAITER_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a call may be taken to be on its way because some batch showed it.
-const HEARSAY_MAX: Duration = Duration::from_millis(1500);
+const HEARSAY_MAX: Duration = Duration::from_millis(1200);
 const SWEEP: Duration = Duration::from_secs(5);
 /// Keeps a response within a frame, even if every chunk holds the largest reply.
 const PROOF_CHUNKS_MAX: usize = 128;
@@ -126,8 +126,9 @@ impl Desk {
     }
 
     /// Whether it is time to batch the call here. A liar can go on showing it in batches that no block will name.
-    pub(crate) fn loses_patience(&mut self, now: Time, call: CallId) -> bool {
-        let overdue = self.waiters.get_mut(&fingerprint(call)).filter(|waiters| waiters.hearsay_until <= now);
+    pub(crate) fn loses_patience(&mut self, now: Time, tried_until: Time, call: CallId) -> bool {
+        let overdue =
+            self.waiters.get_mut(&fingerprint(call)).filter(|waiters| waiters.hearsay_until <= tried_until);
         overdue.map(|waiters| waiters.hearsay_until = now + HEARSAY_MAX).is_some()
     }
 

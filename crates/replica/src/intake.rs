@@ -38,6 +38,8 @@ pub(crate) struct Intake {
     screening: bool,
     /// Whether the last batch was cut short by its size alone.
     overflowed: bool,
+    /// Rule A3. A call that was spread before this has had its chance to run. It lags the clock as the subnet does.
+    pub(crate) tried_until: Time,
     verifying: bool,
     /// Batches that this node has checked, and has yet to tell its peers of.
     attestations: Vec<BatchId>,
@@ -64,6 +66,7 @@ impl Intake {
             nodes: subnet.members.len(),
             screening: false,
             overflowed: false,
+            tried_until: Time::default(),
             verifying: false,
             attestations: Vec::new(),
             pace: timing.busy_pace.max(BATCH_PACE_MIN),
@@ -76,6 +79,8 @@ impl Intake {
     }
 
     pub(crate) fn follow(&mut self, summary: &Summary) {
+        self.tried_until = summary.block.time.min(self.pool.own_backlog_since().unwrap_or(Time::NEVER));
+        self.recent.age(self.tried_until);
         self.owners = summary.tenants.iter().copied().collect();
         for (tenant, assured_gas) in &summary.assured_gas {
             self.admission.assure(*tenant, *assured_gas, self.nodes);
@@ -163,7 +168,6 @@ impl Intake {
     }
 
     pub(crate) fn poll(&mut self, now: Time, proposal_due: Option<Time>, out: &mut Outbox) {
-        self.recent.age(now);
         for batch in self.pool.take_validated() {
             self.admission.observe(now, batch.calls());
             batch.calls().iter().for_each(|call| self.recent.insert(call.id()));

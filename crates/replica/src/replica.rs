@@ -52,6 +52,7 @@ pub struct Replica {
     rations: Rations,
     /// As of the last poll.
     phase: Phase,
+    is_straggling: bool,
     tallies: Tallies,
     out: Outbox,
 }
@@ -90,6 +91,10 @@ impl Core for Replica {
         }
         if phase != Phase::Serving {
             self.catch_up.poll(now, &self.ledger, &self.certifier, &mut self.out);
+        }
+        let is_straggling = self.certifier.frontier().above(self.ledger.executed_height()) >= STALE_HEIGHTS;
+        if is_straggling != std::mem::replace(&mut self.is_straggling, is_straggling) {
+            self.out.straggling(is_straggling);
         }
         let effects = self.out.take();
         self.tallies.polled(&effects, self.consensus.ended_rounds());
@@ -170,13 +175,14 @@ impl Replica {
                 rigging.busy_streams_max.unwrap_or(BUSY_STREAMS_MAX),
             ),
             draws: Draws::new(&identity),
-            retention: Retention::new(now, me.index, subnet.members.len(), restored.summary.block.height),
+            retention: Retention::new(now, &network, me, restored.summary.block.height),
             catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
             state_wakes_at: Time::NEVER,
             certified_live: false,
             pieces_asked: BTreeMap::new(),
             rations: Rations::default(),
             phase: Phase::Behind,
+            is_straggling: false,
             tallies: Tallies::default(),
             out: Outbox::new(me, subnet.everyone()),
             consensus: Consensus::new(network.clone(), &identity, timing, base, records, now),

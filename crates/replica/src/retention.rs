@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tess_protocol::{Certificate, Height, NodeIndex, Time};
+use tess_protocol::{Certificate, Height, Network, NodeId, Time};
 
 use crate::job::StateTask;
 use crate::outbox::Outbox;
@@ -21,20 +21,25 @@ pub(crate) struct Retention {
     unpinned: Height,
     durable: Height,
     checkpointing: bool,
+    /// Its place in each period of the clock. Replicas take turns, so that neither a quorum nor the nodes of one
+    /// machine are all busy writing at once.
+    turn: Duration,
     checkpoint_at: Time,
 }
 
 impl Retention {
-    pub(crate) fn new(now: Time, me: NodeIndex, nodes: usize, durable: Height) -> Self {
-        // Replicas take turns, so that a quorum is never busy writing at once.
-        let turn = CHECKPOINT_PACE * u32::from(me.0) / nodes as u32;
-        let checkpoint_at = now + CHECKPOINT_PACE / 6 + turn;
+    pub(crate) fn new(now: Time, network: &Network, me: NodeId, durable: Height) -> Self {
+        let nodes = network.subnet(me.subnet).map_or(1, |subnet| subnet.members.len()) as u32;
+        let subnets = network.subnets.len() as u32;
+        let turn =
+            CHECKPOINT_PACE * (u32::from(me.index.0) * subnets + u32::from(me.subnet.0)) / (nodes * subnets);
         Self {
             pins: VecDeque::new(),
             unpinned: Height::GENESIS,
             durable,
             checkpointing: false,
-            checkpoint_at,
+            turn,
+            checkpoint_at: next_turn(now, turn),
         }
     }
 
@@ -79,7 +84,7 @@ impl Retention {
     pub(crate) fn checkpoint_if_due(&mut self, now: Time, certified: Height, out: &mut Outbox) {
         if !self.checkpointing && now >= self.checkpoint_at && certified != self.durable {
             self.checkpointing = true;
-            self.checkpoint_at = now + CHECKPOINT_PACE;
+            self.checkpoint_at = next_turn(now, self.turn);
             out.state(StateTask::StartCheckpoint);
         }
     }
@@ -88,4 +93,10 @@ impl Retention {
         self.checkpointing = false;
         self.durable = durable.unwrap_or(self.durable);
     }
+}
+
+/// A checkpoint out of turn does not move the later ones, or a lull would bring all replicas into step.
+fn next_turn(now: Time, turn: Duration) -> Time {
+    let earliest = now + CHECKPOINT_PACE / 6 - turn;
+    Time(earliest.0.next_multiple_of(CHECKPOINT_PACE.as_micros() as u64)) + turn
 }

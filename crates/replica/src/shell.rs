@@ -36,6 +36,8 @@ pub enum Effect {
     },
     Respond(ConnectionId, Response),
     Work(Job),
+    /// Whether a quorum is well ahead of this replica, so that no call waits for its work. Sent when it changes.
+    Straggling(bool),
     /// The replica can vouch for nothing more. Show the reason and stop.
     Halt(String),
 }

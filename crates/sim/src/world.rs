@@ -233,6 +233,7 @@ impl Sim {
                 let arrival = self.arrival(Some(number), None);
                 self.schedule(arrival, Event::Client(id, response));
             }
+            Effect::Straggling(_) => {}
             Effect::Work(job) => {
                 let lane = job.lane();
                 let jobs = &mut process.lanes.get_mut(&lane).expect("every lane has a worker").jobs;

@@ -21,6 +21,7 @@ const READY_WITHIN: Duration = Duration::from_secs(240);
 const QUIET_WITHIN: Duration = Duration::from_secs(20);
 /// An idle node uses well under this share of a core; one that is writing a checkpoint, far more.
 const QUIET_CORES_A_NODE: f64 = 0.04;
+const QUIET_BYTES: u64 = 4 << 20;
 
 /// Dropping it stops the nodes and deletes their disks. Their logs are kept.
 pub struct Stage {
@@ -101,14 +102,17 @@ impl Stage {
     fn wait_for_quiet(&self) {
         const SAMPLE: Duration = Duration::from_millis(500);
         let cpu = || self.cluster.usage().iter().map(|node| node.cpu).sum::<Duration>();
+        // Nodes that all wait for one disk use little CPU.
+        let written =
+            || self.cluster.running().into_iter().map(|node| self.cluster.disk_bytes(node)).sum::<u64>();
         let allowed = SAMPLE.mul_f64(QUIET_CORES_A_NODE * self.cluster.running().len() as f64);
         // The nodes notice a lull only with their next idle block.
         thread::sleep(Duration::from_secs(2));
         let started = Instant::now();
         while started.elapsed() < QUIET_WITHIN {
-            let before = cpu();
+            let before = (cpu(), written());
             thread::sleep(SAMPLE);
-            if cpu().saturating_sub(before) <= allowed {
+            if cpu().saturating_sub(before.0) <= allowed && written().abs_diff(before.1) <= QUIET_BYTES {
                 return;
             }
         }

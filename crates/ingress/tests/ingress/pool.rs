@@ -175,6 +175,17 @@ fn a_batch_of_many_parcels_or_draws_is_refused_before_any_is_checked() {
 }
 
 #[test]
+fn a_finalized_batch_is_not_asked_of_peers_that_have_fallen_silent() {
+    let (mut pool, missing) = (pool(), [0, 1, 2, 3].map(|salt| Batch::seal(salt, &[], &[], &[]).id()));
+    pool.heard(START - Duration::from_secs(1), LIAR);
+    pool.heard(START, PEER);
+
+    assert!(pool.gather(START, &missing).is_none());
+
+    assert_eq!(pool.fetches(pool.next_fetch()), [(PEER, Vec::from_iter(BTreeSet::from(missing)))].into());
+}
+
+#[test]
 fn a_fetch_that_proves_needless_makes_the_next_wait_longer() {
     let mut pool = pool();
     let mut patience = |salt| {

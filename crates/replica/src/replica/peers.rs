@@ -11,6 +11,7 @@ const PIECES_ASKED_MAX: usize = 16;
 
 impl Replica {
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
+        self.intake.pool.heard(now, from);
         let out = &mut self.out;
         match message {
             PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),

@@ -50,7 +50,8 @@ impl Replica {
     }
 
     fn on_call(&mut self, now: Time, connection: ConnectionId, call: SignedCall) -> Result<(), Rejection> {
-        let is_coming = self.intake.recent.contains(call.id()) && !self.desk.loses_patience(now, call.id());
+        let is_coming = self.intake.recent.contains(call.id())
+            && !self.desk.loses_patience(now, self.intake.tried_until, call.id());
         if is_coming || self.desk.knows(call.id()) {
             self.desk.watch(now, connection, call.id(), &mut self.out);
             Ok(())
