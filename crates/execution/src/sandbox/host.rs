@@ -3,8 +3,9 @@
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX};
 use tess_protocol::{Failure, SubnetId};
 use wasmparser::ValType::{self, I32, I64};
-use wasmtime::{Caller, Engine, Global, Linker, Memory, ResourceLimiter, Val};
+use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter};
 
+use super::counters::Counter;
 use super::dirty::Dirty;
 use super::gas;
 use super::message::{Outgoing, Timer, at_most, trapped};
@@ -72,8 +73,8 @@ pub(super) fn linker<H: Host>(engine: &Engine) -> Linker<State<H>> {
 pub(super) struct State<H> {
     /// Present while a handler runs.
     pub(super) host: Option<H>,
-    /// The instance's memory and gas counter, once it exists.
-    pub(super) exports: Option<(Memory, Global)>,
+    /// The instance's memory and counters, once it exists.
+    pub(super) exports: Option<(Memory, Memory)>,
     /// What the host has written to. The module keeps its own record.
     pub(super) dirty: Dirty,
     pub(super) limiter: Limiter,
@@ -118,8 +119,8 @@ impl<H: Host> Crossing<'_, H> {
         mut caller: Caller<State<H>>,
         call: impl FnOnce(&mut Crossing<H>) -> Result<R, Failure>,
     ) -> wasmtime::Result<R> {
-        let (memory, counter) = caller.data().exports.expect("there are no start functions");
-        let gas_left = Gas(counter.get(&mut caller).unwrap_i64());
+        let (memory, counters) = caller.data().exports.expect("there are no start functions");
+        let gas_left = Gas(Counter::Gas.get(counters.data(&caller)));
         let (memory, state) = memory.data_and_store_mut(&mut caller);
         let mut crossing = Crossing {
             memory,
@@ -129,7 +130,7 @@ impl<H: Host> Crossing<'_, H> {
         };
         let result = crossing.gas_left.take(gas::HOST_CALL, 0, 0).and_then(|()| call(&mut crossing));
         let Gas(gas_left) = crossing.gas_left;
-        counter.set(&mut caller, Val::I64(gas_left))?;
+        Counter::Gas.set(counters.data_mut(&mut caller), gas_left);
         Ok(result?)
     }
 

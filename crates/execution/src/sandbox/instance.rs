@@ -6,12 +6,13 @@ use tess_protocol::Failure;
 use wasmtime::{Global, Linker, Memory, Store, Trap, TypedFunc, Val};
 
 use super::compile::{Compiled, engine};
+use super::counters::Counter;
 use super::dirty::Dirty;
 use super::gas;
 use super::host::{self, Host, Limiter, State};
-use super::instrument::{DIRTY, GAS, MEMORY, STACK, STACK_BYTES, global_export, handler_export};
+use super::instrument::{COUNTERS, MEMORY, STACK_BYTES, global_export, handler_export};
 use super::message::{Ending, Entry, Invocation, Run, trapped};
-use super::validate::{Outline, PAGE_BYTES, PAGES_MAX};
+use super::validate::{Handler, Outline, PAGE_BYTES, PAGES_MAX};
 
 pub(super) struct Loaded<H: Host> {
     module: Arc<Compiled>,
@@ -30,7 +31,8 @@ impl<H: Host> Loaded<H> {
 
     fn handler(&self, entry: Entry) -> Option<usize> {
         let handlers = &self.module.outline.handlers;
-        handlers.binary_search_by_key(&entry.export(), |handler| (&handler.kind, &handler.name)).ok()
+        let (kind, name) = entry.export();
+        handlers.binary_search_by_key(&(name.len(), kind.len(), name, kind), Handler::key).ok()
     }
 
     pub(super) fn run(&mut self, linker: &Linker<State<H>>, invocation: &Invocation, host: H) -> (H, Run) {
@@ -67,9 +69,7 @@ impl<H: Host> Loaded<H> {
 struct Instance<H: Host> {
     store: Store<State<H>>,
     memory: Memory,
-    gas: Global,
-    stack: Global,
-    dirty: Global,
+    counters: Memory,
     handlers: Vec<TypedFunc<(), u64>>,
     clean_memory: Vec<u8>,
     clean_globals: Vec<(Global, Val)>,
@@ -85,16 +85,17 @@ impl<H: Host> Instance<H> {
             .map(|index| instance.get_typed_func(&mut store, &handler_export(index)))
             .collect::<Result<_, _>>()?;
         let memory = instance.get_memory(&mut store, MEMORY).expect("exported by `instrument`");
-        let mut global = |name: &str| {
-            let global = instance.get_global(&mut store, name).expect("exported by `instrument`");
+        let clean_globals = module.outline.mutable_globals.iter().map(|index| {
+            let global =
+                instance.get_global(&mut store, &global_export(*index)).expect("exported by `instrument`");
             (global, global.get(&mut store))
-        };
-        let clean_globals = module.outline.mutable_globals.iter().map(|index| global(&global_export(*index)));
+        });
         let clean_globals = clean_globals.collect();
-        let [gas, stack, dirty] = [GAS, STACK, DIRTY].map(|name| global(name).0);
-        store.data_mut().exports = Some((memory, gas));
+        let counters = instance.get_memory(&mut store, COUNTERS).expect("exported by `instrument`");
+        Counter::Stack.set(counters.data_mut(&mut store), STACK_BYTES);
+        store.data_mut().exports = Some((memory, counters));
         let clean_memory = memory.data(&store).to_vec();
-        Ok(Self { store, memory, gas, stack, dirty, handlers, clean_memory, clean_globals })
+        Ok(Self { store, memory, counters, handlers, clean_memory, clean_globals })
     }
 
     /// The ending, and the gas used so far, which may be more than there was.
@@ -110,9 +111,9 @@ impl<H: Host> Instance<H> {
         }
         // Half the range, so that no subtraction can wrap.
         let gas_max = invocation.gas_max.min(i64::MAX as u64 / 2) as i64;
-        self.set(self.gas, Val::I64(gas_max - entry_gas as i64));
+        Counter::Gas.set(self.counters.data_mut(&mut self.store), gas_max - entry_gas as i64);
         let returned = self.handlers[handler].call(&mut self.store, ());
-        let used = (gas_max - self.gas.get(&mut self.store).unwrap_i64()) as u64;
+        let used = (gas_max - Counter::Gas.get(self.counters.data(&self.store))) as u64;
         match returned {
             Ok(place) => {
                 let bytes = host::read(self.memory.data(&self.store), (place >> 32) as u32, place as u32);
@@ -142,8 +143,8 @@ impl<H: Host> Instance<H> {
 
     /// The words are ours, not the engine's, because they are certified.
     fn failure(&mut self, error: wasmtime::Error) -> Failure {
-        let overflowed = self.stack.get(&mut self.store).unwrap_i64() < 0;
-        self.set(self.stack, Val::I64(STACK_BYTES));
+        let overflowed = Counter::Stack.get(self.counters.data(&self.store)) < 0;
+        Counter::Stack.set(self.counters.data_mut(&mut self.store), STACK_BYTES);
         if let Some(failure) = error.downcast_ref::<Failure>() {
             return failure.clone();
         }
@@ -169,14 +170,10 @@ impl<H: Host> Instance<H> {
         for (global, value) in &self.clean_globals {
             global.set(&mut self.store, *value).expect("the value came from that global");
         }
-        let written = self.dirty.get(&mut self.store).unwrap_i64() as u64;
-        self.set(self.dirty, Val::I64(0));
+        let written = Counter::Dirty.get(self.counters.data(&self.store)) as u64;
+        Counter::Dirty.set(self.counters.data_mut(&mut self.store), 0);
         let (memory, state) = self.memory.data_and_store_mut(&mut self.store);
         state.dirty.bits |= written;
         state.dirty.restore(memory, &self.clean_memory) as u64 / gas::BULK_BYTES_PER_GAS
-    }
-
-    fn set(&mut self, counter: Global, value: Val) {
-        counter.set(&mut self.store, value).expect("counters are mutable and 64 bits wide");
     }
 }

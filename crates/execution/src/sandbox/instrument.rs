@@ -1,30 +1,24 @@
 //! Rewrites a valid module so that it counts its own gas and stack, and notes where it writes. An engine's own
 //! counts change with its version and the processor; these depend on the module alone.
 //!
-//! The counters are new globals and the scratch space new locals, all after the module's own. No index
+//! The counters are in a new memory and the scratch space is new locals, all after the module's own. No index
 //! moves, and validation has shown that the module cannot name them.
 
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, GlobalSection, GlobalType,
-    InstructionSink, Module, RawSection, ValType,
+    BlockType, CodeSection, ExportKind, ExportSection, Function, InstructionSink, MemorySection, Module,
+    RawSection, ValType,
 };
 use wasmparser::{FuncType, FunctionBody, MemArg, Operator, Parser, Payload};
 
+use super::counters::{self, Counter};
 use super::dirty::Dirty;
 use super::gas;
 use super::validate::{Outline, PAGES_MAX};
 
 pub(super) const MEMORY: &str = "memory";
-/// Gas left. It is negative once it has run out.
-pub(super) const GAS: &str = "gas";
-/// Bytes of stack left, by [`frame_bytes`]. It is negative once it has run out.
-pub(super) const STACK: &str = "stack";
+pub(super) const COUNTERS: &str = "counters";
 pub(super) const STACK_BYTES: i64 = 256 << 10;
-/// The bits of a [`Dirty`].
-pub(super) const DIRTY: &str = "dirty";
-
-const COUNTERS: [(&str, i64); 3] = [(GAS, 0), (STACK, STACK_BYTES), (DIRTY, 0)];
 
 /// Three for addresses and lengths, then one of each type for a value being stored.
 const SCRATCH: [(u32, ValType); 4] =
@@ -43,14 +37,10 @@ pub(super) fn instrument(wasm: &[u8], outline: &Outline) -> Result<Vec<u8>, reen
     let mut code = CodeSection::new();
     for payload in Parser::new(0).parse_all(wasm) {
         match payload? {
-            Payload::GlobalSection(own) => {
-                let mut globals = GlobalSection::new();
-                RoundtripReencoder.parse_global_section(&mut globals, own)?;
-                for (_, start) in COUNTERS {
-                    let counter = GlobalType { val_type: ValType::I64, mutable: true, shared: false };
-                    globals.global(counter, &ConstExpr::i64_const(start));
-                }
-                module.section(&globals);
+            Payload::MemorySection(own) => {
+                let mut memories = MemorySection::new();
+                RoundtripReencoder.parse_memory_section(&mut memories, own)?;
+                module.section(memories.memory(counters::MEMORY_TYPE));
             }
             Payload::ExportSection(_) => _ = module.section(&exports(outline)),
             Payload::CodeSectionEntry(body) => {
@@ -74,9 +64,7 @@ pub(super) fn instrument(wasm: &[u8], outline: &Outline) -> Result<Vec<u8>, reen
 fn exports(outline: &Outline) -> ExportSection {
     let mut exports = ExportSection::new();
     exports.export(MEMORY, ExportKind::Memory, 0);
-    for ((name, _), index) in COUNTERS.into_iter().zip(outline.globals..) {
-        exports.export(name, ExportKind::Global, index);
-    }
+    exports.export(COUNTERS, ExportKind::Memory, counters::MEMORY_INDEX);
     for &index in &outline.mutable_globals {
         exports.export(&global_export(index), ExportKind::Global, index);
     }
@@ -102,9 +90,6 @@ fn function(
     let frame = frame_bytes(own_locals, &operators);
     let mut out = Rewrite {
         function: Function::new(locals),
-        gas: outline.globals,
-        stack: outline.globals + 1,
-        dirty: outline.globals + 2,
         chunk_bytes_log2: Dirty::none(outline.memory_bytes).chunk_bytes_log2.into(),
         address: own_locals,
         len: own_locals + 1,
@@ -112,8 +97,8 @@ fn function(
         depth: 0,
     };
 
-    out.subtract(out.stack, frame);
-    out.trap_if_negative(out.stack);
+    out.subtract(Counter::Stack, frame);
+    out.trap_if_negative(Counter::Stack);
     // The body goes in a block, closed by its own last `end`, so that every way out passes the epilogue.
     out.emit().block(match signature.results() {
         [result] => BlockType::Result(RoundtripReencoder.val_type(*result)?),
@@ -125,15 +110,15 @@ fn function(
     let mut passing = u64::from(own_locals) / 4;
     for run in operators.split_inclusive(ends_run) {
         let price = gas::RUN + std::mem::take(&mut passing) + run.iter().map(gas::of).sum::<u64>();
-        out.subtract(out.gas, price as i64);
+        out.subtract(Counter::Gas, price as i64);
         if look {
-            out.trap_if_negative(out.gas);
+            out.trap_if_negative(Counter::Gas);
         }
         look = matches!(run.last(), Some(Operator::Loop { .. }));
         run.iter().try_for_each(|operator| out.operator(operator))?;
     }
-    out.trap_if_negative(out.gas);
-    out.subtract(out.stack, -frame);
+    out.trap_if_negative(Counter::Gas);
+    out.subtract(Counter::Stack, -frame);
     out.emit().end();
     Ok(out.function)
 }
@@ -159,10 +144,6 @@ fn frame_bytes(locals: u32, operators: &[Operator]) -> i64 {
 
 struct Rewrite {
     function: Function,
-    // The counters' globals.
-    gas: u32,
-    stack: u32,
-    dirty: u32,
     chunk_bytes_log2: i64,
     // Scratch locals.
     address: u32,
@@ -207,34 +188,45 @@ impl Rewrite {
         Ok(())
     }
 
-    fn subtract(&mut self, counter: u32, amount: i64) {
-        self.emit().global_get(counter).i64_const(amount).i64_sub().global_set(counter);
+    /// Emits a load of the counter, then `change`, then a store.
+    fn update(&mut self, counter: Counter, change: impl FnOnce(&mut InstructionSink)) {
+        let mut code = self.emit();
+        change(code.i32_const(0).i32_const(0).i64_load(counter.place()));
+        code.i64_store(counter.place());
     }
 
-    fn trap_if_negative(&mut self, counter: u32) {
-        self.emit().global_get(counter).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    fn subtract(&mut self, counter: Counter, amount: i64) {
+        self.update(counter, |code| _ = code.i64_const(amount).i64_sub());
+    }
+
+    fn trap_if_negative(&mut self, counter: Counter) {
+        self.emit().i32_const(0).i64_load(counter.place()).i64_const(0).i64_lt_s();
+        self.emit().if_(BlockType::Empty).unreachable().end();
     }
 
     /// `dirty |= 1 << chunk`. The store's address and value are on the stack, and stay there.
     fn mark_store(&mut self, place: &MemArg, value: u32) {
-        let Self { dirty, address, chunk_bytes_log2, .. } = *self;
-        let mut code = self.emit();
-        code.local_set(value).local_tee(address).local_get(value).global_get(dirty).i64_const(1);
-        code.local_get(address).i64_extend_i32_u().i64_const(place.offset as i64).i64_add();
-        code.i64_const(chunk_bytes_log2).i64_shr_u().i64_shl().i64_or().global_set(dirty);
+        let Self { address, chunk_bytes_log2, .. } = *self;
+        self.emit().local_set(value).local_tee(address).local_get(value);
+        self.update(Counter::Dirty, |code| {
+            code.i64_const(1).local_get(address).i64_extend_i32_u().i64_const(place.offset as i64).i64_add();
+            code.i64_const(chunk_bytes_log2).i64_shr_u().i64_shl().i64_or();
+        });
     }
 
     /// `dirty |= ((2 << (last - first)) - 1).rotate_left(first)`, for the chunks of a bulk operation's first
     /// and last bytes. Its three operands are on the stack, and stay there.
     fn mark_range(&mut self) {
-        let Self { dirty, address, len, values: [source, first, ..], chunk_bytes_log2, .. } = *self;
+        let Self { address, len, values: [source, first, ..], chunk_bytes_log2, .. } = *self;
         let mut code = self.emit();
         code.local_set(len).local_set(source).local_tee(address).local_get(source).local_get(len);
         code.local_get(address).i64_extend_i32_u().i64_const(chunk_bytes_log2).i64_shr_u().local_set(first);
-        code.global_get(dirty).i64_const(2);
-        code.local_get(address).local_get(len).i32_add().local_get(len).i32_const(0).i32_ne().i32_sub();
-        code.i64_extend_i32_u().i64_const(chunk_bytes_log2).i64_shr_u().local_get(first).i64_sub();
-        code.i64_shl().i64_const(1).i64_sub().local_get(first).i64_rotl().i64_or().global_set(dirty);
+        self.update(Counter::Dirty, |code| {
+            code.i64_const(2);
+            code.local_get(address).local_get(len).i32_add().local_get(len).i32_const(0).i32_ne().i32_sub();
+            code.i64_extend_i32_u().i64_const(chunk_bytes_log2).i64_shr_u().local_get(first).i64_sub();
+            code.i64_shl().i64_const(1).i64_sub().local_get(first).i64_rotl().i64_or();
+        });
     }
 
     /// Turns an absurd request into one that merely fails, since wasmtime reports the first just as it does
@@ -248,14 +240,16 @@ impl Rewrite {
             .i32_const(too_many)
             .i32_lt_u()
             .select();
-        self.trap_if_negative(self.gas);
+        self.trap_if_negative(Counter::Gas);
     }
 
     /// The length of a bulk operation is on top of the stack, and stays there.
     fn charge_for_len(&mut self) {
-        let Self { gas, len, .. } = *self;
-        self.emit().local_tee(len).global_get(gas).local_get(len).i64_extend_i32_u();
-        self.emit().i64_const(gas::BULK_BYTES_PER_GAS.ilog2().into()).i64_shr_u().i64_sub().global_set(gas);
-        self.trap_if_negative(gas);
+        let (len, bytes_log2) = (self.len, gas::BULK_BYTES_PER_GAS.ilog2().into());
+        self.emit().local_tee(len);
+        self.update(Counter::Gas, |code| {
+            code.local_get(len).i64_extend_i32_u().i64_const(bytes_log2).i64_shr_u().i64_sub();
+        });
+        self.trap_if_negative(Counter::Gas);
     }
 }

@@ -4,6 +4,7 @@
 //! decides what to keep. `docs/cells.md` describes the ABI.
 
 mod compile;
+mod counters;
 mod dirty;
 mod gas;
 mod host;

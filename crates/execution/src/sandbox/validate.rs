@@ -51,11 +51,10 @@ type Checked = Result<(), InvalidModule>;
 /// What validation has learnt about a module.
 #[derive(Default)]
 pub(super) struct Outline {
-    /// Sorted by kind and name.
+    /// In order of [`Handler::key`].
     pub(super) handlers: Vec<Handler>,
     /// The types of the functions that have bodies, in order.
     pub(super) functions: Vec<FuncType>,
-    pub(super) globals: u32,
     pub(super) mutable_globals: Vec<u32>,
     pub(super) memory_bytes: usize,
     /// Where invocations are written.
@@ -66,6 +65,13 @@ pub(super) struct Handler {
     pub(super) kind: String,
     pub(super) name: String,
     pub(super) function: u32,
+}
+
+impl Handler {
+    /// The lengths come first, because they mostly decide.
+    pub(super) fn key(&self) -> (usize, usize, &str, &str) {
+        (self.name.len(), self.kind.len(), &self.name, &self.kind)
+    }
 }
 
 pub(super) fn validate(wasm: &[u8]) -> Result<Outline, InvalidModule> {
@@ -172,9 +178,10 @@ impl Survey<'_> {
             Payload::GlobalSection(globals) => {
                 for global in globals {
                     let global = global?;
-                    self.outline.mutable_globals.extend(global.ty.mutable.then_some(self.outline.globals));
+                    self.outline
+                        .mutable_globals
+                        .extend(global.ty.mutable.then_some(self.constants.len() as u32));
                     self.constants.push(address(&global.init_expr).filter(|_| !global.ty.mutable));
-                    self.outline.globals += 1;
                 }
             }
             Payload::ExportSection(exports) => {
@@ -242,7 +249,7 @@ impl Survey<'_> {
         outline.heap_base = self.heap_base.filter(|base| *base <= outline.memory_bytes).ok_or_else(|| {
             InvalidModule(format!("it must export `__heap_base`, a constant {I32} address within its memory"))
         })?;
-        outline.handlers.sort_by(|a, b| (&a.kind, &a.name).cmp(&(&b.kind, &b.name)));
+        outline.handlers.sort_by(|a, b| a.key().cmp(&b.key()));
         Ok(outline)
     }
 }
