@@ -101,7 +101,7 @@ impl Gateway {
         }
         client.see(cell.subnet, self.verifier().newest(cell.subnet));
 
-        let ranges = [keys::cell(cell), keys::nonce(cell, &client.public())].map(KeyRange::only);
+        let ranges = [KeyRange::only(keys::cell(cell)), KeyRange::only(keys::nonce(cell, &client.public()))];
         let Reading { certificate, pages } = self.read(Some(client), cell.subnet, ranges.into()).await?;
         if pages[0].entries.is_empty() && !cell.is_manager() {
             return Err(Error::UnknownCell { cell, height: certificate.header.height });

@@ -105,11 +105,11 @@ impl Manager {
         let (mut cells, mut unread) = (Vec::new(), KeyRange::under(keys::cells_of(self.cell.tenant)));
         let mut next = Some(1);
         while let Some(first) = next {
-            unread.start = keys::cell(self.cell(first));
+            unread.start = keys::cell(self.cell(first)).into();
             let page = self.page(unread.clone()).await?;
             for (key, value) in &page.entries {
                 let Some(number) = keys::parse_cell_number(key) else { continue };
-                if *key == keys::cell(self.cell(number)) {
+                if **key == keys::cell(self.cell(number)) {
                     cells.push((self.cell(number), summary_of(value)?));
                 }
                 next = number.checked_add(1);
@@ -121,7 +121,7 @@ impl Manager {
 
     /// `None` if the tenant has no cell with this number.
     pub async fn summary(&self, number: u32) -> Result<Option<CellSummary>, Error> {
-        Ok(self.get(keys::cell(self.cell(number))).await?.map(|row| summary_of(&row)).transpose()?)
+        Ok(self.get(keys::cell(self.cell(number)).into()).await?.map(|row| summary_of(&row)).transpose()?)
     }
 
     /// The WebAssembly that was deployed under this hash.

@@ -6,40 +6,49 @@ use tess_routing::{Slot, Traffic};
 use tess_state::FORESEEN_KEYS;
 
 const MODULES_MAX: usize = 8;
-const KEYS_MAX: usize = 2;
+const PREFIXES_MAX: usize = 3;
 
 /// Cells that share a module lay out their stores alike, so the keys that one used lead the way in the others.
 #[derive(Default)]
 pub(crate) struct Habits {
-    /// For each module, the keys that it read last, newest first.
-    modules: Vec<(Hash, [Vec<u8>; KEYS_MAX])>,
-    foreseen: Option<Slot>,
+    /// For each module, how the keys that it reads start, the newest last.
+    modules: Vec<(Hash, Vec<Vec<u8>>)>,
+    /// The cells before this one have been guessed for.
+    foreseen: Slot,
 }
 
 impl Habits {
+    /// Keys that agree in half their length are taken for entries of one map, and remembered by what they share.
     pub(crate) fn note(&mut self, module: &Hash, key: &[u8]) {
-        if let Some((_, keys)) = self.modules.iter_mut().find(|(known, _)| known == module) {
-            if keys[0] != key {
-                keys.rotate_right(1);
-                key.clone_into(&mut keys[0]);
+        let Some((_, prefixes)) = self.modules.iter_mut().find(|(known, _)| known == module) else {
+            if self.modules.len() < MODULES_MAX {
+                self.modules.push((*module, vec![key.to_vec()]));
             }
-        } else if self.modules.len() < MODULES_MAX {
-            self.modules.push((*module, Default::default()));
+            return;
+        };
+        for prefix in prefixes.iter_mut() {
+            let shared = prefix.iter().zip(key).take_while(|(a, b)| a == b).count();
+            if shared == prefix.len() || 2 * shared >= key.len() {
+                return prefix.truncate(shared);
+            }
         }
+        if prefixes.len() == PREFIXES_MAX {
+            prefixes.remove(0);
+        }
+        prefixes.push(key.to_vec());
     }
 
     /// To be told before a cell runs.
-    pub(crate) fn foresee(&mut self, traffic: &Traffic, running: Slot) {
-        if Some(running) <= self.foreseen {
+    pub(crate) fn foresee(&mut self, traffic: &mut Traffic, running: Slot) {
+        if running < self.foreseen {
             return;
         }
-        let mut guesses = Vec::with_capacity(FORESEEN_KEYS);
-        for slot in traffic.opened_from(running).take(FORESEEN_KEYS / KEYS_MAX) {
-            let habit = self.modules.iter().find(|(module, _)| *module == traffic.row(slot).summary.module);
-            let used = habit.into_iter().flat_map(|(_, keys)| keys);
-            guesses.extend(used.map(|key| keys::cell_data(traffic.id(slot), key)));
-            self.foreseen = Some(slot);
-        }
-        traffic.state.foresee(&guesses);
+        self.foreseen = traffic.foresee(running, FORESEEN_KEYS / 2, |foresight, cell, module| {
+            let habit = self.modules.iter().find(|(known, _)| known == module);
+            for prefix in habit.into_iter().flat_map(|(_, prefixes)| prefixes) {
+                foresight.expect([&keys::cell_store(cell), prefix]);
+            }
+            foresight.expect([&keys::cell(cell)]);
+        });
     }
 }

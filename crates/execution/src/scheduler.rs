@@ -1,7 +1,7 @@
 //! Shares a block's gas between tenants, and each tenant's part between its cells.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use tess_protocol::{CellId, TenantId};
 use tess_routing::{Account, Router, Slot, Traffic};
@@ -41,18 +41,20 @@ struct Scheduler {
     arrivals: u64,
 }
 
-/// One tenant's cells that have work. Each is either ahead in the lap, or in the heap, or running.
+/// One tenant's cells that have work. Each is either ahead in the lap, or listed, or running.
 #[derive(Default)]
 struct Line {
     lap: Lap,
-    /// By the gas that they have had in this block.
+    /// Those that have had no gas in this block, which most have not, in order of arrival.
+    fresh: VecDeque<Slot>,
+    /// The others, by the gas that they have had in this block.
     cells: BinaryHeap<Reverse<(u64, u64, Slot)>>,
     has_had_a_turn: bool,
 }
 
 impl Line {
     fn is_empty(&self) -> bool {
-        self.lap.next.is_none() && self.cells.is_empty()
+        self.lap.next.is_none() && self.fresh.is_empty() && self.cells.is_empty()
     }
 }
 
@@ -81,7 +83,7 @@ impl Scheduler {
             }
             line.has_had_a_turn = true;
             let Some(cell) = line.lap.advance(traffic.router()) else {
-                return line.cells.pop().map(|Reverse((_, _, slot))| slot);
+                return line.fresh.pop_front().or_else(|| line.cells.pop().map(|Reverse((_, _, slot))| slot));
             };
             traffic.usage_mut(tenant).last_served = cell.number;
             return traffic.open_cell(cell);
@@ -115,7 +117,10 @@ impl Scheduler {
         let line = self.lines.entry(traffic.id(slot).tenant).or_default();
         let was_empty = line.is_empty();
         self.arrivals += 1;
-        line.cells.push(Reverse((traffic.gas_of(slot), self.arrivals, slot)));
+        match traffic.gas_of(slot) {
+            0 => line.fresh.push_back(slot),
+            gas => line.cells.push(Reverse((gas, self.arrivals, slot))),
+        }
         was_empty
     }
 }

@@ -2,7 +2,7 @@
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};
-use tess_routing::{Body, Message, Slot, Traffic, WayBack};
+use tess_routing::{Body, Message, Name, Slot, Traffic, WayBack};
 
 use crate::sandbox::Timer;
 
@@ -11,7 +11,7 @@ const RELEASED_MAX: usize = 1_024;
 /// What a timer counts for in its tenant's storage, beyond its handler's name and its arguments.
 const TIMER_ROW_BYTES: u64 = 64;
 
-type Row = (Time, CellId, String, Vec<u8>);
+type Row = (Time, CellId, Name, Vec<u8>);
 
 pub(crate) fn storage_bytes(handler: &str, args: &[u8]) -> u64 {
     TIMER_ROW_BYTES + (handler.len() + args.len()) as u64

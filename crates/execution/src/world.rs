@@ -53,9 +53,9 @@ impl World {
     }
 
     pub(crate) fn begin(&mut self, slot: Slot, may_overdraw: bool) {
-        self.habits.foresee(&self.traffic, slot);
+        self.habits.foresee(&mut self.traffic, slot);
         self.key.clear();
-        self.key.extend(keys::cell_data(self.traffic.id(slot), &[]));
+        self.key.extend(keys::cell_store(self.traffic.id(slot)));
         self.running = Some(Running { slot, prefix_len: self.key.len(), may_overdraw, added_bytes: 0 });
         self.journal.clear();
         self.journal_bytes.clear();

@@ -21,7 +21,8 @@ pub struct KeyRange {
 }
 
 impl KeyRange {
-    pub fn only(key: Vec<u8>) -> Self {
+    pub fn only(key: impl Into<Vec<u8>>) -> Self {
+        let key = key.into();
         Self { end: [&key[..], &[0]].concat(), start: key }
     }
 
@@ -62,17 +63,16 @@ pub fn cell_name(tenant: TenantId, name: &str) -> Vec<u8> {
     [&[TENANTS, 2][..], &tenant.0.to_be_bytes(), name.as_bytes()].concat()
 }
 
-fn in_cell(cell: CellId, part: u8, rest: &[u8]) -> Vec<u8> {
+#[inline]
+fn in_cell(cell: CellId, part: u8) -> [u8; 8] {
     let ([t0, t1], [n0, n1, n2, n3]) = (cell.tenant.0.to_be_bytes(), cell.number.to_be_bytes());
-    let mut key = Vec::with_capacity(8 + rest.len());
-    key.extend_from_slice(&[CELLS, t0, t1, n0, n1, n2, n3, part]);
-    key.extend_from_slice(rest);
-    key
+    [CELLS, t0, t1, n0, n1, n2, n3, part]
 }
 
 /// Present exactly if the cell exists. The value starts with a [`CellSummary`].
-pub fn cell(cell: CellId) -> Vec<u8> {
-    in_cell(cell, 0, &[])
+#[inline]
+pub fn cell(cell: CellId) -> [u8; 8] {
+    in_cell(cell, 0)
 }
 
 /// All that concerns the tenant's cells is under this prefix, cell by cell, each one's row first.
@@ -86,19 +86,29 @@ pub fn parse_cell_number(key: &[u8]) -> Option<u32> {
     rest.first_chunk().copied().map(u32::from_be_bytes)
 }
 
+/// The cell's own store is under this prefix.
+#[inline]
+pub fn cell_store(cell: CellId) -> [u8; 8] {
+    in_cell(cell, 1)
+}
+
 /// An entry of the cell's own store.
 pub fn cell_data(cell: CellId, key: &[u8]) -> Vec<u8> {
-    in_cell(cell, 1, key)
+    [&cell_store(cell), key].concat()
 }
 
 /// The client's next [`crate::Nonce`] for this cell; absent means 0.
-pub fn nonce(cell: CellId, client: &PublicKey) -> Vec<u8> {
-    in_cell(cell, 2, &client.0)
+#[inline]
+pub fn nonce(cell: CellId, client: &PublicKey) -> [u8; 40] {
+    let mut key = [0; 40];
+    key[..8].copy_from_slice(&in_cell(cell, 2));
+    key[8..].copy_from_slice(&client.0);
+    key
 }
 
 /// The cell's newest [`LogLine`]s are under this prefix, oldest first.
 pub fn cell_logs(cell: CellId) -> Vec<u8> {
-    in_cell(cell, 3, &[])
+    in_cell(cell, 3).into()
 }
 
 /// All that concerns the stream to `peer` is under this prefix.

@@ -49,6 +49,9 @@ impl Backlogs {
     }
 
     pub(crate) fn update(&mut self, cell: CellId, row: &CellRow) {
+        if row.stored() == 0 && !self.cells.contains_key(&cell) {
+            return;
+        }
         let gas = row.stored() * u64::from(row.message_gas.0);
         let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
         let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();

@@ -3,14 +3,13 @@
 //! The front of an inbox is in the state, left there by earlier blocks. What arrives in this block stays in
 //! memory, and is written only if it is still there at the end.
 
-use std::collections::VecDeque;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_protocol::CellId;
 use tess_protocol::keys::{self, CellSummary};
-use tess_state::FORESEEN_KEYS;
+use tess_state::Foresight;
 
+use crate::arrivals::Queue;
 use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
 use crate::quotas::Unanswered;
@@ -36,13 +35,13 @@ impl CellRow {
 }
 
 /// A cell that exists, and whose row this block has read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(pub(crate) usize);
 
 pub(crate) struct OpenCell {
     pub(crate) id: CellId,
     pub(crate) row: CellRow,
-    arrivals: VecDeque<Message>,
+    arrivals: Queue,
     /// The scheduler has been told that the cell has work, and has not yet seen its inbox empty.
     is_awake: bool,
     is_changed: bool,
@@ -54,7 +53,7 @@ pub(crate) struct OpenCell {
 
 impl OpenCell {
     pub(crate) fn waiting(&self) -> u64 {
-        self.row.stored() + self.arrivals.len() as u64
+        self.row.stored() + self.arrivals.len()
     }
 }
 
@@ -98,7 +97,7 @@ impl Traffic {
             id,
             is_awake: row.stored() > 0,
             row,
-            arrivals: VecDeque::new(),
+            arrivals: Queue::default(),
             is_changed: false,
             is_discarded: false,
             messages_run: 0,
@@ -112,9 +111,22 @@ impl Traffic {
         self.cells[slot.0].id
     }
 
-    /// The cells from this one on, in the order that they were opened, which is about the order that they run in.
-    pub fn opened_from(&self, slot: Slot) -> impl Iterator<Item = Slot> + use<> {
-        (slot.0..self.cells.len()).map(Slot)
+    /// Has the state fetch what `guess` expects of the next `count` cells from this one on, given each one's
+    /// module. Cells run in about the order that they were opened in. Returns the first that it has left out.
+    pub fn foresee(
+        &mut self,
+        from: Slot,
+        count: usize,
+        guess: impl Fn(&mut Foresight, CellId, &Hash),
+    ) -> Slot {
+        let end = self.cells.len().min(from.0 + count);
+        self.state.foresee(|foresight| {
+            for cell in &self.cells[from.0..end] {
+                self.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
+                guess(foresight, cell.id, &cell.row.summary.module);
+            }
+        });
+        Slot(end)
     }
 
     pub fn row(&self, slot: Slot) -> &CellRow {
@@ -130,7 +142,7 @@ impl Traffic {
     pub(crate) fn enqueue(&mut self, slot: Slot, message: Message) {
         self.usage_mut(message.to.tenant).waiting += 1;
         let cell = &mut self.cells[slot.0];
-        cell.arrivals.push_back(message);
+        self.arrivals.push(&mut cell.arrivals, message);
         cell.is_changed = true;
         if !std::mem::replace(&mut cell.is_awake, true) {
             self.woken.push_back(slot);
@@ -151,7 +163,7 @@ impl Traffic {
         }
         let cell = &mut self.cells[slot.0];
         let message: Message = if cell.row.stored() == 0 {
-            cell.arrivals.pop_front()?
+            self.arrivals.pop(&mut cell.arrivals)?
         } else {
             let key = numbered(layout::inbox(cell.id), cell.row.front);
             cell.row.front += 1;
@@ -183,7 +195,12 @@ impl Traffic {
     pub fn end_turn(&mut self, slot: Slot) -> bool {
         let cell = &mut self.cells[slot.0];
         cell.is_awake = cell.waiting() > 0;
-        cell.is_awake && !self.is_resting(slot)
+        if cell.is_awake {
+            return !self.is_resting(slot);
+        }
+        // Most likely it has finished for this block, and the way to its row is still in the cache.
+        self.save(slot);
+        false
     }
 
     /// Rule G6.
@@ -198,26 +215,28 @@ impl Traffic {
         self.cells[slot.0].gas_used
     }
 
-    /// Writes each changed row, once, and the messages that found no gas.
     pub(crate) fn close_cells(&mut self) {
-        let mut cells = std::mem::take(&mut self.cells);
-        cells.retain(|cell| cell.is_changed && !cell.is_discarded);
-        for cells in cells.chunks_mut(FORESEEN_KEYS) {
-            self.state.foresee(&cells.iter().map(|cell| keys::cell(cell.id)).collect::<Vec<_>>());
-            cells.iter_mut().for_each(|cell| self.close_cell(cell));
-        }
+        (0..self.cells.len()).for_each(|slot| self.save(Slot(slot)));
     }
 
-    fn close_cell(&mut self, cell: &mut OpenCell) {
-        for message in &cell.arrivals {
-            let bytes = self.state.write(&numbered(layout::inbox(cell.id), cell.row.back), message);
-            cell.row.back += 1;
-            self.charge_row(cell.id.tenant, bytes);
+    /// Writes the cell's row, if it has changed, and the messages that found no gas.
+    fn save(&mut self, slot: Slot) {
+        let cell = &mut self.cells[slot.0];
+        if !std::mem::take(&mut cell.is_changed) || cell.is_discarded {
+            return;
         }
-        if cell.row.stored() > 0 && cell.row.summary.seq == 0 {
-            cell.row.message_gas = self.usage_mut(cell.id.tenant).message_gas;
+        let id = cell.id;
+        while let Some(message) = self.arrivals.pop(&mut self.cells[slot.0].arrivals) {
+            let row = &mut self.cells[slot.0].row;
+            let bytes = self.state.write(&numbered(layout::inbox(id), row.back), &message);
+            row.back += 1;
+            self.charge_row(id.tenant, bytes);
         }
-        self.state.write(&keys::cell(cell.id), &cell.row);
-        self.router.backlogs.update(cell.id, &cell.row);
+        if self.row(slot).stored() > 0 && self.row(slot).summary.seq == 0 {
+            self.cells[slot.0].row.message_gas = self.usage_mut(id.tenant).message_gas;
+        }
+        let row = &self.cells[slot.0].row;
+        self.state.write(&keys::cell(id), row);
+        self.router.backlogs.update(id, row);
     }
 }

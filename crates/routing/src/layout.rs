@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
-use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
+use tess_protocol::{CellId, SubnetId, TenantId, Time, decode};
 use tess_state::State;
 
 use crate::bounds::ROW_OVERHEAD_BYTES;
+use crate::outcomes::append;
 
 const LEDGER: u8 = 0;
 const USAGE: u8 = 1;
@@ -124,9 +125,7 @@ impl Rows for State {
     }
 
     fn write(&mut self, key: &[u8], row: &impl BorshSerialize) -> u64 {
-        let value = encode(row);
-        self.put(key, &value);
-        row_bytes(key, &value)
+        row_bytes(key, self.put_with(key, |value| append(row, value)))
     }
 }
 

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod account;
+mod arrivals;
 mod backlogs;
 pub mod bounds;
 mod early;
@@ -23,7 +24,7 @@ mod traffic;
 
 pub use account::{Account, Usage};
 pub use inbox::{CellRow, Slot};
-pub use message::{Answer, Body, Message, Request, WayBack};
+pub use message::{Answer, Body, Message, Name, Request, WayBack};
 pub use outcomes::outcomes_in;
 pub use parcel::{BadParcel, ParcelSpan, inspect, pack};
 pub use router::Router;

@@ -1,9 +1,14 @@
 //! What waits in inboxes and travels in streams.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use compact_str::CompactString;
+use prefetch_index::prefetch_index;
 use tess_protocol::{CallId, CellId, Failure, SignedCall, Verdict};
 
 use crate::bounds::WAY_BACK_STEPS_MAX;
+
+/// Of a handler. A short one needs no memory of its own.
+pub type Name = CompactString;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct Message {
@@ -13,12 +18,29 @@ pub struct Message {
     pub way_back: WayBack,
 }
 
+impl Message {
+    /// Asks for what running it will read.
+    pub(crate) fn prefetch(&self) {
+        let fetch =
+            |bytes: &[u8]| (0..bytes.len().min(256)).step_by(64).for_each(|at| prefetch_index(bytes, at));
+        match &self.body {
+            Body::Client(call) => fetch(call.bytes()),
+            Body::Call { args, .. } | Body::Timer { args, .. } => fetch(args),
+            Body::Answer { context, answer: Answer::Replied(reply), .. } => {
+                [context, reply].map(|it| &it[..]).into_iter().for_each(fetch)
+            }
+            Body::Answer { context, .. } => fetch(context),
+        }
+        prefetch_index(&self.way_back.steps, 0);
+    }
+}
+
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    Call { from: CellId, method: String, args: Vec<u8> },
-    Answer { from: CellId, handler: String, context: Vec<u8>, answer: Answer },
+    Call { from: CellId, method: Name, args: Vec<u8> },
+    Answer { from: CellId, handler: Name, context: Vec<u8>, answer: Answer },
     Client(SignedCall),
-    Timer { handler: String, args: Vec<u8> },
+    Timer { handler: Name, args: Vec<u8> },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -42,10 +64,10 @@ impl From<Answer> for Verdict {
 #[derive(Debug)]
 pub struct Request {
     pub to: CellId,
-    pub method: String,
+    pub method: Name,
     pub args: Vec<u8>,
     /// The caller's handler for the answer. If it is empty, the answer only frees the call's room.
-    pub handler: String,
+    pub handler: Name,
     pub context: Vec<u8>,
 }
 
@@ -69,7 +91,7 @@ impl WayBack {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Step {
     pub(crate) cell: CellId,
-    pub(crate) handler: String,
+    pub(crate) handler: Name,
     pub(crate) context: Vec<u8>,
 }
 

@@ -13,10 +13,12 @@ impl Traffic {
     /// The calls' signatures must have been checked. Nothing else about them is trusted.
     pub fn take_calls(&mut self, calls: &[SignedCall]) {
         for calls in calls.chunks(FORESEEN_KEYS) {
-            let rows = calls
-                .iter()
-                .flat_map(|call| [keys::cell(call.cell()), keys::nonce(call.cell(), &call.sender())]);
-            self.state.foresee(&rows.collect::<Vec<_>>());
+            self.state.foresee(|foresight| {
+                for call in calls {
+                    foresight.expect([&keys::cell(call.cell())]);
+                    foresight.expect([&keys::nonce(call.cell(), &call.sender())]);
+                }
+            });
             calls.iter().for_each(|call| self.take_call(call));
         }
     }

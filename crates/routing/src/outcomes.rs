@@ -26,8 +26,8 @@ pub(crate) struct Outcomes {
 }
 
 impl Outcomes {
-    pub(crate) fn after(calls_accepted: u64) -> Self {
-        Self { first: calls_accepted, new: Vec::new(), late: Vec::new() }
+    pub(crate) fn after(calls_accepted: u64, room: usize) -> Self {
+        Self { first: calls_accepted, new: Vec::with_capacity(room), late: Vec::new() }
     }
 
     pub(crate) fn accept(&mut self, call: CallId, seq: u64) -> Receipt {

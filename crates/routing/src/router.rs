@@ -10,6 +10,7 @@ use tess_state::State;
 use crate::backlogs::Backlogs;
 use crate::early::EarlyCalls;
 use crate::layout::{self, Rows};
+use crate::traffic::Spare;
 use crate::{Account, StreamHead};
 
 pub struct Router {
@@ -22,6 +23,7 @@ pub struct Router {
     /// Only those of subnets that this one has dealt with.
     pub(crate) streams: BTreeMap<SubnetId, StreamHead>,
     pub(crate) deduplicates: bool,
+    pub(crate) spare: Spare,
 }
 
 /// The subnet's clock and counters.
@@ -52,7 +54,17 @@ impl Router {
             streams.filter_map(|peer| Some((peer, state.read(&layout::stream_head(peer))?))).collect();
         let ledger = state.read(&layout::ledger()).unwrap_or_default();
         let backlogs = Backlogs::load(state);
-        Self { here, subnets, ledger, accounts, early, backlogs, streams, deduplicates: true }
+        Self {
+            here,
+            subnets,
+            ledger,
+            accounts,
+            early,
+            backlogs,
+            streams,
+            deduplicates: true,
+            spare: Spare::default(),
+        }
     }
 
     /// Breaks rule S3, so that a test can show that it would notice.

@@ -81,7 +81,9 @@ impl Traffic {
         let mut next = Vec::with_capacity(FORESEEN_KEYS);
         loop {
             next.extend(messages.by_ref().take(FORESEEN_KEYS));
-            self.state.foresee(&next.iter().map(|message| keys::cell(message.to)).collect::<Vec<_>>());
+            self.state.foresee(|foresight| {
+                next.iter().for_each(|message| foresight.expect([&keys::cell(message.to)]))
+            });
             let is_last = next.len() < FORESEEN_KEYS;
             for message in next.drain(..) {
                 self.gas_used += LOOKUP_GAS;

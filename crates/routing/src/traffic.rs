@@ -3,12 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::manager::Tenant;
-use tess_protocol::{Block, CallId, CellId, Failure, Height, SubnetId, TenantId, Time, keys};
+use tess_protocol::{Block, BlockHash, CallId, CellId, Failure, Height, SubnetId, TenantId, Time, keys};
 use tess_state::State;
 
+use crate::arrivals::Arrivals;
 use crate::bounds::{
     CERTIFIED_BYTE_GAS, EXCESS_BYTE_GAS, FOREIGN_CALL_GAS, ROW_BYTE_GAS, ROW_GAS, RUNNING_STEP_MAX,
 };
@@ -28,13 +31,25 @@ pub struct Traffic {
     pub(crate) router: Router,
     pub(crate) height: Height,
     pub(crate) cells: Vec<OpenCell>,
-    pub(crate) slots: BTreeMap<CellId, Slot>,
+    /// Only ever looked up, so its order cannot matter.
+    pub(crate) slots: HashMap<CellId, Slot, FixedState>,
+    pub(crate) arrivals: Arrivals,
     pub(crate) woken: VecDeque<Slot>,
     /// Has an entry, if only an empty one, for each stream whose head must be written.
     pub(crate) outboxes: BTreeMap<SubnetId, Outbox>,
     pub(crate) outcomes: Outcomes,
     pub(crate) turned_away: Vec<(CallId, Rejection)>,
     pub(crate) gas_used: u64,
+}
+
+/// A block's buffers, emptied for the next. New ones would be memory that is cold, or not yet mapped.
+#[derive(Default)]
+pub(crate) struct Spare {
+    cells: Vec<OpenCell>,
+    arrivals: Arrivals,
+    woken: VecDeque<Slot>,
+    /// How many cells it opened.
+    opened: usize,
 }
 
 /// What came of a block.
@@ -54,14 +69,19 @@ impl Traffic {
         let ledger = &mut router.ledger;
         ledger.running = ledger.running + block.time.since(ledger.time).min(RUNNING_STEP_MAX);
         ledger.time = ledger.time.max(block.time);
+        // A tenant numbers its cells before it can know this, so it cannot make them collide.
+        let BlockHash(Hash(hash)) = block.hash();
+        let seed = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+        let Spare { cells, arrivals, woken, opened } = std::mem::take(&mut router.spare);
         Self {
-            outcomes: Outcomes::after(ledger.calls_accepted),
+            outcomes: Outcomes::after(ledger.calls_accepted, opened),
             state,
             router,
             height: block.height,
-            cells: Vec::new(),
-            slots: BTreeMap::new(),
-            woken: VecDeque::new(),
+            cells,
+            slots: HashMap::with_capacity_and_hasher(opened, FixedState::with_seed(seed)),
+            arrivals,
+            woken,
             outboxes: BTreeMap::new(),
             turned_away: Vec::new(),
             gas_used: 0,
@@ -214,7 +234,12 @@ impl Traffic {
             }
         }
         self.state.write(&layout::ledger(), &self.router.ledger);
-        let Self { router, state, turned_away, gas_used, .. } = self;
+        let Self { mut router, state, turned_away, gas_used, mut cells, mut arrivals, mut woken, .. } = self;
+        let opened = cells.len();
+        cells.clear();
+        arrivals.clear();
+        woken.clear();
+        router.spare = Spare { cells, arrivals, woken, opened };
         (router, state, Routed { outcomes, turned_away, gas_used, messages, busiest })
     }
 }

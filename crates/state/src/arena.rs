@@ -13,8 +13,10 @@ use crate::store::Place;
 
 /// The arena grows a chunk at a time, since moving all of it would hold up a block.
 const CHUNK_NODES: usize = 1024;
+/// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
+const VACANT_LOOKAHEAD: usize = 24;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct NodeId(u32);
 
 #[derive(Clone, Copy)]
@@ -141,7 +143,7 @@ impl Arena {
     #[inline]
     pub(crate) fn add(&mut self, body: Body) -> NodeId {
         let id = self.vacant.pop().unwrap_or_else(|| self.grow());
-        self.vacant.iter().nth_back(4).into_iter().for_each(|soon| self.prefetch(*soon));
+        self.vacant.iter().nth_back(VACANT_LOOKAHEAD).into_iter().for_each(|soon| self.prefetch(*soon));
         let node = Node::new(body);
         self.resident_bytes += node.memory_bytes();
         self.unsaved_bytes += node.memory_bytes();

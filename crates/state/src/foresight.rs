@@ -2,31 +2,110 @@
 //!
 //! One descent is a chain of cache misses, each waiting for the one before. Several descents in step wait together.
 
-use crate::State;
-use crate::arena::Body;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::arena::{Arena, Body, Branch, NodeId};
+use crate::trie::Root;
+use crate::{State, Version};
 
 /// About as many misses as a core can have outstanding.
 pub const FORESEEN_KEYS: usize = 16;
+/// How many levels are fetched below a prefix that many keys share.
+const FORKS_MAX: u8 = 2;
+/// Keys that follow each other and share this much go down as one, until they part.
+const FAMILY_BYTES: usize = 7;
+
+/// Keys that are about to be read or written.
+#[derive(Default)]
+pub struct Foresight {
+    /// The keys, end to end.
+    bytes: Vec<u8>,
+    keys: Vec<Range<usize>>,
+    walkers: VecDeque<Walker>,
+}
+
+/// Takes some keys down as one, for as long as they agree.
+#[derive(Clone, Copy)]
+struct Walker {
+    at: NodeId,
+    /// Its keys are `first..end` of [`Foresight::keys`].
+    first: u32,
+    end: u32,
+    /// How many bytes they have in common.
+    shared: u16,
+    forks: u8,
+}
+
+impl Foresight {
+    /// Adds a key, given in parts. It is enough to know how it starts.
+    #[inline]
+    pub fn expect<const PARTS: usize>(&mut self, parts: [&[u8]; PARTS]) {
+        let (start, first) = (self.bytes.len(), self.keys.len() as u32);
+        parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+        let key = &self.bytes[start..];
+        let last = self.keys.last().map_or(&[][..], |last| &self.bytes[last.clone()]);
+        let is_family =
+            key.first_chunk::<FAMILY_BYTES>().is_some_and(|stem| last.first_chunk() == Some(stem));
+        match self.walkers.back_mut() {
+            Some(walker) if is_family => (walker.end, walker.shared) = (first + 1, FAMILY_BYTES as u16),
+            _ => {
+                let (at, shared) = (NodeId::default(), key.len() as u16);
+                self.walkers.push_back(Walker { at, first, end: first + 1, shared, forks: 0 });
+            }
+        }
+        self.keys.push(start..self.bytes.len());
+    }
+
+    fn fetch(&mut self, nodes: &Arena, root: NodeId) {
+        let Self { bytes, keys, walkers } = self;
+        walkers.iter_mut().for_each(|walker| walker.at = root);
+        while let Some(walker) = walkers.pop_front() {
+            let Branch { position, children } = match &nodes[walker.at].body {
+                Body::Branch(branch) => *branch,
+                Body::Leaf(leaf) if walker.forks == 0 => {
+                    leaf.prefetch();
+                    continue;
+                }
+                _ => continue,
+            };
+            // A write needs the sibling too, for its count and its hash.
+            children.iter().for_each(|child| nodes.prefetch(*child));
+            if position.byte() < walker.shared.into() {
+                let key = &bytes[keys[walker.first as usize].clone()];
+                walkers.push_back(Walker { at: children[position.side(key)], ..walker });
+                continue;
+            }
+            for first in walker.first..walker.end {
+                let key = &bytes[keys[first as usize].clone()];
+                let alone = Walker { first, end: first + 1, shared: key.len() as u16, ..walker };
+                if position.byte() < key.len() {
+                    walkers.push_back(Walker { at: children[position.side(key)], ..alone });
+                } else if walker.forks < FORKS_MAX {
+                    walkers.extend(children.map(|at| Walker { at, forks: walker.forks + 1, ..alone }));
+                }
+            }
+        }
+        bytes.clear();
+        keys.clear();
+    }
+}
 
 impl State {
-    /// A hint that these keys are about to be read or written. It changes nothing, and does not touch the disk.
-    pub fn foresee(&self, keys: &[impl AsRef<[u8]>]) {
-        let (Some(root), nodes) = (self.working, &self.trie.nodes) else { return };
-        let mut walkers: Vec<_> = keys.iter().map(|key| (root, key.as_ref())).collect();
-        while !walkers.is_empty() {
-            walkers.retain_mut(|(id, key)| match &nodes[*id].body {
-                Body::Branch(branch) => {
-                    // A write needs the sibling too, for its count and its hash.
-                    branch.children.iter().for_each(|child| nodes.prefetch(*child));
-                    *id = branch.children[branch.position.side(key)];
-                    true
-                }
-                Body::Leaf(leaf) => {
-                    leaf.prefetch();
-                    false
-                }
-                _ => false,
-            });
+    /// Fetches the ways to the keys that `list` names. It changes nothing, and does not touch the disk.
+    pub fn foresee(&mut self, list: impl FnOnce(&mut Foresight)) {
+        self.foresee_under(self.working, list);
+    }
+
+    /// The same for a frozen version.
+    pub fn foresee_at(&mut self, version: Version, list: impl FnOnce(&mut Foresight)) {
+        self.foresee_under(self.frozen.get(&version).copied().flatten(), list);
+    }
+
+    fn foresee_under(&mut self, root: Root, list: impl FnOnce(&mut Foresight)) {
+        if let Some(root) = root {
+            list(&mut self.foresight);
+            self.foresight.fetch(&self.trie.nodes, root);
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! That leaves a branch's input at exactly one block, and so one compression.
 
+use arrayvec::ArrayVec;
 use blake3::IncrementCounter;
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use tess_crypto::Hash;
@@ -12,6 +13,8 @@ use crate::wire::tag;
 
 pub(crate) const BLOCK_BYTES: usize = 64;
 pub(crate) const BUCKET_BLOCKS_MAX: usize = (HEADER_BYTES + BUCKET_BYTES_MAX) / BLOCK_BYTES;
+/// The most inputs hashed in one go: few enough that they stay in the nearest cache.
+pub(crate) const BATCH: usize = 64;
 const DOMAIN: &[u8] = b"tessellate trie 1";
 
 fn key(tag: u8, position: u16) -> [u8; 32] {
@@ -89,7 +92,7 @@ fn keyed_many<'a, const N: usize>(
     const ROOT: u8 = 8;
     const KEYED_HASH: u8 = 16;
 
-    let inputs: Vec<&[u8; N]> =
+    let inputs: ArrayVec<&[u8; N], BATCH> =
         inputs.map(|input| input.try_into().expect("inputs have one length")).collect();
     let (key, out) = (words_from_le_bytes_32(key), hashes[..inputs.len()].as_flattened_mut());
     let (first, last) = (CHUNK_START, CHUNK_END | ROOT);

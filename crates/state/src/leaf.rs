@@ -9,6 +9,7 @@ use std::ops::Range;
 use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
+use crate::position::shared_bytes;
 use crate::{Entry, hashing};
 
 /// The most bytes of entries in a bucket. It decides the trie's shape, and so every root.
@@ -98,7 +99,13 @@ impl Leaf {
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.entries().find(|entry| entry.0 == key).map(|entry| entry.1)
+        // Neighbours start alike, so their ends tell them apart sooner.
+        let is_it = |entry: &Entry| entry.0.last() == key.last() && entry.0 == key;
+        match self.run() {
+            Some(run) => Entries(run).find(is_it),
+            None => Some(self.blob_entry()).filter(is_it),
+        }
+        .map(|entry| entry.1)
     }
 
     /// Replaces the value of `key`, if it has one of the same length.
@@ -171,7 +178,14 @@ fn encode((key, value): Entry, bytes: &mut Vec<u8>) {
 
 /// Splits a run of entries into those before `key` and the rest.
 pub(crate) fn split_run<'a>(run: &'a [u8], key: &[u8]) -> (&'a [u8], &'a [u8]) {
-    run.split_at(Entries(run).take_while(|entry| entry.0 < key).map(entry_bytes).sum())
+    run.split_at(Entries(run).take_while(|entry| precedes(entry.0, key)).map(entry_bytes).sum())
+}
+
+/// `a < b`, a word at a time. Keys are too short to be worth a call to `memcmp`.
+#[inline]
+fn precedes(a: &[u8], b: &[u8]) -> bool {
+    let same = shared_bytes(a, b);
+    a.get(same) < b.get(same)
 }
 
 /// The entries of a run. It ends early, with bytes left over, if the run is malformed.

@@ -26,7 +26,7 @@ mod wire;
 mod witness;
 
 pub use error::Error;
-pub use foresight::FORESEEN_KEYS;
+pub use foresight::{FORESEEN_KEYS, Foresight};
 pub use snapshot::{Download, Peer, SnapshotRequest, SnapshotResponse};
 pub use state::State;
 pub use store::{Checkpoint, Progress, Restored, Written};

@@ -20,9 +20,7 @@ impl Position {
 
     /// The first bit at which two keys differ, unless they agree as far as any stored key can go.
     pub(crate) fn parting(a: &[u8], b: &[u8]) -> Option<Self> {
-        let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
-        let skipped = 8 * words.take_while(|(a, b)| a == b).count();
-        let byte = skipped + a[skipped..].iter().zip(&b[skipped..]).take_while(|(a, b)| a == b).count();
+        let byte = shared_bytes(a, b);
         let differing = nine_bits(a, byte) ^ nine_bits(b, byte);
         (differing != 0 && byte < KEY_BYTES_MAX)
             .then(|| Self(16 * byte as u16 + differing.leading_zeros() as u16 - 7))
@@ -38,13 +36,26 @@ impl Position {
         usize::from(nine_bits(key, self.byte()) & self.mask() != 0)
     }
 
-    fn byte(self) -> usize {
+    pub(crate) fn byte(self) -> usize {
         usize::from(self.0 / 16)
     }
 
     fn mask(self) -> u16 {
         0x100 >> (self.0 % 16)
     }
+}
+
+/// The length of the prefix that two keys have in common.
+#[inline]
+pub(crate) fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    let mut shared = 0;
+    for (a, b) in a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0) {
+        match u64::from_be_bytes(*a) ^ u64::from_be_bytes(*b) {
+            0 => shared += 8,
+            differing => return shared + differing.leading_zeros() as usize / 8,
+        }
+    }
+    shared + a[shared..].iter().zip(&b[shared..]).take_while(|(a, b)| a == b).count()
 }
 
 #[inline]

@@ -22,7 +22,7 @@ impl Trie {
         let bytes = Cell::new(0);
         let marked = self.mark(root, ranges, &bytes, bytes_max);
         // Writing clears the marks, so it is needed after a failure too.
-        let witness = write_marked(&mut self.nodes, root, bytes.get());
+        let witness = write_marked(&mut self.nodes, &mut self.unwritten, root, bytes.get());
         marked.map(|()| witness)
     }
 
@@ -73,9 +73,8 @@ fn show(nodes: &mut Arena, id: NodeId, show: Show) -> usize {
     }
 }
 
-fn write_marked(nodes: &mut Arena, root: NodeId, bytes: usize) -> Vec<u8> {
+fn write_marked(nodes: &mut Arena, pending: &mut Vec<NodeId>, root: NodeId, bytes: usize) -> Vec<u8> {
     let mut out = Vec::with_capacity(bytes);
-    let mut pending = Vec::with_capacity(32);
     pending.push(root);
     while let Some(id) = pending.pop() {
         let node = &mut nodes[id];

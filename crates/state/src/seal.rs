@@ -5,28 +5,33 @@
 //! downwards, taking the highest first also puts children before their parents.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 
+use arrayvec::ArrayVec;
 use tess_crypto::Hash;
 
 use crate::arena::{Arena, Body, Branch, NodeId, Status};
-use crate::hashing::{self, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
+use crate::hashing::{self, BATCH, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
 
-/// Few enough that the inputs stay in the nearest cache.
-const BATCH: usize = 64;
 /// How many nodes ahead of the walk their contents are asked for.
 const LOOKAHEAD: usize = 6;
 
+/// The fresh nodes. Empty between blocks.
+#[derive(Default)]
+pub(crate) struct Sealing {
+    queue: VecDeque<NodeId>,
+    branches: Vec<(NodeId, Branch)>,
+    /// By size.
+    buckets: [Vec<NodeId>; BUCKET_BLOCKS_MAX],
+}
+
 impl Arena {
     /// Hashes every fresh node under `root`.
-    pub(crate) fn seal(&mut self, root: NodeId) {
-        let mut branches = Vec::new();
-        let mut buckets: [Vec<NodeId>; BUCKET_BLOCKS_MAX] = Default::default();
+    pub(crate) fn seal(&mut self, root: NodeId, Sealing { queue, branches, buckets }: &mut Sealing) {
         // Breadth first, so that the cache misses overlap.
-        let mut queue = Vec::from_iter((self[root].status == Status::Fresh).then_some(root));
-        let mut next = 0;
-        while let Some(&id) = queue.get(next) {
-            next += 1;
-            if let Some(soon) = queue.get(next + LOOKAHEAD) {
+        queue.extend((self[root].status == Status::Fresh).then_some(root));
+        while let Some(id) = queue.pop_front() {
+            if let Some(soon) = queue.get(LOOKAHEAD) {
                 match &self[*soon].body {
                     Body::Branch(branch) => branch.children.iter().for_each(|child| self.prefetch(*child)),
                     Body::Leaf(leaf) => leaf.prefetch(),
@@ -53,17 +58,20 @@ impl Arena {
         for alike in branches.chunk_by(|a, b| a.1.position == b.1.position) {
             alike.chunks(BATCH).for_each(|batch| self.seal_branches(batch));
         }
+        buckets.iter_mut().for_each(Vec::clear);
+        branches.clear();
     }
 
     fn seal_buckets(&mut self, batch: &[NodeId]) {
-        let inputs: Vec<_> = batch.iter().map(|id| self.leaf(*id).bytes()).collect();
+        let inputs: ArrayVec<_, BATCH> = batch.iter().map(|id| self.leaf(*id).bytes()).collect();
         let mut hashes = [[0; 32]; BATCH];
         hashing::padded_buckets(&inputs, &mut hashes);
+        drop(inputs);
         batch.iter().zip(hashes).for_each(|(id, hash)| self[*id].hash = Hash(hash));
     }
 
     fn seal_branches(&mut self, batch: &[(NodeId, Branch)]) {
-        let pairs: Vec<_> =
+        let pairs: ArrayVec<_, BATCH> =
             batch.iter().map(|(_, branch)| branch.children.map(|id| self[id].hash.0)).collect();
         let mut hashes = [[0; 32]; BATCH];
         hashing::branches(batch[0].1.position, &pairs, &mut hashes);

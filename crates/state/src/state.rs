@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use tess_crypto::Hash;
 
 use crate::arena::Arena;
+use crate::foresight::Foresight;
 use crate::snapshot::Drafts;
 use crate::store::Store;
 use crate::trie::{Root, Trie};
@@ -21,6 +22,9 @@ pub struct State {
     pub(crate) frozen: BTreeMap<Version, Root>,
     pub(crate) drafts: Drafts,
     pub(crate) store: Option<Store>,
+    pub(crate) foresight: Foresight,
+    /// The buffer of [`State::put_with`].
+    value: Vec<u8>,
     failure: Option<Error>,
 }
 
@@ -33,6 +37,8 @@ impl State {
             frozen: BTreeMap::new(),
             drafts: Drafts::default(),
             store: None,
+            foresight: Foresight::default(),
+            value: Vec::new(),
             failure: None,
         }
     }
@@ -76,6 +82,16 @@ impl State {
             }
             trie.put(root, (key, value))
         });
+    }
+
+    /// Puts what `write` appends to an empty buffer, and returns that.
+    pub fn put_with(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
+        let mut value = std::mem::take(&mut self.value);
+        value.clear();
+        write(&mut value);
+        self.put(key, &value);
+        self.value = value;
+        &self.value
     }
 
     pub fn delete(&mut self, key: &[u8]) {

@@ -9,6 +9,7 @@ use tess_crypto::Hash;
 
 use crate::arena::{Arena, Body, Branch, NodeId};
 use crate::position::{Position, Span};
+use crate::seal::Sealing;
 use crate::store::Segments;
 use crate::{Error, hashing};
 
@@ -21,6 +22,9 @@ pub(crate) struct Trie {
     pub(crate) path: Vec<Step>,
     /// The key that it was for.
     path_key: Vec<u8>,
+    /// Kept only for their memory.
+    pub(crate) unwritten: Vec<NodeId>,
+    sealing: Sealing,
 }
 
 /// `None` is the empty trie.
@@ -68,6 +72,8 @@ impl Trie {
         id = self.path.last().map_or(id, |step| step.branch.children[step.side]);
         while let Some(branch) = self.open(id)? {
             let side = branch.position.side(key);
+            // A write needs the sibling for its count, and a witness for its hash.
+            self.nodes.prefetch(branch.children[1 - side]);
             self.path.push(Step { id, branch, side });
             id = branch.children[side];
         }
@@ -85,6 +91,7 @@ impl Trie {
         mut visit: impl FnMut(&mut Arena, NodeId) -> ControlFlow<()>,
     ) -> Result<(), Error> {
         let mut pending = Vec::new();
+        let widens_at = Position::parting(start, end);
         let mut leaf = self.descend(root, start)?;
         loop {
             pass(&mut self.nodes, &self.path, leaf);
@@ -97,9 +104,12 @@ impl Trie {
                 let parted = parting.is_some_and(|parting| parting < position);
                 (if parted { start < anchor } else { step.side == 0 }) && span.starts_before(end)
             };
+            // As far down as the leaf and both ends of the range agree, all of the range goes the leaf's way.
+            let agreed = parting.map_or(widens_at, |parting| widens_at.min(Some(parting)));
+            let forks = self.path.iter().skip_while(|step| Some(step.branch.position) < agreed);
             // `pending` is a stack, so what lies to the left of this leaf goes on top.
             let mut to_the_left = 0;
-            for step in self.path.iter().filter(lies_ahead) {
+            for step in forks.filter(lies_ahead) {
                 pending.insert(pending.len() - to_the_left, step.sibling());
                 to_the_left += step.side;
             }
@@ -116,7 +126,7 @@ impl Trie {
     /// Hashes every fresh node under `root`.
     pub(crate) fn seal(&mut self, root: Root) -> Hash {
         if let Some(id) = root {
-            self.nodes.seal(id);
+            self.nodes.seal(id, &mut self.sealing);
         }
         self.hash(root)
     }

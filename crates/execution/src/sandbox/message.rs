@@ -4,6 +4,7 @@ use borsh::BorshDeserialize;
 use tess_crypto::PublicKey;
 use tess_protocol::limits::{ARGS_BYTES_MAX, CONTEXT_BYTES_MAX, NAME_BYTES_MAX};
 use tess_protocol::{Caller, CellId, Failure, Height, Time};
+use tess_routing::Name;
 
 /// A way into a module. The kinds have separate names, so a caller cannot pose as an answer or a timer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +60,7 @@ pub enum Ending {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outgoing {
     pub to: CellId,
-    pub method: String,
+    pub method: Name,
     pub args: Vec<u8>,
     pub then: Option<Continuation>,
 }
@@ -67,14 +68,14 @@ pub struct Outgoing {
 /// Where the answer to a call goes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Continuation {
-    pub handler: String,
+    pub handler: Name,
     pub context: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshDeserialize)]
 pub struct Timer {
     pub at: Time,
-    pub handler: String,
+    pub handler: Name,
     pub args: Vec<u8>,
 }
 
@@ -160,7 +161,7 @@ impl Ending {
 
 impl Outgoing {
     pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
-        let (to, method, args, handler, context): (CellId, String, Vec<u8>, String, Vec<u8>) = decode(bytes)?;
+        let (to, method, args, handler, context): (CellId, Name, Vec<u8>, Name, Vec<u8>) = decode(bytes)?;
         at_most(NAME_BYTES_MAX, "a method's name", method.as_bytes())?;
         at_most(ARGS_BYTES_MAX, "a call's arguments", &args)?;
         at_most(NAME_BYTES_MAX, "a handler's name", handler.as_bytes())?;

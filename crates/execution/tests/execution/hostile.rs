@@ -96,8 +96,8 @@ fn check(net: &mut Net, cells: &[CellId], calls: &[(SignedCall, CellId)]) {
             assert_eq!(records.iter().filter(|record| record.tag == CALLS + n).count(), 1, "one answer");
         }
         // A row of this length has no unanswered calls in it.
-        let rows =
-            [first, manager(first.subnet.0, SHOP)].map(|cell| net.entries(first.subnet.0, keys::cell(cell)));
+        let rows = [first, manager(first.subnet.0, SHOP)]
+            .map(|cell| net.entries(first.subnet.0, keys::cell(cell).into()));
         assert_eq!(rows[0][0].1.len(), rows[1][0].1.len(), "all room is given back");
     }
 }

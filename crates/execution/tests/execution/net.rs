@@ -304,7 +304,7 @@ impl Net {
     }
 
     pub(crate) fn summary_of(&mut self, cell: CellId) -> Option<CellSummary> {
-        self.values(cell.subnet.0, keys::cell(cell)).pop()
+        self.values(cell.subnet.0, keys::cell(cell).into()).pop()
     }
 
     pub(crate) fn count(&mut self, cell: CellId) -> u64 {

@@ -9,7 +9,7 @@ use tess_protocol::{
     Certificate, Endorsement, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel, Proof,
     SubnetId, Time, decode, encode,
 };
-use tess_state::{Download, Error, Progress, State, Written};
+use tess_state::{Download, Error, FORESEEN_KEYS, Progress, State, Written};
 
 use crate::certifier::UNCERTIFIED_MAX;
 use crate::job::{Question, Report, Restored, StateTask, Task};
@@ -180,25 +180,38 @@ impl StateWorker {
     }
 
     fn prove(&mut self, questions: Vec<(ConnectionId, Question)>) {
-        let mut bytes = 0;
-        let answer = |(connection, question)| {
-            let response = match question {
-                Question::Outcomes(ranges) => {
-                    self.proof(&ranges, FRAME_BYTES_MAX * 3 / 4).map(Response::Outcomes)
-                }
-                Question::Read(tag, _) if bytes > PROOF_BYTES_MAX => {
-                    Some(Response::Read(tag, Err(Rejection::Overloaded)))
-                }
-                Question::Read(tag, ranges) => {
-                    let proof = self.proof(&ranges, READ_BYTES_MAX);
-                    bytes += proof.as_ref().map_or(0, |proof| proof.witness.len());
-                    Some(Response::Read(tag, proof.ok_or(Rejection::Unavailable)))
-                }
-            };
-            (connection, response)
-        };
-        let responses = questions.into_iter().map(answer).collect();
+        let (mut responses, mut bytes) = (Vec::with_capacity(questions.len()), 0);
+        for questions in questions.chunks(FORESEEN_KEYS) {
+            self.foresee(questions);
+            responses.extend(
+                questions.iter().map(|(asker, question)| (*asker, self.answer(question, &mut bytes))),
+            );
+        }
         self.reports.push(Report::Proven(responses));
+    }
+
+    fn foresee(&mut self, questions: &[(ConnectionId, Question)]) {
+        let Some(certificate) = &self.certificate else { return };
+        self.state.foresee_at(certificate.header.height.0, |foresight| {
+            for (_, Question::Read(_, ranges) | Question::Outcomes(ranges)) in questions {
+                ranges.iter().take(FORESEEN_KEYS).for_each(|range| foresight.expect([&range.start]));
+            }
+        });
+    }
+
+    /// `bytes` counts what reads have taken.
+    fn answer(&mut self, question: &Question, bytes: &mut usize) -> Option<Response> {
+        match question {
+            Question::Outcomes(ranges) => self.proof(ranges, FRAME_BYTES_MAX * 3 / 4).map(Response::Outcomes),
+            Question::Read(tag, _) if *bytes > PROOF_BYTES_MAX => {
+                Some(Response::Read(*tag, Err(Rejection::Overloaded)))
+            }
+            Question::Read(tag, ranges) => {
+                let proof = self.proof(ranges, READ_BYTES_MAX);
+                *bytes += proof.as_ref().map_or(0, |proof| proof.witness.len());
+                Some(Response::Read(*tag, proof.ok_or(Rejection::Unavailable)))
+            }
+        }
     }
 
     fn proof(&mut self, ranges: &[KeyRange], bytes_max: usize) -> Option<Proof> {

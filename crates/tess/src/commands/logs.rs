@@ -39,7 +39,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
                 json!({ "height": height, "seq": seq, "text": text }),
                 format!("{height:>8}  {shown}"),
             );
-            unread.start = KeyRange::only(key.into()).end;
+            unread.start = KeyRange::only(key).end;
         }
         match (page.rest, args.follow) {
             (Some(rest), _) => unread = rest,
