@@ -176,6 +176,11 @@ impl Arena {
         prefetch_index(&*self.chunks[index as usize / CHUNK_NODES], index as usize % CHUNK_NODES);
     }
 
+    pub(crate) fn prefetch_with_place(&self, id @ NodeId(index): NodeId) {
+        self.prefetch(id);
+        prefetch_index(self.places[index as usize / CHUNK_NODES].as_slice(), index as usize % CHUNK_NODES);
+    }
+
     pub(crate) fn capacity(&self) -> usize {
         self.chunks.len() * CHUNK_NODES
     }

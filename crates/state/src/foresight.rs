@@ -9,8 +9,8 @@ use crate::arena::{Arena, Body, Branch, NodeId};
 use crate::trie::Root;
 use crate::{State, Version};
 
-/// About as many misses as a core can have outstanding.
-pub const FORESEEN_KEYS: usize = 16;
+/// Enough that the first one's next node has come by the time that the last has asked for its own.
+pub const FORESEEN_KEYS: usize = 32;
 /// How many levels are fetched below a prefix that many keys share.
 const FORKS_MAX: u8 = 2;
 /// Keys that follow each other and share this much go down as one, until they part.

@@ -13,8 +13,8 @@ use crate::wire::tag;
 
 pub(crate) const BLOCK_BYTES: usize = 64;
 pub(crate) const BUCKET_BLOCKS_MAX: usize = (HEADER_BYTES + BUCKET_BYTES_MAX) / BLOCK_BYTES;
-/// The most inputs hashed in one go: few enough that they stay in the nearest cache.
-pub(crate) const BATCH: usize = 64;
+/// The most inputs that SIMD hashes at once.
+pub(crate) const BATCH: usize = 16;
 const DOMAIN: &[u8] = b"tessellate trie 1";
 
 fn key(tag: u8, position: u16) -> [u8; 32] {

@@ -14,7 +14,7 @@ use crate::arena::{Arena, Body, Branch, NodeId, Status};
 use crate::hashing::{self, BATCH, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
 
 /// How many nodes ahead of the walk their contents are asked for.
-const LOOKAHEAD: usize = 6;
+const LOOKAHEAD: usize = 12;
 
 /// The fresh nodes. Empty between blocks.
 #[derive(Default)]
@@ -47,16 +47,26 @@ impl Arena {
                     branches.push((id, branch));
                 }
                 Body::Leaf(leaf) if leaf.run().is_some() => {
-                    buckets[leaf.bytes().len() / BLOCK_BYTES - 1].push(id)
+                    let alike = &mut buckets[leaf.bytes().len() / BLOCK_BYTES - 1];
+                    alike.push(id);
+                    // While they are still in the cache.
+                    if alike.len() == BATCH {
+                        self.seal_buckets(alike);
+                        alike.clear();
+                    }
                 }
                 Body::Leaf(leaf) => node.hash = leaf.seal(),
                 _ => unreachable!("a fresh node is in memory"),
             }
         }
-        buckets.iter().flat_map(|alike| alike.chunks(BATCH)).for_each(|batch| self.seal_buckets(batch));
+        buckets.iter().filter(|alike| !alike.is_empty()).for_each(|alike| self.seal_buckets(alike));
         branches.sort_unstable_by_key(|(_, branch)| Reverse(branch.position));
+        let mut unfetched = branches.iter().flat_map(|(_, branch)| branch.children).skip(2 * BATCH);
         for alike in branches.chunk_by(|a, b| a.1.position == b.1.position) {
-            alike.chunks(BATCH).for_each(|batch| self.seal_branches(batch));
+            for batch in alike.chunks(BATCH) {
+                unfetched.by_ref().take(2 * batch.len()).for_each(|child| self.prefetch(child));
+                self.seal_branches(batch);
+            }
         }
         buckets.iter_mut().for_each(Vec::clear);
         branches.clear();

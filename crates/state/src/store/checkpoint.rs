@@ -202,6 +202,10 @@ impl Job {
         let branch = trie.open(id)?;
         // An unsaved node is not evicted, so the ids in `pending` stay good between parts.
         trie.nodes.set_status(id, Status::Hashed);
+        branch
+            .iter()
+            .flat_map(|branch| branch.children)
+            .for_each(|child| trie.nodes.prefetch_with_place(child));
         self.pending.push(Visit::Write(id));
         self.pending.extend(branch.iter().flat_map(|branch| branch.children).rev().map(Visit::Enter));
         Ok(())
