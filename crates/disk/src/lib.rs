@@ -39,4 +39,7 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
+
+    /// A hint that nobody is about to read it, so that the memory that caches it can be used again.
+    fn shelve(&self) {}
 }

@@ -143,6 +143,7 @@ impl Log {
 
     fn continue_after(&mut self, file: Arc<dyn File>, closed: bool) {
         if closed {
+            file.shelve();
             self.pending = Encoder::at(self.pending.segment + 1, 0);
         } else {
             self.file = Some(file);

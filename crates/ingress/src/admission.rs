@@ -3,12 +3,15 @@ use std::time::Duration;
 
 use tess_protocol::{SignedCall, TenantId, Time};
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, Strain};
 use crate::portions::Portions;
 use crate::usage::Usage;
 
-/// Clients are classed by the logarithm of their recent calls: 0 to 2, 3 to 6, 7 to 14, and so on.
-const CLASSES: usize = 7;
+/// Clients are classed by their recent calls. These are the least counts of all classes but the first.
+const CLASS_FLOORS: [u8; 15] = [1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32, 64, 128, 255];
+const CLASSES: usize = CLASS_FLOORS.len() + 1;
+/// The classes that need no allowance.
+const LIGHT_CLASSES: usize = 3;
 const QUEUE_BYTES_MAX: usize = 4 << 20;
 /// A call that has waited this long is better told so, for another replica may have room.
 const WAIT_MAX: Duration = Duration::from_millis(400);
@@ -63,8 +66,9 @@ impl<T> Admission<T> {
     }
 
     pub fn offer(&mut self, now: Time, call: SignedCall, from: T) {
-        let doublings = (u32::from(self.usage.of(&call.sender())) + 1).ilog2() as usize;
-        let class = doublings.saturating_sub(1).min(CLASSES - 1);
+        let recent_calls = self.usage.of(&call.sender());
+        let class = CLASS_FLOORS.partition_point(|floor| *floor <= recent_calls);
+        self.heavy.offered(class >= LIGHT_CLASSES);
         let queue = self.tenants.entry(call.cell().tenant).or_insert_with(Queue::new);
         queue.bytes += call.bytes().len();
         queue.classes[class].push_back(Waiting { call, from, since: now });
@@ -78,10 +82,10 @@ impl<T> Admission<T> {
         }
     }
 
-    /// To be told after each block whether executing it took much longer than its gas accounts for.
-    pub fn review(&mut self, now: Time, strained: bool) {
-        self.heavy.review(now, strained);
-        self.portions.review(strained);
+    /// To be told after each block.
+    pub fn review(&mut self, now: Time, strain: Strain) {
+        self.heavy.review(now, strain);
+        self.portions.review(strain == Strain::Severe);
         self.usage.age(now);
     }
 
@@ -93,7 +97,9 @@ impl<T> Admission<T> {
             let (given, tenant, queue) = &mut turns[turn];
             let has_portion = self.portions.allows(now, *tenant);
             let fits = |size| has_portion && (taken.is_empty() || bytes + size <= bytes_max);
-            match queue.pop_lightest(|class, size| fits(size) && (class == 0 || self.heavy.spend(now))) {
+            match queue
+                .pop_lightest(|class, size| fits(size) && (class < LIGHT_CLASSES || self.heavy.spend(now)))
+            {
                 Some(waiting) => {
                     self.portions.spend(*tenant, waiting.call.bytes().len());
                     *given += waiting.call.bytes().len();

@@ -3,12 +3,33 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tess_protocol::{BatchId, NodeIndex, NodeSet, Subnet, Time};
+use tess_protocol::{Batch, BatchId, NodeIndex, NodeSet, Subnet, Time};
 
 /// Attestations that have overtaken their batch, kept for each peer.
 const EARLY_MAX: usize = 64;
 /// A block is waiting, and the attestations that it needs should have come before it.
 const URGENT_PATIENCE: Duration = Duration::from_millis(8);
+
+/// A salt's bits above these count the seconds, near enough. The same few nodes check all the batches of one second,
+/// since many signatures at once cost less each, and so few have to attest.
+const SHIFT_BITS: u32 = 28;
+
+/// Makes each of a node's batches differ from every other, and tells whose shift it is in.
+pub struct Salts {
+    author: NodeIndex,
+    last: Time,
+}
+
+impl Salts {
+    pub fn new(author: NodeIndex) -> Self {
+        Self { author, last: Time::default() }
+    }
+
+    pub fn next(&mut self, now: Time) -> u64 {
+        self.last = now.max(self.last + Duration::from_micros(1));
+        self.last.0 << u8::BITS | u64::from(self.author.0)
+    }
+}
 
 /// Rule A1. A batch is valid if this node has checked it, or f + 1 nodes say that they have, for one of those is
 /// honest. Everything else here only saves work: whoever waits too long checks for itself.
@@ -45,16 +66,17 @@ impl Checkers {
         }
     }
 
-    /// The f nodes after a batch's author, which has checked it already.
-    fn on_duty(&self, author: NodeIndex) -> NodeSet {
-        let after =
-            self.everyone.iter().cycle().skip(usize::from(author.0) + 1).take(self.everyone.len() - 1);
-        after.filter(|node| !self.tardy.contains(*node)).take(self.faults).collect()
+    /// The first f nodes of the batch's shift, apart from its author, which has checked it already.
+    fn on_duty(&self, author: NodeIndex, batch: &Batch) -> NodeSet {
+        let nodes = self.everyone.len();
+        let first = ((batch.salt() >> SHIFT_BITS) * self.faults as u64 % nodes as u64) as usize;
+        let in_line = self.everyone.iter().cycle().skip(first).take(nodes);
+        in_line.filter(|node| *node != author && !self.tardy.contains(*node)).take(self.faults).collect()
     }
 
     /// Returns whether it falls to this node to check the batch.
-    pub(crate) fn open(&mut self, now: Time, author: NodeIndex, batch: BatchId) -> bool {
-        let expected = self.on_duty(author);
+    pub(crate) fn open(&mut self, now: Time, author: NodeIndex, batch: &Batch) -> bool {
+        let (expected, batch) = (self.on_duty(author, batch), batch.id());
         let attested =
             self.early.iter().filter(|(_, batches)| batches.contains(&batch)).map(|(peer, _)| *peer);
         let inquiry = Inquiry {

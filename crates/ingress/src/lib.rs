@@ -13,6 +13,8 @@ mod signatures;
 mod usage;
 
 pub use admission::Admission;
+pub use allowance::Strain;
+pub use checkers::Salts;
 pub use pool::{Holding, Pool};
 pub use recent::{CallMap, RecentCalls, call_map, fingerprint};
 pub use signatures::{all_signed, forged};

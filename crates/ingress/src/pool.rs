@@ -13,7 +13,7 @@ const SENDER_BATCHES_MAX: usize = 256;
 /// By then the clients of a batch that was never finalized have sent their calls again.
 const LOOSE_LIFETIME: Duration = Duration::from_secs(20);
 /// Nodes seal their batches at about the same moment. Checking them together is cheaper, as is attesting to them.
-const GATHERING: Duration = Duration::from_millis(3);
+const GATHERING: Duration = Duration::from_millis(6);
 /// How much of one sender's is checked in one go, so that its flood cannot keep the others' batches waiting.
 const VERIFY_TURN_BYTES: usize = 256 << 10;
 /// Checking a draw costs about as much as checking this many bytes of calls.
@@ -141,11 +141,11 @@ impl Pool {
         }
         // A maker's parcels come with its block, which cannot wait for attestations.
         let is_urgent = want.is_some() || batch.calls().is_empty();
-        self.hold(now, from, batch, Standing::AwaitingAttestations).was_fetched = was_fetched;
+        self.hold(now, from, batch.clone(), Standing::AwaitingAttestations).was_fetched = was_fetched;
         self.unfinalized.entry(from).or_default().push_back(id);
         if is_urgent {
             self.verify_by(now, id);
-        } else if self.checkers.open(now, from, id) {
+        } else if self.checkers.open(now, from, &batch) {
             self.verify_by(now + GATHERING, id);
         }
         self.accept_if_vouched_for(id);

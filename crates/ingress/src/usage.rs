@@ -6,10 +6,11 @@ use tess_crypto::PublicKey;
 use tess_protocol::Time;
 
 /// At 15,000 calls a second this leaves a typical counter below one.
-const COUNTERS: usize = 1 << 19;
+const COUNTERS: usize = 1 << 22;
 /// Both of a client's counters lie in one cache line.
 const LINE: usize = 64;
-const HALF_LIFE: Duration = Duration::from_secs(8);
+/// A client that is refused stops being counted. It must not be forgotten so soon that it keeps coming back as light.
+const HALF_LIFE: Duration = Duration::from_secs(30);
 
 /// About how many calls each client has made to this subnet lately, through any replica.
 ///
@@ -36,7 +37,9 @@ impl Usage {
     }
 
     pub(crate) fn count(&mut self, client: &PublicKey) {
-        self.counters.resize(COUNTERS, 0);
+        if self.counters.is_empty() {
+            self.counters = vec![0; COUNTERS];
+        }
         let raised = self.of(client).saturating_add(1);
         for place in self.places(client) {
             self.counters[place] = self.counters[place].max(raised);

@@ -26,6 +26,7 @@ impl Draw {
 pub struct Batch {
     id: BatchId,
     bytes: Bytes,
+    salt: u64,
     calls: Vec<SignedCall>,
     parcels: Vec<Parcel>,
     draws: Vec<Draw>,
@@ -38,6 +39,7 @@ impl Batch {
         Self {
             id: BatchId(Hash::of(&bytes)),
             bytes: bytes.into(),
+            salt,
             calls: calls.to_vec(),
             parcels: parcels.to_vec(),
             draws: draws.to_vec(),
@@ -54,11 +56,11 @@ impl Batch {
             let len = take_len(&mut rest)?;
             calls.push(SignedCall::parse(take(&mut rest, len)?)?);
         }
-        let (_salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
+        let (salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
         }
-        Ok(Self { id: BatchId(Hash::of(&bytes)), bytes, calls, parcels, draws })
+        Ok(Self { id: BatchId(Hash::of(&bytes)), bytes, salt, calls, parcels, draws })
     }
 
     pub fn id(&self) -> BatchId {
@@ -67,6 +69,10 @@ impl Batch {
 
     pub fn size(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub fn salt(&self) -> u64 {
+        self.salt
     }
 
     pub fn calls(&self) -> &[SignedCall] {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tess_crypto::PublicKey;
 use tess_execution::Summary;
-use tess_ingress::{Admission, Pool, RecentCalls};
+use tess_ingress::{Admission, Pool, RecentCalls, Salts, Strain};
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
 use tess_protocol::{Batch, BatchId, CellId, NodeIndex, SignedCall, Subnet, TenantId, Time};
@@ -49,12 +49,11 @@ pub(crate) struct Intake {
     sealed_at: Time,
     /// When the block was due that the last batch was in time for.
     sealed_for: Time,
-    /// Makes each of this node's batches differ from every other.
-    salt: u64,
+    pub(crate) salts: Salts,
 }
 
 impl Intake {
-    pub(crate) fn new(now: Time, me: NodeIndex, subnet: &Subnet, timing: Timing, seed: u64) -> Self {
+    pub(crate) fn new(me: NodeIndex, subnet: &Subnet, timing: Timing, seed: u64) -> Self {
         Self {
             // The rank delay is the one setting that tells how long a round trip takes: about a fifth of it.
             pool: Pool::new(me, subnet, timing.rank_delay * 2 / 5),
@@ -74,7 +73,7 @@ impl Intake {
             proposal_due: None,
             sealed_at: Time::default(),
             sealed_for: Time::default(),
-            salt: now.0 ^ u64::from(me.0) << 56,
+            salts: Salts::new(me),
         }
     }
 
@@ -93,8 +92,8 @@ impl Intake {
         self.admission.len()
     }
 
-    pub(crate) fn review(&mut self, now: Time, strained: bool) {
-        self.admission.review(now, strained);
+    pub(crate) fn review(&mut self, now: Time, strain: Strain) {
+        self.admission.review(now, strain);
     }
 
     /// Refuses at once what routing would turn away, so that it costs the other replicas nothing.
@@ -117,15 +116,10 @@ impl Intake {
     pub(crate) fn screened(&mut self, now: Time, calls: Vec<SignedCall>, out: &mut Outbox) {
         self.screening = false;
         if !calls.is_empty() {
-            let batch = Batch::seal(self.salt(), &calls, &[], &[]);
+            let batch = Batch::seal(self.salts.next(now), &calls, &[], &[]);
             self.lead.sealed(batch.id(), self.sealed_at);
             self.spread(now, batch, out);
         }
-    }
-
-    pub(crate) fn salt(&mut self) -> u64 {
-        self.salt = self.salt.wrapping_add(1);
-        self.salt
     }
 
     pub(crate) fn spread(&mut self, now: Time, batch: Batch, out: &mut Outbox) {

@@ -150,7 +150,7 @@ impl Replica {
         let seed =
             tess_ingress::fingerprint(tess_protocol::CallId(tess_crypto::Hash::of(&identity.link.seed())));
 
-        let mut intake = Intake::new(now, me.index, subnet, timing, seed);
+        let mut intake = Intake::new(me.index, subnet, timing, seed);
         let (mut records, mut base) = (Vec::new(), restored.summary.block.clone());
         for entry in log {
             match entry {

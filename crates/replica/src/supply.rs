@@ -64,7 +64,7 @@ impl Payloads for Supply<'_> {
         // Bytes shrink with the gas: calls that a block has no gas for must be stored, which is more work still.
         let (mut batches, mut bytes_max) = (Vec::new(), BLOCK_BYTES_MAX >> halvings);
         if !parcels.is_empty() || draw.is_some() {
-            let batch = Batch::seal(self.intake.salt(), &[], &parcels, draw.as_slice());
+            let batch = Batch::seal(self.intake.salts.next(now), &[], &parcels, draw.as_slice());
             bytes_max = bytes_max.saturating_sub(batch.size());
             batches.push(batch.id());
             self.mailroom.note_carried(batch.id(), spans);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_ingress::Admission;
+use tess_ingress::{Admission, Strain};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{SignedCall, TenantId, Time};
 
@@ -90,7 +90,7 @@ fn strain_holds_back_bots_alone_and_only_while_it_lasts() {
         offer(&mut door, now, "person", &call(1, 1, 0, 100), 100);
         let batch = door.take(now, 1 << 20);
         door.shed(now + Duration::from_secs(1));
-        door.review(now, strained);
+        door.review(now, if strained { Strain::Severe } else { Strain::None });
         (count(&batch, "person"), count(&batch, "bot"))
     };
 
@@ -101,6 +101,20 @@ fn strain_holds_back_bots_alone_and_only_while_it_lasts() {
 }
 
 #[test]
+fn the_keenest_few_of_a_crowd_are_not_held_back() {
+    let (mut door, mut now) = (Door::new(0), START);
+    let keen = bot(&mut door);
+
+    for _ in 0..30 {
+        now = now + Duration::from_millis(100);
+        offer(&mut door, now, "keen", &keen, 20);
+        offer(&mut door, now, "person", &call(1, 1, 0, 100), 100);
+        assert_eq!(door.take(now, 1 << 20).len(), 120);
+        door.review(now, Strain::Severe);
+    }
+}
+
+#[test]
 fn neither_a_hiccup_nor_catching_up_is_held_against_heavy_clients() {
     let (mut door, mut now) = (Door::new(0), START);
     let mut round = |calls, strained| {
@@ -108,7 +122,7 @@ fn neither_a_hiccup_nor_catching_up_is_held_against_heavy_clients() {
         let bot = bot(&mut door);
         offer(&mut door, now, "bot", &bot, calls);
         let taken = door.take(now, 1 << 20).len();
-        door.review(now, strained);
+        door.review(now, if strained { Strain::Severe } else { Strain::None });
         taken
     };
 

@@ -1,9 +1,8 @@
 //! The way of a block through a replica: finalized, executed, certified, and at last forgotten.
 
-use std::time::Duration;
-
 use tess_consensus::Output;
 use tess_execution::{Executed, Summary};
+use tess_ingress::Strain;
 use tess_protocol::api::Phase;
 use tess_protocol::{Certificate, Endorsement, Header, Height, Time};
 
@@ -13,9 +12,6 @@ use crate::certifier::Finding;
 use crate::job::{Entry, LogTask, Task};
 use crate::ledger::keep_batches;
 use crate::supply::Supply;
-
-/// A block that takes this much longer than twice its gas accounts for has had to wait for a processor.
-const STRAIN: Duration = Duration::from_millis(40);
 
 impl Replica {
     pub(super) fn run_consensus(&mut self, now: Time) {
@@ -59,7 +55,7 @@ impl Replica {
     pub(super) fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
         tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
-        self.intake.review(now, took > 2 * Duration::from_nanos(executed.gas_used) + STRAIN);
+        self.intake.review(now, Strain::of(took, executed.gas_used));
         self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
         self.tallies.executed(executed);
 
