@@ -26,8 +26,8 @@ enum Task {
     Onsale(Words),
     /// Check the record of an on-sale again
     Check(Words),
-    /// Plot what a call cost in some on-sales against their number of subnets
-    Growth(Words),
+    /// Plot the reports of some on-sales: costs against subnets, or waits against load
+    Plot(Words),
     /// Run a long scenario on real nodes, and hold its figures to their limits
     Drill(Words),
     /// Play odd on-sales under hard faults, and hold each record to the promises
@@ -52,7 +52,7 @@ fn main() -> anyhow::Result<()> {
         Task::Demo(words) => programs::onsale_with_pages("demo", words),
         Task::Shop(words) => programs::onsale_with_pages("shop", words),
         Task::Onsale(words) => programs::onsale("onsale", words),
-        Task::Growth(words) => programs::onsale("growth", words),
+        Task::Plot(words) => programs::onsale("plot", words),
         Task::Check(words) => programs::onsale("check", words),
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use clap::Parser;
 use gatehouse_onsale::apart::{self, Machines, Plan};
-use gatehouse_onsale::report::plot_growth;
+use gatehouse_onsale::report::plot::{self, Plot};
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
 use tess_cluster::Pace;
@@ -24,8 +24,9 @@ enum Task {
     Onsale(Box<Onsale>),
     /// Check a saved record again, and rewrite its reports
     Check { dir: PathBuf },
-    /// Plot what a call cost in some runs against their number of subnets
-    Growth {
+    /// Plot the reports of some runs
+    Plot {
+        plot: Plot,
         #[arg(long, value_name = "SVG")]
         out: PathBuf,
         /// Those in one folder make one line.
@@ -124,7 +125,7 @@ fn main() -> ExitCode {
     let passed = match Task::parse() {
         Task::Onsale(onsale) => onsale.run(progress),
         Task::Check { dir } => check(&dir, progress),
-        Task::Growth { out, runs } => plot_growth(&runs, &out).map(|()| ExitCode::SUCCESS),
+        Task::Plot { plot, out, runs } => plot::draw(plot, &runs, &out).map(|()| ExitCode::SUCCESS),
         Task::Plan { out, machines, load } => load.plan(machines, &out),
         Task::Host { role, data } => role.host(&data),
         Task::Drive { role, out, tuning } => role.drive(tuning.sale_options(progress), &out),

@@ -1,8 +1,8 @@
 //! `report.json` and `report.html`. Both are made from the record alone, so any saved record can be reported on.
 
 mod chart;
-mod growth;
 mod html;
+pub mod plot;
 mod tally;
 mod waits;
 
@@ -11,7 +11,6 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::Result;
-pub use growth::plot_growth;
 use serde::Serialize;
 use tally::{OpTally, Tally};
 use tess_cluster::Fault;
