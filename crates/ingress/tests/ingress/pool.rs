@@ -3,9 +3,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_crypto::PublicKey;
-use tess_ingress::{Holding, Pool};
+use tess_ingress::{Holding, Pool, Salts};
 use tess_protocol::{
-    Addresses, Batch, BatchId, Draw, Endorsement, Height, Network, NodeIndex, NodeSet, Parcel, decode, encode,
+    Addresses, Batch, BatchId, Draw, Endorsement, Height, Network, NodeIndex, NodeSet, Parcel, Time, decode,
+    encode,
 };
 
 use crate::{START, call};
@@ -13,6 +14,11 @@ use crate::{START, call};
 const LIAR: NodeIndex = NodeIndex(1);
 const PEER: NodeIndex = NodeIndex(2);
 const PATIENCE: Duration = Duration::from_millis(60);
+const SHIFT_OF_PEER: Time = Time(2_500_000);
+
+fn batch_of(salt: u64) -> Arc<Batch> {
+    Arc::new(Batch::seal(salt, &[call(1, 1, 0, 0)], &[], &[]))
+}
 
 fn pool() -> Pool {
     let (network, _) = Network::deal([0; 32], PublicKey([0; 32]), 1, 4, |_| Addresses::default());
@@ -130,7 +136,8 @@ fn a_missing_batch_is_asked_of_each_holder_in_turn_and_then_given_up() {
 #[test]
 fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late() {
     let mut pool = pool();
-    let [vouched, doubted] = [0, 1].map(|salt| Arc::new(Batch::seal(salt, &[call(1, 1, 0, 0)], &[], &[])));
+    let mut salts = Salts::new(LIAR);
+    let [vouched, doubted] = [(); 2].map(|()| batch_of(salts.next(SHIFT_OF_PEER)));
     for batch in [&vouched, &doubted] {
         pool.receive(START, LIAR, batch.clone());
         pool.attested(LIAR, &[batch.id(), batch.id()]);
@@ -142,6 +149,19 @@ fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late()
     assert!(pool.take_unverified(START + PATIENCE / 2).is_empty());
     let overdue = pool.take_unverified(START + PATIENCE);
     assert_eq!(overdue.iter().map(|(_, batch)| batch.id()).collect::<Vec<_>>(), [doubted.id()]);
+}
+
+#[test]
+fn a_node_checks_all_the_batches_of_its_own_shift_and_no_others() {
+    let checked = |second: u64| {
+        let (mut pool, sealed) = (pool(), Time(second * 1_000_000 + 500_000));
+        for author in [LIAR, PEER] {
+            pool.receive(START, author, batch_of(Salts::new(author).next(sealed)));
+        }
+        pool.take_unverified(START + PATIENCE / 2).len()
+    };
+
+    assert_eq!([0, 1, 2, 3, 4].map(checked), [2, 0, 0, 0, 2]);
 }
 
 #[test]
