@@ -62,3 +62,9 @@ greatest height of the whole log.
   But a network with no faults, running beside them, slowed in the same seconds. Each time we had just deleted or written
   gigabytes on the one disk, which is mounted with `discard`. A subnet on one machine shares that disk, so all its syncs
   stall together.
+
+## Asking the dead
+
+The second check of the promises timed stalls by the clients' clock, and found 6 to 8 s when the four nodes that are down change
+places. The returning nodes asked for each missing batch in order of index, dead peers included, and backed off; the doubled answers
+then taught them to wait longer still. They now ask peers that they have heard from. The same trials stall for 1.6 and 1.8 s.

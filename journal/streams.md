@@ -58,7 +58,7 @@ message would wait 1.5 seconds. Only a lane's own receiver can make it rest, and
 from 5 honest lanes stands.
 
 Resting has a price under faults. A maker of rank 1 has asked for nothing, and a node learns that its partner is dead only
-after its next turn. So lanes rest only when more than 12 streams are busy, where they cost more than a broadcast; at
+after its next turn. So at first lanes rested only when more than 12 streams were busy ([now 2](beacon.md)), where they cost more than a broadcast; at
 launch size nothing changes. A quiet stream never rests, since asking each round would cost more than its 13 parcels.
 
 **A wrong guess.** At first a lane began to rest at its node's turn as maker, which we took to come every 13 rounds. A

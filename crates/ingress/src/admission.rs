@@ -18,7 +18,7 @@ const WAIT_MAX: Duration = Duration::from_millis(400);
 
 /// The calls that wait for a place in one of this node's batches. `T` says whom to tell what became of each.
 ///
-/// Tenants take turns by bytes, each within its portion. Within a tenant the clients who have called least go first,
+/// Rule A7. Tenants take turns by bytes, each within its portion. Within a tenant the clients who have called least go first,
 /// and all but the lightest share an allowance that shrinks when the node is short of CPU.
 pub struct Admission<T> {
     tenants: BTreeMap<TenantId, Queue<T>>,

@@ -1,4 +1,4 @@
-//! How much a peer may make this node send. A question of a few bytes can have an answer of megabytes.
+//! Rule A4. How much a peer may make this node send. A question of a few bytes can have an answer of megabytes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

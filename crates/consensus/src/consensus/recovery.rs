@@ -1,4 +1,4 @@
-//! Rules R1 to R3. An old disk looks like a current one, so every start is treated as a start from an old disk.
+//! Rules R1 to R5. An old disk looks like a current one, so every start is treated as a start from an old disk.
 
 use std::collections::BTreeMap;
 

@@ -50,6 +50,7 @@ impl Replica {
     }
 
     fn on_call(&mut self, now: Time, connection: ConnectionId, call: SignedCall) -> Result<(), Rejection> {
+        // Rule A3.
         let is_coming = self.intake.recent.contains(call.id())
             && !self.desk.loses_patience(now, self.intake.tried_until, call.id());
         if is_coming || self.desk.knows(call.id()) {
