@@ -23,7 +23,7 @@ const WAIT_MAX: Duration = Duration::from_millis(400);
 pub struct Admission<T> {
     tenants: BTreeMap<TenantId, Queue<T>>,
     usage: Usage,
-    heavy: Allowance,
+    allowances: BTreeMap<TenantId, Allowance>,
     portions: Portions,
 }
 
@@ -43,7 +43,7 @@ impl<T> Admission<T> {
         Self {
             tenants: BTreeMap::new(),
             usage: Usage::new(seed),
-            heavy: Allowance::new(),
+            allowances: BTreeMap::new(),
             portions: Portions::new(),
         }
     }
@@ -68,7 +68,10 @@ impl<T> Admission<T> {
     pub fn offer(&mut self, now: Time, call: SignedCall, from: T) {
         let recent_calls = self.usage.of(&call.sender());
         let class = CLASS_FLOORS.partition_point(|floor| *floor <= recent_calls);
-        self.heavy.offered(class >= LIGHT_CLASSES);
+        self.allowances
+            .entry(call.cell().tenant)
+            .or_insert_with(Allowance::new)
+            .offered(class >= LIGHT_CLASSES);
         let queue = self.tenants.entry(call.cell().tenant).or_insert_with(Queue::new);
         queue.bytes += call.bytes().len();
         queue.classes[class].push_back(Waiting { call, from, since: now });
@@ -84,7 +87,7 @@ impl<T> Admission<T> {
 
     /// To be told after each block.
     pub fn review(&mut self, now: Time, strain: Strain) {
-        self.heavy.review(now, strain);
+        self.allowances.values_mut().for_each(|allowance| allowance.review(now, strain));
         self.portions.review(strain == Strain::Severe);
         self.usage.age(now);
     }
@@ -96,9 +99,10 @@ impl<T> Admission<T> {
         while let Some(turn) = (0..turns.len()).min_by_key(|turn| turns[*turn].0) {
             let (given, tenant, queue) = &mut turns[turn];
             let has_portion = self.portions.allows(now, *tenant);
+            let allowance = self.allowances.entry(*tenant).or_insert_with(Allowance::new);
             let fits = |size| has_portion && (taken.is_empty() || bytes + size <= bytes_max);
             match queue
-                .pop_lightest(|class, size| fits(size) && (class < LIGHT_CLASSES || self.heavy.spend(now)))
+                .pop_lightest(|class, size| fits(size) && (class < LIGHT_CLASSES || allowance.spend(now)))
             {
                 Some(waiting) => {
                     self.portions.spend(*tenant, waiting.call.bytes().len());

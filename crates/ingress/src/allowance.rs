@@ -34,7 +34,7 @@ impl Strain {
     }
 }
 
-/// How many calls a second this node takes from heavy clients. It falls fast under strain and recovers slowly.
+/// How many calls a second this node takes from one tenant's heavy clients. It falls fast under strain and recovers slowly.
 pub(crate) struct Allowance {
     rate: f64,
     saved: f64,

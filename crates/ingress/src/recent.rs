@@ -19,6 +19,8 @@ pub fn fingerprint(call: CallId) -> u64 {
 /// A call is remembered for one to two of these: long enough to be executed, and short enough that a liar who
 /// shows a batch to only a few nodes cannot keep its calls out for long.
 const GENERATION: Duration = Duration::from_millis(600);
+/// The replica's clock for this stands still while it executes nothing, and a liar's batches do not.
+const GENERATION_CALLS_MAX: usize = 200_000;
 
 /// The calls seen in batches a moment ago. A client that hedges must not make the subnet carry its call twice.
 pub struct RecentCalls {
@@ -32,6 +34,9 @@ impl RecentCalls {
     }
 
     pub fn insert(&mut self, call: CallId) {
+        if self.generations[0].len() >= GENERATION_CALLS_MAX {
+            self.turn();
+        }
         self.generations[0].insert(fingerprint(call), ());
     }
 
@@ -48,9 +53,13 @@ impl RecentCalls {
     pub fn age(&mut self, now: Time) {
         let turns = now.since(self.turned_at).as_micros() / GENERATION.as_micros();
         for _ in 0..turns.min(2) {
-            self.generations.swap(0, 1);
-            self.generations[0].clear();
+            self.turn();
             self.turned_at = now;
         }
+    }
+
+    fn turn(&mut self) {
+        self.generations.swap(0, 1);
+        self.generations[0].clear();
     }
 }

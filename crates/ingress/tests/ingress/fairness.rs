@@ -115,6 +115,27 @@ fn the_keenest_few_of_a_crowd_are_not_held_back() {
 }
 
 #[test]
+fn mild_strain_holds_back_only_bots_that_crowd_their_own_tenants_people() {
+    let (mut door, mut now) = (Door::new(0), START);
+    let mild = Strain::of(Duration::from_millis(45), 25_000_000);
+    let round = |_| {
+        now = now + Duration::from_millis(100);
+        let bot = bot(&mut door);
+        offer(&mut door, now, "person", &call(1, 1, 0, 100), 100);
+        offer(&mut door, now, "bot", &bot, 200);
+        offer(&mut door, now, "neighbour", &call(66, 2, 0, 100), 1000);
+        let batch = door.take(now, 1 << 20);
+        door.shed(now + Duration::from_secs(1));
+        door.review(now, if now > START + Duration::from_secs(1) { mild } else { Strain::None });
+        ["person", "bot", "neighbour"].map(|name| count(&batch, name))
+    };
+
+    let [people, bots, neighbours] = (0..50).map(round).last().unwrap();
+
+    assert!(people == 100 && bots <= 3 && neighbours == 1000, "{people}, {bots} and {neighbours}");
+}
+
+#[test]
 fn neither_a_hiccup_nor_catching_up_is_held_against_heavy_clients() {
     let (mut door, mut now) = (Door::new(0), START);
     let mut round = |calls, strained| {

@@ -143,6 +143,9 @@ fn a_node_that_has_served_is_not_made_forgetful_again_by_a_power_cut() {
     assert!(plot.serves_soon(first), "{}", plot.sim.describe());
 
     plot.sim.partition([maker]);
+    let is_later =
+        |(from, sent): &(usize, Message)| *from == first && ballot_of(sent).unwrap().height > plot.round;
+    assert!(!plot.withheld.borrow().iter().any(is_later), "a later vote has synced the log anyway");
     plot.sim.power_off([first]);
     plot.sim.start([first]);
     plot.sim.wipe([second]);
