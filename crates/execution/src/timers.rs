@@ -1,4 +1,4 @@
-//! Timers, kept for each tenant in order of their time (rule T1).
+//! Timers, kept for each tenant in order of their time (rule W1).
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};

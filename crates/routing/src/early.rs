@@ -1,4 +1,4 @@
-//! Calls that came before their turn (rule N4).
+//! Calls that came before their turn (rule U4).
 //!
 //! Each is one row, at the end of its tenant's queue. The ways to find one are kept only in memory, so a call
 //! that is in order never looks for them in the trie, and one that is early costs a single write.
@@ -127,7 +127,7 @@ impl Traffic {
         Some(call)
     }
 
-    /// Rule N5. Done at the end of a block, so that calls which it merely shuffled are never dropped.
+    /// Rule U5. Done at the end of a block, so that calls which it merely shuffled are never dropped.
     pub(crate) fn expire_early_calls(&mut self) {
         for (tenant, calls) in &mut self.router.early {
             let mut last = None;

@@ -1,4 +1,4 @@
-//! Each cell's row and its inbox: first in, first out (rule M1).
+//! Each cell's row and its inbox: first in, first out (rule I1).
 //!
 //! The front of an inbox is in the state, left there by earlier blocks. What arrives in this block stays in
 //! memory, and is written only if it is still there at the end.

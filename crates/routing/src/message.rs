@@ -71,7 +71,7 @@ pub struct Request {
     pub context: Vec<u8>,
 }
 
-/// The duty to answer. It cannot be cloned, so no call is answered twice (rule M3).
+/// The duty to answer. It cannot be cloned, so no call is answered twice (rule I3).
 ///
 /// The default owes nothing to anybody: it is how a `send` or a timer starts.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -82,7 +82,7 @@ pub struct WayBack {
 }
 
 impl WayBack {
-    /// Rule M4.
+    /// Rule I4.
     pub fn is_full(&self) -> bool {
         self.steps.len() >= WAY_BACK_STEPS_MAX
     }

@@ -31,7 +31,7 @@ impl Traffic {
         }
     }
 
-    /// Rules N1 to N3. An error leaves the state as it was.
+    /// Rules U1 to U3. An error leaves the state as it was.
     fn try_call(&mut self, call: &SignedCall) -> Result<(), Rejection> {
         let (cell, client) = (call.cell(), call.sender());
         if cell.subnet != self.router.here {

@@ -167,7 +167,7 @@ impl Traffic {
         self.send(from.tenant, Message { to, body: Body::Call { from, method, args }, way_back });
     }
 
-    /// Rule M3. Discharges the duty: to the cell that waits, or else to the client, or else to nobody.
+    /// Rule I3. Discharges the duty: to the cell that waits, or else to the client, or else to nobody.
     pub fn answer(&mut self, slot: Slot, mut way_back: WayBack, answer: Answer) {
         let from = self.id(slot);
         if let Some(step) = way_back.steps.pop() {
