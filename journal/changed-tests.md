@@ -62,3 +62,13 @@ A node now serves only from then on. The attack has since been played: see [old-
 subnet, it has a namespace of its own, and every batch is checked. But a false header can be signed at any time and never
 expires, so the f are counted over the life of the keys. It takes five, where a certificate takes nine. After the fork above,
 the liars and two honest nodes that execute the losing block are enough to endorse it, though not to certify it.
+
+## A third reading
+
+By a third reader, who wrote none of these. Nothing was run.
+
+| Change | Verdict |
+|---|---|
+| `wipes.rs` no longer withholds later beacons (3a77b01) | Needed, since one beacon now ranks eight rounds. As strict for the two older tests: all later blocks and votes are still withheld, and the control still demands the fork. **Looser for the new test of R5**: with a beacon the node may vote in the next round, which syncs its log with or without the rule. The test now asserts that it has not (3417ed9) |
+| `fairness.rs` says `Strain::Severe` for `strained` (6aa2891) | As strict. `Severe` is the old threshold exactly, and no workload or assertion changed. Mild strain had no test, and now has one |
+| The checker's test of `docs/promises.md` stops at P21 (5448969) | As strict. It covers the same 21 promises, and still demands that there are as many as the checker has. P22 to P27 name no doctored tests: the gauntlet spoils their record in every run |

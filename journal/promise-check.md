@@ -142,3 +142,30 @@ a stall longer than 2.5 s.
   beside the lies that there are.
 - Whether a cut download keeps what it has; two calls with one nonce; the overdrafts of quotas; clocks that disagree.
 - `wipe-relay` cannot aim at one round, as the simulator does, so its passing says little about [that fork](old-disks.md#wipes-in-turn).
+
+## A third check
+
+A third outsider played all 25 trials with a new seed (4107), and [nine drills](../docs/drills.md#the-last-round), on the release build of
+d2b585f. Each ran once, alone on an 8-core EPYC VM. **All passed.** The trials' 1,631,235 events were all answered, and their reads
+100.00% fresh. No node panicked. The only error in any log was the wrong state that `bad-disks` plants.
+
+| In the trials | Worst | Limit |
+|---|---|---|
+| stall | 2.4 s, `siege` | 5 |
+| stall in the three that had failed | `changing-guard` 1.9 s, `bare-quorum` 1.8 s, `stampede` 0.6 s | 5 |
+| back from a start, resume or heal | 3.5 s, `one-seat` | 10 |
+| back from a wipe or rewind | 2.5 s, `hot-wallet` | 30 |
+| bystanders; aftermath | 32%, `no-quorum`; 70%, `wipe-relay` | 100% of the second row |
+
+The first two had been mended since: a node no longer asks silent peers for a batch. `stampede` had failed only on a crowded
+machine, so its passing here does not settle why.
+
+The changes since c95181c were read for an attack. Nothing was found in the beacon's terms, R5, proof from votes or the shifts.
+What follows was reasoned, not run. The mends (3417ed9) were read too, but **came after the runs above**.
+
+| Found | |
+|---|---|
+| The calls that rule A3 remembers aged only as blocks were executed. While none was, a liar's batches grew them without bound | capped; no test reaches the cap |
+| All tenants' heavy clients had one allowance, so under mild strain a neighbour's flood could hold Gatehouse's keen users to a share of 20 calls a second a node | one for each tenant |
+| The heavy part of the demand is counted before signatures are checked. Two forged calls for each true one lift the allowance from a bot. It still queues behind lighter clients | stands |
+| A straggler is judged by what peers last claimed, dead or lying ones too. So nodes that every certificate needs can run at a low priority until they are within 12 heights | stands; it costs time on a crowded machine |

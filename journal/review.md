@@ -48,7 +48,7 @@ All of these were reasoned about, and none was run.
   Each may keep 16 snapshot pieces waiting at the state worker, and draw its 8 MB a second. That slows a subnet, within
   a bound. The cure is for an operator to replace the node.
 - **A liar can replay a client's old calls** in its batches, so that the client counts as heavy. That matters only
-  under overload, and fades with a half-life of 8 s.
+  under overload, and fades with a half-life of 30 s.
 - **Strangers can crowd the peer port's 256 handshakes.** Links that are up stay up, and either end may dial.
 - **A lasting rejection is not proof.** After `UnknownCell` or `TenantFull`, whoever holds the bytes can still get the call
   run, until its nonce is used. `docs/api.md` says so.
