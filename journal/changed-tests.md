@@ -72,3 +72,6 @@ By a third reader, who wrote none of these. Nothing was run.
 | `wipes.rs` no longer withholds later beacons (3a77b01) | Needed, since one beacon now ranks eight rounds. As strict for the two older tests: all later blocks and votes are still withheld, and the control still demands the fork. **Looser for the new test of R5**: with a beacon the node may vote in the next round, which syncs its log with or without the rule. The test now asserts that it has not (3417ed9) |
 | `fairness.rs` says `Strain::Severe` for `strained` (6aa2891) | As strict. `Severe` is the old threshold exactly, and no workload or assertion changed. Mild strain had no test, and now has one |
 | The checker's test of `docs/promises.md` stops at P21 (5448969) | As strict. It covers the same 21 promises, and still demands that there are as many as the checker has. P22 to P27 name no doctored tests: the gauntlet spoils their record in every run |
+
+With R5's sync taken out, its test does fail, with a fork. A fourth reader checked one more change, and found it as strict: the pool's test
+of attestations needs its node off duty, so its batches now have salts from another node's shift (05c5a1b).

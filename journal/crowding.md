@@ -6,6 +6,9 @@ figures are from the 32-core Xeon VM, and waits are the worst window's p99 of a 
 **Read them with care.** The VM's speed moves with its host's other tenants: one build gave 412 and 1,431 ms at `--scale 0.5`, a minute
 apart. So we compared the replicas' CPU with the driver's, which did not change, and believed no gain in waits from one pair of runs.
 
+**Where it ended.** The Xeon now runs that load on 16 cores, with holds at 312 ms. The EPYC is [still full](../docs/benchmarks.md#104-nodes), and
+we have no profile of it. Every choice below was made on the Xeon's evidence.
+
 ## The slow window was a stampede
 
 `vmstat` showed 1.1 GB/s of writes at 28 s and again at 58 s, and the hold was at 806 ms. Replicas take turns at checkpoints, but
@@ -33,7 +36,9 @@ four check every batch of one second. At `--scale 0.45`:
 | shifts, gathering for 3 ms | 81 | 8.0 |
 | shifts, gathering for 7.5 ms | 74, 78 | 8.1, 7.8 |
 
-We took 6 ms. The cost is a longer check on the way to the block, and a second's extra work for a node on shift.
+We took 6 ms. The cost is a longer check on the way to the block, and a second's extra work for a node on shift. With cores to spare
+(two subnets at 15,000 calls/s each on seven EPYC VMs, three pairs) the median hold went from 235 to 240 ms and the CPU fell by 3%.
+The p99s were 405, 354 and 304 before, and 305, 348 and 329 after.
 
 **A backlog fed itself.** A replica forgot after a second that a call was on its way. Once a subnet was further behind than that, each
 of a client's hedges was batched again, by up to four replicas. We found this by reading, after one overloaded run had waits of 58 s.
@@ -57,7 +62,7 @@ through: a refused call is not counted, counts halved every 8 s, and so each bot
 | Cut as early, but with no bots, under `--faults crash` | 2,770 ms: on the busiest subnet many people are "heavy" by then |
 | **Cut early, but only while heavy clients are a third of the demand** | calm after 8 s: each later second's p99 was 360 to 900 ms |
 
-**The first window still misses**, at 4.6 s. In its first second the subnets are offered 72,000 calls from clients that they have never
+**The first window still misses**, at 4.6 s in that run and 2.6 in a later one. In its first second the subnets are offered 72,000 calls from clients that they have never
 seen, and can run about 45,000. What would pass is to let a retried call go first, since the standard bots never retry. A real bot
 would, so we did not build it.
 

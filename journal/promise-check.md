@@ -169,3 +169,6 @@ What follows was reasoned, not run. The mends (3417ed9) were read too, but **cam
 | All tenants' heavy clients had one allowance, so under mild strain a neighbour's flood could hold Gatehouse's keen users to a share of 20 calls a second a node | one for each tenant |
 | The heavy part of the demand is counted before signatures are checked. Two forged calls for each true one lift the allowance from a bot. It still queues behind lighter clients | stands |
 | A straggler is judged by what peers last claimed, dead or lying ones too. So nodes that every certificate needs can run at a low priority until they are within 12 heights | stands; it costs time on a crowded machine |
+
+After the last mend (3417ed9) another outsider ran all 25 trials on seed 5203, on 8-core VMs. All were kept, with nothing unanswered and
+no error in 510 logs. The longest stall was 2.5 s.
