@@ -12,7 +12,9 @@ pub(crate) struct Mute {
 impl Tamper for Mute {
     fn input(&mut self, mut input: Input, _: &mut Vec<Effect>) -> Option<Input> {
         match &mut input {
-            Input::Requests(_, requests) => requests.retain(|request| !matches!(request, Request::Call(_))),
+            Input::Requests(_, requests) => {
+                requests.retain(|request| !matches!(request, Request::Call(_) | Request::CallWithPass(..)))
+            }
             // Shown its own emptied block, the replica inside would denounce itself.
             Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal)))
                 if proposal.block.maker == self.identity.node.index =>

@@ -1,6 +1,7 @@
 //! What clients and replicas say to each other. A frame is a Borsh `Vec` of [`Request`]s or of [`Response`]s.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyRange;
@@ -19,12 +20,51 @@ pub enum Request {
     /// The certificate of a recent height, or the newest one.
     Certificate(Tag, Option<Height>),
     Status(Tag),
+    /// A call, with its tenant's pass for the sender. The pass is neither signed by the sender nor put in a block.
+    CallWithPass(SignedCall, Bytes),
+    /// A read that names its subnet and chooses its height. It is answered with [`Response::Read`].
+    Query(Tag, Query),
+    /// Asks for [`Response::Update`]s. It replaces any subscription that has the same tag on this connection.
+    Subscribe(Tag, Subscription),
+    /// Ends a subscription. It has no answer, and updates that are already on their way still arrive.
+    Unsubscribe(Tag),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Read {
     /// The newest height of this subnet that the client has seen.
     pub height_min: Height,
+    pub ranges: Vec<KeyRange>,
+}
+
+/// A read that a gateway can route, and that can be one of several pages of the same state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Query {
+    pub subnet: SubnetId,
+    pub at: ReadAt,
+    pub ranges: Vec<KeyRange>,
+}
+
+/// The height at which a [`Query`] is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReadAt {
+    /// The newest certified height, which must be at least `min`.
+    Newest { min: Height },
+    /// A height of at least `min`, which the replica then keeps for [`crate::limits::RETAINED_HEIGHT_LIFETIME`].
+    Retained { min: Height },
+    /// A height at which this replica has answered [`ReadAt::Retained`].
+    Exactly(Height),
+}
+
+/// Key ranges that are proved to a client whenever they change, and every
+/// [`crate::limits::SUBSCRIPTION_HEARTBEAT`] when they do not.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Subscription {
+    pub subnet: SubnetId,
+    /// The newest height of this subnet that the client has seen.
+    pub height_min: Height,
+    /// The least time between two updates. Anything longer than the heartbeat counts as the heartbeat.
+    pub interval_ms: u32,
     pub ranges: Vec<KeyRange>,
 }
 
@@ -36,6 +76,8 @@ pub enum Response {
     Read(Tag, Result<Proof, Rejection>),
     Certificate(Tag, Option<Certificate>),
     Status(Tag, Box<Status>),
+    /// The whole of a subscription's ranges, as a read would prove them. A rejection ends the subscription.
+    Update(Tag, Result<Proof, Rejection>),
 }
 
 /// One replica's word, so never proof that a call did not run. Sending the same bytes again is always safe.
@@ -63,8 +105,12 @@ pub enum Rejection {
     Unavailable,
     #[error("this replica is at height {at}, but you have seen {seen}; nothing was read; try another")]
     Stale { at: Height, seen: Height },
-    #[error("a read names at most {} ranges of ordinary keys", crate::limits::READ_RANGES_MAX)]
+    /// Also the answer to an oversize call or pass, because it is the one such rejection that every client can decode.
+    #[error("the request is too large (a call's arguments, or a read's ranges), so nothing was done")]
     ReadTooLarge,
+    /// Only ever the answer to [`ReadAt::Exactly`], so clients that do not know it never receive it.
+    #[error("this replica does not keep height {0}; nothing was read; start again from the first page")]
+    HeightNotRetained(Height),
 }
 
 /// How a replica sees itself. For people and dashboards: only the certificate can be trusted.

@@ -49,6 +49,12 @@ pub const OUTCOME_LIFETIME: Duration = Duration::from_secs(90);
 
 pub const READ_RANGES_MAX: usize = 8;
 pub const READ_BYTES_MAX: usize = 128 * KIB;
+/// How long a height stays readable after a replica has answered a first page from it.
+pub const RETAINED_HEIGHT_LIFETIME: Duration = Duration::from_secs(10);
+/// A subscription is proved this often when nothing in it changes, so that silence shows a fault.
+pub const SUBSCRIPTION_HEARTBEAT: Duration = Duration::from_secs(2);
+pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = 1024;
+pub const PASS_BYTES_MAX: usize = 256;
 
 pub const SLICE_BYTES_MAX: usize = 64 * KIB;
 pub const PARCEL_BYTES_MAX: usize = 256 * KIB;

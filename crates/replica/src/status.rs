@@ -128,5 +128,6 @@ fn reason(rejection: &Rejection) -> &'static str {
         Rejection::Unavailable => "unavailable",
         Rejection::Stale { .. } => "stale",
         Rejection::ReadTooLarge => "read_too_large",
+        Rejection::HeightNotRetained(_) => "height_not_retained",
     }
 }

@@ -179,7 +179,7 @@ impl Pouring {
                 }
                 Response::Read(_, Ok(_)) => self.heard.replies.push(now_s),
                 Response::Read(_, Err(why)) => self.refused(&why),
-                Response::NotAccepted(..) | Response::Certificate(..) | Response::Status(..) => {}
+                _ => {}
             }
         }
         Ok(())

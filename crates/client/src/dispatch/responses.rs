@@ -22,6 +22,7 @@ impl Dispatcher {
                 return self.told(from, tag, response);
             }
             Response::Read(tag, _) if self.was_asked(from, tag) => return self.told(from, tag, response),
+            Response::Update(..) => return,
             _ if self.health.is_shunned(from) => return,
             Response::Outcomes(proof) => self.outcomes(now, from, &proof),
             Response::Read(tag, Ok(proof)) => self.read(now, from, tag, &proof),
@@ -196,7 +197,7 @@ fn is_lasting(rejection: &Rejection) -> bool {
     match rejection {
         BadSignature | WrongNetwork | WrongSubnet(_) | UnknownCell(_) | NotOwner | TenantFull => true,
         NonceUsed { .. } | ReadTooLarge => true,
-        NonceEarly { .. } | Overloaded | Unavailable | Stale { .. } => false,
+        NonceEarly { .. } | Overloaded | Unavailable | Stale { .. } | HeightNotRetained(_) => false,
     }
 }
 

@@ -10,7 +10,7 @@ impl Replica {
     pub(super) fn on_request(&mut self, now: Time, phase: Phase, connection: ConnectionId, request: Request) {
         let available = if phase == Phase::Serving { Ok(()) } else { Err(Rejection::Unavailable) };
         match request {
-            Request::Call(call) => {
+            Request::Call(call) | Request::CallWithPass(call, _) => {
                 let id = call.id();
                 if let Err(why) = self
                     .check_address(&call)
@@ -29,6 +29,13 @@ impl Replica {
                     self.out.respond(connection, Response::Read(tag, Err(why)));
                 }
             }
+            Request::Query(tag, _) => {
+                self.out.respond(connection, Response::Read(tag, Err(Rejection::Unavailable)))
+            }
+            Request::Subscribe(tag, _) => {
+                self.out.respond(connection, Response::Update(tag, Err(Rejection::Unavailable)))
+            }
+            Request::Unsubscribe(_) => {}
             Request::Certificate(tag, height) => {
                 let certificate = height.map_or(self.certifier.newest(), |height| self.certifier.at(height));
                 self.out.respond(connection, Response::Certificate(tag, certificate.copied()));
