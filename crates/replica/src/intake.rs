@@ -1,20 +1,18 @@
-//! From a client's call to a batch that every replica holds.
+//! From the calls that this node has admitted to a batch that every replica holds.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_crypto::PublicKey;
 use tess_execution::Summary;
-use tess_ingress::{Admission, Pool, RecentCalls, Salts, Strain};
-use tess_protocol::api::Rejection;
+use tess_ingress::{Pool, RecentCalls, Salts};
 use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
-use tess_protocol::{Batch, BatchId, CellId, NodeIndex, SignedCall, Subnet, TenantId, Time};
+use tess_protocol::{Batch, BatchId, NodeIndex, Subnet, Time};
 
+use crate::admission::Admission;
 use crate::job::VerifierTask;
 use crate::lead::Lead;
 use crate::outbox::Outbox;
-use crate::{ConnectionId, PeerMessage, Timing};
+use crate::{PeerMessage, Timing};
 
 /// Even with unpaced rounds, a batch is not worth its messages more often than this.
 const BATCH_PACE_MIN: Duration = Duration::from_millis(10);
@@ -30,12 +28,6 @@ const OWN_BYTES_MAX: usize = 768 << 10;
 pub(crate) struct Intake {
     pub(crate) pool: Pool,
     pub(crate) recent: RecentCalls,
-    admission: Admission<ConnectionId>,
-    owners: BTreeMap<TenantId, PublicKey>,
-    congested_cells: BTreeSet<CellId>,
-    congested_tenants: BTreeSet<TenantId>,
-    nodes: usize,
-    screening: bool,
     /// Whether the last batch was cut short by its size alone.
     overflowed: bool,
     /// Rule A3. A call that was spread before this has had its chance to run. It lags the clock as the subnet does.
@@ -58,12 +50,6 @@ impl Intake {
             // The rank delay is the one setting that tells how long a round trip takes: about a fifth of it.
             pool: Pool::new(me, subnet, timing.rank_delay * 2 / 5),
             recent: RecentCalls::new(seed),
-            admission: Admission::new(seed),
-            owners: BTreeMap::new(),
-            congested_cells: BTreeSet::new(),
-            congested_tenants: BTreeSet::new(),
-            nodes: subnet.members.len(),
-            screening: false,
             overflowed: false,
             tried_until: Time::default(),
             verifying: false,
@@ -80,46 +66,6 @@ impl Intake {
     pub(crate) fn follow(&mut self, summary: &Summary) {
         self.tried_until = summary.block.time.min(self.pool.own_backlog_since().unwrap_or(Time::NEVER));
         self.recent.age(self.tried_until);
-        self.owners = summary.tenants.iter().copied().collect();
-        for (tenant, assured_gas) in &summary.assured_gas {
-            self.admission.assure(*tenant, *assured_gas, self.nodes);
-        }
-        self.congested_cells = summary.congested.iter().copied().collect();
-        self.congested_tenants = summary.congested_tenants.iter().copied().collect();
-    }
-
-    pub(crate) fn waiting_calls(&self) -> usize {
-        self.admission.len()
-    }
-
-    pub(crate) fn review(&mut self, now: Time, strain: Strain) {
-        self.admission.review(now, strain);
-    }
-
-    /// Refuses at once what routing would turn away, so that it costs the other replicas nothing.
-    pub(crate) fn offer(&mut self, now: Time, call: SignedCall, from: ConnectionId) -> Result<(), Rejection> {
-        let cell = call.cell();
-        let owner = self.owners.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
-        if cell.is_manager() && call.sender() != *owner {
-            return Err(Rejection::NotOwner);
-        }
-        // The owner must be able to upgrade the very cells that have run away.
-        let tenant_is_congested = self.congested_tenants.contains(&cell.tenant) && !cell.is_manager();
-        if self.congested_cells.contains(&cell) || tenant_is_congested {
-            return Err(Rejection::Overloaded);
-        }
-        self.admission.offer(now, call, from);
-        Ok(())
-    }
-
-    /// Seals and spreads the calls that the verifier found signed.
-    pub(crate) fn screened(&mut self, now: Time, calls: Vec<SignedCall>, out: &mut Outbox) {
-        self.screening = false;
-        if !calls.is_empty() {
-            let batch = Batch::seal(self.salts.next(now), &calls, &[], &[]);
-            self.lead.sealed(batch.id(), self.sealed_at);
-            self.spread(now, batch, out);
-        }
     }
 
     pub(crate) fn spread(&mut self, now: Time, batch: Batch, out: &mut Outbox) {
@@ -161,18 +107,21 @@ impl Intake {
         bytes
     }
 
-    pub(crate) fn poll(&mut self, now: Time, proposal_due: Option<Time>, out: &mut Outbox) {
+    pub(crate) fn poll(
+        &mut self,
+        now: Time,
+        proposal_due: Option<Time>,
+        admission: &mut Admission,
+        out: &mut Outbox,
+    ) {
         for batch in self.pool.take_validated() {
-            self.admission.observe(now, batch.calls());
+            admission.observe(now, batch.calls());
             batch.calls().iter().for_each(|call| self.recent.insert(call.id()));
         }
 
         self.proposal_due = proposal_due;
-        if now >= self.next_batch() {
-            self.start_batch(now, out);
-        }
-        for (call, connection) in self.admission.shed(now) {
-            out.reject(connection, call.id(), Rejection::Overloaded);
+        if now >= self.next_batch(admission) {
+            self.start_batch(now, admission, out);
         }
 
         if !self.verifying {
@@ -190,7 +139,7 @@ impl Intake {
         }
     }
 
-    fn start_batch(&mut self, now: Time, out: &mut Outbox) {
+    fn start_batch(&mut self, now: Time, admission: &mut Admission, out: &mut Outbox) {
         (self.sealed_at, self.overflowed) = (now, false);
         if let Some(due) = self.proposal_due.filter(|due| *due - self.lead() <= now) {
             self.sealed_for = due;
@@ -198,12 +147,13 @@ impl Intake {
         let (batches, bytes) = self.pool.own_backlog();
         if batches < OWN_BATCHES_MAX && bytes < OWN_BYTES_MAX {
             let room = OWN_BYTES.saturating_sub(bytes);
-            let calls = self.admission.take(now, room.clamp(SMALL_BATCH_BYTES, BATCH_BYTES));
-            let taken: usize = calls.iter().map(|(call, _)| call.bytes().len()).sum();
-            self.overflowed = taken > BATCH_BYTES * 3 / 4 && !self.admission.is_empty();
-            self.screening = !calls.is_empty();
-            if self.screening {
-                out.verifier(VerifierTask::Screen(calls));
+            let calls = admission.take(now, room.clamp(SMALL_BATCH_BYTES, BATCH_BYTES));
+            let taken: usize = calls.iter().map(|call| call.bytes().len()).sum();
+            self.overflowed = taken > BATCH_BYTES * 3 / 4 && admission.has_calls();
+            if !calls.is_empty() {
+                let batch = Batch::seal(self.salts.next(now), &calls, &[], &[]);
+                self.lead.sealed(batch.id(), now);
+                self.spread(now, batch, out);
             }
         }
     }
@@ -214,8 +164,8 @@ impl Intake {
     }
 
     /// Rule A2. One batch a round, at the last moment that gets it into the next block.
-    fn next_batch(&self) -> Time {
-        if self.screening || self.admission.is_empty() {
+    fn next_batch(&self, admission: &Admission) -> Time {
+        if !admission.has_calls() {
             return Time::NEVER;
         }
         let in_time = self.proposal_due.filter(|due| *due > self.sealed_for).map(|due| due - self.lead());
@@ -224,8 +174,8 @@ impl Intake {
         due.max(self.sealed_at + BATCH_PACE_MIN)
     }
 
-    pub(crate) fn deadline(&self) -> Time {
+    pub(crate) fn deadline(&self, admission: &Admission) -> Time {
         let verify_at = if self.verifying { Time::NEVER } else { self.pool.next_unverified() };
-        self.next_batch().min(verify_at).min(self.pool.next_fetch())
+        self.next_batch(admission).min(verify_at).min(self.pool.next_fetch())
     }
 }

@@ -12,6 +12,7 @@ use tess_consensus::Consensus;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Certificate, NetworkId, NodeId, NodeIndex, Time, encode};
 
+use crate::admission::Admission;
 use crate::catch_up::CatchUp;
 use crate::certifier::Certifier;
 use crate::courier::Courier;
@@ -34,6 +35,7 @@ const STALE_HEIGHTS: u64 = 12;
 pub struct Replica {
     network: NetworkId,
     me: NodeId,
+    admission: Admission,
     intake: Intake,
     consensus: Consensus,
     ledger: Ledger,
@@ -82,7 +84,11 @@ impl Core for Replica {
             self.certify(now);
             self.draws.poll(now, &mut self.certifier, &mut self.out);
         }
-        self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.out);
+        self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.admission, &mut self.out);
+        for (call, connection) in self.admission.drain_taken() {
+            self.desk.watch(now, connection, call, &mut self.out);
+        }
+        self.admission.poll(now, &mut self.out);
         self.desk.poll(now, self.certifier.height(), &mut self.out);
 
         let phase = self.phase(now);
@@ -107,7 +113,10 @@ impl Core for Replica {
             Phase::Behind => self.certifier.deadline().min(self.catch_up.deadline()),
             Phase::Syncing => self.catch_up.deadline(),
         };
-        by_phase.min(self.consensus.deadline()).min(self.intake.deadline()).min(self.desk.deadline())
+        by_phase
+            .min(self.consensus.deadline())
+            .min(self.intake.deadline(&self.admission))
+            .min(self.desk.deadline())
     }
 
     fn status(&self, now: Time) -> Status {
@@ -116,7 +125,7 @@ impl Core for Replica {
             ("tess_finalized_bytes_total", self.ledger.bytes()),
             ("tess_quorum_executed_height", self.certifier.frontier().0),
             ("tess_snapshot_target_height", self.catch_up.target().0),
-            ("tess_admission_queue_calls", self.intake.waiting_calls() as u64),
+            ("tess_admission_queue_calls", self.admission.waiting_calls() as u64),
             ("tess_own_unfinalized_bytes", self.intake.pool.own_backlog().1 as u64),
         ];
         Status {
@@ -164,6 +173,7 @@ impl Replica {
         let mut replica = Self {
             network: network.id,
             me,
+            admission: Admission::new(subnet.members.len(), seed),
             intake,
             ledger,
             certifier: Certifier::new(subnet, &identity)?,

@@ -55,7 +55,7 @@ impl Replica {
     pub(super) fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
         tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
-        self.intake.review(now, Strain::of(took, executed.gas_used));
+        self.admission.review(now, Strain::of(took, executed.gas_used));
         self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
         self.tallies.executed(executed);
 
@@ -70,6 +70,7 @@ impl Replica {
 
     /// Tells each part what it needs to know of the newest state.
     pub(super) fn follow(&mut self, now: Time, summary: &Summary) {
+        self.admission.follow(summary);
         self.intake.follow(summary);
         self.mailroom.executed(now, &summary.streams, self.phase == Phase::Serving, &mut self.out);
         self.courier.executed(summary.block.height, summary.streams.clone());

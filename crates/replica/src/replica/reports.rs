@@ -1,7 +1,6 @@
 //! What the workers report when a job is done.
 
 use tess_protocol::Time;
-use tess_protocol::api::Rejection;
 
 use super::Replica;
 use crate::PeerMessage;
@@ -15,15 +14,7 @@ impl Replica {
         let out = &mut self.out;
         match report {
             Report::Synced(token) => self.consensus.synced(token),
-            Report::Screened { signed, forged } => {
-                for (call, connection) in forged {
-                    out.reject(connection, call.id(), Rejection::BadSignature);
-                }
-                for (call, connection) in &signed {
-                    self.desk.watch(now, *connection, call.id(), out);
-                }
-                self.intake.screened(now, signed.into_iter().map(|(call, _)| call).collect(), out);
-            }
+            Report::Screened { signed, forged } => self.admission.screened(now, signed, forged, out),
             Report::Verified(batches) => {
                 for (batch, spans) in batches {
                     self.intake.verified(&batch, spans.is_some());

@@ -64,7 +64,7 @@ impl Replica {
             self.desk.watch(now, connection, call.id(), &mut self.out);
             Ok(())
         } else {
-            self.intake.offer(now, call, connection)
+            self.admission.offer(call, connection)
         }
     }
 }
