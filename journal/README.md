@@ -10,5 +10,5 @@ One page for each decision: the problem and how we knew, the options with their 
 | Execution | [the sandbox](sandbox.md), [sharing a block](scheduling.md), [slow execution](slow-execution.md), [a greedy neighbour](fairness.md) |
 | State | [the trie](state-trie.md), [one kind of proof](one-proof.md), [checkpoints](checkpoints.md), [snapshots](snapshots.md), [catching up](catch-up.md) |
 | Running it | [the shell](shell.md), [keys without a dealer](key-generation.md) |
-| Using it | [Gatehouse's cells](gatehouse-layout.md), [the driver](onsale-driver.md), [the browser's client](browser-client.md), [the first five minutes](first-five-minutes.md) |
+| Using it | [Gatehouse's cells](gatehouse-layout.md), [the driver](onsale-driver.md), [the browser's client](browser-client.md), [the client policy](client-policy.md), [the first five minutes](first-five-minutes.md) |
 | Looking for bugs | [the checker](checker.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [a review](review.md), [checking the promises](promise-check.md), [tests that were changed](changed-tests.md) |
