@@ -35,7 +35,7 @@ the 10 s after four replicas start to swallow. With no faults, p99 is 269 ms.
 | **one, then f more** | **yes** | **702 ms** | **1.09** |
 | always f + 1 | either | 269 ms | 5.00 |
 
-On 13 real processes (`cargo bench -p tess --bench gateway`; 7,500 calls/s and 15,000 reads/s for 10 s, 30 ms, scores
+On 13 real processes (`cargo bench -p tess --bench pool`; 7,500 calls/s and 15,000 reads/s for 10 s, 30 ms, scores
 on). One run each, on a 32-core Xeon VM, at raised priority among other people's builds (load average 70 to 100):
 
 | Policy | Fault, four nodes at 2 s | Calls p50 / p99 | Reads p50 / p99 |

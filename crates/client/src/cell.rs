@@ -8,7 +8,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::{CellId, Certificate, Malformed, NodeId, NodeIndex};
 
-use crate::{Answer, Client, Error, Gateway, Reading};
+use crate::{Answer, Client, ConnectionPool, Error, Reading};
 
 /// Some keys of a cell's own store.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +35,7 @@ impl CellReading {
     }
 }
 
-impl Gateway {
+impl ConnectionPool {
     /// Reads up to seven sets of keys, and the cell's summary with them.
     pub fn read_cell(&self, client: &Client, cell: CellId, keys: &[Keys]) -> Answer<CellReading> {
         let (done, answer) = Answer::pair();
@@ -94,7 +94,7 @@ impl Keys<'_> {
 /// Pages may come from different heights. They still make one picture if the cell ran no message in between, which
 /// its summary shows; if it did, the reader starts again.
 struct Reader<F> {
-    gateway: Gateway,
+    pool: ConnectionPool,
     client: Client,
     cell: CellId,
     started: Instant,
@@ -109,21 +109,21 @@ enum Progress {
 }
 
 impl<F: FnOnce(Result<CellReading, Error>) + Send + 'static> Reader<F> {
-    fn new(gateway: &Gateway, client: &Client, cell: CellId, keys: &[Keys], done: F) -> Self {
-        let (gateway, client) = (gateway.clone(), client.clone());
+    fn new(pool: &ConnectionPool, client: &Client, cell: CellId, keys: &[Keys], done: F) -> Self {
+        let (pool, client) = (pool.clone(), client.clone());
         let asked = keys.iter().map(|keys| keys.range(cell)).collect();
-        Self { gateway, client, cell, started: Instant::now(), asked, so_far: None, done }
+        Self { pool, client, cell, started: Instant::now(), asked, so_far: None, done }
     }
 
-    fn turn_page(mut self, gateway: &Gateway, ranges: Vec<KeyRange>) {
+    fn turn_page(mut self, pool: &ConnectionPool, ranges: Vec<KeyRange>) {
         let client = self.client.clone();
-        gateway.read_then(Some(&client), self.cell.subnet, ranges, move |reading| {
+        pool.read_then(Some(&client), self.cell.subnet, ranges, move |reading| {
             match reading.and_then(|reading| self.absorb(reading)) {
                 Ok(Progress::Whole(reading)) => (self.done)(Ok(reading)),
                 Ok(Progress::More(ranges)) => {
-                    let time_left = self.gateway.timeout().saturating_sub(self.started.elapsed());
-                    let gateway = self.gateway.with_timeout(time_left);
-                    self.turn_page(&gateway, ranges);
+                    let time_left = self.pool.timeout().saturating_sub(self.started.elapsed());
+                    let pool = self.pool.with_timeout(time_left);
+                    self.turn_page(&pool, ranges);
                 }
                 Err(error) => (self.done)(Err(error)),
             }
@@ -140,7 +140,7 @@ impl<F: FnOnce(Result<CellReading, Error>) + Send + 'static> Reader<F> {
         let mut entries = match self.so_far.take() {
             None => Vec::new(),
             Some(so_far) if so_far.summary == summary => so_far.entries,
-            Some(_) if self.started.elapsed() > self.gateway.timeout() / 2 => {
+            Some(_) if self.started.elapsed() > self.pool.timeout() / 2 => {
                 return Err(Error::KeptChanging(self.cell));
             }
             Some(_) => return Ok(Progress::More(self.with_row(self.asked.iter().cloned()))),

@@ -4,21 +4,26 @@ use tess_protocol::api::Rejection;
 use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Verdict};
 
 /// Why there is no certified answer. A cell that says no is an answer, not an error: see [`Verdict`].
+///
+/// A call that was sent ends without a verdict in one of three ways: [`Error::Rejected`], [`Error::Unknown`] or
+/// [`Error::Pending`]. Only the first means that it did not run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// More replicas said so than can lie.
+    /// More replicas than can lie found a fault in the request's own bytes, so it has not run and never can.
     #[error("{0}")]
     Rejected(Rejection),
+    /// Nothing certified is known of the call.
     #[error(
-        "the call has no certified outcome after {waited:.1?} ({trouble}). It is not saved, but may have run or \
-         may yet run. Send the same bytes again to find out"
+        "the call's outcome is unknown after {waited:.1?} ({trouble}). It may have run, or may yet run, so do not \
+         sign it anew. Send the same bytes again, or read the cell, to find out"
     )]
-    CallTimedOut { waited: Duration, trouble: Trouble },
+    Unknown { waited: Duration, trouble: Trouble },
+    /// A certified outcome shows that the call has taken its nonce, and that its last verdict is still to come.
     #[error(
-        "the call was accepted at height {accepted} and will finish, but has not after {waited:.1?}. It may be \
-         waiting for another subnet. Send the same bytes again for its verdict"
+        "the call is pending: it was accepted at height {accepted} and will finish, but no verdict came in \
+         {waited:.1?}. It may be waiting for another subnet. Send the same bytes again for its verdict"
     )]
-    VerdictTimedOut { waited: Duration, accepted: Height },
+    Pending { waited: Duration, accepted: Height },
     #[error("nothing was read in {waited:.1?} ({trouble}). Try again later")]
     ReadTimedOut { waited: Duration, trouble: Trouble },
     #[error("cell {0} changed between the pages of every attempt, so nothing was read. Ask for fewer keys")]
@@ -40,11 +45,23 @@ pub enum Error {
     Lie(NodeId, Invalid),
     #[error(transparent)]
     Malformed(#[from] Malformed),
-    #[error("the gateway's runtime has shut down. A call that was under way may yet run")]
+    #[error("the pool's runtime has shut down. A call that was under way may yet run")]
     Closed,
 }
 
-/// The last thing that went wrong before a deadline.
+impl Error {
+    /// What more replicas than can lie gave as their reason for not taking the request, if that is what ended it.
+    pub fn rejection(&self) -> Option<&Rejection> {
+        match self {
+            Self::Rejected(rejection) | Self::Unknown { trouble: Trouble::NotAccepted(rejection), .. } => {
+                Some(rejection)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The last thing that went wrong before the client gave up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
     #[error("no replica answered; the subnet may have lost its quorum")]
@@ -57,6 +74,9 @@ pub enum Trouble {
     NoReplica(SubnetId),
     #[error("replica {0} said: {1}")]
     Rejected(NodeId, Rejection),
+    /// More replicas said so than can lie. That describes the subnet's state now, and not the call's past or future.
+    #[error("the replicas say: {0}")]
+    NotAccepted(Rejection),
     #[error("replica {0} sent {1}")]
     Invalid(NodeId, Invalid),
 }

@@ -1,16 +1,16 @@
 //! A client that trusts the network file and nothing else.
 //!
-//! A [`Client`] is one user: a key, its nonces and the newest heights it has seen. A [`Gateway`] carries the requests
-//! of any number of clients, chooses replicas for them, and hands back only what it has verified.
+//! A [`Client`] is one user: a key, its nonces and the newest heights it has seen. A [`ConnectionPool`] carries the
+//! requests of any number of clients, chooses replicas for them, and hands back only what it has verified.
 //!
 //! ```no_run
-//! # use tess_client::{Client, Gateway, Keys, Options};
+//! # use tess_client::{Client, ConnectionPool, Keys, Options};
 //! # async fn example(network: tess_protocol::Network, key: tess_crypto::SecretKey) -> Result<(), Box<dyn std::error::Error>> {
-//! let gateway = Gateway::new(network.into(), Options::default())?;
+//! let pool = ConnectionPool::new(network.into(), Options::default())?;
 //! let (client, counter) = (Client::new(key), "0.1.1".parse()?);
 //!
-//! let receipt = gateway.call(&client, counter, "add", &5u64.to_le_bytes()).await?;
-//! let reading = gateway.read_cell(&client, counter, &[Keys::One(b"count")]).await?;
+//! let receipt = pool.call(&client, counter, "add", &5u64.to_le_bytes()).await?;
+//! let reading = pool.read_cell(&client, counter, &[Keys::One(b"count")]).await?;
 //! assert!(reading.certificate.header.height >= receipt.height);
 //! # Ok(()) }
 //! ```
@@ -22,10 +22,10 @@ mod cell;
 mod client;
 pub mod dispatch;
 mod error;
-mod gateway;
 mod link;
 mod manager;
 mod outcome_log;
+mod pool;
 mod replica;
 mod switchboard;
 mod verifier;
@@ -34,7 +34,7 @@ pub use answer::Answer;
 pub use cell::{CellReading, Keys};
 pub use client::{Client, ClientState};
 pub use error::{Error, Invalid, Trouble};
-pub use gateway::{Gateway, Options};
 pub use manager::Manager;
 pub use outcome_log::OutcomeLog;
+pub use pool::{ConnectionPool, Options};
 pub use verifier::{Page, Reading, Receipt, Verifier};

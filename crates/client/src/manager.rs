@@ -10,7 +10,7 @@ use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Tenant, UPGRA
 use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
 
 use crate::cell::summary_of;
-use crate::{Client, Error, Gateway, Page, Receipt};
+use crate::{Client, ConnectionPool, Error, Page, Receipt};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
@@ -18,14 +18,14 @@ const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
 /// One tenant's manager on one subnet. Anyone may look; only the tenant's owner may change anything.
 #[derive(Clone, Debug)]
 pub struct Manager {
-    gateway: Gateway,
+    pool: ConnectionPool,
     client: Client,
     cell: CellId,
 }
 
-impl Gateway {
+impl ConnectionPool {
     pub fn manager(&self, client: &Client, subnet: SubnetId, tenant: TenantId) -> Manager {
-        Manager { gateway: self.clone(), client: client.clone(), cell: CellId::manager(subnet, tenant) }
+        Manager { pool: self.clone(), client: client.clone(), cell: CellId::manager(subnet, tenant) }
     }
 }
 
@@ -138,11 +138,11 @@ impl Manager {
     }
 
     async fn page(&self, range: KeyRange) -> Result<Page, Error> {
-        Ok(self.gateway.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0))
+        Ok(self.pool.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0))
     }
 
     async fn call(&self, method: &str, args: &[u8]) -> Result<Receipt, Error> {
-        granted(self.gateway.call(&self.client, self.cell, method, args).await?)
+        granted(self.pool.call(&self.client, self.cell, method, args).await?)
     }
 
     async fn pipeline(
@@ -151,16 +151,16 @@ impl Manager {
         mut calls: impl Iterator<Item = (u32, Vec<u8>)>,
         mut done: impl FnMut(CellId),
     ) -> Result<(), Error> {
-        self.gateway.learn_nonce(&self.client, self.cell).await?;
+        self.pool.learn_nonce(&self.client, self.cell).await?;
         let (mut under_way, mut bytes) = (VecDeque::new(), 0);
         loop {
             while (under_way.len() as u64) < NONCES_AHEAD_MAX
                 && bytes < BYTES_UNDER_WAY_MAX
                 && let Some((number, args)) = calls.next()
             {
-                let call = self.client.sign(self.gateway.network().id, self.cell, method, &args)?;
+                let call = self.client.sign(self.pool.network().id, self.cell, method, &args)?;
                 bytes += args.len();
-                under_way.push_back((number, args.len(), self.gateway.send(&self.client, call)));
+                under_way.push_back((number, args.len(), self.pool.send(&self.client, call)));
             }
             let Some((number, size, answer)) = under_way.pop_front() else { return Ok(()) };
             granted(answer.await?)?;

@@ -6,7 +6,7 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, SubnetId};
 
 use crate::verifier::receipts_in;
-use crate::{Error, Gateway, Reading, Receipt};
+use crate::{ConnectionPool, Error, Reading, Receipt};
 
 /// A place in a subnet's outcomes. Those older than [`OUTCOME_LIFETIME`] are gone, so a reader has to keep up.
 /// It gets one page for each round trip; to go faster, give each of several logs a part of the heights.
@@ -32,9 +32,9 @@ impl OutcomeLog {
     }
 
     /// The next outcomes, in order and without gaps, `Accepted` ones included. After an error, just ask again.
-    pub async fn next(&mut self, gateway: &Gateway) -> Result<Vec<Receipt>, Error> {
+    pub async fn next(&mut self, pool: &ConnectionPool) -> Result<Vec<Receipt>, Error> {
         let Reading { certificate, mut pages } =
-            gateway.read(None, self.subnet, vec![self.unread.clone()]).await?;
+            pool.read(None, self.subnet, vec![self.unread.clone()]).await?;
         let page = pages.remove(0);
         let last = page.entries.last().and_then(|(key, _)| keys::parse_outcome_chunk(key));
         self.is_caught_up = page.rest.is_none();

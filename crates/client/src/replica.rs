@@ -8,11 +8,11 @@ use tess_protocol::{Certificate, Height, NodeId, SubnetId};
 use tokio::time::{Instant, sleep};
 
 use crate::dispatch::{Job, Question};
-use crate::{Answer, Error, Gateway, Invalid, Reading, Trouble};
+use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
 
 const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
 
-impl Gateway {
+impl ConnectionPool {
     /// The node's certificate of a recent height, or its newest, verified. `None` if it says it has none.
     pub async fn certificate(
         &self,
@@ -70,8 +70,8 @@ impl Gateway {
         let members = self.network().subnet(subnet).ok_or(Error::UnknownSubnet(subnet))?;
         let started = Instant::now();
         loop {
-            let gateway = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
-            let ask = |index| gateway.certificate(NodeId { subnet, index }, None);
+            let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
+            let ask = |index| pool.certificate(NodeId { subnet, index }, None);
             let answers: FuturesUnordered<_> = members.everyone().iter().map(ask).collect();
             let shown = answers.filter_map(async |answer| answer.ok().flatten());
             let shown: Vec<_> = shown.take(2 * members.faults() + 1).collect().await;

@@ -18,8 +18,8 @@ use crate::Invalid;
 /// Replicas answer at their newest height, so older certificates seldom come back.
 const HEIGHTS_REMEMBERED: usize = 256;
 
-/// An honest replica takes the ranges in order, and stops early only when its witness is full of them.
-/// Without this rule a liar could keep a reader turning empty pages.
+/// An honest replica takes the ranges in order, and stops early only when its witness is full. Deep keys can fill a
+/// witness with branches, so it is the witness that must have this size, and not the entries in it.
 const PAGE_BYTES_MIN: usize = READ_BYTES_MAX / 8;
 
 /// Checks certificates and proofs. Share one between threads, and each certificate costs them one pairing in all.
@@ -54,6 +54,8 @@ pub struct Receipt {
 }
 
 /// Ranges of a subnet's state at the certificate's height: a page for each, in the order asked.
+///
+/// The first page has an entry or is complete. Any other may have broken off before it proved anything.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
     pub certificate: Certificate,
@@ -66,6 +68,16 @@ pub struct Page {
     pub entries: Vec<(Bytes, Bytes)>,
     /// The part of the range that did not fit in the answer.
     pub rest: Option<KeyRange>,
+}
+
+impl Reading {
+    /// Whether it breaks off after few of the keys and values that were asked for.
+    pub(crate) fn breaks_off_early(&self) -> bool {
+        self.pages.iter().position(|page| page.rest.is_some()).is_some_and(|unfinished| {
+            let entries = self.pages[..=unfinished].iter().flat_map(|page| &page.entries);
+            entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() < PAGE_BYTES_MIN
+        })
+    }
 }
 
 impl Verifier {
@@ -133,11 +145,10 @@ impl Verifier {
         };
         let pages: Vec<_> = ranges.iter().map(page).collect();
 
-        if let Some(unfinished) = pages.iter().position(|page| page.rest.is_some()) {
-            let entries = pages[..=unfinished].iter().flat_map(|page| &page.entries);
-            if entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() < PAGE_BYTES_MIN {
-                return Err(Invalid::Incomplete);
-            }
+        let shows_nothing = pages.first().is_some_and(|page| page.entries.is_empty() && page.rest.is_some());
+        let breaks_off = pages.iter().any(|page| page.rest.is_some());
+        if shows_nothing || breaks_off && proof.witness.len() < PAGE_BYTES_MIN {
+            return Err(Invalid::Incomplete);
         }
         Ok(Reading { certificate: proof.certificate, pages })
     }

@@ -105,7 +105,7 @@ impl Home {
 
     pub(crate) fn kept_call(&self, name: &str) -> Result<SignedCall> {
         let bytes = fs::read(self.0.join("calls").join(name));
-        Ok(SignedCall::parse(bytes.with_context(|| format!("no call named {name} timed out here"))?.into())?)
+        Ok(SignedCall::parse(bytes.with_context(|| format!("no call named {name} is kept here"))?.into())?)
     }
 
     fn lock(&self, name: &str) -> io::Result<File> {

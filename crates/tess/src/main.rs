@@ -35,7 +35,8 @@ Exit codes:
   1  an error
   2  a mistake on the command line
   3  a certified no: the cell refused the call, or its handler failed
-  4  no certified outcome in time: the call may have run, or may yet";
+  4  unknown: there is no certified outcome, and the call may have run, or may yet
+  5  pending: the call is certified as accepted, and its verdict is still to come";
 
 /// Tessellate Commons: a replicated computer for small stateful programs, called cells
 #[derive(Parser)]
@@ -81,7 +82,7 @@ enum Command {
     Deploy(deploy::Args),
     /// Sign a call, and wait for its certified outcome
     Call(call::Args),
-    /// Send a call that timed out again, to learn its outcome
+    /// Send a pending or unknown call again, to learn its outcome
     Resend(resend::Args),
     /// Read a cell's store, with proof
     Read(read::Args),

@@ -15,6 +15,19 @@ pub(crate) enum Exit {
     Error = 1,
     CertifiedNo = 3,
     Unknown = 4,
+    Pending = 5,
+}
+
+impl Exit {
+    /// How a command ends when the client library gives this error.
+    pub(crate) fn after(error: &Error) -> Self {
+        match error {
+            Error::Unknown { .. } | Error::Closed => Self::Unknown,
+            Error::Pending { .. } => Self::Pending,
+            Error::ManagerDenied(_) => Self::CertifiedNo,
+            _ => Self::Error,
+        }
+    }
 }
 
 impl From<Exit> for ExitCode {
@@ -50,11 +63,7 @@ impl Output {
         } else {
             eprintln!("error: {error:#}");
         }
-        match error.downcast_ref() {
-            Some(Error::CallTimedOut { .. } | Error::VerdictTimedOut { .. }) => Exit::Unknown,
-            Some(Error::ManagerDenied(_)) => Exit::CertifiedNo,
-            _ => Exit::Error,
-        }
+        error.downcast_ref().map_or(Exit::Error, Exit::after)
     }
 }
 

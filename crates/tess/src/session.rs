@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tess_client::{Client, Gateway, Manager, Options};
+use tess_client::{Client, ConnectionPool, Manager, Options};
 use tess_cluster::Folder;
 use tess_interface::Interface;
 use tess_protocol::{CellId, SubnetId, TenantId};
@@ -15,7 +15,7 @@ use crate::home::Home;
 use crate::output::Output;
 
 pub(crate) struct Session {
-    pub(crate) gateway: Gateway,
+    pub(crate) pool: ConnectionPool,
     pub(crate) client: Client,
     pub(crate) tenant: TenantId,
     pub(crate) home: Home,
@@ -36,24 +36,24 @@ impl Session {
             client.see(subnet, height);
         }
         let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
-        let gateway = Gateway::new(network, options)?;
-        Ok(Self { gateway, client, tenant: TenantId(globals.tenant), home, output: globals.output() })
+        let pool = ConnectionPool::new(network, options)?;
+        Ok(Self { pool, client, tenant: TenantId(globals.tenant), home, output: globals.output() })
     }
 
     /// To be called before a result is shown, so that no later run can show an older one.
     pub(crate) fn remember_heights(&self) -> Result<()> {
-        let seen = self.gateway.network().subnet_ids().map(|subnet| self.client.seen(subnet));
+        let seen = self.pool.network().subnet_ids().map(|subnet| self.client.seen(subnet));
         self.home.raise_seen(seen.collect()).context("cannot save the heights seen")
     }
 
     /// Time has passed since the last run, so what it saw is too low a bar for a replica to clear.
     pub(crate) async fn catch_up(&self, subnet: SubnetId) -> Result<()> {
-        self.client.see(subnet, self.gateway.newest_certificate(subnet).await?.header.height);
+        self.client.see(subnet, self.pool.newest_certificate(subnet).await?.header.height);
         Ok(())
     }
 
     pub(crate) fn manager(&self, subnet: SubnetId) -> Manager {
-        self.gateway.manager(&self.client, subnet, self.tenant)
+        self.pool.manager(&self.client, subnet, self.tenant)
     }
 
     /// A cell by its id, or by its name among the tenant's.
@@ -73,7 +73,7 @@ impl Session {
             self.catch_up(subnet).await?;
             Ok(self.manager(subnet).find(name).await?)
         };
-        let mut searches: FuturesUnordered<_> = self.gateway.network().subnet_ids().map(search).collect();
+        let mut searches: FuturesUnordered<_> = self.pool.network().subnet_ids().map(search).collect();
         let mut nothing = Ok(None);
         while let Some(found) = searches.next().await {
             match found {
@@ -87,9 +87,9 @@ impl Session {
 
     /// From the module that the cell runs now, so it is as well certified as anything else.
     pub(crate) async fn interface(&self, cell: CellId) -> Result<Interface> {
-        let summary = self.gateway.read_cell(&self.client, cell, &[]).await?.summary;
+        let summary = self.pool.read_cell(&self.client, cell, &[]).await?.summary;
         let module =
-            self.gateway.manager(&self.client, cell.subnet, cell.tenant).module(&summary.module).await?;
+            self.pool.manager(&self.client, cell.subnet, cell.tenant).module(&summary.module).await?;
         Ok(Interface::of(&module.with_context(|| format!("cell {cell} has just been upgraded; try again"))?)?)
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gatehouse_archive::ROW_BYTES;
 use gatehouse_onsale::{Progress, Stage};
-use tess_client::{Client, Error, Gateway, Options, Receipt};
+use tess_client::{Client, ConnectionPool, Error, Options, Receipt};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Create, Quotas, Tenant};
@@ -26,7 +26,7 @@ const USERS: u32 = 1_000;
 pub(crate) struct Archive {
     pub(crate) rows: u32,
     runtime: Runtime,
-    gateway: Gateway,
+    pool: ConnectionPool,
     users: Vec<Client>,
 }
 
@@ -37,18 +37,19 @@ impl Archive {
         let cells = bytes.div_ceil(u64::from(ROWS_A_CELL) * ROW_BYTES as u64) as u32;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let options = Options { timeout: PATIENCE, ..Options::default() };
-        let gateway = runtime.block_on(async { Gateway::new(stage.cluster.network().clone(), options) })?;
+        let pool =
+            runtime.block_on(async { ConnectionPool::new(stage.cluster.network().clone(), options) })?;
         let user =
             |user: u32| Client::newcomer(SecretKey::from_seed(Hash::of(&encode(&("archive", user))).0));
         let users = (0..USERS).map(user).collect();
-        let archive = Self { rows: cells * ROWS_A_CELL, runtime, gateway, users };
+        let archive = Self { rows: cells * ROWS_A_CELL, runtime, pool, users };
 
         let (operator, owner) = (Client::new(stage.cluster.folder().operator()?), user(USERS));
         archive.runtime.block_on(async {
             let quotas = Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
             let tenant = Tenant { name: "archive".into(), owner: owner.public(), quotas };
-            archive.gateway.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await?;
-            let manager = archive.gateway.manager(&owner, SUBNET, TENANT);
+            archive.pool.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+            let manager = archive.pool.manager(&owner, SUBNET, TENANT);
             let module = manager.deploy(&module).await?;
             let create = |number| Create { number, name: None, module, args: Vec::new() };
             manager.create_all((1..=cells).map(create), |_| {}).await
@@ -72,7 +73,7 @@ impl Archive {
         let (count, total, done) = (ROWS_A_SHELF / step, shelves.len(), AtomicU32::new(0));
         let calls = stream::iter(shelves).map(async |shelf| {
             let (user, call) = self.sign(shelf, shelf * ROWS_A_SHELF, count, step)?;
-            let editions = editions_in(self.gateway.send(user, call).await)?;
+            let editions = editions_in(self.pool.send(user, call).await)?;
             ensure!(editions == edition * u64::from(count), "shelf {shelf} has rows of the wrong edition");
             done.fetch_add(1, Ordering::Relaxed);
             Ok(())
@@ -89,7 +90,7 @@ impl Archive {
         done: impl FnOnce(Result<u64>) + Send + 'static,
     ) -> Result<()> {
         let (user, call) = self.sign(user, row, 1, 1)?;
-        self.gateway.send_then(user, call, |receipt| done(editions_in(receipt)));
+        self.pool.send_then(user, call, |receipt| done(editions_in(receipt)));
         Ok(())
     }
 
@@ -97,7 +98,7 @@ impl Archive {
         let cell = CellId { subnet: SUBNET, tenant: TENANT, number: 1 + first / ROWS_A_CELL };
         let (user, args) =
             (&self.users[(user % USERS) as usize], encode(&(first % ROWS_A_CELL, count, step)));
-        Ok((user, user.sign(self.gateway.network().id, cell, "revise", &args)?))
+        Ok((user, user.sign(self.pool.network().id, cell, "revise", &args)?))
     }
 }
 

@@ -127,7 +127,7 @@ impl Assault<'_> {
         match attack {
             Attack::Flood(load, per_s) => {
                 let flood = Flood::new(name, load.clone(), during, per_s * self.drill.pick(1.0, 0.05));
-                let verifier = self.neighbour.gateway.verifier().clone();
+                let verifier = self.neighbour.pool.verifier().clone();
                 count = tokio::spawn(flood.pour(verifier, self.clock)).await??.sent;
             }
             Attack::IdleConnections => _ = tokio::time::timeout_at(end, self.idle(&mut count)).await,
@@ -137,7 +137,7 @@ impl Assault<'_> {
     }
 
     async fn idle(&self, opened: &mut u64) {
-        let members = self.neighbour.gateway.network().subnets[0].members.iter().take(IDLED_NODES);
+        let members = self.neighbour.pool.network().subnets[0].members.iter().take(IDLED_NODES);
         let held = join_all(members.map(async |member| {
             let mut sockets = Vec::new();
             for _ in 0..self.drill.pick(IDLE_CONNECTIONS_A_NODE, 20) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use gatehouse_onsale::Stage;
 use probe::{Op, script};
-use tess_client::{Client, Gateway, Keys, Manager};
+use tess_client::{Client, ConnectionPool, Keys, Manager};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::{CellId, SubnetId, TenantId, decode};
@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) struct Neighbour {
     pub(crate) module: Vec<u8>,
-    pub(crate) gateway: Gateway,
+    pub(crate) pool: ConnectionPool,
     pub(crate) runtime: Runtime,
     owner: Client,
 }
@@ -29,15 +29,16 @@ impl Neighbour {
         let module = gatehouse_onsale::shop::module("probe", "crates/execution/tests/cells/probe")?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
-        let gateway = runtime.block_on(async { Gateway::new(stage.cluster.network().clone(), options) })?;
+        let pool =
+            runtime.block_on(async { ConnectionPool::new(stage.cluster.network().clone(), options) })?;
         let owner = Client::newcomer(SecretKey::from_seed(Hash::of(b"the neighbour").0));
-        let neighbour = Self { module, gateway, runtime, owner };
+        let neighbour = Self { module, pool, runtime, owner };
 
         let operator = Client::new(stage.cluster.folder().operator()?);
         let tenant = Tenant { name: "neighbour".into(), owner: neighbour.owner.public(), quotas };
         for subnet in stage.cluster.network().subnet_ids() {
             neighbour.runtime.block_on(async {
-                let operator = neighbour.gateway.manager(&operator, subnet, TenantId::OPERATOR);
+                let operator = neighbour.pool.manager(&operator, subnet, TenantId::OPERATOR);
                 operator.admit(TENANT, tenant.clone()).await?;
                 let manager = neighbour.manager(subnet);
                 let module = manager.deploy(&neighbour.module).await?;
@@ -49,7 +50,7 @@ impl Neighbour {
     }
 
     pub(crate) fn manager(&self, subnet: SubnetId) -> Manager {
-        self.gateway.manager(&self.owner, subnet, TENANT)
+        self.pool.manager(&self.owner, subnet, TENANT)
     }
 
     /// Its cells on that subnet, round and round.
@@ -60,11 +61,11 @@ impl Neighbour {
     /// All that has been added to its cells on that subnet, by a certified read.
     pub(crate) fn count(&self, subnet: u16) -> Result<u64> {
         self.runtime.block_on(async {
-            let newest = self.gateway.newest_certificate(SubnetId(subnet)).await?;
+            let newest = self.pool.newest_certificate(SubnetId(subnet)).await?;
             self.owner.see(SubnetId(subnet), newest.header.height);
             let (key, mut sum) = (probe::COUNT.key(), 0);
             for cell in (0..CELLS).map(|turn| Self::cell(subnet, turn.into())) {
-                let reading = self.gateway.read_cell(&self.owner, cell, &[Keys::One(key)]).await?;
+                let reading = self.pool.read_cell(&self.owner, cell, &[Keys::One(key)]).await?;
                 sum += reading.get(key).map_or(Ok(0), |count| decode::<u64>(count))?;
             }
             Ok(sum)

@@ -59,7 +59,7 @@ fn sale(drill: &Drill, plan: &Plan, busy_ms: Option<u64>) -> Result<Figures> {
     let (mut gauges, mut heard) = Default::default();
     stage.play(&script, &drill.sale_options(), |clock| {
         let (verifier, costly) =
-            (neighbour.gateway.verifier(), Load::Calls(vec![Op::Burn(CALL_GAS), Op::Add(1)]));
+            (neighbour.pool.verifier(), Load::Calls(vec![Op::Burn(CALL_GAS), Op::Add(1)]));
         let floods = async {
             let under_way_max = (BLOCKS_UNDER_WAY * BLOCK_GAS_MAX / CALL_GAS) as usize;
             let flood = Flood::new("measuring", costly.clone(), plan.measuring.clone(), 10_000.0);

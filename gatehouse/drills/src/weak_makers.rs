@@ -99,7 +99,7 @@ fn sale(
     let flood = Flood::new("padding", padded, 0.0..whole.end, act.pick(PADDED_CALLS_PER_S, 50.0));
     let mut gauges = Gauges::default();
     stage.play(&script, &act.sale_options(), |clock| {
-        let pouring = neighbour.runtime.spawn(flood.pour(neighbour.gateway.verifier().clone(), clock));
+        let pouring = neighbour.runtime.spawn(flood.pour(neighbour.pool.verifier().clone(), clock));
         gauges = Gauges::sample(&stage.cluster, clock, whole.end, Duration::from_millis(50));
         neighbour.runtime.block_on(pouring)?.map(drop)
     })?;

@@ -9,7 +9,7 @@ use futures_util::future::{try_join, try_join_all};
 use gatehouse_onsale::sale::{Clock, Options};
 use gatehouse_onsale::trace::Trace;
 use gatehouse_onsale::{Progress, Stage, conclude};
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_cluster::Fault;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, NodeId, NodeIndex, NodeSet, SubnetId};
@@ -67,17 +67,17 @@ impl Beside {
 
 impl Relay {
     async fn run(&self, stage: &Stage, clock: Clock) -> Result<()> {
-        let gateway = Gateway::sharing(stage.shop.verifier.clone(), PROBE);
+        let pool = ConnectionPool::sharing(stage.shop.verifier.clone(), PROBE);
         clock.until(self.span_us.start).await;
         for index in self.nodes.clone().cycle().take_while(|_| self.span_us.contains(&clock.now_us())) {
             let node = NodeId { subnet: SubnetId(self.subnet), index: NodeIndex(index) };
-            let (wiped_us, newest) = (clock.now_us(), gateway.verifier().newest(node.subnet));
+            let (wiped_us, newest) = (clock.now_us(), pool.verifier().newest(node.subnet));
             let cluster = stage.cluster.clone();
             cluster.apply(node.subnet, NodeSet::only(node.index), Fault::Wipe)?;
             tokio::task::spawn_blocking(move || cluster.settle()).await?;
 
             // Any height is asked for, so only the node's own caution keeps it from answering too soon.
-            let read = || gateway.read_from(node, Height::GENESIS, vec![KeyRange::only(keys::last_block())]);
+            let read = || pool.read_from(node, Height::GENESIS, vec![KeyRange::only(keys::last_block())]);
             let height = loop {
                 ensure!(
                     clock.now_us() - wiped_us <= CATCH_UP_US_MAX,

@@ -121,29 +121,43 @@ impl Pending {
         let (waited, trouble) = (now.since(self.started), self.trouble);
         match self.work {
             Work::Call { accepted: Some(accepted), done, .. } => {
-                done(Err(Error::VerdictTimedOut { waited, accepted }));
+                done(Err(Error::Pending { waited, accepted }));
             }
             Work::Call { client, call, done, .. } => {
                 client.gave_up(&call);
-                done(Err(Error::CallTimedOut { waited, trouble }));
+                done(Err(Error::Unknown { waited, trouble }));
             }
             Work::Read { done, .. } => done(Err(Error::ReadTimedOut { waited, trouble })),
             Work::Ask { done, .. } => done(Err(Error::ReadTimedOut { waited, trouble })),
         }
     }
 
-    pub(super) fn reject(self, rejection: Rejection) {
+    /// Ends a job that more replicas than can lie have turned away.
+    pub(super) fn reject(self, now: Time, rejection: Rejection) {
         match self.work {
             Work::Call { client, call, done, .. } => {
                 if call.sender() == client.public() {
                     client.rejected(&call, &rejection);
                 }
-                done(Err(Error::Rejected(rejection)));
+                done(Err(if can_never_run(&rejection) {
+                    Error::Rejected(rejection)
+                } else {
+                    Error::Unknown {
+                        waited: now.since(self.started),
+                        trouble: Trouble::NotAccepted(rejection),
+                    }
+                }));
             }
             Work::Read { done, .. } => done(Err(Error::Rejected(rejection))),
             Work::Ask { done, .. } => done(Err(Error::Rejected(rejection))),
         }
     }
+}
+
+/// Whether the rejection is about the call's bytes alone. Any other is about a state that changes: the call may have
+/// run before its outcome was pruned, and a copy that someone has kept may run once the obstacle is gone.
+fn can_never_run(rejection: &Rejection) -> bool {
+    matches!(rejection, Rejection::BadSignature | Rejection::WrongNetwork | Rejection::ReadTooLarge)
 }
 
 impl Work {

@@ -202,7 +202,7 @@ impl Dispatcher {
     }
 
     fn floor(&mut self, now: Time) -> Height {
-        // Another gateway may have verified it at any time since this one last looked, so assume the earliest.
+        // Another pool may have verified it at any time since this one last looked, so assume the earliest.
         self.floor.raise(self.floor_sampled, self.verifier.newest(self.subnet));
         self.floor_sampled = now;
         self.floor.get(now)

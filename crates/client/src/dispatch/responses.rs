@@ -122,7 +122,12 @@ impl Dispatcher {
 
         let Some(mut pending) = self.pending.remove(&tag) else { return Ok(()) };
         if is_newest {
-            self.answered(now, from, &pending);
+            // A liar can pad a witness to make every page short, so short pages move the reader on.
+            if reading.breaks_off_early() {
+                self.health.missed(pending.work.kind(), from);
+            } else {
+                self.answered(now, from, &pending);
+            }
             if let Work::Read { done, .. } = pending.work {
                 done(Ok(reading));
             }
@@ -149,7 +154,7 @@ impl Dispatcher {
         let is_accepted = matches!(pending.work, Work::Call { accepted: Some(_), .. });
         if is_lasting(&rejection) && !is_accepted && pending.refused(from, &rejection) > self.faults {
             self.retire(tag, &pending);
-            return pending.reject(rejection);
+            return pending.reject(now, rejection);
         }
         if !matches!(rejection, Rejection::NonceEarly { .. }) {
             self.health.missed(pending.work.kind(), from);

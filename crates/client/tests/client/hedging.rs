@@ -128,7 +128,7 @@ fn an_overloaded_subnet_is_asked_ever_more_rarely_and_the_error_says_so() {
     assert!(model.sent.len() < 15, "{} copies", model.sent.len());
     assert!(matches!(
         call.error(),
-        Error::CallTimedOut { trouble: Trouble::Rejected(_, Rejection::Overloaded), .. }
+        Error::Unknown { trouble: Trouble::Rejected(_, Rejection::Overloaded), .. }
     ));
 }
 

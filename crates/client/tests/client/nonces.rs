@@ -37,7 +37,7 @@ fn a_call_that_was_given_up_does_not_strand_the_next() {
     model.make(ALL, Manner::Swallows);
     let lost = model.call(&alice);
     model.run(ms(1001));
-    assert!(matches!(lost.error(), Error::CallTimedOut { .. }));
+    assert!(matches!(lost.error(), Error::Unknown { .. }));
 
     model.make(ALL, Manner::Honest);
     let next = model.call(&alice);
@@ -65,7 +65,7 @@ fn five_replicas_that_agree_end_a_call_at_once_and_its_nonce_is_free_again() {
     model.make(ALL, Manner::Rejects(Rejection::UnknownCell(CELL)));
     let refused = model.call(&alice);
     model.run(ms(200));
-    assert_eq!(refused.error(), &Error::Rejected(Rejection::UnknownCell(CELL)));
+    assert_eq!(refused.error().rejection(), Some(&Rejection::UnknownCell(CELL)));
     assert_eq!(model.sent.len(), 5);
 
     model.make(ALL, Manner::Honest);
@@ -73,6 +73,32 @@ fn five_replicas_that_agree_end_a_call_at_once_and_its_nonce_is_free_again() {
     model.run(ms(400));
 
     assert_eq!(model.ran, [next.answer().call]);
+}
+
+#[test]
+fn a_call_that_may_have_run_or_may_yet_is_never_reported_as_rejected() {
+    use Rejection::{NonceUsed, NotOwner, TenantFull, UnknownCell};
+    for rejection in [NonceUsed { next: Nonce(1) }, UnknownCell(CELL), NotOwner, TenantFull] {
+        let mut model = Model::new();
+        model.make(ALL, Manner::Rejects(rejection));
+        let call = model.call(&user(1));
+        model.run(ms(200));
+
+        assert!(matches!(call.error(), Error::Unknown { .. }), "{:?}", call.error());
+    }
+}
+
+#[test]
+fn an_accepted_call_stays_pending_when_the_replicas_have_forgotten_it() {
+    let mut model = Model::new();
+    (model.forwards, model.timeout) = (true, ms(10_000));
+    let call = model.call(&user(1));
+    model.run(ms(400));
+
+    model.make(ALL, Manner::Rejects(Rejection::NonceUsed { next: Nonce(1) }));
+    model.run(ms(10_000));
+
+    assert!(matches!(call.error(), Error::Pending { .. }), "{:?}", call.error());
 }
 
 #[test]

@@ -49,6 +49,35 @@ fn a_true_proof_of_less_than_was_asked_is_refused() {
 }
 
 #[test]
+fn an_honest_witness_that_deep_keys_fill_with_branches_is_no_lie() {
+    let mut chain = Chain::new();
+    let deep = |first: u8| keys::cell_data(CELL, &[&[first][..], &[0; 255]].concat());
+    for key in [deep(1), deep(2), deep(3)] {
+        // A large neighbour at every bit puts a branch there.
+        for (byte, bit) in (9..key.len()).flat_map(|byte| (0..8).map(move |bit| (byte, bit))) {
+            chain.state.put(&[&key[..byte], &[1 << bit]].concat(), &[7; 1000]);
+        }
+        chain.state.put(&key, &[7]);
+    }
+    chain.certify(Time(1));
+
+    let ranges = [1, 2, 3].map(|first| KeyRange::only(deep(first)));
+    let proof = chain.prove(chain.height(), &ranges);
+    let pages = chain.verifier.reading(SUBNET, &proof, &ranges).unwrap().pages;
+
+    assert!(pages[0].entries.len() == 1 && pages[2].rest.is_some());
+}
+
+#[test]
+fn a_padded_witness_that_shows_nothing_of_the_first_range_is_refused() {
+    let (mut chain, _) = chain_with(200);
+    let key = |number: u32| keys::cell_data(CELL, &number.to_be_bytes());
+    let proof = chain.prove(chain.height(), &[KeyRange { start: key(100), end: key(200) }]);
+
+    assert_eq!(chain.verifier.reading(SUBNET, &proof, &[KeyRange::only(key(0))]), Err(Invalid::Incomplete));
+}
+
+#[test]
 fn a_long_range_comes_in_pages_that_leave_nothing_out() {
     let (mut chain, [all]) = chain_with(500);
     let (mut unread, mut sizes) = (Some(all), Vec::new());

@@ -44,7 +44,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let (session, id) = (Session::open(globals)?, TenantId(args.id));
-    let (gateway, network) = (&session.gateway, session.gateway.network());
+    let (pool, network) = (&session.pool, session.pool.network());
     let operator = Folder::open(globals.dir())?.operator().context("only the operator admits tenants")?;
     ensure!(operator.public() == network.operator, "operator.key is not the key that the network file names");
     let _turn = session.home.take_turn(operator.public())?;
@@ -52,10 +52,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
     let subnets = args.subnet.map_or_else(|| network.subnet_ids().collect(), |only| vec![SubnetId(only)]);
     for subnet in subnets {
-        operator.see(subnet, gateway.newest_certificate(subnet).await?.header.height);
-        let tenant = args.change(gateway.manager(&operator, subnet, id).tenant().await?)?;
-        let receipt =
-            gateway.manager(&operator, subnet, TenantId::OPERATOR).admit(id, tenant.clone()).await?;
+        operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
+        let tenant = args.change(pool.manager(&operator, subnet, id).tenant().await?)?;
+        let receipt = pool.manager(&operator, subnet, TenantId::OPERATOR).admit(id, tenant.clone()).await?;
         session.output.result(
             json!({ "subnet": subnet, "id": id, "tenant": tenant, "height": receipt.height }),
             format!(

@@ -25,7 +25,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals)?;
-    let Session { gateway, client, .. } = &session;
+    let Session { pool, client, .. } = &session;
     // Before catching up, so that the nonce is read after the last run's call.
     let _turn = session.home.take_turn(client.public())?;
     let cell = session.cell(&args.cell).await?;
@@ -43,9 +43,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             return Ok(Exit::Done);
         }
     };
-    gateway.learn_nonce(client, cell).await?;
-    let call = client.sign(gateway.network().id, cell, &method, &bytes)?;
-    let outcome = gateway.send(client, call.clone()).await;
+    pool.learn_nonce(client, cell).await?;
+    let call = client.sign(pool.network().id, cell, &method, &bytes)?;
+    let outcome = pool.send(client, call.clone()).await;
     report(&session, interface.as_ref(), &call, outcome)
 }
 
@@ -56,14 +56,14 @@ pub(crate) fn report(
     outcome: Result<Receipt, Error>,
 ) -> Result<Exit> {
     let receipt = match outcome {
-        Err(error @ (Error::CallTimedOut { .. } | Error::VerdictTimedOut { .. })) => {
-            let name = session.home.keep_call(call)?;
-            session.output.error(&anyhow::anyhow!("{error}: `tess resend {name}`"));
-            return Ok(Exit::Unknown);
-        }
+        Err(error @ Error::Unknown { .. }) => return report_open(session, call, "unknown", &error),
+        Err(error @ Error::Pending { .. }) => return report_open(session, call, "pending", &error),
         outcome => outcome?,
     };
-    session.remember_heights()?;
+    // The call has a verdict, which the user must hear whatever else fails.
+    if let Err(error) = session.remember_heights() {
+        session.output.remark(format!("warning: {error:#}"));
+    }
 
     let Receipt { call: CallId(id), verdict, height, time, seq, certificate } = receipt;
     let handler = interface.and_then(|interface| interface.call(call.method()));
@@ -73,7 +73,7 @@ pub(crate) fn report(
             ("refused", values::show(handler.map(|it| &it.refusal), bytes), Exit::CertifiedNo)
         }
         Verdict::Failed(failure) => ("failed", failure.to_string().into(), Exit::CertifiedNo),
-        Verdict::Accepted => unreachable!("the gateway waits for the last verdict"),
+        Verdict::Accepted => unreachable!("the pool waits for the last verdict"),
     };
     let text = match (&verdict, &value) {
         (Verdict::Replied(_), Value::Null) => "done".into(),
@@ -88,4 +88,19 @@ pub(crate) fn report(
     session.output.result(json, text);
     session.output.remark(format!("({})", certified(&certificate)));
     Ok(exit)
+}
+
+/// Reports a call that has no last verdict, and keeps its bytes for `tess resend`.
+fn report_open(session: &Session, call: &SignedCall, word: &str, error: &Error) -> Result<Exit> {
+    // A failure to save the bytes must not turn the exit code into that of a call that was never sent.
+    let advice = match session.home.keep_call(call) {
+        Ok(name) => format!("{error}: `tess resend {name}`"),
+        Err(unsaved) => format!("{error}. Its bytes could not be saved: {unsaved}"),
+    };
+    let json = json!({
+        "verdict": word, "error": advice, "call": call.id().0, "cell": call.cell().to_string(), "nonce": call.nonce(),
+    });
+    session.output.result(json, word);
+    session.output.remark(advice);
+    Ok(Exit::after(error))
 }

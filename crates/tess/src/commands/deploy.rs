@@ -89,9 +89,8 @@ impl Deployment<'_> {
     }
 
     async fn upgrade(&self, cell: CellId, args: Vec<u8>, all: bool) -> Result<()> {
-        let Session { gateway, client, .. } = self.session;
-        let (old, module) =
-            (gateway.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
+        let Session { pool, client, .. } = self.session;
+        let (old, module) = (pool.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
         if old == module {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
             let text = format!("{} runs this module already.{hint}", self.name);
@@ -99,9 +98,9 @@ impl Deployment<'_> {
         }
         let upgrade = |number| Upgrade { number, module, args: args.clone() };
         let mut upgraded = 1;
-        for subnet in gateway.network().subnet_ids().filter(|_| all) {
+        for subnet in pool.network().subnet_ids().filter(|_| all) {
             self.session.catch_up(subnet).await?;
-            let manager = gateway.manager(client, subnet, cell.tenant);
+            let manager = pool.manager(client, subnet, cell.tenant);
             let mut others = manager.cells().await?;
             others.retain(|(other, summary)| summary.module == old && *other != cell);
             if !others.is_empty() {
@@ -112,7 +111,7 @@ impl Deployment<'_> {
             }
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
-        let manager = gateway.manager(client, cell.subnet, cell.tenant);
+        let manager = pool.manager(client, cell.subnet, cell.tenant);
         manager.deploy(self.module).await?;
         manager.upgrade(&upgrade(cell.number)).await?;
         let others = if all { format!(", and {}", count(upgraded - 1, "other")) } else { String::new() };

@@ -23,14 +23,14 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals)?;
-    let Session { gateway, client, output, .. } = &session;
+    let Session { pool, client, output, .. } = &session;
     let cell = session.cell(&args.cell).await?;
     // A cell that does not exist has no lines either, but deserves an error.
-    gateway.read_cell(client, cell, &[]).await?;
+    pool.read_cell(client, cell, &[]).await?;
 
     let mut unread = KeyRange::under(keys::cell_logs(cell));
     loop {
-        let page = gateway.read(Some(client), cell.subnet, vec![unread.clone()]).await?.pages.remove(0);
+        let page = pool.read(Some(client), cell.subnet, vec![unread.clone()]).await?.pages.remove(0);
         for (key, line) in page.entries {
             let LogLine { height, seq, text } = decode(&line)?;
             // A cell's text is a stranger's, and a terminal obeys control characters.

@@ -27,7 +27,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
     let (reading, value) = if let Some(prefix) = args.hex {
         let prefix = hex::decode(prefix).context("--hex takes hex digits")?;
-        let reading = session.gateway.read_cell(&session.client, cell, &[Keys::Prefix(&prefix)]).await?;
+        let reading = session.pool.read_cell(&session.client, cell, &[Keys::Prefix(&prefix)]).await?;
         let entries =
             reading.entries.iter().map(|(key, value)| (hex::encode(key), hex::encode(value).into()));
         let value = Value::Object(entries.collect());
@@ -35,7 +35,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     } else {
         let interface = session.interface(cell).await?;
         let selection = Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?;
-        let reading = session.gateway.read_cell(&session.client, cell, &[selection.keys()]).await?;
+        let reading = session.pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
         let value = selection.show(&reading);
         (reading, value)
     };

@@ -7,14 +7,14 @@ use crate::session::Session;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The name that `tess call` gave when it timed out
+    /// The name that `tess call` gave when it ended as pending or unknown
     call: String,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals)?;
     let call = session.home.kept_call(&args.call)?;
-    let outcome = session.gateway.resend(&session.client, call.clone()).await;
+    let outcome = session.pool.resend(&session.client, call.clone()).await;
     // The outcome is worth showing as bytes, if that is all that can be had.
     let interface = if outcome.is_ok() { session.interface(call.cell()).await.ok() } else { None };
     call::report(&session, interface.as_ref(), &call, outcome)

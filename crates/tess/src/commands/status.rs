@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
-use tess_client::{Error, Gateway};
+use tess_client::{ConnectionPool, Error};
 use tess_consensus::Equivocation;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Network, NodeId, Subnet, SubnetId, decode, encode};
@@ -25,8 +25,8 @@ type Report = (NodeId, Result<Status, Error>);
 /// Fails if any subnet has fewer nodes serving than its quorum.
 pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals)?;
-    let network = session.gateway.network();
-    let reports = join_all(network.subnet_ids().map(|id| survey(&session.gateway, id))).await;
+    let network = session.pool.network();
+    let reports = join_all(network.subnet_ids().map(|id| survey(&session.pool, id))).await;
 
     let mut exit = Exit::Done;
     for ((id, subnet), reports) in network.subnet_ids().zip(&network.subnets).zip(&reports) {
@@ -52,14 +52,14 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     Ok(exit)
 }
 
-async fn survey(gateway: &Gateway, id: SubnetId) -> Vec<Report> {
+async fn survey(pool: &ConnectionPool, id: SubnetId) -> Vec<Report> {
     let ask_all = async |patience: Duration| {
-        let gateway = gateway.with_timeout(patience.min(gateway.timeout()));
-        let nodes = gateway.network().nodes().filter(|node| node.subnet == id);
-        join_all(nodes.map(async |node| (node, gateway.status(node).await))).await
+        let pool = pool.with_timeout(patience.min(pool.timeout()));
+        let nodes = pool.network().nodes().filter(|node| node.subnet == id);
+        join_all(nodes.map(async |node| (node, pool.status(node).await))).await
     };
     let reports = ask_all(PATIENCE).await;
-    let has_quorum = gateway.network().subnet(id).is_some_and(|subnet| serving(&reports) >= subnet.quorum());
+    let has_quorum = pool.network().subnet(id).is_some_and(|subnet| serving(&reports) >= subnet.quorum());
     if has_quorum { reports } else { ask_all(SECOND_PATIENCE).await }
 }
 

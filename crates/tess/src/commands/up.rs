@@ -95,9 +95,9 @@ async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
     let tenant = Tenant { name: "dev".into(), owner: session.client.public(), quotas: Quotas::default() };
     let admit = async |subnet| {
         session.catch_up(subnet).await?;
-        if session.gateway.manager(&session.client, subnet, DEV_TENANT).tenant().await?.is_none() {
+        if session.pool.manager(&session.client, subnet, DEV_TENANT).tenant().await?.is_none() {
             session
-                .gateway
+                .pool
                 .manager(&operator, subnet, TenantId::OPERATOR)
                 .admit(DEV_TENANT, tenant.clone())
                 .await?;

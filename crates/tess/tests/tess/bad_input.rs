@@ -20,8 +20,8 @@ async fn bad_calls_are_turned_away_and_use_up_no_nonce() {
     let (net, alice) = (Net::of_13().await, user(1));
     let good =
         Call { network: net.id(), cell: net.counter, nonce: Nonce(0), method: "add", args: &encode(&9u64) };
-    let rejection = async |call| match net.gateway.send(&alice, call).await {
-        Err(Error::Rejected(rejection)) => rejection,
+    let rejection = async |call| match net.pool.send(&alice, call).await {
+        Err(error) => error.rejection().unwrap_or_else(|| panic!("{error}")).clone(),
         other => panic!("{other:?}"),
     };
 
@@ -35,7 +35,7 @@ async fn bad_calls_are_turned_away_and_use_up_no_nonce() {
     let nowhere = net.manager.cell(404);
     let astray = Call { cell: nowhere, ..good };
     assert_eq!(rejection(astray.sign(&key(1)).unwrap()).await, Rejection::UnknownCell(nowhere));
-    let proven = net.gateway.call(&Client::new(key(1)), nowhere, "add", &[]).await;
+    let proven = net.pool.call(&Client::new(key(1)), nowhere, "add", &[]).await;
     assert!(matches!(proven, Err(Error::UnknownCell { .. })), "{proven:?}");
 
     let usurping = Call { cell: net.manager.cell(0), method: manager::DEPLOY, args: &PROBE, ..good };
@@ -50,7 +50,7 @@ async fn bad_calls_are_turned_away_and_use_up_no_nonce() {
 async fn an_unknown_method_and_an_invalid_module_get_certified_errors() {
     let net = Net::of_13().await;
 
-    let receipt = net.gateway.call(&user(1), net.counter, "subtract", &[]).await.unwrap();
+    let receipt = net.pool.call(&user(1), net.counter, "subtract", &[]).await.unwrap();
     assert_eq!(receipt.verdict, Verdict::Failed(Failure::UnknownMethod));
 
     for module in [&b"not WebAssembly"[..], &PROBE[..PROBE.len() / 2]] {
@@ -101,7 +101,7 @@ async fn strangers_on_the_peer_port_are_shown_out() {
     let (mut network, impostor) = (Network::clone(folder.network()), 6);
     for index in ALL.filter(|index| *index != impostor) {
         network.subnets[0].members[usize::from(index)] =
-            net.gateway.network().member(node(index)).unwrap().clone();
+            net.pool.network().member(node(index)).unwrap().clone();
     }
     std::fs::write(folder.network_file(), serde_json::to_vec(&network).unwrap()).unwrap();
     let only_host =

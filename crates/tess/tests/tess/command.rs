@@ -65,7 +65,7 @@ async fn one_command_upgrades_all_cells_that_share_a_module() {
         desk.json(&format!("deploy seats.wasm --name {name} --subnet {subnet}"));
     }
 
-    desk.expect("deploy probe.wasm --name a --key mallory.key", 1, "only the tenant's owner");
+    desk.expect("deploy probe.wasm --name a --key mallory.key", 4, "only the tenant's owner");
     assert_eq!(desk.json("deploy probe.wasm --name a --all")["cells"], 3);
 
     assert_eq!(desk.json("call c add 2")["value"], 2);
@@ -115,10 +115,19 @@ async fn a_call_that_times_out_can_be_sent_again_for_its_outcome() {
         Some(desk.run(&format!("call near run {script} --timeout 2"))).filter(|(code, _)| *code != 1)
     };
     let (code, said) = eventually("the call to be sent", try_to_call).await;
-    assert_eq!(code, 4, "{said}");
+    // Which of the two depends on whether `Accepted` was certified in time.
+    assert!(
+        matches!((code, said.split_whitespace().next()), (4, Some("unknown")) | (5, Some("pending"))),
+        "{said}"
+    );
+
+    let advice = said.split('`').nth(1).and_then(|advice| advice.strip_prefix("tess ")).unwrap();
+    eventually("the call to be pending", async || {
+        (desk.run(&format!("{advice} --timeout 1")).0 == 5).then_some(())
+    })
+    .await;
 
     far_subnet(Fault::Start);
-    let advice = said.split('`').nth(1).and_then(|advice| advice.strip_prefix("tess ")).unwrap();
     assert_eq!(desk.json(advice)["value"], "0500000000000000");
     assert_eq!(desk.json("read far count")["value"], 5);
 }

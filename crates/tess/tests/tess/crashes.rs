@@ -57,9 +57,8 @@ async fn with_five_killed_a_call_gets_an_error_and_is_not_saved_until_they_retur
 
     net.kill(0..5);
     let stuck = net.sign_add(&alice, 10);
-    let error =
-        net.gateway.with_timeout(Duration::from_secs(3)).send(&alice, stuck.clone()).await.unwrap_err();
-    assert!(matches!(error, Error::CallTimedOut { .. }), "{error}");
+    let error = net.pool.with_timeout(Duration::from_secs(3)).send(&alice, stuck.clone()).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "{error}");
     let mut certified = Height::GENESIS;
     for index in 5..13 {
         certified = certified.max(net.reaches(index, Height::GENESIS).await.header.height);
@@ -67,7 +66,7 @@ async fn with_five_killed_a_call_gets_an_error_and_is_not_saved_until_they_retur
 
     net.start(0..5);
     assert_eq!(sum(&net.add(&alice, 100).await), 115, "the call that was given up goes first, once");
-    let receipt = net.gateway.resend(&alice, stuck).await.unwrap();
+    let receipt = net.pool.resend(&alice, stuck).await.unwrap();
     assert!(sum(&receipt) == 15 && receipt.height > certified, "eight replicas certified it: {receipt:?}");
     net.expect_unharmed(115).await;
 }
@@ -80,7 +79,7 @@ async fn every_saved_call_is_there_after_all_13_are_killed_in_mid_stride() {
     let calling = join_all(crowd.iter().map(async |client| {
         while !is_over.get() {
             let call = net.sign_add(client, 1);
-            let receipt = net.gateway.send(client, call.clone()).await.unwrap();
+            let receipt = net.pool.send(client, call.clone()).await.unwrap();
             saved.borrow_mut().push((client, call, receipt));
         }
     }));
@@ -98,8 +97,7 @@ async fn every_saved_call_is_there_after_all_13_are_killed_in_mid_stride() {
     let saved = saved.take();
     let sums: BTreeSet<_> = saved.iter().map(|(_, _, receipt)| sum(receipt)).collect();
     assert_eq!(sums, (1..=saved.len() as u64).collect(), "a call was lost, or ran twice");
-    let again =
-        join_all(saved.iter().map(|(client, call, _)| net.gateway.resend(client, call.clone()))).await;
+    let again = join_all(saved.iter().map(|(client, call, _)| net.pool.resend(client, call.clone()))).await;
     for ((_, _, before), after) in saved.iter().zip(again) {
         let after = after.unwrap();
         assert_eq!((after.height, after.seq, &after.verdict), (before.height, before.seq, &before.verdict));

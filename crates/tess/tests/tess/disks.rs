@@ -23,7 +23,7 @@ async fn a_node_on_an_empty_or_old_disk_answers_nothing_until_it_has_caught_up()
     net.suffer(1..2, Fault::Rewind);
     // A client that has seen nothing would accept any old state.
     let read = async |index| {
-        net.gateway.read_from(node(index), Height::GENESIS, vec![KeyRange::only(keys::last_block())]).await
+        net.pool.read_from(node(index), Height::GENESIS, vec![KeyRange::only(keys::last_block())]).await
     };
     for index in 0..2 {
         // Only a link that is not up yet earns another try. The first thing that the node says is judged.
@@ -67,7 +67,7 @@ async fn a_node_whose_disk_fills_stops_and_says_why_and_mends_once_there_is_room
 
     let (alice, padding) = (user(1), vec![0; ARGS_BYTES_MAX]);
     let exit = eventually("the node to stop", async || {
-        join_all((0..64).map(|_| net.gateway.call(&alice, net.counter, "absent", &padding))).await;
+        join_all((0..64).map(|_| net.pool.call(&alice, net.counter, "absent", &padding))).await;
         net.cluster.unexpected_exits().pop()
     })
     .await;

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tess_client::{Client, Gateway, Keys, Manager, Options, Receipt};
+use tess_client::{Client, ConnectionPool, Keys, Manager, Options, Receipt};
 use tess_cluster::{Cluster, Fault};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::manager::{Create, Quotas, Tenant};
@@ -72,7 +72,7 @@ pub(crate) async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> 
 
 pub(crate) struct Net {
     pub(crate) cluster: Cluster,
-    pub(crate) gateway: Gateway,
+    pub(crate) pool: ConnectionPool,
     pub(crate) manager: Manager,
     /// A probe, whose `add` makes it a counter.
     pub(crate) counter: CellId,
@@ -92,16 +92,18 @@ impl Net {
         let (_room, dir) = (room().await, TempDir::new().unwrap());
         let cluster = Cluster::create(&dir, tess_cluster::Options { nodes: 13, ..options }).unwrap();
         cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
-        let gateway =
-            Gateway::new(cluster.network().clone(), Options { timeout: PATIENCE, ..Options::default() });
-        let gateway = gateway.unwrap();
+        let pool = ConnectionPool::new(
+            cluster.network().clone(),
+            Options { timeout: PATIENCE, ..Options::default() },
+        );
+        let pool = pool.unwrap();
 
         let (operator, owner) =
             (Client::new(cluster.folder().operator().unwrap()), Client::new(key(u32::MAX)));
         let tenant = Tenant { name: "test".into(), owner: owner.public(), quotas: Quotas::default() };
-        gateway.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await.unwrap();
-        let manager = gateway.manager(&owner, SUBNET, TENANT);
-        let net = Self { counter: manager.cell(1), cluster, gateway, manager, exits_expected: 0, dir, _room };
+        pool.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await.unwrap();
+        let manager = pool.manager(&owner, SUBNET, TENANT);
+        let net = Self { counter: manager.cell(1), cluster, pool, manager, exits_expected: 0, dir, _room };
         net.install(1, &PROBE).await;
         net
     }
@@ -112,11 +114,11 @@ impl Net {
     }
 
     pub(crate) fn id(&self) -> NetworkId {
-        self.gateway.network().id
+        self.pool.network().id
     }
 
     pub(crate) fn addresses(&self, index: u8) -> &Addresses {
-        &self.gateway.network().member(node(index)).unwrap().addresses
+        &self.pool.network().member(node(index)).unwrap().addresses
     }
 
     pub(crate) fn sign_add(&self, client: &Client, amount: u64) -> SignedCall {
@@ -124,12 +126,12 @@ impl Net {
     }
 
     pub(crate) async fn add(&self, client: &Client, amount: u64) -> Receipt {
-        self.gateway.send(client, self.sign_add(client, amount)).await.unwrap()
+        self.pool.send(client, self.sign_add(client, amount)).await.unwrap()
     }
 
     pub(crate) async fn count(&self, client: &Client) -> u64 {
         let reading =
-            self.gateway.read_cell(client, self.counter, &[Keys::One(probe::COUNT.key())]).await.unwrap();
+            self.pool.read_cell(client, self.counter, &[Keys::One(probe::COUNT.key())]).await.unwrap();
         reading.get(probe::COUNT.key()).map_or(0, |count| decode(count).unwrap())
     }
 
@@ -148,7 +150,7 @@ impl Net {
 
     /// The node's newest certificate, once that is of at least this height.
     pub(crate) async fn reaches(&self, index: u8, height: Height) -> Certificate {
-        let newest = async || self.gateway.certificate(node(index), None).await.ok().flatten();
+        let newest = async || self.pool.certificate(node(index), None).await.ok().flatten();
         let what = format!("node {index} to reach height {height}");
         eventually(&what, async || newest().await.filter(|it| it.header.height >= height)).await
     }

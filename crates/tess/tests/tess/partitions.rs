@@ -34,7 +34,7 @@ async fn a_firewall_can_stop_a_subnet_but_not_fork_it() {
         }
         let saved = net.add(&alice, 0).await.height;
         for index in 0..4 {
-            let read = net.gateway.read_from(node(index), saved, vec![KeyRange::only(keys::last_block())]);
+            let read = net.pool.read_from(node(index), saved, vec![KeyRange::only(keys::last_block())]);
             assert!(matches!(read.await, Err(Error::Declined(..))), "node {index} is cut off, but answered");
         }
         hosts.heal();
@@ -42,15 +42,15 @@ async fn a_firewall_can_stop_a_subnet_but_not_fork_it() {
 
         hosts.partition(0..6);
         let stuck = net.sign_add(&alice, 0);
-        let sent = net.gateway.with_timeout(Duration::from_secs(6)).send(&alice, stuck.clone()).await;
-        assert!(matches!(sent, Err(Error::CallTimedOut { .. })), "neither side has a quorum: {sent:?}");
+        let sent = net.pool.with_timeout(Duration::from_secs(6)).send(&alice, stuck.clone()).await;
+        assert!(matches!(sent, Err(Error::Unknown { .. })), "neither side has a quorum: {sent:?}");
         hosts.heal();
-        let resumed = net.gateway.resend(&alice, stuck).await.unwrap().certificate;
+        let resumed = net.pool.resend(&alice, stuck).await.unwrap().certificate;
         is_over.set(true);
 
         for index in ALL {
             net.reaches(index, resumed.header.height).await;
-            let theirs = net.gateway.certificate(node(index), Some(resumed.header.height)).await.unwrap();
+            let theirs = net.pool.certificate(node(index), Some(resumed.header.height)).await.unwrap();
             assert!(theirs.is_none_or(|theirs| theirs == resumed), "node {index} has forked");
         }
     };

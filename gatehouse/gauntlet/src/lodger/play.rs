@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use gatehouse_diary::{IMPRINT, LINES};
 use gatehouse_onsale::Stage;
 use gatehouse_onsale::sale::Clock;
-use tess_client::{Client, Error, Gateway, Keys};
+use tess_client::{Client, ConnectionPool, Keys};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::api::Rejection;
 use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, Tenant, UPGRADE, Upgrade};
@@ -23,7 +23,7 @@ const REST: Duration = Duration::from_secs(2);
 
 pub(crate) struct Lodger<'a> {
     orders: &'a [Order],
-    gateway: Gateway,
+    pool: ConnectionPool,
     clients: BTreeMap<Who, Client>,
     module: Vec<u8>,
     edition_offset: usize,
@@ -44,8 +44,8 @@ impl<'a> Lodger<'a> {
         }
         clients.insert(Who::Operator, Client::new(stage.cluster.folder().operator()?));
 
-        let gateway = Gateway::new(stage.cluster.network().clone(), tess_client::Options::default())?;
-        let lodger = Self { orders, gateway, clients, module, edition_offset };
+        let pool = ConnectionPool::new(stage.cluster.network().clone(), tess_client::Options::default())?;
+        let lodger = Self { orders, pool, clients, module, edition_offset };
         try_join_all(stage.cluster.network().subnet_ids().map(|subnet| lodger.furnish(subnet))).await?;
         Ok(lodger)
     }
@@ -55,16 +55,16 @@ impl<'a> Lodger<'a> {
         for (tag, order) in (0..).zip(self.orders) {
             clock.until(order.at_us).await;
             let (client, (cell, method, args)) = (&self.clients[&order.who], self.request(tag, order));
-            let call = client.sign(self.gateway.network().id, cell, method, &args)?;
-            let gateway = self.gateway.with_timeout(Duration::from_micros(end_us + GRACE_US - order.at_us));
-            answers.push((*order, client.public().0, gateway.send(client, call)));
+            let call = client.sign(self.pool.network().id, cell, method, &args)?;
+            let pool = self.pool.with_timeout(Duration::from_micros(end_us + GRACE_US - order.at_us));
+            answers.push((*order, client.public().0, pool.send(client, call)));
         }
 
         let mut calls = Vec::new();
         for (order, key, answer) in answers {
             let end = match answer.await {
                 Ok(it) => End::Saved(Outcome { verdict: it.verdict, seq: it.seq, height: it.height.0 }),
-                Err(Error::Rejected(Rejection::NotOwner)) => End::NotOwner,
+                Err(error) if error.rejection() == Some(&Rejection::NotOwner) => End::NotOwner,
                 Err(error) => End::Unanswered(error.to_string()),
             };
             calls.push(Call { order, key, end });
@@ -84,9 +84,9 @@ impl<'a> Lodger<'a> {
     }
 
     async fn furnish(&self, subnet: SubnetId) -> Result<()> {
-        let operator = self.gateway.manager(&self.clients[&Who::Operator], subnet, TenantId::OPERATOR);
+        let operator = self.pool.manager(&self.clients[&Who::Operator], subnet, TenantId::OPERATOR);
         operator.admit(TenantId(TENANT), self.tenant(Quotas::default())).await?;
-        let manager = self.gateway.manager(&self.clients[&Who::Owner], subnet, TenantId(TENANT));
+        let manager = self.pool.manager(&self.clients[&Who::Owner], subnet, TenantId(TENANT));
         manager.deploy(&self.module).await?;
         Ok(manager.create_all((1..=DIARIES).map(|number| self.creation(number)), |_| {}).await?)
     }
@@ -110,10 +110,10 @@ impl<'a> Lodger<'a> {
 
     async fn read_diaries(&self) -> Result<BTreeMap<tess_cell::CellId, Diary>> {
         let (reader, prefix, mut diaries) = (&self.clients[&Who::Owner], LINES.prefix(), BTreeMap::new());
-        for subnet in self.gateway.network().subnet_ids() {
-            reader.see(subnet, self.gateway.newest_certificate(subnet).await?.header.height);
+        for subnet in self.pool.network().subnet_ids() {
+            reader.see(subnet, self.pool.newest_certificate(subnet).await?.header.height);
             for cell in (1..=DIARIES).map(|number| cell(subnet.0.into(), number)) {
-                let reading = self.gateway.read_cell(reader, address(cell), &[Keys::Prefix(&prefix)]).await?;
+                let reading = self.pool.read_cell(reader, address(cell), &[Keys::Prefix(&prefix)]).await?;
                 let lines = reading.entries.iter().map(|(_, line)| decode(line)).collect::<Result<_, _>>()?;
                 diaries.insert(cell, Diary { seq: reading.summary.seq, lines });
             }

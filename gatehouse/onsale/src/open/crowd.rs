@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_cluster::Cluster;
 use tess_protocol::Verdict;
 use tokio::time::sleep;
@@ -22,15 +22,15 @@ const NARRATE_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Crowd {
     shop: Arc<Shop>,
-    gateway: Gateway,
+    pool: ConnectionPool,
     /// Of the calls answered since the last line of narration.
     waits: Mutex<Vec<Duration>>,
 }
 
 impl Crowd {
     /// They shop until the runtime ends.
-    pub(super) fn gather(shop: Arc<Shop>, gateway: Gateway, buyers: u32) -> Arc<Self> {
-        let crowd = Arc::new(Self { shop, gateway, waits: Mutex::default() });
+    pub(super) fn gather(shop: Arc<Shop>, pool: ConnectionPool, buyers: u32) -> Arc<Self> {
+        let crowd = Arc::new(Self { shop, pool, waits: Mutex::default() });
         for _ in 0..buyers {
             let (crowd, mut rng) = (crowd.clone(), Rng::new());
             tokio::spawn(async move {
@@ -70,7 +70,7 @@ impl Crowd {
         let world = &self.shop.world;
         let (user, section) = (rng.u32(..world.users), rng.u32(..world.sections));
         let shelf = self.shop.shelf(user, Some(section));
-        let chart = self.gateway.read_cell(self.shop.user(user), shelf.cell, &shelf.keys()).await?;
+        let chart = self.pool.read_cell(self.shop.user(user), shelf.cell, &shelf.keys()).await?;
         let (mut free, mut sold) = (vec![true; world.seats() as usize], 0);
         claims(&chart, |seats, taken| {
             sold += if matches!(taken, Taken::Sold { .. }) { seats.len() } else { 0 };
@@ -96,7 +96,7 @@ impl Crowd {
     /// Whether the cell said yes.
     async fn call(&self, user: u32, op: Op) -> Result<bool> {
         let (Request { cell, method, args }, started) = (self.shop.request(user, &op), Instant::now());
-        let receipt = self.gateway.call(self.shop.user(user), cell, method, &args).await?;
+        let receipt = self.pool.call(self.shop.user(user), cell, method, &args).await?;
         self.waits.lock().push(started.elapsed());
         Ok(matches!(receipt.verdict, Verdict::Replied(_)))
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use crowd::Crowd;
 use site::Site;
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_cluster::{Binary, Cluster};
 use tokio::net::TcpListener;
 
@@ -82,7 +82,7 @@ impl OpenShop {
     }
 
     async fn trade(&self, shop: Arc<Shop>, cluster: &Cluster) -> Result<()> {
-        let gateway = Gateway::sharing(shop.verifier.clone(), tess_client::Options::default());
+        let pool = ConnectionPool::sharing(shop.verifier.clone(), tess_client::Options::default());
         let listener = match TcpListener::bind((Ipv4Addr::LOCALHOST, USUAL_PORT)).await {
             Ok(listener) => listener,
             Err(_) => TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?,
@@ -93,8 +93,8 @@ impl OpenShop {
         );
         println!("{}\n", orders::HELP);
 
-        let site = Site::new(shop.clone(), gateway.clone(), &cluster.folder().network_file())?;
-        let crowd = Crowd::gather(shop, gateway, self.crowd.unwrap_or(150));
+        let site = Site::new(shop.clone(), pool.clone(), &cluster.folder().network_file())?;
+        let crowd = Crowd::gather(shop, pool, self.crowd.unwrap_or(150));
         let seconds = self.seconds.or((!stdin().is_terminal()).then_some(UNATTENDED_SECONDS));
         tokio::select! {
             failed = site.serve(listener) => failed?,

@@ -16,7 +16,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_protocol::{Verdict, encode};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -28,7 +28,7 @@ const JSON: &str = "application/json";
 
 pub(super) struct Site {
     shop: Arc<Shop>,
-    gateway: Gateway,
+    pool: ConnectionPool,
     network_file: Vec<u8>,
     guests: Mutex<HashMap<[u8; 32], Guest>>,
 }
@@ -39,9 +39,9 @@ struct Guest {
 }
 
 impl Site {
-    pub(super) fn new(shop: Arc<Shop>, gateway: Gateway, network_file: &Path) -> Result<Arc<Self>> {
+    pub(super) fn new(shop: Arc<Shop>, pool: ConnectionPool, network_file: &Path) -> Result<Arc<Self>> {
         let network_file = std::fs::read(network_file)?;
-        Ok(Arc::new(Self { shop, gateway, network_file, guests: Mutex::default() }))
+        Ok(Arc::new(Self { shop, pool, network_file, guests: Mutex::default() }))
     }
 
     pub(super) async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
@@ -105,7 +105,7 @@ impl Site {
         if !guest.enrolled {
             let wallet = self.shop.cell(self.shop.world.wallet_of(guest.user));
             let args = encode(&Newcomers { first: guest.user, holders: vec![Holder::of(&key)] });
-            let verdict = self.gateway.call(self.shop.owner(), wallet, "enrol", &args).await?.verdict;
+            let verdict = self.pool.call(self.shop.owner(), wallet, "enrol", &args).await?.verdict;
             ensure!(matches!(verdict, Verdict::Replied(_)), "the wallet answered with {verdict:?}");
             guest.enrolled = true;
         }

@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gatehouse_section::PAGES;
 use gatehouse_wallet::ACCOUNTS;
-use tess_client::{Client, Gateway, Keys};
+use tess_client::{Client, ConnectionPool, Keys};
 use tess_crypto::SecretKey;
 use tess_protocol::SubnetId;
 
@@ -20,24 +20,24 @@ use crate::trace::Cell;
 const READS_UNDER_WAY_A_SUBNET: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub(super) async fn audit(sale: &Sale<'_>, gateway: &Gateway, ledger: &Ledger) -> Result<()> {
+pub(super) async fn audit(sale: &Sale<'_>, pool: &ConnectionPool, ledger: &Ledger) -> Result<()> {
     // Its key is never used. Being a client is what keeps its reads from going back.
     let client = Client::newcomer(SecretKey::from_seed([0xa0; 32]));
-    let auditor = Auditor { sale, gateway: gateway.with_timeout(PATIENCE), ledger, client };
-    try_join_all(gateway.network().subnet_ids().map(|subnet| auditor.subnet(subnet))).await.map(drop)
+    let auditor = Auditor { sale, pool: pool.with_timeout(PATIENCE), ledger, client };
+    try_join_all(pool.network().subnet_ids().map(|subnet| auditor.subnet(subnet))).await.map(drop)
 }
 
 struct Auditor<'a> {
     sale: &'a Sale<'a>,
-    gateway: Gateway,
+    pool: ConnectionPool,
     ledger: &'a Ledger,
     client: Client,
 }
 
 impl Auditor<'_> {
     async fn subnet(&self, subnet: SubnetId) -> Result<()> {
-        self.gateway.with_timeout(Duration::from_secs(5)).newest_certificate(subnet).await?;
-        self.client.see(subnet, self.gateway.verifier().newest(subnet));
+        self.pool.with_timeout(Duration::from_secs(5)).newest_certificate(subnet).await?;
+        self.client.see(subnet, self.pool.verifier().newest(subnet));
         let world = &self.ledger.world;
         let reads =
             stream::iter(world.cells().filter(|cell| world.subnet_of(*cell) == subnet)).map(async |cell| {
@@ -79,6 +79,6 @@ impl Auditor<'_> {
     }
 
     async fn read(&self, cell: Cell, prefix: &[u8]) -> Result<tess_client::CellReading> {
-        Ok(self.gateway.read_cell(&self.client, self.sale.shop.cell(cell), &[Keys::Prefix(prefix)]).await?)
+        Ok(self.pool.read_cell(&self.client, self.sale.shop.cell(cell), &[Keys::Prefix(prefix)]).await?)
     }
 }

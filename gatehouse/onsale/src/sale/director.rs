@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_protocol::Time;
 use tokio::sync::oneshot;
 
@@ -25,7 +25,7 @@ const QUIET: Duration = Duration::from_secs(4);
 pub(super) struct Director<'a> {
     sale: &'a Sale<'a>,
     clock: Clock,
-    gateway: Gateway,
+    pool: ConnectionPool,
     watch: Watch,
     notes: &'a Ledger,
     lanes: &'a [Arc<Ledger>],
@@ -40,10 +40,10 @@ impl<'a> Director<'a> {
         lanes: &'a [Arc<Ledger>],
         unheard: &'a [Unheard],
     ) -> Self {
-        let gateway = sale.gateway();
-        let watch = Watch::new(&gateway, notes.clone(), sale.cluster.clone());
+        let pool = sale.pool();
+        let watch = Watch::new(&pool, notes.clone(), sale.cluster.clone());
         let logs = if sale.script.has_unheard_calls { unheard } else { &[] };
-        Self { sale, clock: notes.clock, gateway, watch, notes, lanes, logs }
+        Self { sale, clock: notes.clock, pool, watch, notes, lanes, logs }
     }
 
     pub(super) async fn direct(
@@ -51,13 +51,13 @@ impl<'a> Director<'a> {
         sent: Vec<oneshot::Receiver<Result<()>>>,
         others_are_done: impl Fn() -> bool,
     ) -> Result<(Vec<Applied>, Measured)> {
-        let subnets = || self.gateway.network().subnet_ids();
+        let subnets = || self.pool.network().subnet_ids();
         let leads = self.sale.options.part.leads();
         let background = async {
             let polls = join_all(subnets().filter(|_| leads).map(|subnet| self.watch.poll(subnet)));
             let logs = subnets().zip(self.logs).map(async |(subnet, log)| {
                 self.clock.until(0).await;
-                log.follow(&self.gateway, subnet).await;
+                log.follow(&self.pool, subnet).await;
             });
             tokio::join!(polls, join_all(logs), std::future::pending::<()>())
         };
@@ -108,15 +108,14 @@ impl<'a> Director<'a> {
             return Ok(());
         }
         self.wait(u64::MAX, others_are_done).await;
-        if let Err(error) = audit(self.sale, &self.gateway, self.notes).await {
+        if let Err(error) = audit(self.sale, &self.pool, self.notes).await {
             eprintln!("\nwarning: the final reads are incomplete: {error:#}");
         }
         // A subnet that came back in the last second has not been asked for its certificates yet.
-        join_all(self.gateway.network().subnet_ids().map(|subnet| self.watch.ask_everyone(subnet, None)))
-            .await;
-        let verifier = self.gateway.verifier();
+        join_all(self.pool.network().subnet_ids().map(|subnet| self.watch.ask_everyone(subnet, None))).await;
+        let verifier = self.pool.verifier();
         let audited: Vec<_> =
-            self.gateway.network().subnet_ids().map(|subnet| verifier.newest(subnet)).collect();
+            self.pool.network().subnet_ids().map(|subnet| verifier.newest(subnet)).collect();
         self.wait_a_stage(|| self.logs.iter().zip(&audited).all(|(log, at)| log.position().read_below > *at))
             .await;
         Ok(())

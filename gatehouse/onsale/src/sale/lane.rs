@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use rustc_hash::FxHashMap;
-use tess_client::{CellReading, Client, Error, Gateway, Receipt};
+use tess_client::{CellReading, Client, ConnectionPool, Error, Receipt};
 use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::{Height, NodeId, NodeIndex, SignedCall, SubnetId};
 
@@ -23,7 +23,7 @@ use crate::trace::{Op, Sender};
 
 /// Waking for each event would cost more than sending it. What this adds to the waits is reported as lateness.
 const TICK_US: u64 = 1_000;
-/// A lane that has fallen behind stops this often to let its gateway send and receive.
+/// A lane that has fallen behind stops this often to let its pool send and receive.
 const EVENTS_A_TURN: usize = 128;
 /// A bot's read is asked once, and forgotten after this.
 const BOT_PATIENCE: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ pub(super) struct Lane<'a> {
     sale: &'a Sale<'a>,
     subnet: SubnetId,
     users: Part,
-    gateway: Gateway,
+    pool: ConnectionPool,
     ledger: Arc<Ledger>,
     unheard: &'a Unheard,
     /// The calls that a later event sends again, by their own event.
@@ -48,11 +48,11 @@ impl<'a> Lane<'a> {
         ledger: Arc<Ledger>,
         unheard: &'a Unheard,
     ) -> Self {
-        let (gateway, forger) = (sale.gateway(), SecretKey::from_seed([0xf0; 32]));
-        Self { sale, subnet, users, gateway, ledger, unheard, kept: FxHashMap::default(), forger }
+        let (pool, forger) = (sale.pool(), SecretKey::from_seed([0xf0; 32]));
+        Self { sale, subnet, users, pool, ledger, unheard, kept: FxHashMap::default(), forger }
     }
 
-    /// Returns when the last event has been sent. The gateway works on while its runtime does.
+    /// Returns when the last event has been sent. The pool works on while its runtime does.
     pub(super) async fn play(&mut self) -> Result<()> {
         self.connect().await;
         let (clock, mut in_turn) = (self.ledger.clock, 0);
@@ -81,8 +81,8 @@ impl<'a> Lane<'a> {
 
     /// Opens the sockets, as a buyer's browser would have before the sale.
     async fn connect(&self) {
-        let gateway = self.gateway.with_timeout(super::WARM_UP / 2);
-        join_all((0..self.ledger.world.nodes).map(|index| gateway.certificate(self.node(index), None))).await;
+        let pool = self.pool.with_timeout(super::WARM_UP / 2);
+        join_all((0..self.ledger.world.nodes).map(|index| pool.certificate(self.node(index), None))).await;
     }
 
     fn read(&self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, section: Option<u32>) {
@@ -92,22 +92,19 @@ impl<'a> Lane<'a> {
         let read = Read { event, user, sender, section, due_us, sent_us, seen_height, answer: None };
         let open = self.ledger.open(sender, due_us, read);
         if sender == Sender::Person {
-            self.gateway
+            self.pool
                 .read_cell_then(client, shelf.cell, &shelf.keys(), |reading| note_reading(open, reading));
         } else {
             let node = self.node(fastrand::u8(..self.ledger.world.nodes));
-            let (gateway, client) = (self.gateway.with_timeout(BOT_PATIENCE), client.clone());
+            let (pool, client) = (self.pool.with_timeout(BOT_PATIENCE), client.clone());
             tokio::spawn(async move {
-                note_reading(
-                    open,
-                    gateway.read_cell_from(node.index, &client, shelf.cell, &shelf.keys()).await,
-                );
+                note_reading(open, pool.read_cell_from(node.index, &client, shelf.cell, &shelf.keys()).await);
             });
         }
     }
 
     fn call(&mut self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, op: Op) -> Result<()> {
-        let (client, network) = (self.sale.shop.user(user), self.gateway.network().id);
+        let (client, network) = (self.sale.shop.user(user), self.pool.network().id);
         let Request { cell, method, args } = self.sale.shop.request(user, &op);
         let signed = if sender == Sender::Forger {
             let nonce = client.next_nonce(cell).context("every user is a newcomer")?;
@@ -133,10 +130,10 @@ impl<'a> Lane<'a> {
                 self.unheard.supersede(signed.id());
             }
             let sender = client.clone();
-            self.gateway.send_then(client, signed, move |receipt| note_receipt(open, &sender, receipt));
+            self.pool.send_then(client, signed, move |receipt| note_receipt(open, &sender, receipt));
         } else {
             self.unheard.expect(signed.id(), open);
-            self.gateway.send_once(signed);
+            self.pool.send_once(signed);
         }
         Ok(())
     }
@@ -148,12 +145,12 @@ impl<'a> Lane<'a> {
         let mut open = self.ledger.open(sender, due_us, resend);
         if sender == Sender::Person {
             let client = self.sale.shop.user(user).clone();
-            self.gateway.resend_then(self.sale.shop.user(user), signed, move |receipt| {
+            self.pool.resend_then(self.sale.shop.user(user), signed, move |receipt| {
                 let (resend, ledger) = open.parts();
                 resend.outcome = receipt.ok().map(|receipt| learn(&client, ledger, user, &op, &receipt));
             });
         } else {
-            self.gateway.send_once(signed);
+            self.pool.send_once(signed);
         }
         Ok(())
     }
@@ -174,7 +171,7 @@ fn note_reading(mut open: Open<Read>, reading: Result<CellReading, Error>) {
 
 fn note_receipt(mut open: Open<Call>, client: &Client, receipt: Result<Receipt, Error>) {
     let (call, ledger) = open.parts();
-    call.accepted = matches!(receipt, Err(Error::VerdictTimedOut { .. }));
+    call.accepted = matches!(receipt, Err(Error::Pending { .. }));
     call.outcome = receipt.ok().map(|receipt| learn(client, ledger, call.user, &call.op, &receipt));
 }
 

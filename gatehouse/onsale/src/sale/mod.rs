@@ -19,7 +19,7 @@ use director::Director;
 use lane::Lane;
 use ledger::Ledger;
 pub use part::Part;
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_cluster::Cluster;
 use tess_protocol::SubnetId;
 use tokio::sync::{oneshot, watch as signal};
@@ -158,9 +158,9 @@ impl Sale<'_> {
     }
 
     /// It never gives up on a request: the director decides when the sale is over.
-    fn gateway(&self) -> Gateway {
+    fn pool(&self) -> ConnectionPool {
         let timeout = Duration::from_micros(self.script.end_us) + Duration::from_secs(3_600);
-        Gateway::sharing(
+        ConnectionPool::sharing(
             self.shop.verifier.clone(),
             tess_client::Options { linger: self.options.linger, timeout },
         )

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tess_client::{Gateway, OutcomeLog, Receipt};
+use tess_client::{ConnectionPool, OutcomeLog, Receipt};
 use tess_protocol::{CallId, Height, SubnetId, Time, Verdict};
 
 use super::ledger::Open;
@@ -48,10 +48,10 @@ impl Unheard {
     }
 
     /// Never returns.
-    pub(super) async fn follow(&self, gateway: &Gateway, subnet: SubnetId) {
-        let mut log = OutcomeLog::new(subnet, gateway.verifier().newest(subnet));
+    pub(super) async fn follow(&self, pool: &ConnectionPool, subnet: SubnetId) {
+        let mut log = OutcomeLog::new(subnet, pool.verifier().newest(subnet));
         loop {
-            let receipts = log.next(gateway).await;
+            let receipts = log.next(pool).await;
             let is_idle = receipts.is_err() || log.is_caught_up();
             if let Ok(receipts) = receipts {
                 let mut position = self.position();

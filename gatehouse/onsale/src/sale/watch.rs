@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use tess_client::{Error, Gateway};
+use tess_client::{ConnectionPool, Error};
 use tess_cluster::{Cluster, Fault, Scheduled};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, NodeId, NodeIndex, SubnetId};
@@ -23,7 +23,7 @@ const PROBE_PAUSE: Duration = Duration::from_millis(100);
 const PROBE_US_MAX: u64 = 60 * SECOND_US;
 
 pub(super) struct Watch {
-    gateway: Gateway,
+    pool: ConnectionPool,
     ledger: Arc<Ledger>,
     /// Without one, the nodes' own launchers follow the schedule, and the record takes their word for it.
     cluster: Option<Arc<Cluster>>,
@@ -60,16 +60,10 @@ impl Condition {
 }
 
 impl Watch {
-    pub(super) fn new(gateway: &Gateway, ledger: Arc<Ledger>, cluster: Option<Arc<Cluster>>) -> Self {
+    pub(super) fn new(pool: &ConnectionPool, ledger: Arc<Ledger>, cluster: Option<Arc<Cluster>>) -> Self {
         let conditions =
-            Mutex::new(gateway.network().nodes().map(|node| (node, Condition::default())).collect());
-        Self {
-            gateway: gateway.with_timeout(PATIENCE),
-            ledger,
-            cluster,
-            conditions,
-            applied: Mutex::default(),
-        }
+            Mutex::new(pool.network().nodes().map(|node| (node, Condition::default())).collect());
+        Self { pool: pool.with_timeout(PATIENCE), ledger, cluster, conditions, applied: Mutex::default() }
     }
 
     pub(super) fn applied(&self) -> Vec<Applied> {
@@ -97,7 +91,7 @@ impl Watch {
     /// Ends every fault that the trace left in place.
     pub(super) async fn repair(&self) -> Result<()> {
         let (conditions, mut repairs) = (self.conditions.lock().clone(), Vec::new());
-        for subnet in self.gateway.network().subnet_ids().filter(|_| self.cluster.is_some()) {
+        for subnet in self.pool.network().subnet_ids().filter(|_| self.cluster.is_some()) {
             let needs = |fault, condition: &Condition| match fault {
                 Fault::Heal => condition.is_hindered,
                 Fault::Resume => condition.is_paused,
@@ -165,8 +159,8 @@ impl Watch {
         let (clock, mut served_us) = (self.ledger.clock, None);
         let give_up_us = clock.now_us() + PROBE_US_MAX;
         while served_us.is_none() && is_well() && clock.now_us() < give_up_us {
-            let newest = self.gateway.verifier().newest(node.subnet);
-            match self.gateway.read_from(node, newest, vec![KeyRange::only(keys::last_block())]).await {
+            let newest = self.pool.verifier().newest(node.subnet);
+            match self.pool.read_from(node, newest, vec![KeyRange::only(keys::last_block())]).await {
                 Ok(_) => served_us = Some(clock.now_us()),
                 Err(_) => tokio::time::sleep(PROBE_PAUSE).await,
             }
@@ -187,7 +181,7 @@ impl Watch {
         let (clock, mut common) = (self.ledger.clock, None);
         clock.until(0).await;
         loop {
-            let earlier = common.replace(self.gateway.verifier().newest(subnet));
+            let earlier = common.replace(self.pool.verifier().newest(subnet));
             let next_us = (clock.now_us() + 1).next_multiple_of(SECOND_US);
             self.ask_everyone(subnet, earlier).await;
             clock.until(next_us).await;
@@ -204,7 +198,7 @@ impl Watch {
 
     async fn ask(&self, node: NodeId, height: Option<Height>) {
         let asked_us = self.ledger.clock.now_us();
-        let reply = match self.gateway.certificate(node, height).await {
+        let reply = match self.pool.certificate(node, height).await {
             Ok(Some(certificate)) => {
                 let tess_protocol::Header { height, time, block, root, .. } = certificate.header;
                 Reply::Certified { height: height.0, time: time.0, block: block.0.0, root: root.0 }

@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gatehouse_house::{Ballast, Holder};
 use gatehouse_wallet::Newcomers;
-use tess_client::Gateway;
+use tess_client::ConnectionPool;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::{SubnetId, TenantId, Verdict, encode};
@@ -49,9 +49,9 @@ impl Shop {
 
         let (created, cells) = (AtomicU64::new(0), self.world.cells().count());
         crate::runtime()?.block_on(async {
-            let gateway = self.patient_gateway();
+            let pool = self.patient_pool();
             let subnets = self.network().subnet_ids().map(async |subnet| {
-                let laid_out = self.lay_out_subnet(&gateway, subnet, &modules, &created).await;
+                let laid_out = self.lay_out_subnet(&pool, subnet, &modules, &created).await;
                 laid_out.with_context(|| format!("could not lay out subnet {subnet}"))
             });
             let line =
@@ -68,8 +68,8 @@ impl Shop {
     /// Has the operator grant other quotas, such as ones that a short drill can use up.
     pub fn change_quotas(&self, quotas: Quotas) -> Result<()> {
         crate::runtime()?.block_on(async {
-            let gateway = self.patient_gateway();
-            try_join_all(self.network().subnet_ids().map(|subnet| self.admit(&gateway, subnet, quotas)))
+            let pool = self.patient_pool();
+            try_join_all(self.network().subnet_ids().map(|subnet| self.admit(&pool, subnet, quotas)))
                 .await
                 .map(drop)
         })
@@ -81,28 +81,28 @@ impl Shop {
         later(self.ballast_instalments()) + later(self.user_instalments(cell))
     }
 
-    fn patient_gateway(&self) -> Gateway {
+    fn patient_pool(&self) -> ConnectionPool {
         let options = tess_client::Options { timeout: Duration::from_secs(180), ..Default::default() };
-        Gateway::sharing(self.verifier.clone(), options)
+        ConnectionPool::sharing(self.verifier.clone(), options)
     }
 
-    async fn admit(&self, gateway: &Gateway, subnet: SubnetId, quotas: Quotas) -> Result<()> {
+    async fn admit(&self, pool: &ConnectionPool, subnet: SubnetId, quotas: Quotas) -> Result<()> {
         let tenant = Tenant { name: "gatehouse".into(), owner: self.owner.public(), quotas };
-        gateway.manager(&self.operator, subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+        pool.manager(&self.operator, subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
         Ok(())
     }
 
     async fn lay_out_subnet(
         &self,
-        gateway: &Gateway,
+        pool: &ConnectionPool,
         subnet: SubnetId,
         modules: &Modules,
         created: &AtomicU64,
     ) -> Result<()> {
         let cells = || self.world.cells().filter(move |cell| self.world.subnet_of(*cell) == subnet);
-        self.admit(gateway, subnet, self.quotas()).await?;
+        self.admit(pool, subnet, self.quotas()).await?;
 
-        let manager = gateway.manager(&self.owner, subnet, TENANT);
+        let manager = pool.manager(&self.owner, subnet, TENANT);
         let (section, wallet) =
             tokio::try_join!(manager.deploy(&modules.section), manager.deploy(&modules.wallet))?;
         let create = |cell| {
@@ -118,7 +118,7 @@ impl Shop {
 
         let instalments = stream::iter(cells().flat_map(|cell| self.later_instalments(cell)));
         let calls = instalments.map(async |Request { cell, method, args }| {
-            let verdict = gateway.call(&self.owner, cell, method, &args).await?.verdict;
+            let verdict = pool.call(&self.owner, cell, method, &args).await?.verdict;
             ensure!(
                 matches!(verdict, Verdict::Replied(_)),
                 "cell {cell} answered `{method}` with {verdict:?}"

@@ -26,13 +26,13 @@ impl Default for Options {
 /// The way to a network, for any number of clients. Clones share their sockets.
 ///
 /// Each request comes in two forms. One returns an [`Answer`] to await; the other, ending in `_then`, takes a
-/// callback, which runs on the gateway's task and must not block. Either way the request starts at once, from any
+/// callback, which runs on the pool's task and must not block. Either way the request starts at once, from any
 /// thread, and costs no task or timer of its own. How many are under way is for the caller to bound.
 ///
-/// All the work for one subnet is done by one task. To use more cores, make a gateway for each thread with
-/// [`Gateway::sharing`], and keep each client to one of them.
+/// All the work for one subnet is done by one task. To use more cores, make a pool for each thread with
+/// [`ConnectionPool::sharing`], and keep each client to one of them.
 #[derive(Clone, Debug)]
-pub struct Gateway {
+pub struct ConnectionPool {
     shared: Arc<Shared>,
     timeout: Duration,
 }
@@ -43,13 +43,13 @@ struct Shared {
     subnets: Vec<mpsc::UnboundedSender<Order>>,
 }
 
-impl Gateway {
+impl ConnectionPool {
     /// Must be called inside a Tokio runtime. No socket is opened until it is needed.
     pub fn new(network: Arc<Network>, options: Options) -> Result<Self, Malformed> {
         Ok(Self::sharing(Arc::new(Verifier::new(network)?), options))
     }
 
-    /// A gateway with sockets of its own, which shares what it has verified, and so its reads' freshness.
+    /// A pool with sockets of its own, which shares what it has verified, and so its reads' freshness.
     pub fn sharing(verifier: Arc<Verifier>, options: Options) -> Self {
         let network = verifier.network();
         let subnets = network.subnet_ids().zip(&network.subnets).filter_map(|(id, subnet)| {
@@ -60,7 +60,7 @@ impl Gateway {
         Self { shared: Arc::new(Shared { verifier, subnets }), timeout: options.timeout }
     }
 
-    /// The same gateway, with another timeout.
+    /// The same pool, with another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { shared: self.shared.clone(), timeout }
     }
@@ -78,7 +78,7 @@ impl Gateway {
     }
 
     /// Signs a call, sends it, and waits for its last verdict. To have several under way in a set order, use
-    /// [`Client::sign`] and [`Gateway::send`].
+    /// [`Client::sign`] and [`ConnectionPool::send`].
     pub async fn call(
         &self,
         client: &Client,
@@ -101,12 +101,14 @@ impl Gateway {
         }
         client.see(cell.subnet, self.verifier().newest(cell.subnet));
 
-        let ranges = [KeyRange::only(keys::cell(cell)), KeyRange::only(keys::nonce(cell, &client.public()))];
-        let Reading { certificate, pages } = self.read(Some(client), cell.subnet, ranges.into()).await?;
-        if pages[0].entries.is_empty() && !cell.is_manager() {
-            return Err(Error::UnknownCell { cell, height: certificate.header.height });
+        // Each key has a read of its own, because only a read's first range is sure to be answered.
+        let read = |key: &[u8]| self.read(Some(client), cell.subnet, vec![KeyRange::only(key)]);
+        let (row, nonce) =
+            tokio::try_join!(read(&keys::cell(cell)), read(&keys::nonce(cell, &client.public())))?;
+        if row.pages[0].entries.is_empty() && !cell.is_manager() {
+            return Err(Error::UnknownCell { cell, height: row.certificate.header.height });
         }
-        let next = pages[1].entries.first().map_or(Ok(Nonce(0)), |(_, value)| decode(value))?;
+        let next = nonce.pages[0].entries.first().map_or(Ok(Nonce(0)), |(_, value)| decode(value))?;
         client.skip_to(cell, next);
         Ok(())
     }

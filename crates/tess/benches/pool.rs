@@ -1,6 +1,6 @@
-//! What the client library costs: one gateway on one thread, open loop, against one subnet of 13 processes.
+//! What the client library costs: one pool on one thread, open loop, against one subnet of 13 processes.
 //!
-//!     cargo bench -p tess --bench gateway -- [CALLS_PER_S] [LINGER_MS] [FAULT]
+//!     cargo bench -p tess --bench pool -- [CALLS_PER_S] [LINGER_MS] [FAULT]
 //!
 //! Each call comes with two reads of a 2 KiB value. FAULT is `kill` or `pause`, for four nodes after two seconds.
 
@@ -10,7 +10,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use probe::{Op, script};
-use tess_client::{Client, Error, Gateway, Keys, Options};
+use tess_client::{Client, ConnectionPool, Error, Keys, Options};
 use tess_cluster::{Cluster, Fault};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::manager::{Create, Quotas, Tenant};
@@ -60,8 +60,8 @@ async fn main() -> Result<()> {
     (options.nodes, options.rtt) = (13, Duration::from_millis(30));
     let cluster = Cluster::create(&dir, options)?;
     cluster.wait_ready(Duration::from_secs(60), |_, _| {})?;
-    let gateway = Gateway::new(cluster.network().clone(), Options { linger, ..Options::default() })?;
-    lay_out(&cluster, &gateway).await?;
+    let pool = ConnectionPool::new(cluster.network().clone(), Options { linger, ..Options::default() })?;
+    lay_out(&cluster, &pool).await?;
     let users: Vec<_> = (0..USERS).map(|user| Client::newcomer(key(user))).collect();
 
     let (calls, reads) = (Waits::default(), Waits::default());
@@ -77,10 +77,10 @@ async fn main() -> Result<()> {
         let pick = |salt: u32, among: u32| turn.wrapping_mul(0x9e37_79b9).rotate_left(salt) % among;
         let user = |salt| &users[pick(salt, USERS) as usize];
         let cell = |salt| CellId { subnet: SUBNET, tenant: TENANT, number: 1 + pick(salt, CELLS) };
-        let call = user(3).sign(gateway.network().id, cell(5), "add", &encode(&1u64))?;
-        gateway.send_then(user(3), call, calls.timer(due));
+        let call = user(3).sign(pool.network().id, cell(5), "add", &encode(&1u64))?;
+        pool.send_then(user(3), call, calls.timer(due));
         for salt in [7, 13] {
-            gateway.read_cell_then(user(salt), cell(salt + 2), &[Keys::One(b"map")], reads.timer(due));
+            pool.read_cell_then(user(salt), cell(salt + 2), &[Keys::One(b"map")], reads.timer(due));
         }
     }
     let (calls, reads) = (calls.summary(count).await, reads.summary(2 * count).await);
@@ -92,11 +92,11 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn lay_out(cluster: &Cluster, gateway: &Gateway) -> Result<()> {
+async fn lay_out(cluster: &Cluster, pool: &ConnectionPool) -> Result<()> {
     let (operator, owner) = (Client::new(cluster.folder().operator()?), Client::new(key(USERS)));
     let tenant = Tenant { name: "bench".into(), owner: owner.public(), quotas: Quotas::default() };
-    gateway.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await?;
-    let manager = gateway.manager(&owner, SUBNET, TENANT);
+    pool.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+    let manager = pool.manager(&owner, SUBNET, TENANT);
     let probe =
         tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/probe"))?;
     let module = manager.deploy(&probe).await?;
