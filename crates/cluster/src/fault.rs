@@ -100,10 +100,14 @@ impl Ailments {
 
     /// What a node must be told, given the conditions of a healthy link.
     pub(crate) fn orders(&self, network: &Network, node: NodeId, healthy: &Conditions) -> Orders {
-        let Ailment { side, isolated, delay_ms, sabotage, .. } = self.get(node);
+        let Ailment { side, isolated, delay_ms, mut sabotage, .. } = self.get(node);
         let everyone = network.subnet(node.subnet).map_or(NodeSet::EMPTY, |subnet| subnet.everyone());
         let cut_off =
             everyone.iter().filter(|&index| self.get(NodeId { index, ..node }).side != side).collect();
+        if sabotage.lie.is_some() {
+            let lies_alike = |&index: &_| self.get(NodeId { index, ..node }).sabotage.lie == sabotage.lie;
+            sabotage.coalition = everyone.iter().filter(lies_alike).collect();
+        }
         Orders { conditions: Conditions { delay_ms, cut_off, isolated, ..healthy.clone() }, sabotage }
     }
 

@@ -2,7 +2,7 @@
 //! whenever something changes. Each line replaces the last.
 
 use serde::{Deserialize, Serialize};
-use tess_protocol::NodeIndex;
+use tess_protocol::{NodeIndex, NodeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -32,11 +32,14 @@ pub struct Conditions {
 #[serde(default, deny_unknown_fields)]
 pub struct Sabotage {
     pub lie: Option<Lie>,
+    /// The nodes of its subnet that tell the same lie, and so can work together.
+    pub coalition: NodeSet,
     pub fail_syncs: bool,
     /// Gets the state wrong in the first block after a start.
     pub miscompute: bool,
 }
 
+/// The names of the lies. From `Capture` on, each is the strategy of that name in `tess-liar`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Lie {
@@ -46,4 +49,10 @@ pub enum Lie {
     Mute,
     /// Alters the shares, snapshots, stream messages and replies that it serves, or serves old ones.
     Corrupt,
+    Capture,
+    Stall,
+    Freeze,
+    Withhold,
+    Flood,
+    Stuff,
 }

@@ -164,7 +164,7 @@ impl FromStr for CellId {
 }
 
 /// Some of one subnet's nodes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct NodeSet(u64);
 
 impl NodeSet {

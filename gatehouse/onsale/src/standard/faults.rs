@@ -12,6 +12,8 @@ use crate::trace::World;
 
 const SECOND_US: u64 = 1_000_000;
 const LIES: [Lie; 3] = [Lie::Equivocate, Lie::Mute, Lie::Corrupt];
+/// The strategies that made waits longest. One is never dropped or weakened, even once it does no more harm.
+const STRATEGIES: [Lie; 6] = [Lie::Capture, Lie::Stall, Lie::Freeze, Lie::Withhold, Lie::Flood, Lie::Stuff];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Schedule {
@@ -23,6 +25,8 @@ pub enum Schedule {
     Lie,
     /// Every kind of fault, at random.
     Chaos,
+    /// Liars that work together, with each of their worst strategies in turn.
+    Adaptive,
 }
 
 impl Schedule {
@@ -61,6 +65,12 @@ impl Schedule {
                 let lies = LIES.into_iter().cycle().skip(rng.usize(..LIES.len()));
                 let script = |how| vec![(start, Fault::Lie { how }), (end, Fault::Heal)];
                 victims.chunks(1).zip(lies.map(script)).collect()
+            }
+            Self::Adaptive => {
+                let turn_us = (end - start) / STRATEGIES.len() as u64;
+                let turns =
+                    (0..).zip(STRATEGIES).map(|(turn, how)| (start + turn * turn_us, Fault::Lie { how }));
+                vec![(victims, turns.chain([(end, Fault::Heal)]).collect())]
             }
             Self::Chaos => {
                 victims.chunks(rng.usize(1..=2)).map(|nodes| (nodes, chaos(during, rng))).collect()

@@ -108,7 +108,7 @@ fn bots_are_one_user_in_a_hundred_and_call_twice_as_often_as_the_rest() {
 
 #[test]
 fn faults_strike_four_nodes_of_each_subnet_between_the_10th_and_the_45th_second() {
-    for schedule in [Schedule::Crash, Schedule::Slow, Schedule::Lie, Schedule::Chaos] {
+    for schedule in [Schedule::Crash, Schedule::Slow, Schedule::Lie, Schedule::Chaos, Schedule::Adaptive] {
         let (_, faults) = draw(&Standard { faults: Some(schedule), ..at_scale(0.0001) });
         assert_eq!([faults[0].at_us, faults[faults.len() - 1].at_us], [10_000_000, 45_000_000]);
 

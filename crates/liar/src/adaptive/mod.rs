@@ -1,0 +1,116 @@
+//! A liar that follows a [`Strategy`] together with the rest of its coalition, and reacts to what honest nodes send.
+
+mod batches;
+mod blocks;
+mod flood;
+mod member;
+mod rules;
+
+use std::time::Duration;
+
+use tess_consensus::Message;
+use tess_protocol::api::Request;
+use tess_protocol::{Identity, NodeIndex, NodeSet, Time};
+use tess_replica::{Effect, Input, PeerMessage};
+
+use self::batches::Spreader;
+use self::blocks::Maker;
+use self::flood::Flooder;
+use self::member::Member;
+use crate::{Strategy, Tamper};
+
+/// How often a liar acts of its own accord, floods aside.
+const TICK: Duration = Duration::from_millis(60);
+
+/// Routes inputs and effects to the parts that carry out a strategy.
+pub(crate) struct Adaptive {
+    member: Member,
+    spreader: Spreader,
+    maker: Maker,
+    flooder: Flooder,
+    next_tick: Time,
+}
+
+impl Adaptive {
+    pub(crate) fn new(strategy: Strategy, coalition: NodeSet, identity: Identity, peers: NodeSet) -> Self {
+        Self {
+            member: Member::new(strategy, coalition, identity, peers),
+            spreader: Spreader::default(),
+            maker: Maker::default(),
+            flooder: Flooder::default(),
+            next_tick: Time(0),
+        }
+    }
+
+    /// Returns whether the honest replica inside may see the message.
+    fn on_peer(&mut self, from: NodeIndex, message: &PeerMessage) -> bool {
+        let member = &mut self.member;
+        match message {
+            PeerMessage::Batch(batch) => self.spreader.on_batch(member, from, batch),
+            PeerMessage::FetchBatches(wanted) => {
+                self.maker.serve(member, from, wanted);
+                if member.strategy.refuses_fetches {
+                    self.spreader.send_duplicates(member, from, wanted);
+                    return false;
+                }
+            }
+            PeerMessage::Consensus(Message::Chain(chain)) => {
+                chain.blocks.iter().for_each(|block| _ = self.maker.note(block))
+            }
+            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+                self.spreader.on_block(member, &proposal.block);
+                return self.maker.on_proposal(member, proposal);
+            }
+            _ => {}
+        }
+        true
+    }
+}
+
+impl Tamper for Adaptive {
+    fn input(&mut self, mut input: Input, _: &mut Vec<Effect>) -> Option<Input> {
+        let is_shown = match &mut input {
+            Input::Requests(_, requests) if self.member.strategy.drops_calls => {
+                requests.retain(|request| !matches!(request, Request::Call(_)));
+                true
+            }
+            Input::Peer(from, message) if from.subnet == self.member.subnet() => {
+                self.on_peer(from.index, message)
+            }
+            _ => true,
+        };
+        is_shown.then_some(input)
+    }
+
+    fn effect(&mut self, effect: Effect, effects: &mut Vec<Effect>) {
+        match effect {
+            Effect::Send { subnet, to, mut message } if subnet == self.member.subnet() => {
+                if let PeerMessage::Consensus(message) = &mut message {
+                    self.maker.rewrite(&mut self.member, message);
+                }
+                self.member.send_by_rules(to, message);
+                effects.append(&mut self.member.effects);
+            }
+            effect => effects.push(effect),
+        }
+    }
+
+    fn tick(&mut self, now: Time, effects: &mut Vec<Effect>) -> Vec<Input> {
+        let member = &mut self.member;
+        member.advance(now);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            // A silent peer would be passed over by those who look for batches.
+            member.send(member.honest, PeerMessage::Attest(Vec::new()));
+            self.spreader.tick(member);
+            self.maker.tick(member);
+        }
+        self.flooder.tick(member);
+        effects.append(&mut member.effects);
+        std::mem::take(&mut member.inputs)
+    }
+
+    fn deadline(&self) -> Time {
+        self.next_tick.min(self.member.deadline()).min(self.flooder.deadline(&self.member))
+    }
+}
