@@ -59,6 +59,8 @@ pub struct Executed {
     /// Includes early calls of past blocks that have been dropped, and second copies of calls that have
     /// outcomes, even in this block.
     pub turned_away: Vec<(CallId, Rejection)>,
+    /// The source and number of each slice that could not be decoded, and at which its stream has stopped.
+    pub undecodable: Vec<(SubnetId, u64)>,
     pub gas_used: u64,
     pub messages: u64,
     /// The few cells that ran most messages in this block, and how many.
@@ -124,8 +126,18 @@ impl Executor {
         let summary = self.summarize(&router, state, block.clone());
         let root = state.commit(block.height.0)?;
         self.router = Some(router);
-        let Routed { outcomes, turned_away, gas_used, messages, busiest } = routed;
-        Ok(Executed { root, summary, outcomes, turned_away, gas_used, messages, busiest, deployed })
+        let Routed { outcomes, turned_away, undecodable, gas_used, messages, busiest } = routed;
+        Ok(Executed {
+            root,
+            summary,
+            outcomes,
+            turned_away,
+            undecodable,
+            gas_used,
+            messages,
+            busiest,
+            deployed,
+        })
     }
 
     /// Work that is under way goes into the inboxes ahead of new work.

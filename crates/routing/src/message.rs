@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use prefetch_index::prefetch_index;
-use tess_protocol::{CallId, CellId, Failure, SignedCall, Verdict};
+use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, Verdict};
 
 use crate::bounds::WAY_BACK_STEPS_MAX;
 
@@ -19,6 +19,19 @@ pub struct Message {
 }
 
 impl Message {
+    /// For each cell that awaits an answer, its tenant and the size of the handler's name and context that it chose.
+    /// The cell to which an answer is addressed is among them.
+    pub(crate) fn step_bytes(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        let answered = match &self.body {
+            Body::Answer { handler, context, .. } => Some((self.to, handler, context)),
+            _ => None,
+        };
+        let waiting = self.way_back.steps.iter().map(|step| (step.cell, &step.handler, &step.context));
+        waiting
+            .chain(answered)
+            .map(|(cell, handler, context)| (cell.tenant, (handler.len() + context.len()) as u64))
+    }
+
     /// Asks for what running it will read.
     pub(crate) fn prefetch(&self) {
         let fetch =

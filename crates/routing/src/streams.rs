@@ -9,7 +9,7 @@ use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::layout::{self, Rows, numbered};
 use crate::outcomes::append;
 use crate::parcel::Contents;
-use crate::{Message, Traffic};
+use crate::{Body, Message, Traffic};
 
 /// How far both streams between this subnet and one peer have got. All three count slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,8 +58,14 @@ impl Traffic {
         for (number, slice) in contents.slices {
             // Rule S3.
             if number == head.received || (number < head.received && !self.router.deduplicates) {
+                self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
+                // Rule S6.
+                let Some(messages) = decode_slice(slice, source, here) else {
+                    self.undecodable.push((source, number));
+                    break;
+                };
                 head.received = head.received.max(number + 1);
-                self.take_slice(slice);
+                self.deliver_all(messages);
             }
         }
         // Rule S5.
@@ -74,23 +80,15 @@ impl Traffic {
         }
     }
 
-    fn take_slice(&mut self, mut slice: &[u8]) {
-        self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
-        let mut messages =
-            std::iter::from_fn(|| (!slice.is_empty()).then(|| Message::deserialize(&mut slice).ok())?);
-        let mut next = Vec::with_capacity(FORESEEN_KEYS);
-        loop {
-            next.extend(messages.by_ref().take(FORESEEN_KEYS));
-            self.state.foresee(|foresight| {
-                next.iter().for_each(|message| foresight.expect([&keys::cell(message.to)]))
-            });
-            let is_last = next.len() < FORESEEN_KEYS;
-            for message in next.drain(..) {
+    fn deliver_all(&mut self, messages: Vec<Message>) {
+        let mut messages = messages.into_iter();
+        while messages.len() > 0 {
+            let next = messages.as_slice().iter().take(FORESEEN_KEYS);
+            self.state
+                .foresee(|foresight| next.for_each(|message| foresight.expect([&keys::cell(message.to)])));
+            for message in messages.by_ref().take(FORESEEN_KEYS) {
                 self.gas_used += LOOKUP_GAS;
                 self.deliver(message);
-            }
-            if is_last {
-                return;
             }
         }
     }
@@ -109,4 +107,18 @@ impl Traffic {
         }
         self.state.write(&layout::stream_head(peer), head);
     }
+}
+
+/// Returns all of a slice's messages, or `None` if any of its bytes are not a message from `source` to `here`.
+fn decode_slice(mut slice: &[u8], source: SubnetId, here: SubnetId) -> Option<Vec<Message>> {
+    let mut messages = Vec::new();
+    while !slice.is_empty() {
+        let message = Message::deserialize(&mut slice).ok()?;
+        let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return None };
+        if from.subnet != source || message.to.subnet != here {
+            return None;
+        }
+        messages.push(message);
+    }
+    Some(messages)
 }

@@ -39,6 +39,7 @@ pub struct Traffic {
     pub(crate) outboxes: BTreeMap<SubnetId, Outbox>,
     pub(crate) outcomes: Outcomes,
     pub(crate) turned_away: Vec<(CallId, Rejection)>,
+    pub(crate) undecodable: Vec<(SubnetId, u64)>,
     pub(crate) gas_used: u64,
 }
 
@@ -58,6 +59,8 @@ pub struct Routed {
     /// Each outcome's call, its chunk, and whether it is the last verdict.
     pub outcomes: Vec<(CallId, u32, bool)>,
     pub turned_away: Vec<(CallId, Rejection)>,
+    /// The source and number of each slice that could not be decoded (rule S6).
+    pub undecodable: Vec<(SubnetId, u64)>,
     pub gas_used: u64,
     pub messages: u64,
     /// The cells that ran most messages, and how many.
@@ -84,6 +87,7 @@ impl Traffic {
             woken,
             outboxes: BTreeMap::new(),
             turned_away: Vec::new(),
+            undecodable: Vec::new(),
             gas_used: 0,
         }
     }
@@ -180,11 +184,28 @@ impl Traffic {
         }
     }
 
-    fn send(&mut self, payer: TenantId, message: Message) {
+    /// Rule G4. In a stream, each step of the way back is paid for by the tenant that pushed it, and the rest of the
+    /// message by `sender`. Otherwise a caller could run up its callee's bill with a large context.
+    fn send(&mut self, sender: TenantId, message: Message) {
+        if self.router.destination(message.to.subnet) == self.router.here {
+            return self.deliver(message);
+        }
+        let mut others_bytes = 0;
+        for (tenant, bytes) in message.step_bytes().filter(|(tenant, _)| *tenant != sender) {
+            others_bytes += bytes;
+            self.charge_stream(tenant, bytes);
+        }
         let bytes = self.route(message);
-        if bytes > 0 {
-            let excess = self.account(payer).stream(bytes);
-            self.charge(payer, bytes * CERTIFIED_BYTE_GAS + excess * EXCESS_BYTE_GAS);
+        self.charge_stream(sender, bytes - others_bytes);
+    }
+
+    /// A tenant without an account here has paid for the same bytes on their way in, so only the block is charged.
+    fn charge_stream(&mut self, tenant: TenantId, bytes: u64) {
+        if self.router.account(tenant).is_some() {
+            let excess = self.account(tenant).stream(bytes);
+            self.charge(tenant, bytes * CERTIFIED_BYTE_GAS + excess * EXCESS_BYTE_GAS);
+        } else {
+            self.gas_used += bytes * CERTIFIED_BYTE_GAS;
         }
     }
 
@@ -240,7 +261,11 @@ impl Traffic {
         arrivals.clear();
         woken.clear();
         router.spare = Spare { cells, arrivals, woken, opened };
-        (router, state, Routed { outcomes, turned_away, gas_used, messages, busiest })
+        (
+            router,
+            state,
+            Routed { outcomes, turned_away, undecodable: self.undecodable, gas_used, messages, busiest },
+        )
     }
 }
 

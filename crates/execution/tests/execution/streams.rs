@@ -1,9 +1,10 @@
 //! Between subnets: exactly once and in order, whatever a maker does with the parcels.
 
-use probe::Op::{Flood, Note, Put, Send};
+use probe::Op::{Flood, Forward, Note, Put, Send};
 use tess_protocol::limits::PARCEL_BYTES_MAX;
+use tess_protocol::manager::Quotas;
 use tess_protocol::{CellId, Parcel, SubnetId, keys};
-use tess_routing::{BadParcel, StreamHead, inspect};
+use tess_routing::{BadParcel, Router, StreamHead, inspect, layout};
 
 use crate::net::*;
 
@@ -121,4 +122,66 @@ fn a_subnet_without_gas_still_takes_and_acknowledges_slices() {
     net.gas = 1;
     net.settle();
     assert_eq!(net.tags(receiver), [0, 1, 2]);
+}
+
+/// Has subnet 0 send three notes to subnet 1, and replaces the second slice with what `spoil` makes of it.
+fn spoil_second_slice(net: &mut Net, spoil: fn(&mut Vec<u8>)) -> CellId {
+    let (receiver, _) = three_parcels(net);
+    let (key, mut slice) = net.entries(0, layout::slices(SubnetId(1))).remove(1);
+    spoil(&mut slice);
+    net.subnets[0].twin = None;
+    net.subnets[0].state.put(&key, &slice);
+    net.block(0);
+    net.cut_off.clear();
+    receiver
+}
+
+#[test]
+fn a_slice_that_cannot_be_decoded_stops_its_stream_and_nothing_else() {
+    let spoilers: [fn(&mut Vec<u8>); 4] = [
+        // A kind of message that this release does not know.
+        |slice| slice[8] = 99,
+        // A good message, and then the start of another.
+        |slice| slice.push(1),
+        // A message to a third subnet, and one from it.
+        |slice| slice[0] = 2,
+        |slice| slice[9] = 2,
+    ];
+    for spoil in spoilers {
+        let mut net = Net::of(3);
+        let receiver = spoil_second_slice(&mut net, spoil);
+
+        let executed = net.block(1);
+        net.settle();
+
+        assert_eq!(net.tags(receiver), [0]);
+        assert_eq!((net.head(1, 0).received, net.head(0, 1).acknowledged), (1, 1));
+        assert_eq!(net.head(1, 0).acknowledged, net.head(1, 0).sent);
+        assert_eq!(executed.undecodable, [(SubnetId(0), 1)]);
+        let other = net.probe(2, SHOP, 3);
+        net.run(other, &[Send(ask(receiver, &[Note(7)], 0))]);
+        assert_eq!(net.tags(receiver), [0, 7]);
+    }
+}
+
+#[test]
+fn a_callee_does_not_pay_for_its_callers_context() {
+    let strains_after = |context_bytes| {
+        let mut net = Net::of(2);
+        net.admit(RIVAL, Quotas::default());
+        let (caller, [callee, next]) = (net.probe(0, RIVAL, 1), net.probes([1, 0]));
+        let mut call = ask(callee, &[Forward(ask(next, &[], 0))], 0);
+        call.then = probe::script(&[Put(vec![], vec![0; context_bytes])]);
+        net.run(caller, &[Forward(call)]);
+        let strain = |subnet: usize| {
+            let router = Router::load(&mut net.subnets[subnet].state, SubnetId(subnet as u16), 2);
+            [SHOP, RIVAL].map(|tenant| router.account(tenant).unwrap().strain())
+        };
+        [0, 1].map(strain)
+    };
+
+    for ([shop, rival], [shop_then, rival_then]) in strains_after(0).into_iter().zip(strains_after(900)) {
+        assert_eq!(shop, shop_then);
+        assert!(rival < rival_then);
+    }
 }
