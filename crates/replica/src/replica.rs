@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_consensus::Consensus;
+use tess_peers::Peers;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Certificate, NetworkId, NodeId, NodeIndex, Time, encode};
 
@@ -35,6 +36,7 @@ const STALE_HEIGHTS: u64 = 12;
 pub struct Replica {
     network: NetworkId,
     me: NodeId,
+    peers: Peers,
     admission: Admission,
     intake: Intake,
     consensus: Consensus,
@@ -121,6 +123,7 @@ impl Core for Replica {
 
     fn status(&self, now: Time) -> Status {
         let gauges = [
+            ("tess_round_trip_microseconds", self.peers.round_trip().mean.as_micros() as u64),
             ("tess_checkpoint_height", self.retention.durable().0),
             ("tess_finalized_bytes_total", self.ledger.bytes()),
             ("tess_quorum_executed_height", self.certifier.frontier().0),
@@ -173,6 +176,7 @@ impl Replica {
         let mut replica = Self {
             network: network.id,
             me,
+            peers: Peers::new(subnet, me.index),
             admission: Admission::new(subnet.members.len(), seed),
             intake,
             ledger,

@@ -2,10 +2,11 @@ use std::fs;
 
 use crate::root;
 
-const PURE: [&str; 11] = [
+const PURE: &[&str] = &[
     "crypto",
     "disk",
     "protocol",
+    "peers",
     "state",
     "ingress",
     "consensus",
@@ -24,6 +25,6 @@ fn the_pure_libraries_ban_clocks_threads_and_randomness() {
         let source = fs::read_to_string(root().join(format!("crates/{name}/src/lib.rs")));
         !source.unwrap().contains(BANS)
     };
-    let lax: Vec<_> = PURE.into_iter().filter(lacks_bans).collect();
+    let lax: Vec<_> = PURE.iter().copied().filter(lacks_bans).collect();
     assert!(lax.is_empty(), "add {BANS} to the lib.rs of {lax:?}");
 }

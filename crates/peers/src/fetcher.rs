@@ -1,0 +1,126 @@
+//! Asking peers for something until it arrives.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_protocol::{NodeIndex, NodeSet, Time};
+
+use crate::PeerHealth;
+
+/// Timeouts double with each try, but stop growing here, so that the end of an outage is noticed soon.
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
+
+/// Decides whom to ask for each missing thing, and when to ask again. Its owner sends the questions.
+///
+/// The first try may go to one peer, to save bytes. Every later try goes to f + 1 sources at once, of which one is
+/// honest. So liars can cost one timeout, and cannot choose the order or the length of the waits.
+pub struct Fetcher<K> {
+    faults: usize,
+    wanted: BTreeMap<K, Wanted>,
+    /// Counts the tries, so that equally healthy sources take turns.
+    turn: usize,
+}
+
+/// Whom the first question goes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FirstTry {
+    /// The healthiest source.
+    Any,
+    /// This peer, which has the thing if it is honest. If it is a suspect, f + 1 other sources as well.
+    Peer(NodeIndex),
+    /// f + 1 sources. This suits a small answer that a round is waiting for.
+    Several,
+}
+
+struct Wanted {
+    sources: NodeSet,
+    first_try: FirstTry,
+    tries: u32,
+    /// The peers of the latest try, who fail if it times out.
+    awaited: NodeSet,
+    /// The sources that have been asked since all last were. The others go first.
+    tried: NodeSet,
+    due: Time,
+}
+
+impl<K: Ord + Clone> Fetcher<K> {
+    /// Up to `faults` of any thing's sources may lie.
+    pub fn new(faults: usize) -> Self {
+        Self { faults, wanted: BTreeMap::new(), turn: 0 }
+    }
+
+    /// Starts asking `sources` for `key` at `start`. If it is wanted already this only replaces its sources, and
+    /// brings its first try forward if that is still to come.
+    pub fn want(&mut self, key: K, sources: NodeSet, first_try: FirstTry, start: Time) {
+        let (awaited, tried) = (NodeSet::EMPTY, NodeSet::EMPTY);
+        let fresh = Wanted { sources, first_try, tries: 0, awaited, tried, due: start };
+        let wanted = self.wanted.entry(key).or_insert(fresh);
+        wanted.sources = sources;
+        if wanted.tries == 0 && start < wanted.due {
+            (wanted.first_try, wanted.due) = (first_try, start);
+        }
+    }
+
+    /// Whether `key` is being fetched.
+    pub fn is_wanted(&self, key: &K) -> bool {
+        self.wanted.contains_key(key)
+    }
+
+    /// Stops asking for `key`, because it has arrived or is no longer needed. Returns whether it was wanted.
+    pub fn done(&mut self, key: &K) -> bool {
+        self.wanted.remove(key).is_some()
+    }
+
+    /// Stops asking for the keys that are not `is_needed`.
+    pub fn retain(&mut self, mut is_needed: impl FnMut(&K) -> bool) {
+        self.wanted.retain(|key, _| is_needed(key));
+    }
+
+    /// The questions to send now. A peer that has let its `timeout` pass is recorded as having failed.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        timeout: Duration,
+        health: &mut PeerHealth,
+    ) -> BTreeMap<NodeIndex, Vec<K>> {
+        let mut questions: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let overdue = self.wanted.values().filter(|wanted| wanted.due <= now);
+        let late = overdue.fold(NodeSet::EMPTY, |late, wanted| late.union(wanted.awaited));
+        late.iter().for_each(|peer| health.failed(now, peer));
+
+        for (key, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.due <= now) {
+            self.turn += 1;
+            wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
+            wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
+            wanted.tried = wanted.tried.union(wanted.awaited);
+            wanted.due =
+                now + timeout.saturating_mul(2u32.saturating_pow(wanted.tries)).min(timeout.max(BACKOFF_MAX));
+            wanted.tries += 1;
+        }
+        questions
+    }
+
+    /// When [`poll`](Self::poll) next has something to do.
+    pub fn deadline(&self) -> Time {
+        self.wanted.values().map(|wanted| wanted.due).min().unwrap_or(Time::NEVER)
+    }
+}
+
+impl Wanted {
+    /// The peers to ask in the next try.
+    fn choose(&mut self, now: Time, health: &PeerHealth, faults: usize, turn: usize) -> NodeSet {
+        let (named, others) = match self.first_try {
+            FirstTry::Any if self.tries == 0 => (NodeSet::EMPTY, 1),
+            FirstTry::Peer(peer) if self.tries == 0 => {
+                (NodeSet::only(peer), if health.is_suspect(now, peer) { faults + 1 } else { 0 })
+            }
+            _ => (NodeSet::EMPTY, faults + 1),
+        };
+        if self.sources.minus(self.tried).is_empty() {
+            self.tried = NodeSet::EMPTY;
+        }
+        let mut sources = health.best_first(now, self.sources.minus(named), turn);
+        sources.sort_by_key(|source| self.tried.contains(*source));
+        named.union(sources.into_iter().take(others).collect())
+    }
+}

@@ -1,0 +1,46 @@
+//! The four mechanisms that every layer uses to deal with peers who may be slow, dead or lying.
+//!
+//! | Question | Type |
+//! |---|---|
+//! | How long should I wait? | [`RoundTrip`], from a [`RoundTripEstimator`] |
+//! | Whom should I rely on? | [`PeerHealth`] |
+//! | How do I get something that I lack? | [`Fetcher`] |
+//! | How much may someone make me do? | [`RateLimiter`] |
+//!
+//! None of them bears on safety. A wrong answer to any of these questions costs only time.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![warn(missing_docs)]
+
+mod fetcher;
+mod health;
+mod rate_limiter;
+mod round_trip;
+
+use tess_protocol::{NodeIndex, Subnet};
+
+pub use fetcher::{Fetcher, FirstTry};
+pub use health::PeerHealth;
+pub use rate_limiter::RateLimiter;
+pub use round_trip::{RoundTrip, RoundTripEstimator};
+
+/// What a node has learned of the other nodes of its subnet. A replica has one, which all its layers share.
+pub struct Peers {
+    /// Who has failed this node lately.
+    pub health: PeerHealth,
+    /// How far away they are. Consensus feeds it.
+    pub round_trips: RoundTripEstimator,
+}
+
+impl Peers {
+    /// Every peer starts healthy, and at a default distance.
+    pub fn new(subnet: &Subnet, me: NodeIndex) -> Self {
+        let round_trips = RoundTripEstimator::new(subnet.everyone().without(me), subnet.faults());
+        Self { health: PeerHealth::default(), round_trips }
+    }
+
+    /// The estimate that timers follow.
+    pub fn round_trip(&self) -> RoundTrip {
+        self.round_trips.estimate()
+    }
+}
