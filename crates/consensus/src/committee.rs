@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use tess_crypto::{Signature, SignatureBatch};
+use tess_failpoints::Failpoint;
 use tess_protocol::{Identity, Network, NodeIndex, NodeSet, Subnet};
 
 use crate::vote::NAMESPACE;
-use crate::{Ballot, Flaw, Quorum, Vote};
+use crate::{Ballot, Quorum, Vote};
 
 pub(crate) struct Committee {
     network: Arc<Network>,
@@ -20,7 +21,7 @@ pub(crate) struct Committee {
 }
 
 impl Committee {
-    pub(crate) fn new(network: Arc<Network>, identity: &Identity, flaw: Option<Flaw>) -> Self {
+    pub(crate) fn new(network: Arc<Network>, identity: &Identity) -> Self {
         let subnet = network.subnet(identity.node.subnet).expect("the identity belongs to the network");
         let (me, faults) = (identity.node.index, subnet.faults());
         Self {
@@ -29,7 +30,7 @@ impl Committee {
             peers: subnet.everyone().without(me),
             size: subnet.members.len(),
             faults,
-            quorum: if flaw == Some(Flaw::LoweredQuorum) { faults + 1 } else { subnet.quorum() },
+            quorum: if Failpoint::LoweredQuorum.is_set() { faults + 1 } else { subnet.quorum() },
             network,
         }
     }

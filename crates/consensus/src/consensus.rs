@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_crypto::threshold::Share;
+use tess_failpoints::Failpoint;
 use tess_protocol::api::RoundStatus;
 use tess_protocol::limits::BLOCK_BATCHES_MAX;
 use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Time};
@@ -23,9 +24,7 @@ use crate::outbox::Outbox;
 use crate::round::{Candidate, Round};
 use crate::timing::RankDelay;
 use crate::tree::Tree;
-use crate::{
-    Equivocation, Flaw, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Validity, Vote,
-};
+use crate::{Equivocation, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Validity, Vote};
 
 /// Messages for rounds further ahead are dropped. A node that is so far behind pulls what it needs.
 const ROUNDS_AHEAD_MAX: u64 = 4;
@@ -89,7 +88,7 @@ impl Consensus {
         records: Vec<Record>,
         now: Time,
     ) -> Self {
-        let committee = Committee::new(network, identity, timing.flaw);
+        let committee = Committee::new(network, identity);
         let mut consensus = Self {
             beacons: Beacons::new(&committee.subnet().beacon),
             timing,
@@ -158,7 +157,9 @@ impl Consensus {
         self.answer_peers();
         self.ask_peers(opens);
 
-        if let (Some(Flaw::NoSyncBeforeVoting), Some(token)) = (self.timing.flaw, self.outbox.sync_wanted()) {
+        if Failpoint::NoSyncBeforeVoting.is_set()
+            && let Some(token) = self.outbox.sync_wanted()
+        {
             self.synced(token);
         }
         self.outbox.take()

@@ -37,7 +37,7 @@ pub use equivocation::Equivocation;
 pub use message::{Ask, Chain, Message, Position, Report};
 pub use outbox::{Output, SyncToken};
 pub use record::Record;
-pub use timing::{Flaw, Timing};
+pub use timing::Timing;
 pub use vote::{Ballot, Proposal, Quorum, Step, Vote};
 
 /// Rule M3. At most this many unfinalized blocks of a chain carry a payload.

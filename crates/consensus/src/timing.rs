@@ -12,8 +12,6 @@ pub struct Timing {
     pub idle_pace: Duration,
     /// The least that each rank waits for the one before it. About five round trips.
     pub rank_delay: Duration,
-    #[doc(hidden)]
-    pub flaw: Option<Flaw>,
 }
 
 impl Default for Timing {
@@ -22,21 +20,8 @@ impl Default for Timing {
             busy_pace: Duration::from_millis(120),
             idle_pace: Duration::from_millis(1500),
             rank_delay: Duration::from_millis(150),
-            flaw: None,
         }
     }
-}
-
-/// A rule broken on purpose, so that tests can show that they would notice. No node configuration reaches this.
-#[doc(hidden)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    /// f + 1 votes count as a quorum.
-    LoweredQuorum,
-    /// Votes to finalize even after backing a rival.
-    NoFinalizationRule,
-    /// Votes leave without a sync.
-    NoSyncBeforeVoting,
 }
 
 /// Rule T1. The rank delay in force, which follows how rounds are going.

@@ -10,8 +10,7 @@ mod ed25519;
 mod hash;
 pub mod memo;
 mod newtype;
-#[doc(hidden)]
-pub mod stand_in;
+mod stand_in;
 pub mod threshold;
 
 pub use batch::SignatureBatch;

@@ -24,7 +24,6 @@ pub struct Executor {
     sandbox: Sandbox<Box<World>>,
     /// Absent until it has been read from the state, and after a block that failed.
     router: Option<Router>,
-    deduplicates: bool,
     managers_rest: bool,
 }
 
@@ -71,25 +70,12 @@ pub struct Executed {
 
 impl Executor {
     pub fn new(network: Arc<Network>, subnet: SubnetId, module_cache: Option<PathBuf>) -> Self {
-        Self {
-            network,
-            subnet,
-            sandbox: Sandbox::new(module_cache),
-            router: None,
-            deduplicates: true,
-            managers_rest: true,
-        }
+        Self { network, subnet, sandbox: Sandbox::new(module_cache), router: None, managers_rest: true }
     }
 
     /// Waives rule G6, for a test kit whose clock stands still. No replica may.
     pub fn without_rests(self) -> Self {
         Self { managers_rest: false, ..self }
-    }
-
-    /// Runs a stream's slices as often as they come, so that a test can show that it would notice.
-    #[doc(hidden)]
-    pub fn stop_deduplicating(&mut self) {
-        self.deduplicates = false;
     }
 
     /// Forgets all that was remembered of the state. Call it after opening or replacing one.
@@ -110,10 +96,7 @@ impl Executor {
         finalized: &FinalizedBlock,
     ) -> Result<Executed, tess_state::Error> {
         let block = &finalized.block;
-        let mut router = self.router.take().unwrap_or_else(|| self.load_router(state));
-        if !self.deduplicates {
-            router.stop_deduplicating();
-        }
+        let router = self.router.take().unwrap_or_else(|| self.load_router(state));
         let mut traffic = Traffic::open(router, std::mem::replace(state, State::in_memory()), block);
         self.take_input(&mut traffic, finalized);
         let mut runner = Runner::new(&mut self.sandbox, traffic, self.managers_rest);

@@ -76,7 +76,7 @@ pub(crate) fn probe(subnet: u16) -> CellId {
 impl Bench {
     /// With a probe on each subnet, and samples of everything.
     pub(crate) fn new() -> Self {
-        tess_crypto::stand_in::set(true);
+        tess_failpoints::set_only([tess_failpoints::Failpoint::ForgeableSignatures]);
         let (network, identities) = Network::deal([3; 32], key(0).public(), 2, 4, |_| Addresses::default());
         let (network, now) = (Arc::new(network), Time(1_800_000_000_000_000));
         let open = |identity: &Identity| {

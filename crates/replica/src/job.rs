@@ -24,6 +24,14 @@ pub struct Job(pub(crate) Task);
 pub struct Done(pub(crate) Report);
 
 impl Job {
+    /// The height of the block that it executes, if that is what it does.
+    pub fn executes(&self) -> Option<Height> {
+        match &self.0 {
+            Task::State(StateTask::Execute(finalized)) => Some(finalized.block.height),
+            _ => None,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self.0 {
             Task::Log(_) => Lane::Log,

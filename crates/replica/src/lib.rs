@@ -35,7 +35,7 @@ use std::sync::Arc;
 use tess_consensus::Record;
 use tess_crypto::threshold::Verifier;
 use tess_disk::{Disk, Log};
-use tess_protocol::{Height, Identity, Network, Time, decode};
+use tess_protocol::{Identity, Network, Time, decode};
 
 pub use job::{Done, Job};
 pub use message::{HeaderShare, PeerMessage};
@@ -58,17 +58,13 @@ pub struct Config {
     pub rigging: Rigging,
 }
 
-/// What a simulator changes to reach rare paths, or breaks to show that it would notice. Nodes take the default.
+/// Sizes that a simulator lowers to reach rare paths. None can affect safety, and nodes take the default.
 #[doc(hidden)]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rigging {
     pub log_segment_bytes: Option<u64>,
     /// How many streams may be busy before their lanes rest.
     pub busy_streams_max: Option<usize>,
-    /// Runs a stream's slices as often as they come.
-    pub repeats_slices: bool,
-    /// Gets the state wrong, once, at the first height from this one on.
-    pub miscomputes_from: Option<Height>,
 }
 
 #[derive(Debug, thiserror::Error)]

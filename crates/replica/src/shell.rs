@@ -2,6 +2,7 @@
 
 use tess_protocol::api::{Request, Response, Status};
 use tess_protocol::{NodeId, NodeSet, SubnetId, Time};
+use tess_state::State;
 
 use crate::{Done, Job, PeerMessage};
 
@@ -59,4 +60,7 @@ pub enum Lane {
 pub trait Worker: Send {
     /// Takes all the jobs that wait in its lane, in order, and may block.
     fn run(&mut self, jobs: Vec<Job>) -> Vec<Done>;
+
+    /// Lends out the state between jobs, if this is the worker that holds it.
+    fn with_state(&mut self, _visit: &mut dyn FnMut(&mut State)) {}
 }

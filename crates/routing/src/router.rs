@@ -22,7 +22,6 @@ pub struct Router {
     pub(crate) backlogs: Backlogs,
     /// Only those of subnets that this one has dealt with.
     pub(crate) streams: BTreeMap<SubnetId, StreamHead>,
-    pub(crate) deduplicates: bool,
     pub(crate) spare: Spare,
 }
 
@@ -54,23 +53,7 @@ impl Router {
             streams.filter_map(|peer| Some((peer, state.read(&layout::stream_head(peer))?))).collect();
         let ledger = state.read(&layout::ledger()).unwrap_or_default();
         let backlogs = Backlogs::load(state);
-        Self {
-            here,
-            subnets,
-            ledger,
-            accounts,
-            early,
-            backlogs,
-            streams,
-            deduplicates: true,
-            spare: Spare::default(),
-        }
-    }
-
-    /// Breaks rule S3, so that a test can show that it would notice.
-    #[doc(hidden)]
-    pub fn stop_deduplicating(&mut self) {
-        self.deduplicates = false;
+        Self { here, subnets, ledger, accounts, early, backlogs, streams, spare: Spare::default() }
     }
 
     pub fn account(&self, tenant: TenantId) -> Option<&Account> {

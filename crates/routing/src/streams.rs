@@ -1,6 +1,7 @@
 //! Numbered, gap-free streams of messages between this subnet and each other one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
 use tess_protocol::{Parcel, SubnetId, keys};
 use tess_state::{FORESEEN_KEYS, Witness};
@@ -57,7 +58,7 @@ impl Traffic {
         let mut head = before;
         for (number, slice) in contents.slices {
             // Rule S3.
-            if number == head.received || (number < head.received && !self.router.deduplicates) {
+            if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
                 self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
                 // Rule S6.
                 let Some(messages) = decode_slice(slice, source, here) else {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fastrand::Rng;
+use tess_failpoints::Failpoint;
 use tess_replica::{Rigging, Timing};
 
 #[derive(Clone, Debug)]
@@ -14,8 +15,10 @@ pub struct Setup {
     pub timing: Timing,
     pub memory_budget_bytes: usize,
     pub rigging: Rigging,
-    /// If not, [`tess_crypto::stand_in`] signs.
+    /// If not, a hash stands in for every signature.
     pub real_signatures: bool,
+    /// A rule that every node breaks.
+    pub failpoint: Option<Failpoint>,
     pub weather: Weather,
 }
 
@@ -39,6 +42,7 @@ impl Default for Setup {
             memory_budget_bytes: 64 << 20,
             rigging: Rigging::default(),
             real_signatures: true,
+            failpoint: None,
             weather: Weather::default(),
         }
     }
@@ -69,8 +73,9 @@ impl Setup {
             nodes,
             timing: Timing { busy_pace, ..Timing::default() },
             memory_budget_bytes: pick(rng, &[0, 64 << 10, 1 << 20, 64 << 20]),
-            rigging: Rigging { log_segment_bytes, busy_streams_max, ..Rigging::default() },
+            rigging: Rigging { log_segment_bytes, busy_streams_max },
             real_signatures: rng.u8(0..32) == 0,
+            failpoint: None,
             weather: Weather::default(),
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tess_consensus::Flaw;
 use tess_crypto::Hash;
+use tess_failpoints::Failpoint;
 use tess_protocol::api::{Phase, Status};
 use tess_protocol::{CellId, Height, SubnetId, Time};
 
@@ -54,10 +54,10 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
     let mut rng = Rng::with_seed(seed);
     let mut setup = Setup::draw(&mut rng);
     match control {
-        Some(Control::LoweredQuorum) => setup.timing.flaw = Some(Flaw::LoweredQuorum),
-        Some(Control::NoFinalizationRule) => setup.timing.flaw = Some(Flaw::NoFinalizationRule),
-        Some(Control::NoSyncBeforeVoting) => setup.timing.flaw = Some(Flaw::NoSyncBeforeVoting),
-        Some(Control::NoDeduplication) => setup.rigging.repeats_slices = true,
+        Some(Control::LoweredQuorum) => setup.failpoint = Some(Failpoint::LoweredQuorum),
+        Some(Control::NoFinalizationRule) => setup.failpoint = Some(Failpoint::NoFinalizationRule),
+        Some(Control::NoSyncBeforeVoting) => setup.failpoint = Some(Failpoint::NoSyncBeforeVoting),
+        Some(Control::NoDeduplication) => setup.failpoint = Some(Failpoint::NoDeduplication),
         Some(Control::FiveLiars) => (setup.subnets, setup.nodes) = (1, 13),
         None => {}
     }

@@ -8,10 +8,11 @@ use fastrand::Rng;
 use tess_client::dispatch::Dispatcher;
 use tess_client::{Client, Verifier};
 use tess_crypto::{Hash, SecretKey};
+use tess_failpoints::Failpoint;
 use tess_liar::Liar;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, decode, encode};
-use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane, Rigging};
+use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane};
 
 use crate::Setup;
 use crate::meddling::{Meddler, Sending};
@@ -59,7 +60,8 @@ impl Sim {
     pub fn new(setup: Setup) -> Self {
         // With the same keys in every run, each beacon is paid for once.
         tess_crypto::memo::enable();
-        tess_crypto::stand_in::set(!setup.real_signatures);
+        let stand_in = (!setup.real_signatures).then_some(Failpoint::ForgeableSignatures);
+        tess_failpoints::set_only(stand_in.into_iter().chain(setup.failpoint));
         let operator = SecretKey::from_seed([1; 32]);
         let (network, identities) =
             Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
@@ -137,13 +139,16 @@ impl Sim {
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
             timing: self.setup.timing,
-            rigging: Rigging { miscomputes_from: node.miscomputes_from.take(), ..self.setup.rigging },
+            rigging: self.setup.rigging,
         };
         node.disk.repair();
         node.disk_fails = false;
         let opened = tess_replica::open(config, Arc::new(node.disk.clone()), self.now + node.skew);
-        let (replica, workers) =
+        let (replica, mut workers) =
             opened.unwrap_or_else(|error| panic!("restart: node {number} would not start: {error}"));
+        if let Some(height) = node.miscomputes_from.take() {
+            workers = tess_liar::miscompute_from(height, workers);
+        }
         let mut core = Liar::new(replica, &self.network, node.identity.clone());
         core.lie(node.lie);
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_failpoints::Failpoint;
 use tess_protocol::{Block, BlockHash, Height, NodeSet, Payload, Rank, Time};
 
 use super::{Consensus, NOTICE_ROUNDS};
@@ -9,7 +10,7 @@ use crate::outbox::Synced;
 use crate::ranking::Ranking;
 use crate::round::{Candidate, Round};
 use crate::tree::{Place, parent_of};
-use crate::{Ballot, Flaw, Message, Payloads, Proposal, Record, Step, UNFINALIZED_PAYLOADS_MAX, Validity};
+use crate::{Ballot, Message, Payloads, Proposal, Record, Step, UNFINALIZED_PAYLOADS_MAX, Validity};
 
 /// How far a block's time may be ahead of a voter's clock.
 const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
@@ -142,7 +143,7 @@ impl Consensus {
         }
         let (promises, ballot) =
             (&self.rounds.entry(height).or_default().promises, Ballot::finalize(height, block));
-        let is_flawed = self.timing.flaw == Some(Flaw::NoFinalizationRule) && !promises.includes(ballot);
+        let is_flawed = Failpoint::NoFinalizationRule.is_set() && !promises.includes(ballot);
         if promises.may_finalize(block) || is_flawed {
             self.promise(Record::Voted(ballot.sign(&self.committee.identity)));
         }

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use tess_consensus::{Ballot, Flaw, Message, Timing};
+use tess_consensus::{Ballot, Message, Timing};
 use tess_crypto::Hash;
+use tess_failpoints::Failpoint;
 use tess_protocol::{NodeIndex, encode};
 
 use crate::net::{Disk, Lie, Net, Violation, ms, secs};
@@ -13,10 +14,12 @@ use crate::net::{Disk, Lie, Net, Violation, ms, secs};
 const SEEDS: u64 = 400;
 
 /// Up to f nodes lie, have twins or lose their disks. Any node may lose power, and the network does as it likes.
-fn storm(seed: u64, flaw: Option<Flaw>) -> (Net, Vec<usize>) {
+fn storm(seed: u64, flaw: Option<Failpoint>) -> (Net, Vec<usize>) {
     let nodes = [4, 4, 4, 7, 7, 13][seed as usize % 6];
     let busy_pace = ms([0, 120, 120, 30, 120][seed as usize % 5]);
-    let mut net = Net::new(nodes as u8, seed, Timing { busy_pace, flaw, ..Timing::default() });
+    tess_failpoints::set_only(flaw);
+    let mut net = Net::new(nodes as u8, seed, Timing { busy_pace, ..Timing::default() });
+    net.tolerates_violations = flaw.is_some();
     let mut order: Vec<_> = (0..nodes).collect();
     net.rng.shuffle(&mut order);
     let (faulty, honest) = order.split_at(nodes / 3);
@@ -125,9 +128,9 @@ fn one_seed_gives_one_history() {
 #[test]
 fn each_broken_rule_is_caught() {
     for (flaw, violation) in [
-        (Flaw::LoweredQuorum, Violation::Fork),
-        (Flaw::NoFinalizationRule, Violation::Fork),
-        (Flaw::NoSyncBeforeVoting, Violation::VoteNotOnDisk),
+        (Failpoint::LoweredQuorum, Violation::Fork),
+        (Failpoint::NoFinalizationRule, Violation::Fork),
+        (Failpoint::NoSyncBeforeVoting, Violation::VoteNotOnDisk),
     ] {
         let caught = (0..SEEDS).find(|seed| storm(*seed, Some(flaw)).0.audit.violations.contains(&violation));
         println!("{flaw:?} gives {violation:?} at seed {caught:?}");

@@ -43,7 +43,7 @@ fn without_deduplication_a_message_would_run_twice() {
     let mut net = Net::of(2);
     let (receiver, [first, ..]) = three_parcels(&mut net);
     net.subnets[1].twin = None;
-    net.subnets[1].executor.stop_deduplicating();
+    tess_failpoints::set_only([tess_failpoints::Failpoint::NoDeduplication]);
 
     deliver(&mut net, 1, &[&first, &first]);
 

@@ -39,7 +39,6 @@ pub(crate) struct StateWorker {
     /// As last reported.
     outrun: bool,
     reports: Vec<Report>,
-    miscomputes_from: Option<Height>,
 }
 
 impl Worker for StateWorker {
@@ -58,6 +57,10 @@ impl Worker for StateWorker {
             self.reports.push(Report::Outrun(self.outrun));
         }
         self.reports.drain(..).map(Done).collect()
+    }
+
+    fn with_state(&mut self, visit: &mut dyn FnMut(&mut State)) {
+        visit(&mut self.state);
     }
 }
 
@@ -81,11 +84,7 @@ impl StateWorker {
             damaged: false,
             outrun: false,
             reports: Vec::new(),
-            miscomputes_from: config.rigging.miscomputes_from,
         };
-        if config.rigging.repeats_slices {
-            worker.executor.stop_deduplicating();
-        }
         let certificate = checkpoint.and_then(|checkpoint| decode(&checkpoint.note).ok());
         let restored = worker.adopt(certificate).or_else(|error| {
             tracing::warn!("the checkpoint is damaged ({error}); the state will be fetched from peers");
@@ -155,9 +154,6 @@ impl StateWorker {
     }
 
     fn execute(&mut self, finalized: &FinalizedBlock) -> Result<(), Error> {
-        if self.miscomputes_from.take_if(|height| *height <= finalized.block.height).is_some() {
-            self.state.put(b"a flipped bit", &[1]);
-        }
         let executed = Box::new(self.executor.execute(&mut self.state, finalized)?);
         let block = &finalized.block;
         let (height, time) = (block.height, block.time);

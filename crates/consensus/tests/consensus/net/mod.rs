@@ -36,6 +36,8 @@ pub(crate) struct Net {
     /// One for each node, in order, and then the twins.
     pub(crate) processes: Vec<Process>,
     pub(crate) identities: Vec<Identity>,
+    /// Whether the nodes break a rule on purpose.
+    pub(crate) tolerates_violations: bool,
     pub(crate) loss_percent: u8,
     pub(crate) jitter: Duration,
     /// A call arrives this often, if at all.
@@ -87,6 +89,7 @@ impl Net {
             traffic: Traffic::default(),
             processes: (0..nodes).map(|node| Process::new(NodeIndex(node))).collect(),
             identities,
+            tolerates_violations: false,
             loss_percent: 0,
             jitter: ms(2),
             load: None,
@@ -199,7 +202,7 @@ impl Net {
                 self.deliver(event);
             }
             assert!(
-                self.timing.flaw.is_some() || self.audit.violations.is_empty(),
+                self.tolerates_violations || self.audit.violations.is_empty(),
                 "{:?}",
                 self.audit.violations
             );

@@ -1,0 +1,56 @@
+//! Rules that a test breaks on purpose, to show that it would notice, or to save time.
+//!
+//! A failpoint can be set only in a build that has both the feature `armed` and debug assertions. In any other build
+//! [`Failpoint::is_set`] is the constant `false`, so the code behind it is not in the program. The feature alone would
+//! not be enough, because cargo gives it to every program that is built together with the simulator.
+//!
+//! Failpoints are set for one thread, since the simulator runs a whole network on each of its threads.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+use std::cell::Cell;
+
+/// Whether this build has failpoints.
+pub const ARMED: bool = cfg!(all(feature = "armed", debug_assertions));
+
+/// One rule, broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failpoint {
+    /// A hash stands in for every signature, so anyone can forge one.
+    ForgeableSignatures,
+    /// f + 1 votes count as a quorum.
+    LoweredQuorum,
+    /// A node votes to finalize a block even after voting to notarize a rival.
+    NoFinalizationRule,
+    /// Votes are sent before they are on disk.
+    NoSyncBeforeVoting,
+    /// A stream's slices run as often as they arrive.
+    NoDeduplication,
+}
+
+thread_local! {
+    static SET: Cell<u64> = const { Cell::new(0) };
+}
+
+impl Failpoint {
+    /// Whether this thread is to break the rule.
+    #[inline(always)]
+    pub fn is_set(self) -> bool {
+        ARMED && SET.get() & self.bit() != 0
+    }
+
+    fn bit(self) -> u64 {
+        1 << self as u8
+    }
+}
+
+/// Sets these failpoints for this thread, and clears all others.
+///
+/// # Panics
+/// In a build without debug assertions.
+#[cfg(feature = "armed")]
+pub fn set_only(failpoints: impl IntoIterator<Item = Failpoint>) {
+    let bits = failpoints.into_iter().fold(0, |bits, failpoint| bits | failpoint.bit());
+    assert!(ARMED || bits == 0, "a release build has no failpoints; use `--profile sim`");
+    SET.set(bits);
+}
