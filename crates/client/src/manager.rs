@@ -6,8 +6,10 @@ use bytes::Bytes;
 use tess_crypto::Hash;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
-use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Tenant, UPGRADE, Upgrade};
-use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::manager::{
+    ADMIT, Admit, CREATE, Create, DEPLOY, SET_PASS_POLICY, Tenant, UPGRADE, Upgrade,
+};
+use tess_protocol::{CellId, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 
 use crate::cell::summary_of;
 use crate::{Client, ConnectionPool, Error, Page, Receipt};
@@ -71,6 +73,11 @@ impl Manager {
     ) -> Result<(), Error> {
         let calls = upgrades.into_iter().map(|upgrade| (upgrade.number, encode(&upgrade)));
         self.pipeline(UPGRADE, calls, upgraded).await
+    }
+
+    /// With `None`, any key may call the tenant's cells on this subnet.
+    pub async fn set_pass_policy(&self, policy: Option<PassPolicy>) -> Result<Receipt, Error> {
+        self.call(SET_PASS_POLICY, &encode(&policy)).await
     }
 
     /// `None` if the tenant has not been admitted to this subnet.

@@ -1,5 +1,6 @@
 //! From one finalized block to the next state, in the order that `docs/routing.md` gives.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -7,7 +8,10 @@ use tess_crypto::{Hash, PublicKey};
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Quotas, Tenant};
-use tess_protocol::{Block, CallId, CellId, FinalizedBlock, Height, Network, SubnetId, TenantId, Time, keys};
+use tess_protocol::{
+    Block, CallId, CellId, FinalizedBlock, Height, Network, PassPolicy, SubnetId, TenantId, TenantLoad, Time,
+    keys,
+};
 use tess_routing::layout::Rows;
 use tess_routing::{Routed, Router, StreamHead, Traffic};
 use tess_state::State;
@@ -35,6 +39,7 @@ pub struct Summary {
     /// With their owners. The operator is always among them.
     pub tenants: Vec<(TenantId, PublicKey)>,
     pub assured_gas: Vec<(TenantId, u64)>,
+    pub pass_policies: Vec<(TenantId, PassPolicy)>,
     /// A subnet that is left out has the default head.
     pub streams: Vec<(SubnetId, StreamHead)>,
     /// So much is waiting for these that ingress should refuse more.
@@ -61,6 +66,7 @@ pub struct Executed {
     /// The source and number of each slice that could not be decoded, and at which its stream has stopped.
     pub undecodable: Vec<(SubnetId, u64)>,
     pub gas_used: u64,
+    pub loads: BTreeMap<TenantId, TenantLoad>,
     pub messages: u64,
     /// The few cells that ran most messages in this block, and how many.
     pub busiest: Vec<(CellId, u64)>,
@@ -109,7 +115,7 @@ impl Executor {
         let summary = self.summarize(&router, state, block.clone());
         let root = state.commit(block.height.0)?;
         self.router = Some(router);
-        let Routed { outcomes, turned_away, undecodable, gas_used, messages, busiest } = routed;
+        let Routed { outcomes, turned_away, undecodable, gas_used, loads, messages, busiest } = routed;
         Ok(Executed {
             root,
             summary,
@@ -117,6 +123,7 @@ impl Executor {
             turned_away,
             undecodable,
             gas_used,
+            loads,
             messages,
             busiest,
             deployed,
@@ -159,6 +166,7 @@ impl Executor {
                 .collect(),
             tenants,
             assured_gas: router.accounts().map(|(id, it)| (id, it.terms.quotas.assured_gas)).collect(),
+            pass_policies: router.accounts().filter_map(|(id, it)| Some((id, it.pass_policy?))).collect(),
             streams: router.streams().collect(),
             congested: router.congested_cells().collect(),
             has_backlog: router.has_backlog(),

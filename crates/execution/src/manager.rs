@@ -5,7 +5,9 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use tess_crypto::Hash;
 use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
-use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, RANDOM, UPGRADE, Upgrade};
+use tess_protocol::manager::{
+    ADMIT, Admit, CREATE, Create, DEPLOY, RANDOM, SET_PASS_POLICY, UPGRADE, Upgrade,
+};
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, keys};
 use tess_routing::layout::row_bytes;
 use tess_routing::{Answer, Body, Slot, WayBack};
@@ -46,6 +48,10 @@ impl Runner<'_> {
             DEPLOY => self.deploy(call.cell().tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
             UPGRADE => self.upgrade(call, arguments(call)?),
+            SET_PASS_POLICY => {
+                self.traffic().set_pass_policy(call.cell().tenant, arguments(call)?);
+                Ok(Answer::Replied(Vec::new()))
+            }
             _ => Err(Failure::UnknownMethod),
         }
     }

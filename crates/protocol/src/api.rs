@@ -93,7 +93,7 @@ pub enum Rejection {
     UnknownCell(CellId),
     #[error("only the tenant's owner may call its manager, so the call was not accepted")]
     NotOwner,
-    #[error("the tenant has no storage left for a new client, so the call was not accepted")]
+    #[error("the tenant has no room for this client: its storage is full, or it requires a pass")]
     TenantFull,
     #[error("this nonce is used up (the next is {next}), and this replica has no outcome for the call")]
     NonceUsed { next: Nonce },
@@ -111,6 +111,9 @@ pub enum Rejection {
     /// Only ever the answer to [`ReadAt::Exactly`], so clients that do not know it never receive it.
     #[error("this replica does not keep height {0}; nothing was read; start again from the first page")]
     HeightNotRetained(Height),
+    /// Only ever the answer to [`Request::CallWithPass`], so clients that do not know it never receive it.
+    #[error("the pass is not the tenant's, is for another key, or is not valid at this time; get a new one")]
+    BadPass,
 }
 
 /// How a replica sees itself. For people and dashboards: only the certificate can be trusted.

@@ -21,6 +21,9 @@ impl Draw {
     }
 }
 
+/// Set in the length before a call if [`SignedCall::has_checked_pass`].
+const CHECKED_PASS_BIT: usize = 1 << 31;
+
 /// Input to a subnet, gathered and spread by one node. Blocks name batches by hash.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Batch {
@@ -35,7 +38,17 @@ pub struct Batch {
 impl Batch {
     /// `salt` tells apart batches with the same contents: a call that was turned away may be sent again.
     pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[Parcel], draws: &[Draw]) -> Self {
-        let bytes = encode(&(calls, (salt, parcels, draws)));
+        let mut bytes =
+            Vec::with_capacity(calls.iter().map(|call| 4 + call.bytes().len()).sum::<usize>() + 32);
+        put_len(&mut bytes, calls.len());
+        for call in calls {
+            put_len(
+                &mut bytes,
+                call.bytes().len() | if call.has_checked_pass() { CHECKED_PASS_BIT } else { 0 },
+            );
+            bytes.extend_from_slice(call.bytes());
+        }
+        bytes.extend(encode(&(salt, parcels, draws)));
         Self {
             id: BatchId(Hash::of(&bytes)),
             bytes: bytes.into(),
@@ -54,7 +67,8 @@ impl Batch {
         let mut calls = Vec::new();
         for _ in 0..take_len(&mut rest)? {
             let len = take_len(&mut rest)?;
-            calls.push(SignedCall::parse(take(&mut rest, len)?)?);
+            let call = SignedCall::parse(take(&mut rest, len & !CHECKED_PASS_BIT)?)?;
+            calls.push(if len & CHECKED_PASS_BIT == 0 { call } else { call.with_checked_pass() });
         }
         let (salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
@@ -93,6 +107,10 @@ fn take(rest: &mut Bytes, len: usize) -> Result<Bytes, Malformed> {
         return Err(Malformed("the batch is cut short".into()));
     }
     Ok(rest.split_to(len))
+}
+
+fn put_len(bytes: &mut Vec<u8>, len: usize) {
+    bytes.extend((len as u32).to_le_bytes());
 }
 
 fn take_len(rest: &mut Bytes) -> Result<usize, Malformed> {

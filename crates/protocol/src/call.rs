@@ -32,7 +32,7 @@ impl Call<'_> {
         let mut bytes = [&[0; SENDER][..], &encode(&head), self.method.as_bytes(), self.args].concat();
         let id = CallId(Hash::of(&bytes[SENDER..]));
         bytes[..SENDER].copy_from_slice(&key.sign(SignedCall::NAMESPACE, &id.0.0).0);
-        Ok(SignedCall { id, bytes: bytes.into() })
+        Ok(SignedCall { id, bytes: bytes.into(), has_checked_pass: false })
     }
 }
 
@@ -51,6 +51,8 @@ const METHOD: usize = METHOD_LEN + 1;
 pub struct SignedCall {
     id: CallId,
     bytes: Bytes,
+    /// Not part of the bytes, so a client cannot claim it. Only a batch carries it.
+    has_checked_pass: bool,
 }
 
 impl SignedCall {
@@ -63,9 +65,19 @@ impl SignedCall {
         let (method, args) = bytes[METHOD..].split_at_checked(method_len).ok_or_else(too_short)?;
         str::from_utf8(method).map_err(|_| Malformed("the method is not UTF-8".into()))?;
         let args_len = args.len();
-        let call = Self { id: CallId(Hash::of(&bytes[SENDER..])), bytes };
+        let call = Self { id: CallId(Hash::of(&bytes[SENDER..])), bytes, has_checked_pass: false };
         check_lengths(call.cell(), method_len, args_len)?;
         Ok(call)
+    }
+
+    /// Records that the node which admits this call has found its sender's pass valid.
+    pub fn with_checked_pass(self) -> Self {
+        Self { has_checked_pass: true, ..self }
+    }
+
+    /// Whether the node that admitted the call says that it came with a valid pass. No other node can check that.
+    pub fn has_checked_pass(&self) -> bool {
+        self.has_checked_pass
     }
 
     pub fn id(&self) -> CallId {

@@ -63,6 +63,11 @@ pub fn cell_name(tenant: TenantId, name: &str) -> Vec<u8> {
     [&[TENANTS, 2][..], &tenant.0.to_be_bytes(), name.as_bytes()].concat()
 }
 
+/// The tenant's [`crate::PassPolicy`], if it has one.
+pub fn pass_policy(tenant: TenantId) -> Vec<u8> {
+    [&[TENANTS, 3][..], &tenant.0.to_be_bytes()].concat()
+}
+
 #[inline]
 fn in_cell(cell: CellId, part: u8) -> [u8; 8] {
     let ([t0, t1], [n0, n1, n2, n3]) = (cell.tenant.0.to_be_bytes(), cell.number.to_be_bytes());

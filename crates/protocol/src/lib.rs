@@ -15,10 +15,11 @@ pub mod manager;
 mod network;
 mod outcome;
 mod parcel;
+mod pass;
 mod time;
 
 pub use batch::{Batch, Draw};
-pub use block::{Block, FinalizedBlock, Payload, Standings};
+pub use block::{Block, FinalizedBlock, Payload, Standings, TenantLoad};
 pub use call::{Call, Caller, SignedCall};
 pub use certificate::{Certificate, Header, Proof};
 pub use encoding::{Malformed, decode, encode};
@@ -29,4 +30,5 @@ pub use ids::{
 pub use network::{Addresses, Identity, Member, Network, Subnet};
 pub use outcome::{Failure, Outcome, OutcomeChunk, Verdict};
 pub use parcel::{Endorsement, Parcel};
+pub use pass::{Pass, PassPolicy, PassSubject};
 pub use time::Time;

@@ -18,6 +18,8 @@ pub const DEPLOY: &str = "deploy";
 pub const CREATE: &str = "create";
 /// Takes an [`Upgrade`].
 pub const UPGRADE: &str = "upgrade";
+/// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
+pub const SET_PASS_POLICY: &str = "set_pass_policy";
 /// For the tenant's cells, not its owner. Takes nothing, and replies with 32 random bytes.
 pub const RANDOM: &str = "random";
 

@@ -128,6 +128,7 @@ fn reason(rejection: &Rejection) -> &'static str {
         Rejection::Unavailable => "unavailable",
         Rejection::Stale { .. } => "stale",
         Rejection::ReadTooLarge => "read_too_large",
+        Rejection::BadPass => "bad_pass",
         Rejection::HeightNotRetained(_) => "height_not_retained",
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::Tenant;
-use tess_protocol::{Height, Time};
+use tess_protocol::{Height, PassPolicy, Time};
 
 use crate::backlogs::GasEstimate;
 use crate::bounds::{
@@ -14,6 +14,7 @@ use crate::quotas::Unanswered;
 #[derive(Debug)]
 pub struct Account {
     pub terms: Tenant,
+    pub pass_policy: Option<PassPolicy>,
     pub usage: Usage,
     /// Whether it began this block under [`Account::FULL_STRAIN`].
     pub began_rested: bool,
@@ -49,7 +50,7 @@ impl Account {
     pub const FULL_STRAIN: u64 = 1 << 20;
 
     pub(crate) fn new(terms: Tenant, usage: Usage) -> Self {
-        Self { terms, usage, began_rested: true, streamed_bytes: 0 }
+        Self { terms, pass_policy: None, usage, began_rested: true, streamed_bytes: 0 }
     }
 
     /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.

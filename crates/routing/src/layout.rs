@@ -16,6 +16,7 @@ const DRAW_REQUESTS: u8 = 4;
 const INBOXES: u8 = 5;
 const EARLY_CALLS: u8 = 6;
 const TIMERS: u8 = 7;
+const GUEST_NONCE_BYTES: u8 = 16;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -23,6 +24,11 @@ pub(crate) fn ledger() -> Vec<u8> {
 
 pub(crate) fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
+}
+
+/// How much the nonces of the tenant's callers without a pass take, as a `u64`.
+pub(crate) fn guest_nonce_bytes(tenant: TenantId) -> Vec<u8> {
+    of_tenant(GUEST_NONCE_BYTES, tenant)
 }
 
 pub(crate) fn outcome_marks() -> Vec<u8> {

@@ -17,6 +17,7 @@ mod message;
 mod nonces;
 mod outcomes;
 mod parcel;
+mod passes;
 mod quotas;
 mod router;
 mod streams;

@@ -26,6 +26,10 @@ impl Traffic {
     fn take_call(&mut self, call: &SignedCall) {
         // Not charged to the tenant, or a faulty maker could spend its share by replaying old calls.
         self.gas_used += LOOKUP_GAS;
+        let load = self.loads.entry(call.cell().tenant).or_default();
+        load.calls += 1;
+        load.call_bytes += call.bytes().len() as u64;
+        load.gas += LOOKUP_GAS;
         if let Err(rejection) = self.try_call(call) {
             self.turned_away.push((call.id(), rejection));
         }
@@ -62,6 +66,10 @@ impl Traffic {
         }
         if self.cells[slot.0].waiting() >= CELL_INBOX_MAX || account.usage.waiting >= TENANT_INBOX_MAX {
             return Err(Rejection::Overloaded);
+        }
+
+        if added_bytes > 0 {
+            self.reserve_guest_nonce(call, added_bytes)?;
         }
 
         self.usage_mut(cell.tenant).storage_bytes += added_bytes;

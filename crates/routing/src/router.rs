@@ -45,7 +45,9 @@ impl Router {
         });
         let (mut accounts, mut early) = (BTreeMap::new(), BTreeMap::new());
         for (id, terms) in tenants {
-            accounts.insert(id, Account::new(terms, state.read(&layout::usage(id)).unwrap_or_default()));
+            let mut account = Account::new(terms, state.read(&layout::usage(id)).unwrap_or_default());
+            account.pass_policy = state.read(&keys::pass_policy(id));
+            accounts.insert(id, account);
             early.insert(id, EarlyCalls::load(state, id));
         }
         let streams = (0..=u16::MAX).take(subnets).map(SubnetId);

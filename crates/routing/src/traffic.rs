@@ -8,7 +8,9 @@ use hashbrown::HashMap;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::manager::Tenant;
-use tess_protocol::{Block, BlockHash, CallId, CellId, Failure, Height, SubnetId, TenantId, Time, keys};
+use tess_protocol::{
+    Block, BlockHash, CallId, CellId, Failure, Height, SubnetId, TenantId, TenantLoad, Time, keys,
+};
 use tess_state::State;
 
 use crate::arrivals::Arrivals;
@@ -41,6 +43,7 @@ pub struct Traffic {
     pub(crate) turned_away: Vec<(CallId, Rejection)>,
     pub(crate) undecodable: Vec<(SubnetId, u64)>,
     pub(crate) gas_used: u64,
+    pub(crate) loads: BTreeMap<TenantId, TenantLoad>,
 }
 
 /// A block's buffers, emptied for the next. New ones would be memory that is cold, or not yet mapped.
@@ -62,6 +65,7 @@ pub struct Routed {
     /// The source and number of each slice that could not be decoded (rule S6).
     pub undecodable: Vec<(SubnetId, u64)>,
     pub gas_used: u64,
+    pub loads: BTreeMap<TenantId, TenantLoad>,
     pub messages: u64,
     /// The cells that ran most messages, and how many.
     pub busiest: Vec<(CellId, u64)>,
@@ -89,6 +93,7 @@ impl Traffic {
             turned_away: Vec::new(),
             undecodable: Vec::new(),
             gas_used: 0,
+            loads: BTreeMap::new(),
         }
     }
 
@@ -141,6 +146,7 @@ impl Traffic {
 
     pub fn charge(&mut self, tenant: TenantId, gas: u64) {
         self.gas_used += gas;
+        self.loads.entry(tenant).or_default().gas += gas;
         self.usage_mut(tenant).recent_gas += gas;
     }
 
@@ -255,7 +261,9 @@ impl Traffic {
             }
         }
         self.state.write(&layout::ledger(), &self.router.ledger);
-        let Self { mut router, state, turned_away, gas_used, mut cells, mut arrivals, mut woken, .. } = self;
+        let Self {
+            mut router, state, turned_away, gas_used, loads, mut cells, mut arrivals, mut woken, ..
+        } = self;
         let opened = cells.len();
         cells.clear();
         arrivals.clear();
@@ -264,7 +272,15 @@ impl Traffic {
         (
             router,
             state,
-            Routed { outcomes, turned_away, undecodable: self.undecodable, gas_used, messages, busiest },
+            Routed {
+                outcomes,
+                turned_away,
+                undecodable: self.undecodable,
+                gas_used,
+                loads,
+                messages,
+                busiest,
+            },
         )
     }
 }

@@ -14,8 +14,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, keygen, logs, manifests, new, read,
-    resend, status, up, whoami,
+    admit, backup, build, call, ceremony, completions, deploy, dev, keygen, logs, manifests, new, passes,
+    read, resend, status, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -88,6 +88,9 @@ enum Command {
     Read(read::Args),
     /// Show a cell's newest log lines, with proof
     Logs(logs::Args),
+    /// Require passes of your cells' callers, or issue one
+    #[command(subcommand)]
+    Passes(passes::Action),
     /// Show how every node is doing
     Status,
     /// Print your public key, for an operator to admit
@@ -128,6 +131,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
+        Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
         Command::Whoami => whoami::run(globals),
         Command::Keygen(args) => keygen::run(args, globals),

@@ -201,7 +201,7 @@ fn is_lasting(rejection: &Rejection) -> bool {
     use Rejection::*;
     match rejection {
         BadSignature | WrongNetwork | WrongSubnet(_) | UnknownCell(_) | NotOwner | TenantFull => true,
-        NonceUsed { .. } | ReadTooLarge => true,
+        NonceUsed { .. } | ReadTooLarge | BadPass => true,
         NonceEarly { .. } | Overloaded | Unavailable | Stale { .. } | HeightNotRetained(_) => false,
     }
 }

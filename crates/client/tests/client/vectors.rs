@@ -20,6 +20,7 @@ fn the_shared_vectors_are_true() {
     let made = json!({
         "network": { "id": network.id, "subnets": network.subnets.iter().map(subnet).collect::<Vec<_>>() },
         "calls": calls(network.id),
+        "passes": passes(network.id),
         "outcomes": outcomes(&mut chain),
         "rejections": rejections(),
         "witnesses": witnesses(),
@@ -59,6 +60,17 @@ fn calls(network: NetworkId) -> Vec<Value> {
     [(1, "0.1.2", 0, "tick", &[][..]), (255, "513.65535.4294967295", 1 << 40, "größe", &[0, 255, 7])]
         .map(call)
         .into()
+}
+
+fn passes(network: NetworkId) -> Vec<Value> {
+    let client = SecretKey::from_seed([1; 32]).public();
+    let subject = PassSubject { network, tenant: TenantId(513), client };
+    let (valid_from, valid_until) = (Time(1_800_000_000_000_000), Time(1_800_003_600_000_000));
+    let pass = Pass::issue(&SecretKey::from_seed([9; 32]), subject, valid_from, valid_until);
+    vec![json!({
+        "issuer_secret_key": hex::encode([9; 32]), "tenant": subject.tenant, "client": client,
+        "valid_from": valid_from, "valid_until": valid_until, "bytes": hex::encode(pass.to_bytes()),
+    })]
 }
 
 /// Answers to a call. `outcome` is what each proves, if anything.

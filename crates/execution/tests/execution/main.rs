@@ -4,6 +4,7 @@ mod messages;
 mod net;
 mod nonces;
 mod outcomes;
+mod passes;
 mod quotas;
 mod sandbox;
 mod scheduling;

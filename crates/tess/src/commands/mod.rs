@@ -10,6 +10,7 @@ pub(crate) mod keygen;
 pub(crate) mod logs;
 pub(crate) mod manifests;
 pub(crate) mod new;
+pub(crate) mod passes;
 pub(crate) mod read;
 pub(crate) mod resend;
 pub(crate) mod status;

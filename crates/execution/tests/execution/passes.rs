@@ -1,0 +1,42 @@
+//! The part of a tenant's pass policy that execution enforces: the cap on the nonces of callers without a pass.
+
+use tess_crypto::SecretKey;
+use tess_protocol::api::Rejection;
+use tess_protocol::manager::SET_PASS_POLICY;
+use tess_protocol::{Call, CellId, Nonce, PassPolicy, SignedCall, Verdict, encode};
+
+use crate::net::*;
+
+const NONCE_BYTES: u64 = 64;
+
+fn call(net: &Net, cell: CellId, seed: u8, nonce: u64) -> SignedCall {
+    let network = net.sign(ALICE, cell, 0, &[]).network();
+    let call = Call { network, cell, nonce: Nonce(nonce), method: "nonsense", args: &[] };
+    call.sign(&SecretKey::from_seed([seed; 32])).unwrap()
+}
+
+#[test]
+fn callers_without_a_pass_fill_only_their_own_part_of_the_storage() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let policy =
+        PassPolicy { issuer: key(ALICE).public(), guest_calls_per_s: 1, guest_nonce_bytes: 2 * NONCE_BYTES };
+    let set = |net: &mut Net, policy: Option<PassPolicy>| {
+        net.manage(manager(0, SHOP), SET_PASS_POLICY, &encode(&policy))
+    };
+    assert_eq!(set(&mut net, Some(policy)), Verdict::Replied(Vec::new()));
+    let rejection = |net: &mut Net, call: SignedCall| {
+        net.submit(&call);
+        net.block(0);
+        net.rejection(call.id())
+    };
+
+    let guests = [101, 102, 103].map(|seed| call(&net, cell, seed, 0));
+    let (known_guest, holder) = (call(&net, cell, 101, 1), call(&net, cell, 104, 0).with_checked_pass());
+    let latecomer = call(&net, cell, 105, 0);
+
+    assert_eq!(guests.map(|call| rejection(&mut net, call)), [None, None, Some(Rejection::TenantFull)]);
+    assert_eq!([known_guest, holder].map(|call| rejection(&mut net, call)), [None, None]);
+    set(&mut net, None);
+    assert_eq!(rejection(&mut net, latecomer), None);
+}

@@ -1,0 +1,89 @@
+//! `tess passes`: requiring passes of a tenant's callers, and issuing them.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use serde_json::json;
+use tess_cluster::Folder;
+use tess_crypto::PublicKey;
+use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
+
+use crate::Globals;
+use crate::output::{Exit, certified};
+use crate::session::Session;
+
+/// A pass is valid from this long before it is issued, because a subnet's time may be behind the issuer's clock.
+const BACKDATING: Duration = Duration::from_secs(60);
+
+/// What to do about the tenant's passes.
+#[derive(clap::Subcommand)]
+pub(crate) enum Action {
+    /// Require a pass of every caller of the tenant's cells, on every subnet that has admitted the tenant
+    Require {
+        /// The public key that signs passes [default: your own]
+        #[arg(long, value_name = "KEY")]
+        issuer: Option<PublicKey>,
+        /// How many calls a second each subnet still takes from all callers without a pass together
+        #[arg(long, default_value_t = 0, value_name = "CALLS")]
+        guest_calls_per_s: u32,
+        /// How much storage their nonces may take on each subnet, at 64 bytes for each caller and cell
+        #[arg(long, default_value_t = 1024, value_name = "KIB")]
+        guest_nonce_kib: u32,
+    },
+    /// Take calls from any key again
+    Waive,
+    /// Sign a pass with your key, and print it in hex. This does not use the network
+    Issue {
+        /// The caller's public key, as `tess whoami` prints it
+        client: PublicKey,
+        /// How long the pass is valid
+        #[arg(long, default_value_t = 3600)]
+        seconds: u32,
+    },
+}
+
+pub(crate) async fn run(action: Action, globals: &Globals) -> Result<Exit> {
+    match action {
+        Action::Require { issuer, guest_calls_per_s, guest_nonce_kib } => {
+            let issuer = issuer.map_or_else(|| globals.key().map(|key| key.public()), Ok)?;
+            let guest_nonce_bytes = u64::from(guest_nonce_kib) << 10;
+            set_policy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes }), globals).await?;
+        }
+        Action::Waive => set_policy(None, globals).await?,
+        Action::Issue { client, seconds } => issue(client, Duration::from_secs(seconds.into()), globals)?,
+    }
+    Ok(Exit::Done)
+}
+
+async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()> {
+    let session = Session::open(globals)?;
+    let _turn = session.home.take_turn(session.client.public())?;
+    let (tenant, mut is_admitted) = (session.tenant, false);
+    for subnet in session.pool.network().subnet_ids() {
+        session.catch_up(subnet).await?;
+        let manager = session.manager(subnet);
+        if manager.tenant().await?.is_none() {
+            continue;
+        }
+        is_admitted = true;
+        let receipt = manager.set_pass_policy(policy).await?;
+        session.remember_heights()?;
+        let rule = policy.map_or("no passes".into(), |policy| format!("passes signed by {}", policy.issuer));
+        session.output.result(
+            json!({ "subnet": subnet, "tenant": tenant, "policy": policy, "height": receipt.height }),
+            format!("Tenant {tenant} requires {rule}: {}.", certified(&receipt.certificate)),
+        );
+    }
+    anyhow::ensure!(is_admitted, "no subnet has a tenant {tenant}. Ask the operator to admit you");
+    Ok(())
+}
+
+fn issue(client: PublicKey, lifetime: Duration, globals: &Globals) -> Result<()> {
+    let network = Folder::open(globals.dir())?.network().id;
+    let subject = PassSubject { network, tenant: TenantId(globals.tenant), client };
+    let now = Time::default() + SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let pass = Pass::issue(&globals.key()?, subject, now - BACKDATING, now + lifetime);
+    let text = hex::encode(pass.to_bytes());
+    globals.output().result(json!({ "pass": text, "valid_until": pass.valid_until }), &text);
+    Ok(())
+}
