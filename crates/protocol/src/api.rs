@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyRange;
+use crate::limits::{RANGE_BOUND_BYTES_MAX, READ_RANGES_MAX};
 use crate::{
     CallId, CellId, Certificate, Height, NodeId, NodeIndex, Nonce, Proof, SignedCall, SubnetId, Time,
 };
@@ -35,6 +36,12 @@ pub struct Read {
     /// The newest height of this subnet that the client has seen.
     pub height_min: Height,
     pub ranges: Vec<KeyRange>,
+}
+
+/// Whether a read or subscription with these ranges is answered with [`Rejection::ReadTooLarge`].
+pub fn is_too_large(ranges: &[KeyRange]) -> bool {
+    let is_long = |range: &KeyRange| range.start.len().max(range.end.len()) > RANGE_BOUND_BYTES_MAX;
+    ranges.len() > READ_RANGES_MAX || ranges.iter().any(is_long)
 }
 
 /// A read that a gateway can route, and that can be one of several pages of the same state.

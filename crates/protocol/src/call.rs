@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature};
 
 use crate::limits::{ARGS_BYTES_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX};
-use crate::{CallId, CellId, Malformed, NetworkId, Nonce, SubnetId, TenantId, encode};
+use crate::{CallId, CellId, Malformed, NetworkId, Nonce, SubnetId, TenantId, decode, encode};
 
 /// Who sent a message to a cell. The platform has verified it either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -78,6 +78,14 @@ impl SignedCall {
     /// Whether the node that admitted the call says that it came with a valid pass. No other node can check that.
     pub fn has_checked_pass(&self) -> bool {
         self.has_checked_pass
+    }
+
+    /// The id of a call whose method or arguments are too long, which [`Self::parse`] refuses. Its sender knows it by that.
+    pub fn id_if_oversize(bytes: &[u8]) -> Option<CallId> {
+        let method_len = usize::from(*bytes.get(METHOD_LEN)?);
+        let args_len = bytes.len().checked_sub(METHOD + method_len)?;
+        check_lengths(decode(&bytes[CELL..NONCE]).ok()?, method_len, args_len).err()?;
+        Some(CallId(Hash::of(&bytes[SENDER..])))
     }
 
     pub fn id(&self) -> CallId {

@@ -48,6 +48,8 @@ pub const OUTCOME_CHUNK_BYTES: usize = KIB;
 pub const OUTCOME_LIFETIME: Duration = Duration::from_secs(90);
 
 pub const READ_RANGES_MAX: usize = 8;
+/// The start or end of a range: the longest key, and one byte to end a range just after it.
+pub const RANGE_BOUND_BYTES_MAX: usize = 321;
 pub const READ_BYTES_MAX: usize = 128 * KIB;
 /// How long a height stays readable after a replica has answered a first page from it.
 pub const RETAINED_HEIGHT_LIFETIME: Duration = Duration::from_secs(10);

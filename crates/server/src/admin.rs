@@ -1,0 +1,41 @@
+//! An operator's port: plain HTTP with routes of the caller's own, under the same budgets as the public one.
+
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpListener;
+
+use crate::http::{Reply, charged, http1};
+use crate::transport::TimeSliced;
+use crate::{ConnectionTable, Limits};
+
+const LIMITS: Limits = Limits {
+    connections_max: 256,
+    memory_bytes_max: 64 << 20,
+    idle_before_eviction: Duration::ZERO,
+    reserved: Vec::new(),
+};
+
+/// Answers every HTTP request on `listener` with `answer`, which must bound the bodies that it reads. It never returns.
+pub async fn serve_admin(
+    listener: TcpListener,
+    answer: impl AsyncFn(hyper::Request<Incoming>) -> Reply + 'static,
+) {
+    let answer = Rc::new(answer);
+    let serve = move |connection: Rc<crate::Connection>, socket| {
+        let (socket, answer) = (TimeSliced::new(&connection, socket), answer.clone());
+        let service = service_fn(move |request| {
+            let (connection, answer) = (connection.clone(), answer.clone());
+            async move {
+                connection.note_activity();
+                Ok::<_, Infallible>(charged(&connection, answer(request).await).await)
+            }
+        });
+        async { drop(http1().serve_connection(TokioIo::new(socket), service).await) }
+    };
+    ConnectionTable::new(LIMITS).accept(listener, serve).await;
+}

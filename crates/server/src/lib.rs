@@ -1,0 +1,26 @@
+//! Serves the client API of `docs/api.md` for a [`Service`], which is a node's replica or a gateway.
+//!
+//! Anyone may connect, so everything that a connection can use is bounded, whatever it sends:
+//!
+//! - its place and its memory by the [`ConnectionTable`], which evicts connections to stay within its [`Limits`];
+//! - its CPU time by the scheduler, which measures each connection's task and shares the thread fairly.
+//!
+//! A server belongs to one thread, which must run a local Tokio runtime with timers.
+
+mod admin;
+mod http;
+mod requests;
+mod scheduler;
+mod server;
+mod session;
+mod table;
+mod transport;
+mod websocket;
+
+pub use admin::serve_admin;
+pub use http::{Reply, reply};
+pub use server::{Server, Service, Traffic};
+pub use session::SessionId;
+pub use table::{Connection, ConnectionTable, Limits};
+pub use tokio_rustls::TlsAcceptor;
+pub use transport::{TlsError, tls_acceptor};

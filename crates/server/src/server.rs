@@ -1,0 +1,140 @@
+//! The server as its owner sees it: requests come out by session, and responses go in.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use hyper::Uri;
+use tess_protocol::api::{Request, Response};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use crate::session::SendQueue;
+use crate::{Connection, ConnectionTable, Limits, SessionId, http};
+
+/// What answers the requests. Its methods may call the [`Server`]'s.
+pub trait Service: 'static {
+    /// A session has begun, with a request for `uri`.
+    fn opened(&self, _session: SessionId, _uri: &Uri) {}
+
+    /// No call or read among them is oversize: the server has already rejected those.
+    fn requests(&self, session: SessionId, requests: Vec<Request>);
+
+    /// All that was queued for the session has been written, after [`Server::has_room`] returned false for it.
+    fn drained(&self, _session: SessionId) {}
+
+    /// Nothing more will come from the session or reach it, so all work for it should end.
+    fn closed(&self, session: SessionId);
+}
+
+/// The client API on one port.
+pub struct Server {
+    table: Rc<ConnectionTable>,
+    pub(crate) sessions: RefCell<HashMap<SessionId, Rc<SendQueue>>>,
+    pub(crate) sessions_opened: Cell<u64>,
+    traffic: Cell<Traffic>,
+}
+
+/// Totals since the server started. An HTTP request or its reply counts as a frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub received_frames: u64,
+    pub received_bytes: u64,
+    pub sent_frames: u64,
+    pub sent_bytes: u64,
+}
+
+impl Server {
+    /// Must be called within the runtime that will run it.
+    pub fn new(limits: Limits) -> Rc<Self> {
+        let (sessions, sessions_opened, traffic) = Default::default();
+        Rc::new(Self { table: ConnectionTable::new(limits), sessions, sessions_opened, traffic })
+    }
+
+    /// Accepts connections until it is dropped. Those that are open then go on being served.
+    pub async fn serve(
+        self: Rc<Self>,
+        listener: TcpListener,
+        tls: Option<TlsAcceptor>,
+        service: Rc<impl Service>,
+    ) {
+        let service: Rc<dyn Service> = service;
+        let serve = |connection: Rc<Connection>, socket| {
+            let (server, service, tls) = (self.clone(), service.clone(), tls.clone());
+            async move {
+                let from = connection.address();
+                if let Err(error) = http::serve(Client { server, service, connection }, socket, tls).await {
+                    tracing::debug!(%from, "lost a client: {error}");
+                }
+            }
+        };
+        self.table.clone().accept(listener, serve).await;
+    }
+
+    /// Queues a response. Those that are queued before the caller next yields share a frame.
+    pub fn respond(&self, session: SessionId, response: &Response) {
+        if let Some(queue) = self.sessions.borrow().get(&session) {
+            queue.push(response);
+        }
+    }
+
+    /// Whether the client keeps up with its responses. If not, work that can wait for [`Service::drained`] should.
+    pub fn has_room(&self, session: SessionId) -> bool {
+        self.sessions.borrow().get(&session).is_some_and(|queue| queue.has_room())
+    }
+
+    /// How many times the session's work should count in a fair share. It is least for a reserved address, and grows
+    /// with the number of connections from the same address.
+    pub fn cost_factor(&self, session: SessionId) -> u32 {
+        self.sessions.borrow().get(&session).map_or(1, |queue| queue.connection.cost_factor())
+    }
+
+    /// Ends a session once what is queued for it has been written, and tells its client why.
+    pub fn close(&self, session: SessionId, reason: &str) {
+        if let Some(queue) = self.sessions.borrow().get(&session) {
+            queue.close(reason);
+        }
+    }
+
+    /// Does the same for every session.
+    pub fn close_all(&self, reason: &str) {
+        self.sessions.borrow().values().for_each(|queue| queue.close(reason));
+    }
+
+    /// While it is paused the server neither reads nor writes, so TCP holds the clients back.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.table.scheduler.set_paused(is_paused);
+    }
+
+    pub fn connections(&self) -> &ConnectionTable {
+        &self.table
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.traffic.get()
+    }
+
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.traffic.update(|it| Traffic {
+            received_frames: it.received_frames + 1,
+            received_bytes: it.received_bytes + bytes as u64,
+            ..it
+        });
+    }
+
+    pub(crate) fn count_sent(&self, bytes: usize) {
+        self.traffic.update(|it| Traffic {
+            sent_frames: it.sent_frames + 1,
+            sent_bytes: it.sent_bytes + bytes as u64,
+            ..it
+        });
+    }
+}
+
+/// One connection, with the server and the service that it talks to.
+#[derive(Clone)]
+pub(crate) struct Client {
+    pub(crate) server: Rc<Server>,
+    pub(crate) service: Rc<dyn Service>,
+    pub(crate) connection: Rc<Connection>,
+}

@@ -1,0 +1,432 @@
+//! The connections that anyone may open, bounded in number and in memory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::{task, time};
+
+use crate::scheduler::Scheduler;
+
+/// How many places each reserved address has. Its further connections compete like anyone's.
+const RESERVED_PLACES: u32 = 64;
+
+/// How many times more time a reserved connection gets than all the connections of any other address.
+const RESERVED_WEIGHT: u32 = 16;
+
+/// How many connections beyond the limit may be open at once, only to be told that the server is full.
+const REFUSED_MAX: usize = 256;
+
+/// The listener lets other tasks run after accepting this many connections.
+const ACCEPTS_AT_ONCE: usize = 8;
+
+/// When the process is out of files or memory, accepting again at once would only spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// What all the connections of one port may use together.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    pub connections_max: usize,
+    /// For requests that are partly read and responses that are not yet written.
+    pub memory_bytes_max: usize,
+    /// A connection keeps its place for this long after its last request or response. If that leaves no room, the new
+    /// connection is refused. Zero means that none is ever refused.
+    pub idle_before_eviction: Duration,
+    /// Addresses that have places of their own, outside the limits above, and more of the thread's time.
+    pub reserved: Vec<IpAddr>,
+}
+
+/// Runs a task for each connection of a port, and evicts connections to keep them within [`Limits`].
+///
+/// Connections that have made a request and those that have not compete apart, and the latter are assured a quarter of
+/// the places. So neither a flood of new connections nor any number of old ones can push the other kind out.
+pub struct ConnectionTable {
+    limits: Limits,
+    pub(crate) scheduler: Rc<Scheduler>,
+    reserved: RefCell<BTreeSet<IpAddr>>,
+    /// One map for each [`Class`], by the connections' numbers.
+    classes: [RefCell<BTreeMap<u64, Rc<Connection>>>; 4],
+    sources: RefCell<BTreeMap<IpAddr, Rc<Source>>>,
+    accepted: Cell<u64>,
+    evicted: Cell<u64>,
+    memory_bytes: Cell<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    /// It has yet to make a whole request.
+    New,
+    Established,
+    /// It came when the table was full, and is open only to be told so.
+    Refused,
+    Reserved,
+}
+
+/// How many connections come from one IPv4 address or one IPv6 /64.
+#[derive(Default)]
+struct Source {
+    ordinary: Cell<u32>,
+    reserved: Cell<u32>,
+}
+
+/// One connection's entry in a [`ConnectionTable`].
+pub struct Connection {
+    pub(crate) table: Rc<ConnectionTable>,
+    number: u64,
+    address: SocketAddr,
+    source: Rc<Source>,
+    /// `None` once it has left the table.
+    class: Cell<Option<Class>>,
+    active_at: Cell<Instant>,
+    memory_bytes: Cell<usize>,
+    /// When it last held no memory.
+    holding_since: Cell<Instant>,
+    task: Cell<Option<Waker>>,
+}
+
+impl ConnectionTable {
+    pub fn new(limits: Limits) -> Rc<Self> {
+        Rc::new(Self {
+            reserved: RefCell::new(limits.reserved.iter().map(IpAddr::to_canonical).collect()),
+            limits,
+            scheduler: Scheduler::start(),
+            classes: Default::default(),
+            sources: RefCell::default(),
+            accepted: Cell::default(),
+            evicted: Cell::default(),
+            memory_bytes: Cell::default(),
+        })
+    }
+
+    pub fn open_connections(&self) -> usize {
+        self.classes.iter().map(|class| class.borrow().len()).sum()
+    }
+
+    pub fn evicted_connections(&self) -> u64 {
+        self.evicted.get()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes.get()
+    }
+
+    /// Adds an address to [`Limits::reserved`].
+    pub fn reserve(&self, address: IpAddr) {
+        self.reserved.borrow_mut().insert(address.to_canonical());
+    }
+
+    /// Runs `serve` for each new connection as a task of its own, until that ends or the connection is evicted.
+    /// It never returns, and the tasks outlive it if it is dropped.
+    pub async fn accept<F: Future<Output = ()> + 'static>(
+        self: Rc<Self>,
+        listener: TcpListener,
+        serve: impl Fn(Rc<Connection>, TcpStream) -> F,
+    ) {
+        let mut is_failing = false;
+        loop {
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    is_failing = false;
+                    let connection = self.admit(address);
+                    spawn(connection.clone(), serve(connection, socket));
+                }
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        tracing::warn!("cannot accept a connection: {error}");
+                    }
+                    time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+            if self.accepted.get().is_multiple_of(ACCEPTS_AT_ONCE as u64) {
+                task::yield_now().await;
+            }
+        }
+    }
+
+    fn admit(self: &Rc<Self>, address: SocketAddr) -> Rc<Connection> {
+        let is_reserved = self.reserved.borrow().contains(&address.ip().to_canonical());
+        let taken = self.sources.borrow().get(&source_of(address)).map_or(0, |source| source.reserved.get());
+        let class = if is_reserved && taken < RESERVED_PLACES { Class::Reserved } else { self.make_room() };
+        let source = self.sources.borrow_mut().entry(source_of(address)).or_default().clone();
+        source.count_of(class).update(|count| count + 1);
+        let now = Instant::now();
+        let connection = Rc::new(Connection {
+            table: self.clone(),
+            number: self.accepted.replace(self.accepted.get() + 1),
+            address,
+            source,
+            class: Cell::new(Some(class)),
+            active_at: Cell::new(now),
+            memory_bytes: Cell::default(),
+            holding_since: Cell::new(now),
+            task: Cell::default(),
+        });
+        self.class(class).borrow_mut().insert(connection.number, connection.clone());
+        connection
+    }
+
+    /// Frees a place if none is free, and returns the class of the connection that will take it.
+    fn make_room(&self) -> Class {
+        let count = |class| self.class(class).borrow().len();
+        if count(Class::New) + count(Class::Established) < self.limits.connections_max {
+            return Class::New;
+        }
+        let has_evicted = if count(Class::New) > self.limits.connections_max / 4 {
+            self.evict_idlest(Class::New, self.limits.idle_before_eviction)
+        } else {
+            self.evict_idlest(Class::Established, self.limits.idle_before_eviction)
+        };
+        if has_evicted {
+            return Class::New;
+        }
+        if count(Class::Refused) >= REFUSED_MAX {
+            self.evict_idlest(Class::Refused, Duration::ZERO);
+        }
+        Class::Refused
+    }
+
+    /// Idle time is multiplied by the connections of the same source, so an address that holds many loses its own first.
+    fn evict_idlest(&self, class: Class, idle_min: Duration) -> bool {
+        let now = Instant::now();
+        let idle = |connection: &Connection| now - connection.active_at.get();
+        let connections = self.class(class).borrow();
+        let candidates = connections.values().filter(|connection| idle(connection) >= idle_min);
+        let victim =
+            candidates.max_by_key(|it| idle(it).as_nanos() * u128::from(it.source.ordinary.get())).cloned();
+        drop(connections);
+        victim.map(|victim| victim.evict()).is_some()
+    }
+
+    /// A connection that works holds memory only for moments, so the victim is the one that has held an above-average
+    /// amount for longest.
+    fn evict_for_memory(&self) {
+        while self.memory_bytes.get() > self.limits.memory_bytes_max {
+            let average = self.memory_bytes.get() / self.open_connections();
+            let oldest = |class| {
+                let connections = self.class(class).borrow();
+                let holders = connections.values().filter(|it| it.memory_bytes.get() >= average);
+                holders.min_by_key(|it| it.holding_since.get()).cloned()
+            };
+            let holders = [Class::New, Class::Established, Class::Refused].into_iter().filter_map(oldest);
+            holders
+                .min_by_key(|it| it.holding_since.get())
+                .expect("someone holds at least the average")
+                .evict();
+        }
+    }
+
+    fn class(&self, class: Class) -> &RefCell<BTreeMap<u64, Rc<Connection>>> {
+        &self.classes[class as usize]
+    }
+}
+
+/// Polls `work` in the connection's turns, and drops it when the connection is evicted.
+fn spawn(connection: Rc<Connection>, work: impl Future<Output = ()> + 'static) {
+    struct Leave(Rc<Connection>);
+    impl Drop for Leave {
+        fn drop(&mut self) {
+            self.0.leave();
+        }
+    }
+
+    let mut account = connection.table.scheduler.open_account(connection.cost_factor());
+    let (entry, mut work) = (Leave(connection), Box::pin(work));
+    task::spawn_local(poll_fn(move |cx| {
+        let Leave(connection) = &entry;
+        if !connection.is_open() {
+            return Poll::Ready(());
+        }
+        connection.task.set(Some(cx.waker().clone()));
+        account.poll(&cx.waker().clone(), connection.cost_factor(), || work.as_mut().poll(cx))
+    }));
+}
+
+fn source_of(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & !u128::from(u64::MAX)).into(),
+        ip => ip,
+    }
+}
+
+impl Source {
+    fn count_of(&self, class: Class) -> &Cell<u32> {
+        if class == Class::Reserved { &self.reserved } else { &self.ordinary }
+    }
+}
+
+impl Connection {
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Notes a whole request, or a response that was written. Pings and partial requests do not count.
+    pub(crate) fn note_activity(&self) {
+        self.active_at.set(Instant::now());
+        if self.class.get() == Some(Class::New) {
+            self.class.set(Some(Class::Established));
+            let entry = self.table.class(Class::New).borrow_mut().remove_entry(&self.number);
+            self.table.class(Class::Established).borrow_mut().extend(entry);
+        }
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.class.get().is_some()
+    }
+
+    pub(crate) fn is_refused(&self) -> bool {
+        self.class.get() == Some(Class::Refused)
+    }
+
+    /// How much its work counts in a fair share. An address gains nothing by spreading its work over connections.
+    pub(crate) fn cost_factor(&self) -> u32 {
+        match self.class.get() {
+            Some(Class::Reserved) => 1,
+            _ => RESERVED_WEIGHT * self.source.ordinary.get().max(1),
+        }
+    }
+
+    pub(crate) fn evict(&self) {
+        self.table.evicted.update(|evicted| evicted + u64::from(self.is_open()));
+        self.leave();
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn leave(&self) {
+        let Some(class) = self.class.take() else { return };
+        self.table.class(class).borrow_mut().remove(&self.number);
+        self.table.memory_bytes.update(|bytes| bytes - self.memory_bytes.take());
+        self.source.count_of(class).update(|count| count - 1);
+        if self.source.ordinary.get() + self.source.reserved.get() == 0 {
+            self.table.sources.borrow_mut().remove(&source_of(self.address));
+        }
+    }
+
+    fn resize_memory(&self, from_bytes: usize, to_bytes: usize) {
+        if from_bytes == to_bytes || self.class.get().is_none_or(|class| class == Class::Reserved) {
+            return;
+        }
+        if self.memory_bytes.get() == 0 {
+            self.holding_since.set(Instant::now());
+        }
+        self.memory_bytes.update(|bytes| bytes - from_bytes + to_bytes);
+        self.table.memory_bytes.update(|bytes| bytes - from_bytes + to_bytes);
+        self.table.evict_for_memory();
+    }
+}
+
+/// Memory that is counted against a connection for as long as this exists. Growing it may evict any connection.
+pub(crate) struct MemoryCharge {
+    connection: Rc<Connection>,
+    bytes: usize,
+}
+
+impl MemoryCharge {
+    pub(crate) fn new(connection: &Rc<Connection>, bytes: usize) -> Self {
+        connection.resize_memory(0, bytes);
+        Self { connection: connection.clone(), bytes }
+    }
+
+    pub(crate) fn set(&mut self, bytes: usize) {
+        self.connection.resize_memory(std::mem::replace(&mut self.bytes, bytes), bytes);
+    }
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn table(connections_max: usize, idle_before_eviction: Duration) -> Rc<ConnectionTable> {
+        let reserved = vec![[10, 0, 0, 99].into()];
+        ConnectionTable::new(Limits {
+            connections_max,
+            memory_bytes_max: 1000,
+            idle_before_eviction,
+            reserved,
+        })
+    }
+
+    fn connect(table: &Rc<ConnectionTable>, host: u8) -> Rc<Connection> {
+        table.admit(([10, 0, 0, host], 1).into())
+    }
+
+    fn establish(table: &Rc<ConnectionTable>, host: u8) -> Rc<Connection> {
+        let connection = connect(table, host);
+        connection.note_activity();
+        connection
+    }
+
+    #[tokio::test(flavor = "local")]
+    async fn a_new_connection_outlasts_a_quarter_of_the_table_in_arrivals_however_busy_the_others_are() {
+        let table = table(100, Duration::ZERO);
+        let holders: Vec<_> = (0..100).map(|_| establish(&table, 1)).collect();
+
+        let newcomer = connect(&table, 1);
+        for _ in 0..25 {
+            holders.iter().for_each(|holder| holder.note_activity());
+            connect(&table, 1);
+        }
+
+        assert!(newcomer.is_open() && table.open_connections() == 100);
+    }
+
+    #[tokio::test(flavor = "local")]
+    async fn an_address_with_many_connections_loses_its_own_first() {
+        let table = table(1000, Duration::ZERO);
+        let lone = establish(&table, 2);
+        (0..999).for_each(|_| drop(establish(&table, 1)));
+        std::thread::sleep(Duration::from_millis(20));
+
+        (0..100).for_each(|_| drop(establish(&table, 1)));
+
+        assert!(lone.is_open() && table.evicted_connections() == 100);
+    }
+
+    #[tokio::test(flavor = "local")]
+    async fn a_reserved_address_has_places_that_nobody_else_can_take() {
+        let table = table(4, Duration::ZERO);
+        let gateway: Vec<_> = (0..=RESERVED_PLACES).map(|_| establish(&table, 99)).collect();
+        let _held = MemoryCharge::new(&gateway[0], 5000);
+
+        (0..50).for_each(|host| drop(establish(&table, host)));
+
+        let open = gateway.iter().filter(|connection| connection.is_open()).count();
+        assert_eq!(open, RESERVED_PLACES as usize);
+    }
+
+    #[tokio::test(flavor = "local")]
+    async fn a_table_full_of_active_connections_can_refuse_and_still_stays_bounded() {
+        let table = table(4, Duration::from_secs(3600));
+        let active: Vec<_> = (0..4).map(|_| establish(&table, 1)).collect();
+
+        assert!((0..1000).all(|_| connect(&table, 2).is_refused()));
+
+        assert!(active.iter().all(|connection| connection.is_open()));
+        assert_eq!(table.open_connections(), 4 + REFUSED_MAX);
+    }
+
+    #[tokio::test(flavor = "local")]
+    async fn memory_is_taken_back_from_whoever_has_held_much_for_longest() {
+        let table = table(10, Duration::ZERO);
+        let [small, slow, large] = [1, 2, 3].map(|host| establish(&table, host));
+
+        let charges =
+            [(&small, 10), (&slow, 400), (&large, 600)].map(|(it, bytes)| MemoryCharge::new(it, bytes));
+
+        assert!(small.is_open() && !slow.is_open() && large.is_open());
+        drop(charges);
+        assert_eq!(table.memory_bytes(), 0);
+    }
+}
