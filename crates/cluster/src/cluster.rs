@@ -137,6 +137,11 @@ impl Cluster {
         }
     }
 
+    /// Whether the node is under a [`Fault::Miscompute`].
+    pub fn miscomputes(&self, node: NodeId) -> bool {
+        self.faults().ailments.miscomputes(node)
+    }
+
     /// Returns at once. Faults on one node happen in the order given, and never wait for another node's.
     pub fn apply(&self, subnet: SubnetId, nodes: NodeSet, fault: Fault) -> Result<()> {
         let everyone =

@@ -111,6 +111,10 @@ impl Ailments {
         Orders { conditions: Conditions { delay_ms, cut_off, isolated, ..healthy.clone() }, sabotage }
     }
 
+    pub(crate) fn miscomputes(&self, node: NodeId) -> bool {
+        self.get(node).sabotage.miscompute
+    }
+
     pub(crate) fn cpu_percent(&self, node: NodeId) -> u8 {
         self.get(node).cpu_percent.map_or(100, |percent| percent.min(100))
     }

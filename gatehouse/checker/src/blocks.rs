@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use crate::findings::{Findings, broken};
 use crate::health::Health;
 use crate::load::Record;
-use crate::record::{Asked, Reply, Run};
+use crate::record::{Asked, Reply, Run, WrongRoot};
 
 /// How far block time may be from real time.
 pub(crate) const SKEW_US: u64 = 2_000_000;
@@ -23,6 +23,7 @@ struct Block {
 
 pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
     check_certificates(record, health, findings);
+    check_own_roots(record, findings);
     check_real_time(record, findings);
 
     let blocks = blocks_seen(record);
@@ -94,6 +95,14 @@ fn check_certificates(record: &Record, health: &Health, findings: &Findings) {
             }
             Reply::Invalid | Reply::Nothing | Reply::Silent => {}
         }
+    }
+}
+
+/// A replica that computes another root repairs itself and then shows its peers' certificates, so only its own count
+/// of such roots gives it away. No lie excuses one: a liar alters what it sends, and executes as the others do.
+fn check_own_roots(record: &Record, findings: &Findings) {
+    for WrongRoot { subnet, node, seen_us, .. } in record.wrong_roots.iter().filter(|wrong| !wrong.damaged) {
+        broken!(findings, OneChain, "node {subnet}.{node} had computed another root by {seen_us} us");
     }
 }
 

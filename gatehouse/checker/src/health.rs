@@ -97,7 +97,7 @@ impl Node {
             FaultKind::Partition => self.side = new_side,
             FaultKind::Isolate => self.isolated = true,
             FaultKind::Delay | FaultKind::Throttle => self.slowed = true,
-            FaultKind::Lie => self.lying = true,
+            FaultKind::Lie | FaultKind::Miscompute => self.lying = true,
             FaultKind::Heal => (self.lying, self.slowed, self.isolated, self.side) = (false, false, false, 0),
         }
     }

@@ -15,6 +15,7 @@ pub mod record;
 mod replay;
 mod section;
 mod stalls;
+mod starvation;
 mod wallet;
 mod wholeness;
 
@@ -46,6 +47,7 @@ pub fn check(dir: &Path) -> anyhow::Result<Vec<Violation>> {
         scope.spawn(|_| calls::check(&record, &health, &findings));
         scope.spawn(|_| blocks::check(&record, &health, &findings));
         scope.spawn(|_| stalls::check(&record, &health, &findings));
+        scope.spawn(|_| starvation::check(&record, &health, &findings));
         scope.spawn(|_| floors::check(&record, &findings));
         scope.spawn(|_| ledger::check(&record, &findings));
     });

@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 
-use crate::record::{Asked, Call, CatchUp, Entry, Final, Read, Resend, Run};
+use crate::record::{Asked, Call, CatchUp, Entry, Final, Read, Resend, Run, WrongRoot};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -21,6 +21,7 @@ pub(crate) struct Record {
     pub(crate) asked: Vec<Asked>,
     pub(crate) catch_ups: Vec<CatchUp>,
     pub(crate) finals: Vec<Final>,
+    pub(crate) wrong_roots: Vec<WrongRoot>,
 }
 
 impl Record {
@@ -35,6 +36,7 @@ impl Record {
             asked: Vec::new(),
             catch_ups: Vec::new(),
             finals: Vec::new(),
+            wrong_roots: Vec::new(),
         });
         let mut paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "rec"));
@@ -61,6 +63,7 @@ impl Record {
                 Entry::Certificate(asked) => self.asked.push(asked),
                 Entry::CatchUp(catch_up) => self.catch_ups.push(catch_up),
                 Entry::Final(last) => self.finals.push(last),
+                Entry::WrongRoot(wrong) => self.wrong_roots.push(wrong),
             }
         }
     }

@@ -49,11 +49,12 @@ recorded! {
     #[serde(rename_all = "snake_case")]
     pub enum FaultKind {
         Kill, PowerOff, Start, Wipe, SaveDisk, Rewind, Pause, Resume,
-        Partition, Isolate, Delay, Throttle, Lie, Heal,
+        Partition, Isolate, Delay, Throttle, Lie, Miscompute, Heal,
     }
 
     pub enum Entry {
         Call(Call), Resend(Resend), Read(Read), Certificate(Asked), CatchUp(CatchUp), Final(Final),
+        WrongRoot(WrongRoot),
     }
 
     pub struct Call {
@@ -153,6 +154,8 @@ recorded! {
         pub served_us: Option<u64>,
         pub until_us: u64,
     }
+
+    pub struct WrongRoot { pub subnet: u16, pub node: u8, pub seen_us: u64, pub damaged: bool }
 
     pub enum Final {
         Section { section: u32, at: At, seats: Vec<(Seat, Taken)> },

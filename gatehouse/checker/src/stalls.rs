@@ -10,10 +10,10 @@ use crate::blocks::{SKEW_US, STALL_US};
 use crate::findings::{Findings, broken};
 use crate::health::Health;
 use crate::load::Record;
-use crate::record::{Asked, Reply};
+use crate::record::Reply;
 
 /// The driver asks every node once a second.
-const POLL_US: u64 = 1_000_000;
+pub(crate) const POLL_US: u64 = 1_000_000;
 
 /// A subnet had a sound quorum all this while, and no client verified a new height of it.
 pub(crate) struct Stall {
@@ -24,16 +24,26 @@ pub(crate) struct Stall {
 /// The driver must have been hearing from the subnet, or the stall might be its own.
 pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
     for Stall { subnet, during } in all(record, health) {
-        let is_witness = |asked: &Asked| {
-            (asked.subnet, asked.height) == (subnet, None)
-                && matches!(asked.reply, Reply::Certified { .. })
-                && asked.asked_us > during.start + STALL_US + SKEW_US
-                && asked.answered_us + POLL_US < during.end
-        };
-        if during.end - during.start > STALL_US && record.asked.iter().any(is_witness) {
+        if during.end - during.start > STALL_US
+            && was_heard(
+                record,
+                subnet,
+                during.start + STALL_US + SKEW_US..during.end.saturating_sub(POLL_US),
+            )
+        {
             broken!(findings, Finalizing, "subnet {subnet} certified nothing new during {during:?} us");
         }
     }
+}
+
+/// Whether the driver asked the subnet for its newest certificate, and got one, within that time.
+pub(crate) fn was_heard(record: &Record, subnet: u16, during: Range<u64>) -> bool {
+    record.asked.iter().any(|asked| {
+        (asked.subnet, asked.height) == (subnet, None)
+            && matches!(asked.reply, Reply::Certified { .. })
+            && asked.asked_us > during.start
+            && asked.answered_us < during.end
+    })
 }
 
 pub(crate) fn all(record: &Record, health: &Health) -> Vec<Stall> {

@@ -71,7 +71,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         Entry::Read(read) => {
             world.subnet_of(read.section.map_or(world.wallet_of(read.user), Cell::Section)) != SLOW
         }
-        Entry::Certificate(_) | Entry::CatchUp(_) | Entry::Final(_) => false,
+        Entry::Certificate(_) | Entry::CatchUp(_) | Entry::Final(_) | Entry::WrongRoot(_) => false,
     };
     let mut elsewhere = drill.figures();
     elsewhere.waits(&Report::of_those(&record, does_not_need_it)?, 2);

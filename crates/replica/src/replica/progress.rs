@@ -90,6 +90,7 @@ impl Replica {
                         height = %ours.height, ours = %ours.root, certified = %theirs.root,
                         "this replica's state differs from the certified one; answering nothing until it is fetched again"
                     );
+                    self.tallies.add("tess_wrong_roots_total", 1);
                     return self.distrust_state();
                 }
             }

@@ -69,6 +69,19 @@ fn two_roots_at_one_height() {
 }
 
 #[test]
+fn only_a_damaged_replica_may_compute_another_root() {
+    let (papers, ()) = story(|shop| shop.wait(5 * SECOND));
+    let with = |damaged| {
+        let mut papers = papers.clone();
+        papers.entries.push(Entry::WrongRoot(WrongRoot { subnet: 0, node: 0, seen_us: SECOND, damaged }));
+        papers
+    };
+    with(false).breaks(Promise::OneChain);
+    with(false).fault(0, Lie, 0, 1).breaks(Promise::OneChain);
+    with(true).passes();
+}
+
+#[test]
 fn two_times_at_one_height() {
     let (mut papers, [look, _]) = story(|shop| [ANN, BOB].map(|user| shop.read_now(user, Some(STALLS))));
     papers.answer(look).at.time += 1;
@@ -226,6 +239,53 @@ fn blocks_that_are_finalized_late_do_not_hide_a_stall() {
     let stall_s = gatehouse_checker::longest_stall_us(papers.save().path()).unwrap() / SECOND;
     assert!((14..=15).contains(&stall_s), "{stall_s}");
     papers.fault(5, Kill, 2, 5).fault(16, Start, 2, 5).passes();
+}
+
+/// Ann's call waits that long, while blocks go on. Halfway through, something else may happen.
+fn keep_waiting(op: Op, seconds: u64, halfway: impl FnOnce(&mut Shop), is_answered: bool) -> Papers {
+    let mut shop = Shop::new(SMALL);
+    shop.wait(10 * SECOND);
+    let waiting = shop.send(Sender::Person, ANN, op);
+    shop.wait(seconds * SECOND / 2);
+    halfway(&mut shop);
+    shop.wait(seconds * SECOND / 2);
+    if is_answered {
+        shop.finish(waiting);
+    }
+    shop.close()
+}
+
+#[test]
+fn a_subnet_that_finalizes_must_also_answer_waiting_calls() {
+    let subnet = (STALLS % u32::from(SMALL.subnets)) as u16;
+    for is_answered in [true, false] {
+        keep_waiting(hold(&[14]), 6, |_| (), is_answered).passes();
+        let mut papers = keep_waiting(hold(&[14]), 8, |_| (), is_answered);
+        papers.breaks(Promise::Finalizing);
+        papers.clone().fault(1, Lie, subnet, 4).breaks(Promise::Finalizing);
+        papers.fault(13, Kill, subnet, 5).fault(14, Start, subnet, 5).passes();
+    }
+}
+
+#[test]
+fn an_answer_to_a_person_ends_a_silence_but_one_to_a_bot_does_not() {
+    let beside = |sender| {
+        let answer_bob = |shop: &mut Shop| {
+            let call = shop.send(sender, BOB, hold(&[15]));
+            shop.finish(call);
+        };
+        keep_waiting(hold(&[14]), 10, answer_bob, true)
+    };
+    beside(Sender::Person).passes();
+    beside(Sender::Bot).breaks(Promise::Finalizing);
+}
+
+#[test]
+fn a_call_may_wait_for_another_subnet_only_while_that_is_in_trouble() {
+    let far = (ANN % SMALL.wallets + 1) % u32::from(SMALL.subnets);
+    let mut papers = keep_waiting(Op::Buy { section: far, seats: vec![14] }, 10, |_| (), true);
+    papers.breaks(Promise::Finalizing);
+    papers.fault(9, Isolate, far as u16, 13).passes();
 }
 
 #[test]

@@ -12,6 +12,7 @@ pub enum Entry {
     Certificate(Asked),
     CatchUp(CatchUp),
     Final(Final),
+    WrongRoot(WrongRoot),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,6 +136,14 @@ pub struct CatchUp {
     pub until_us: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WrongRoot {
+    pub subnet: u16,
+    pub node: u8,
+    pub seen_us: u64,
+    pub damaged: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Final {
     Section { section: u32, at: At, seats: Vec<(Seat, Taken)> },
@@ -154,7 +163,7 @@ impl Entry {
             Self::Call(Call { due_us, .. })
             | Self::Resend(Resend { due_us, .. })
             | Self::Read(Read { due_us, .. }) => Some(*due_us),
-            Self::Certificate(_) | Self::CatchUp(_) | Self::Final(_) => None,
+            Self::Certificate(_) | Self::CatchUp(_) | Self::Final(_) | Self::WrongRoot(_) => None,
         }
     }
 }

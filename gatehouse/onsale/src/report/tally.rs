@@ -72,7 +72,7 @@ impl Tally {
                 ..
             }) => self.widen((subnet, asked_us / 1_000_000), (height, height)),
             Entry::CatchUp(catch_up) => self.catch_ups.push(catch_up),
-            Entry::Certificate(_) | Entry::Final(_) => {}
+            Entry::Certificate(_) | Entry::Final(_) | Entry::WrongRoot(_) => {}
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tess_client::{ConnectionPool, Error};
 use tess_cluster::{Cluster, Fault, Scheduled};
@@ -13,7 +13,7 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, NodeId, NodeIndex, SubnetId};
 
 use super::ledger::Ledger;
-use crate::record::{Applied, Asked, CatchUp, Entry, Reply};
+use crate::record::{Applied, Asked, CatchUp, Entry, Reply, WrongRoot};
 
 const SECOND_US: u64 = 1_000_000;
 /// Within the second, so that one round of questions is over before the next.
@@ -21,6 +21,7 @@ const PATIENCE: Duration = Duration::from_millis(950);
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
 /// Twice the longest that a catch-up is allowed.
 const PROBE_US_MAX: u64 = 60 * SECOND_US;
+const WRONG_ROOTS: &str = "tess_wrong_roots_total";
 
 pub(super) struct Watch {
     pool: ConnectionPool,
@@ -37,6 +38,10 @@ struct Condition {
     is_paused: bool,
     /// By something that `heal` ends.
     is_hindered: bool,
+    /// Whether it has ever been made to miscompute.
+    is_damaged: bool,
+    /// How many wrong roots it last said that it had computed since it started.
+    wrong_roots: u64,
     latest_fault: usize,
 }
 
@@ -50,6 +55,7 @@ impl Condition {
             Fault::Resume => self.is_paused = false,
             Fault::SaveDisk => {}
             Fault::Heal => self.is_hindered = false,
+            Fault::Miscompute => (self.is_hindered, self.is_damaged) = (true, true),
             _ => self.is_hindered = true,
         }
     }
@@ -192,8 +198,26 @@ impl Watch {
         let conditions = self.conditions.lock().clone();
         let running = conditions.into_iter().filter(|(node, now)| node.subnet == subnet && now.is_running());
         let heights = [None].into_iter().chain(common.map(Some));
-        join_all(running.flat_map(|(node, _)| heights.clone().map(move |height| self.ask(node, height))))
-            .await;
+        let ask = |node| {
+            let certificates = join_all(heights.clone().map(move |height| self.ask(node, height)));
+            join(certificates, self.ask_for_wrong_roots(node))
+        };
+        join_all(running.map(|(node, _)| ask(node))).await;
+    }
+
+    /// Records each rise in the node's own count of the roots on which it differed from its peers.
+    async fn ask_for_wrong_roots(&self, node: NodeId) {
+        let Ok(status) = self.pool.status(node).await else { return };
+        let count =
+            status.metrics.iter().find(|(name, _)| name == WRONG_ROOTS).map_or(0, |(_, count)| *count);
+        let mut conditions = self.conditions.lock();
+        let condition = conditions.entry(node).or_default();
+        if count > std::mem::replace(&mut condition.wrong_roots, count) {
+            let damaged =
+                condition.is_damaged || self.cluster.as_ref().is_some_and(|it| it.miscomputes(node));
+            let (subnet, node, seen_us) = (node.subnet.0, node.index.0, self.ledger.clock.now_us());
+            self.ledger.write(&Entry::WrongRoot(WrongRoot { subnet, node, seen_us, damaged }));
+        }
     }
 
     async fn ask(&self, node: NodeId, height: Option<Height>) {

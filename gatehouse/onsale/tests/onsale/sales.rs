@@ -101,3 +101,20 @@ fn buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy() {
 
     assert_eq!(verdicts(entries), [Verdict::Done, Verdict::Busy, Verdict::Done].map(Some));
 }
+
+#[test]
+fn a_replica_that_computes_another_root_is_in_the_record() {
+    let lines = r#"
+        {"at_us": 0, "fault": "kill", "subnet": 0, "nodes": [2]}
+        {"at_us": 0, "fault": "miscompute", "subnet": 0, "nodes": [2]}
+        {"at_us": 0, "fault": "start", "subnet": 0, "nodes": [2]}
+        {"at_us": 2000000, "user": 0, "op": "topup", "amount": 1}
+        {"at_us": 8000000, "user": 0, "op": "topup", "amount": 1}"#;
+    let (_, entries) = play(trace(World { subnets: 1, nodes: 4, ..VILLAGE }, lines));
+
+    let wrong = entries.into_iter().filter_map(|entry| match entry {
+        Entry::WrongRoot(wrong) => Some((wrong.node, wrong.damaged)),
+        _ => None,
+    });
+    assert_eq!(wrong.collect::<Vec<_>>(), [(2, true)]);
+}
