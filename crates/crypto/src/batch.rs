@@ -9,6 +9,7 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::SeedableRng;
 
 use crate::ed25519::decode;
+use crate::meter::{self, Operation};
 use crate::{PublicKey, Signature, memo};
 
 /// Below this many signatures, the equation's fixed cost is more than it saves.
@@ -88,8 +89,15 @@ impl SignatureBatch {
 
     fn all_valid(&self, run: Range<usize>) -> bool {
         let entries = &self.entries[run];
+        if entries.len() < EQUATION_ENTRIES_MIN {
+            return entries.iter().all(|&entry| self.is_valid(entry));
+        }
+        meter::count(Operation::Ed25519VerifyInBatch, entries.len(), || self.equation_holds(entries))
+    }
+
+    fn equation_holds(&self, entries: &[Entry]) -> bool {
         // The memo knows signatures one by one, however each replica happens to group them.
-        if entries.len() < EQUATION_ENTRIES_MIN || memo::is_enabled() {
+        if memo::is_enabled() {
             return entries.iter().all(|&entry| self.is_valid(entry));
         }
         let decoded: Vec<(VerifyingKey, signing::Signature)> = entries

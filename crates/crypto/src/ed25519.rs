@@ -9,6 +9,7 @@ use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
+use crate::meter::{self, Operation};
 use crate::newtype::bytes_newtype;
 use crate::{memo, stand_in};
 
@@ -27,6 +28,10 @@ bytes_newtype! {
 impl PublicKey {
     #[must_use]
     pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
+        meter::count(Operation::Ed25519Verify, 1, || self.verify_uncounted(namespace, message, signature))
+    }
+
+    fn verify_uncounted(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
         if let Some(expected) = stand_in::signature(&self.0, namespace, message) {
             return signature.0 == expected;
         }
@@ -59,6 +64,10 @@ impl SecretKey {
     }
 
     pub fn sign(&self, namespace: &[u8], message: &[u8]) -> Signature {
+        meter::count(Operation::Ed25519Sign, 1, || self.sign_uncounted(namespace, message))
+    }
+
+    fn sign_uncounted(&self, namespace: &[u8], message: &[u8]) -> Signature {
         if let Some(signature) = stand_in::signature(&self.public.0, namespace, message) {
             return Signature(signature);
         }

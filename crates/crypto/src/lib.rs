@@ -9,6 +9,7 @@ mod batch;
 mod ed25519;
 mod hash;
 pub mod memo;
+pub mod meter;
 mod newtype;
 mod stand_in;
 pub mod threshold;

@@ -42,6 +42,16 @@ impl Job {
     }
 }
 
+impl Done {
+    /// The gas of the block that was executed, if that is what was done.
+    pub fn gas_used(&self) -> u64 {
+        match &self.0 {
+            Report::Executed { executed, .. } => executed.gas_used,
+            _ => 0,
+        }
+    }
+}
+
 pub(crate) enum Task {
     Log(LogTask),
     Verifier(VerifierTask),

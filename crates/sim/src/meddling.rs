@@ -7,6 +7,7 @@ use tess_protocol::{Identity, NodeSet, encode};
 use tess_replica::PeerMessage;
 
 use crate::Sim;
+use crate::bandwidth::Transfer;
 
 /// A message on its way out of a node.
 pub struct Sending {
@@ -35,6 +36,9 @@ impl Sim {
     pub fn inject(&mut self, from: usize, to: usize, message: &PeerMessage) {
         let node = &self.nodes[from];
         self.observer.sent(self.now, node.identity.node, node.conduct(), message);
-        self.transmit(from, to, &Arc::new(encode(message)), Duration::ZERO);
+        let (encoded, is_bulk) = (Arc::new(encode(message)), message.is_bulk());
+        let transfer =
+            Transfer { from, to, bytes: encoded.len(), is_bulk, copies: 1, is_sender_unlimited: true };
+        self.transmit(transfer, &encoded, Duration::ZERO);
     }
 }

@@ -9,7 +9,7 @@ use tess_protocol::{Height, Identity, Time};
 use tess_replica::{ConnectionId, Job, Lane, Replica, Worker};
 
 use crate::observer::Conduct;
-use crate::world::Happening;
+use crate::threads::{Happening, Inbox};
 
 pub(crate) struct Node {
     pub(crate) identity: Identity,
@@ -42,6 +42,9 @@ pub(crate) struct Process {
     pub(crate) life: ConnectionId,
     pub(crate) core: Liar<Replica>,
     pub(crate) lanes: BTreeMap<Lane, Queue>,
+    pub(crate) inbox: Inbox,
+    /// Whether the replica's thread is in the middle of a turn.
+    pub(crate) is_busy: bool,
     pub(crate) wake_at: Time,
     /// Polls in a row, without input, after which it was due again at once.
     pub(crate) spins: u32,
@@ -52,6 +55,8 @@ pub(crate) struct Process {
 pub(crate) struct Queue {
     pub(crate) worker: Box<dyn Worker>,
     pub(crate) jobs: Vec<Job>,
+    /// From when it is woken until its results are in.
+    pub(crate) is_busy: bool,
 }
 
 impl Node {
@@ -80,6 +85,11 @@ impl Node {
             keeps_promises: !self.is_two_faced,
             computes_truly: self.lie != Some(Lie::Corrupt) && !self.may_diverge,
         }
+    }
+
+    /// An adaptive liar may have any machine and any link, so it is charged for neither.
+    pub(crate) fn pays(&self) -> bool {
+        !matches!(self.lie, Some(Lie::Adaptive { .. }))
     }
 
     pub(crate) fn reaches(&self, other: &Self) -> bool {

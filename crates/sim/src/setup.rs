@@ -26,6 +26,9 @@ pub struct Setup {
 #[derive(Clone, Debug)]
 pub struct Weather {
     pub latency_us: RangeInclusive<u64>,
+    /// The speed of each node's network card.
+    pub link_mbit_s: u32,
+    /// How long a worker takes beyond what it is charged for.
     pub work_us: RangeInclusive<u64>,
     pub loss_per_mille: u32,
     /// Whether a link's messages may overtake each other.
@@ -50,7 +53,13 @@ impl Default for Setup {
 
 impl Default for Weather {
     fn default() -> Self {
-        Self { latency_us: 14_000..=16_000, work_us: 200..=3_000, loss_per_mille: 0, reorders: false }
+        Self {
+            latency_us: 14_000..=16_000,
+            link_mbit_s: 480,
+            work_us: 200..=3_000,
+            loss_per_mille: 0,
+            reorders: false,
+        }
     }
 }
 
@@ -88,6 +97,7 @@ impl Weather {
                 rng,
                 &[100..=2_000, 14_000..=16_000, 14_000..=16_000, 1_000..=80_000, 5_000..=400_000],
             ),
+            link_mbit_s: pick(rng, &[20, 480, 480, 10_000]),
             work_us: pick(rng, &[10..=100, 200..=3_000, 200..=3_000, 100..=60_000]),
             loss_per_mille: pick(rng, &[0, 0, 0, 10, 100, 300]),
             reorders: rng.bool(),

@@ -10,19 +10,19 @@ use tess_client::{Client, Verifier};
 use tess_crypto::{Hash, SecretKey};
 use tess_failpoints::Failpoint;
 use tess_liar::Liar;
-use tess_protocol::api::{Request, Response};
-use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, decode, encode};
-use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane};
+use tess_protocol::api::Response;
+use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, encode};
+use tess_replica::{Config, ConnectionId, Effect};
 
 use crate::Setup;
+use crate::bandwidth::{Bandwidth, Transfer};
 use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
 use crate::observer::Observer;
+use crate::threads::{Happening, Inbox};
 
 /// Some time in 2027.
 const EPOCH: Time = Time(1_800_000_000_000_000);
-/// A replica may ask to be polled again at once, but not this often in a row with nothing coming in.
-const SPINS_MAX: u32 = 3;
 
 pub struct Sim {
     pub(crate) setup: Setup,
@@ -39,21 +39,18 @@ pub struct Sim {
     scheduled: u64,
     /// Of every message between nodes, and when it was sent.
     pub(crate) digest: Hash,
-    /// When the last message on each link arrives. The client is `None`.
-    links: BTreeMap<(Option<usize>, Option<usize>), Time>,
+    /// When the last message on each link arrives.
+    links: BTreeMap<Link, Time>,
+    bandwidth: Bandwidth,
 }
+
+/// From whom, to whom, and whether it is the lane for bulk. The client is `None`.
+type Link = (Option<usize>, Option<usize>, bool);
 
 enum Event {
     /// Dropped if that life of the node has ended.
     Node(usize, ConnectionId, Happening),
     Client(NodeId, Response),
-}
-
-pub(crate) enum Happening {
-    Peer(NodeId, Arc<Vec<u8>>),
-    Requests(Vec<Request>),
-    Worked(Lane),
-    Wake,
 }
 
 impl Sim {
@@ -81,6 +78,7 @@ impl Sim {
             agenda: BTreeMap::new(),
             scheduled: 0,
             links: BTreeMap::new(),
+            bandwidth: Bandwidth::default(),
             network,
             setup,
         };
@@ -152,10 +150,21 @@ impl Sim {
         let mut core = Liar::new(replica, &self.network, node.identity.clone());
         core.lie(node.lie);
 
-        let lanes =
-            workers.into_iter().map(|(lane, worker)| (lane, Queue { worker, jobs: Vec::new() })).collect();
+        let lanes = workers
+            .into_iter()
+            .map(|(lane, worker)| (lane, Queue { worker, jobs: Vec::new(), is_busy: false }))
+            .collect();
         let life = ConnectionId(self.scheduled);
-        node.process = Some(Process { life, core, lanes, wake_at: Time::NEVER, spins: 0, frozen: None });
+        node.process = Some(Process {
+            life,
+            core,
+            lanes,
+            inbox: Inbox::default(),
+            is_busy: false,
+            wake_at: Time::NEVER,
+            spins: 0,
+            frozen: None,
+        });
         let id = node.identity.node;
         if self.number(id) == number {
             self.dispatchers[usize::from(id.subnet.0)].connected(id.index);
@@ -163,57 +172,11 @@ impl Sim {
         self.schedule_for(number, self.now, Happening::Wake);
     }
 
-    fn span(&self, node: usize) -> tracing::Span {
+    pub(crate) fn span(&self, node: usize) -> tracing::Span {
         tracing::error_span!("at", time = ?self.elapsed(), node)
     }
 
-    pub(crate) fn happen(&mut self, number: usize, life: ConnectionId, happening: Happening) {
-        let _span = self.span(number).entered();
-        let node = &mut self.nodes[number];
-        let now = self.now + node.skew;
-        let Some(process) = node.process.as_mut().filter(|process| process.life == life) else { return };
-        if let Some(frozen) = &mut process.frozen {
-            return frozen.push(happening);
-        }
-        let spins = std::mem::take(&mut process.spins);
-        match happening {
-            Happening::Peer(from, bytes) => {
-                let message = decode(&bytes).expect("a node decodes what another encodes");
-                // With nothing waiting for the log, every vote that it has signed so far has been seen.
-                if process.lanes[&Lane::Log].jobs.is_empty() {
-                    self.observer.received(node.identity.node, &message);
-                }
-                process.core.handle(now, Input::Peer(from, message));
-            }
-            Happening::Requests(requests) => process.core.handle(now, Input::Requests(life, requests)),
-            // Work is done at the last moment, so that a crash before then loses it.
-            Happening::Worked(lane) => {
-                let queue = process.lanes.get_mut(&lane).expect("every lane has a worker");
-                for done in queue.worker.run(std::mem::take(&mut queue.jobs)) {
-                    process.core.handle(now, Input::Done(done));
-                }
-            }
-            Happening::Wake if self.now < process.wake_at && process.wake_at != Time::NEVER => return,
-            Happening::Wake => (process.wake_at, process.spins) = (Time::NEVER, spins),
-        }
-        let effects = process.core.poll(now);
-        self.set_alarm(number);
-        effects.into_iter().for_each(|effect| self.perform(number, effect));
-    }
-
-    fn set_alarm(&mut self, number: usize) {
-        let node = &mut self.nodes[number];
-        let Some(process) = &mut node.process else { return };
-        let wake_at = (process.core.deadline() - node.skew).max(self.now);
-        process.spins = if wake_at == self.now { process.spins + 1 } else { 0 };
-        assert!(process.spins <= SPINS_MAX, "rest: node {number} keeps naming a deadline that has passed");
-        if wake_at < process.wake_at {
-            process.wake_at = wake_at;
-            self.schedule_for(number, wake_at, Happening::Wake);
-        }
-    }
-
-    fn perform(&mut self, number: usize, effect: Effect) {
+    pub(crate) fn perform(&mut self, number: usize, effect: Effect) {
         let node = &mut self.nodes[number];
         let (id, conduct) = (node.identity.node, node.conduct());
         let Some(process) = &mut node.process else { return };
@@ -226,28 +189,32 @@ impl Sim {
                 self.observer.sent(self.now, id, conduct, &message);
                 let bytes = Arc::new(encode(&message));
                 self.digest = Hash::of(&encode(&(self.digest, self.now, Hash::of(&bytes))));
+                let (is_bulk, is_sender_unlimited) = (message.is_bulk(), !self.nodes[number].pays());
                 for index in to.iter() {
                     let peer = self.number(NodeId { subnet, index });
                     for peer in [Some(peer), self.nodes[peer].twin].into_iter().flatten() {
-                        self.transmit(number, peer, &bytes, held_for);
+                        let transfer = Transfer {
+                            from: number,
+                            to: peer,
+                            bytes: bytes.len(),
+                            is_bulk,
+                            copies: to.len(),
+                            is_sender_unlimited,
+                        };
+                        self.transmit(transfer, &bytes, held_for);
                     }
                 }
             }
             Effect::Respond(_, response) => {
                 tracing::debug!("to the client: {:.200}", format!("{response:?}"));
-                let arrival = self.arrival(Some(number), None);
+                let arrival = self.arrival(self.now, (Some(number), None, false));
                 self.schedule(arrival, Event::Client(id, response));
             }
             Effect::Straggling(_) => {}
             Effect::Work(job) => {
                 let lane = job.lane();
-                let jobs = &mut process.lanes.get_mut(&lane).expect("every lane has a worker").jobs;
-                jobs.push(job);
-                if jobs.len() == 1 {
-                    let usual = Duration::from_micros(self.rng.u64(self.setup.weather.work_us.clone()));
-                    let takes = usual + node.slowness.get(&lane).copied().unwrap_or_default();
-                    self.schedule_for(number, self.now + takes, Happening::Worked(lane));
-                }
+                process.lanes.get_mut(&lane).expect("every lane has a worker").jobs.push(job);
+                self.start_worker(number, lane);
             }
             Effect::Halt(why) => {
                 assert!(node.disk_fails, "restart: node {number} stopped on a healthy disk: {why}");
@@ -258,10 +225,14 @@ impl Sim {
         }
     }
 
-    pub(crate) fn transmit(&mut self, from: usize, to: usize, bytes: &Arc<Vec<u8>>, held_for: Duration) {
+    pub(crate) fn transmit(&mut self, transfer: Transfer, bytes: &Arc<Vec<u8>>, held_for: Duration) {
+        let Transfer { from, to, .. } = transfer;
         let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
-        if !is_lost && self.nodes[from].reaches(&self.nodes[to]) {
-            let arrival = self.arrival(Some(from), Some(to)) + held_for;
+        if !is_lost
+            && self.nodes[from].reaches(&self.nodes[to])
+            && let Some(sent) = self.bandwidth.carry(self.now, self.setup.weather.link_mbit_s, transfer)
+        {
+            let arrival = self.arrival(sent, (Some(from), Some(to), transfer.is_bulk)) + held_for;
             self.schedule_for(to, arrival, Happening::Peer(self.nodes[from].identity.node, bytes.clone()));
         }
     }
@@ -276,20 +247,20 @@ impl Sim {
         }
         for (node, requests) in frames {
             let number = self.number(node);
-            let arrival = self.arrival(None, Some(number));
+            let arrival = self.arrival(self.now, (None, Some(number), false));
             self.schedule_for(number, arrival, Happening::Requests(requests));
         }
     }
 
-    fn arrival(&mut self, from: Option<usize>, to: Option<usize>) -> Time {
+    fn arrival(&mut self, sent: Time, link: Link) -> Time {
         let latency = Duration::from_micros(self.rng.u64(self.setup.weather.latency_us.clone()));
-        let arrival = self.now + latency + from.map_or(Duration::ZERO, |from| self.nodes[from].delay);
-        let last = self.links.entry((from, to)).or_default();
+        let arrival = sent + latency + link.0.map_or(Duration::ZERO, |from| self.nodes[from].delay);
+        let last = self.links.entry(link).or_default();
         *last = if self.setup.weather.reorders { arrival } else { arrival.max(*last) };
         *last
     }
 
-    fn schedule_for(&mut self, number: usize, time: Time, happening: Happening) {
+    pub(crate) fn schedule_for(&mut self, number: usize, time: Time, happening: Happening) {
         if let Some(process) = &self.nodes[number].process {
             self.schedule(time, Event::Node(number, process.life, happening));
         }

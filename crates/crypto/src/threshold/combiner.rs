@@ -4,6 +4,7 @@ use super::curve::Point;
 use super::group::check_size;
 use super::lagrange::interpolate;
 use super::{Error, Group, GroupKey, MEMBERS_MAX, Share, Signature, Verifier, verifier};
+use crate::meter::{self, Operation};
 use crate::{memo, stand_in};
 
 /// How many good shares, each checked alone, restore trust in a member that sent a bad one. A liar
@@ -96,7 +97,8 @@ impl Combiner {
                 }
                 continue;
             }
-            if let Some(signature) = self.signature_from(message, &held[..self.threshold]) {
+            let combine = || self.signature_from(message, &held[..self.threshold]);
+            if let Some(signature) = meter::count(Operation::BlsCombine, 1, combine) {
                 return Some(signature);
             }
             let count_before = held.len();

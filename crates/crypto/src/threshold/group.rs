@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 use super::curve::{Point, Scalar};
 use super::{Error, GroupKey, MEMBERS_MAX, Share, verifier};
 use crate::hash::hash_parts;
+use crate::meter::{self, Operation};
 use crate::{memo, stand_in};
 
 /// What everyone may know about a group. Member `i` holds the secret polynomial's value at `i + 1`.
@@ -73,6 +74,10 @@ impl SecretShare {
     }
 
     pub fn sign(&self, message: &[u8]) -> Share {
+        meter::count(Operation::BlsSign, 1, || self.sign_uncounted(message))
+    }
+
+    fn sign_uncounted(&self, message: &[u8]) -> Share {
         if stand_in::is_on()
             && let Some(share) = stand_in::signature(&self.public().0, &[], message)
         {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::curve::{Lines, Point, pairings_cancel};
 use super::group::hash_to_curve;
 use super::{Error, GroupKey, Signature};
+use crate::meter::{self, Operation};
 use crate::{memo, stand_in};
 
 pub(super) const VERIFY: &str = "bls verify";
@@ -29,6 +30,10 @@ impl Verifier {
 
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        meter::count(Operation::BlsVerify, 1, || self.verify_uncounted(message, signature))
+    }
+
+    fn verify_uncounted(&self, message: &[u8], signature: &Signature) -> bool {
         if let Some(expected) = stand_in::signature(&self.key.0, &[], message) {
             return signature.0 == expected;
         }

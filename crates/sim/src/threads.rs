@@ -1,0 +1,172 @@
+//! A node's threads: the one that runs the replica, and one for each worker.
+//!
+//! A thread does a turn's work at once, and is then busy for as long as that [costs]. What it has done is seen only
+//! when the turn ends, and what arrives meanwhile waits for the next.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_protocol::api::Request;
+use tess_protocol::{NodeId, Time, decode};
+use tess_replica::{ConnectionId, Core, Done, Effect, Input, Lane};
+
+use crate::{Sim, costs};
+
+/// A replica may ask to be polled again at once, but not this often in a row with nothing coming in.
+const SPINS_MAX: u32 = 3;
+/// How much of one peer's the replica reads in a turn, as a real node does.
+const TURN_BYTES: usize = 64 << 10;
+
+/// What can happen to one process.
+pub(crate) enum Happening {
+    Peer(NodeId, Arc<Vec<u8>>),
+    Requests(Vec<Request>),
+    Wake,
+    TurnEnded(Vec<Effect>),
+    WorkBegins(Lane),
+    WorkEnded(Lane, Vec<Done>),
+}
+
+/// What waits for the replica's next turn.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    peers: BTreeMap<NodeId, VecDeque<Arc<Vec<u8>>>>,
+    requests: Vec<Vec<Request>>,
+    done: Vec<Done>,
+    /// Whether some of `done` is the log's.
+    has_synced: bool,
+    is_alarm_due: bool,
+}
+
+impl Inbox {
+    fn has_input(&self) -> bool {
+        !(self.peers.is_empty() && self.requests.is_empty() && self.done.is_empty())
+    }
+}
+
+impl Sim {
+    pub(crate) fn happen(&mut self, number: usize, life: ConnectionId, happening: Happening) {
+        let _span = self.span(number).entered();
+        let Some(process) = self.nodes[number].process.as_mut().filter(|it| it.life == life) else { return };
+        if let Some(frozen) = &mut process.frozen {
+            return frozen.push(happening);
+        }
+        match happening {
+            Happening::Peer(from, bytes) => process.inbox.peers.entry(from).or_default().push_back(bytes),
+            Happening::Requests(requests) => process.inbox.requests.push(requests),
+            Happening::Wake if self.now < process.wake_at && process.wake_at != Time::NEVER => return,
+            Happening::Wake => (process.wake_at, process.inbox.is_alarm_due) = (Time::NEVER, true),
+            Happening::TurnEnded(effects) => {
+                process.is_busy = false;
+                effects.into_iter().for_each(|effect| self.perform(number, effect));
+            }
+            Happening::WorkBegins(lane) => return self.work(number, lane),
+            Happening::WorkEnded(lane, done) => {
+                process.inbox.has_synced |= lane == Lane::Log;
+                process.inbox.done.extend(done);
+                process.lanes.get_mut(&lane).expect("every lane has a worker").is_busy = false;
+                self.start_worker(number, lane);
+            }
+        }
+        self.take_turn(number);
+    }
+
+    /// Feeds the replica what has come, and polls it once.
+    fn take_turn(&mut self, number: usize) {
+        let node = &mut self.nodes[number];
+        let (id, now, pays) = (node.identity.node, self.now + node.skew, node.pays());
+        let Some(process) = node.process.as_mut().filter(|process| !process.is_busy) else { return };
+        let inbox = &mut process.inbox;
+        if inbox.has_input() {
+            process.spins = 0;
+        } else if !inbox.is_alarm_due {
+            return;
+        }
+        inbox.is_alarm_due = false;
+        // The client and the other nodes share this thread, and so its count of signatures.
+        costs::of_signatures();
+
+        // With nothing waiting for the log, every vote that it has signed so far has been seen.
+        let is_log_idle = !take(&mut inbox.has_synced) && !process.lanes[&Lane::Log].is_busy;
+        let mut cost = costs::TURN;
+        inbox.peers.retain(|from, messages| {
+            cost += costs::SYSTEM_CALL;
+            let mut read = 0;
+            while let Some(bytes) = messages.pop_front_if(|_| read < TURN_BYTES) {
+                read += bytes.len();
+                cost += costs::of_message(bytes.len());
+                let message = decode(&bytes).expect("a node decodes what another encodes");
+                if is_log_idle {
+                    self.observer.received(id, &message);
+                }
+                process.core.handle(now, Input::Peer(*from, message));
+            }
+            !messages.is_empty()
+        });
+        for requests in inbox.requests.drain(..) {
+            cost += costs::SYSTEM_CALL + costs::of_message(0) * requests.len() as u32;
+            process.core.handle(now, Input::Requests(process.life, requests));
+        }
+        inbox.done.drain(..).for_each(|done| process.core.handle(now, Input::Done(done)));
+
+        let effects = process.core.poll(now);
+        cost += cost_of_sending(&effects) + costs::of_signatures();
+        process.is_busy = true;
+        let ends = if pays { self.now + cost } else { self.now };
+        self.schedule_for(number, ends, Happening::TurnEnded(effects));
+        self.set_alarm(number);
+    }
+
+    fn set_alarm(&mut self, number: usize) {
+        let node = &mut self.nodes[number];
+        let Some(process) = &mut node.process else { return };
+        let wake_at = (process.core.deadline() - node.skew).max(self.now);
+        process.spins = if wake_at == self.now { process.spins + 1 } else { 0 };
+        assert!(process.spins <= SPINS_MAX, "rest: node {number} keeps naming a deadline that has passed");
+        if wake_at < process.wake_at {
+            process.wake_at = wake_at;
+            self.schedule_for(number, wake_at, Happening::Wake);
+        }
+    }
+
+    /// A worker with jobs begins after a seeded delay, which stands for the scheduler and the disk.
+    pub(crate) fn start_worker(&mut self, number: usize, lane: Lane) {
+        let node = &mut self.nodes[number];
+        let queue = node.process.as_mut().and_then(|process| process.lanes.get_mut(&lane));
+        let Some(queue) = queue.filter(|queue| !queue.is_busy && !queue.jobs.is_empty()) else { return };
+        queue.is_busy = true;
+        let usual = Duration::from_micros(self.rng.u64(self.setup.weather.work_us.clone()));
+        let delay = usual + node.slowness.get(&lane).copied().unwrap_or_default();
+        self.schedule_for(number, self.now + delay, Happening::WorkBegins(lane));
+    }
+
+    /// Work is done after the delay, so that a crash before then loses it.
+    fn work(&mut self, number: usize, lane: Lane) {
+        let node = &mut self.nodes[number];
+        let pays = node.pays();
+        let Some(queue) = node.process.as_mut().and_then(|it| it.lanes.get_mut(&lane)) else { return };
+        costs::of_signatures();
+        let done = queue.worker.run(take(&mut queue.jobs));
+        let cost =
+            costs::TURN + costs::of_signatures() + costs::of_gas(done.iter().map(Done::gas_used).sum());
+        let ends = if pays { self.now + cost } else { self.now };
+        self.schedule_for(number, ends, Happening::WorkEnded(lane, done));
+    }
+}
+
+/// All that a turn sends to one peer goes in one write.
+fn cost_of_sending(effects: &[Effect]) -> Duration {
+    let (mut cost, mut writes) = (Duration::ZERO, 0);
+    for effect in effects {
+        let (recipients, bytes) = match effect {
+            Effect::Send { to, message, .. } => (to.len() as u32, borsh::object_length(message)),
+            Effect::Respond(_, response) => (1, borsh::object_length(response)),
+            _ => continue,
+        };
+        cost += costs::of_message(bytes.unwrap_or(0) / 2) * recipients;
+        writes = writes.max(recipients);
+    }
+    cost + costs::SYSTEM_CALL * writes
+}
