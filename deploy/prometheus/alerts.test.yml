@@ -120,3 +120,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, subnet: "0" }
             exp_annotations: { summary: "A node of subnet 0 has signed two blocks at one height" }
+
+  - name: one node disputes the root, and after a minute most do
+    interval: 5s
+    input_series:
+      - { series: 'tess_root_disputed{subnet="0",instance="a"}', values: 1x40 }
+      - { series: 'tess_root_disputed{subnet="0",instance="b"}', values: 0x12 1x28 }
+      - { series: 'tess_root_disputed{subnet="0",instance="c"}', values: 0x12 1x28 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: RootDisputed, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: RootDisputed
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "0" }
+            exp_annotations: { summary: "The replicas of subnet 0 disagree about its state, and it has stopped. Wipe nothing" }

@@ -29,6 +29,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "Subnet {{ $labels.subnet }} is shrinking its blocks, for execution cannot keep up" }
+      - alert: RootDisputed
+        expr: quantile by (subnet) (0.5, tess_root_disputed) == 1
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "The replicas of subnet {{ $labels.subnet }} disagree about its state, and it has stopped. Wipe nothing" }
       - alert: NodeNotCatchingUp
         expr: tess_serving == 0 and on (subnet) quantile by (subnet) (0.5, tess_serving) == 1
         for: 2m

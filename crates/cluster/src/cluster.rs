@@ -289,6 +289,8 @@ fn steps(fault: Fault, kills_politely: bool) -> Vec<Step> {
         Fault::Pause => vec![Step::Pause(true)],
         Fault::Resume => vec![Step::Pause(false)],
         Fault::Partition | Fault::Isolate | Fault::Delay { .. } | Fault::Throttle { .. } => Vec::new(),
-        Fault::Lie { .. } | Fault::Miscompute | Fault::FailSyncs | Fault::Heal => Vec::new(),
+        Fault::Lie { .. } | Fault::Miscompute | Fault::OtherRules | Fault::FailSyncs | Fault::Heal => {
+            Vec::new()
+        }
     }
 }

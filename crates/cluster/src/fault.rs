@@ -39,6 +39,8 @@ pub enum Fault {
     },
     /// After each start, the node gets the state wrong in the first block that it executes.
     Miscompute,
+    /// After each start, the node gets every block wrong, in the same way as all others with this fault.
+    OtherRules,
     /// Every sync fails from now on, so the node should stop by itself.
     FailSyncs,
     /// Ends all from `Partition` to `FailSyncs`. Until then they outlast restarts.
@@ -47,7 +49,10 @@ pub enum Fault {
 
 /// Whether only [`crate::Binary::Rogue`] can suffer it.
 pub fn needs_rogue(fault: &Fault) -> bool {
-    matches!(fault, Fault::PowerOff | Fault::Lie { .. } | Fault::Miscompute | Fault::FailSyncs)
+    matches!(
+        fault,
+        Fault::PowerOff | Fault::Lie { .. } | Fault::Miscompute | Fault::OtherRules | Fault::FailSyncs
+    )
 }
 
 /// A fault's line in a trace.
@@ -90,6 +95,7 @@ impl Ailments {
                 Fault::Throttle { cpu_percent } => ailment.cpu_percent = Some(cpu_percent),
                 Fault::Lie { how } => ailment.sabotage.lie = Some(how),
                 Fault::Miscompute => ailment.sabotage.miscompute = true,
+                Fault::OtherRules => ailment.sabotage.other_rules = true,
                 Fault::FailSyncs => ailment.sabotage.fail_syncs = true,
                 Fault::Heal => *ailment = Ailment::default(),
                 Fault::Kill | Fault::PowerOff | Fault::Start | Fault::Pause | Fault::Resume => {}

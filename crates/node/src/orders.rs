@@ -37,6 +37,8 @@ pub struct Sabotage {
     pub fail_syncs: bool,
     /// Gets the state wrong in the first block after a start.
     pub miscompute: bool,
+    /// Gets every block wrong after a start, as a node of another release might.
+    pub other_rules: bool,
 }
 
 /// The names of the lies. From `Capture` on, each is the strategy of that name in `tess-liar`.
@@ -49,6 +51,8 @@ pub enum Lie {
     Mute,
     /// Alters the shares, snapshots, stream messages and replies that it serves, or serves old ones.
     Corrupt,
+    /// Repeats node 0's header shares in place of its own.
+    Echo,
     Capture,
     Stall,
     Freeze,

@@ -11,13 +11,13 @@ use crate::certifier::Certifier;
 use crate::job::StateTask;
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
+use crate::retention::PINS_MAX;
 
 const ASK_PACE: Duration = Duration::from_millis(250);
 /// If no block has come for this long while peers are ahead, they no longer have it.
 const STALL: Duration = Duration::from_secs(1);
 /// Further behind than this, a snapshot is quicker than the blocks.
 const REPLAY_MAX: Duration = Duration::from_secs(20);
-const OFFERS_MAX: usize = 4;
 /// A peer that leaves this many questions in a row unanswered is taken for dead, and its offers with it.
 const UNANSWERED_MAX: u32 = 4;
 const FAILURES_REMEMBERED: usize = 16;
@@ -39,16 +39,12 @@ pub(crate) struct CatchUp {
     turn_ends: Time,
     ask_at: Time,
     mode: Mode,
-    /// Counts the states adopted, so that the worker can tell a reminder that crossed with its result.
-    attempt: u64,
     pieces: BTreeMap<NodeIndex, usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
     Following,
-    /// The state is of no use, so any snapshot will do.
-    Needy,
     Fetching(Certificate),
 }
 
@@ -64,7 +60,6 @@ impl CatchUp {
             turn_ends: now,
             ask_at: now,
             mode: Mode::Following,
-            attempt: 0,
             pieces: BTreeMap::new(),
         }
     }
@@ -79,7 +74,7 @@ impl CatchUp {
             self.failed.truncate(FAILURES_REMEMBERED - 1);
             self.failed.push_front(target.header.height);
             self.doubt_holders(&target);
-            self.need_snapshot();
+            self.finished();
         }
     }
 
@@ -88,21 +83,14 @@ impl CatchUp {
         if let Mode::Fetching(target) = self.mode { target.header.height } else { Height::GENESIS }
     }
 
-    /// The state is wrong. The offers in hand may date from when this replica was last behind.
-    pub(crate) fn need_snapshot(&mut self) {
-        self.offers.clear();
-        self.mode = Mode::Needy;
-    }
-
     pub(crate) fn finished(&mut self) {
         self.mode = Mode::Following;
-        self.attempt += 1;
         self.offers.clear();
     }
 
     pub(crate) fn receive_offers(&mut self, from: NodeIndex, mut offers: Vec<Certificate>) {
         offers.retain(|offer| offer.header.subnet == self.subnet);
-        offers.truncate(OFFERS_MAX);
+        offers.truncate(PINS_MAX);
         self.offers.insert(from, offers);
         self.unanswered.insert(from, 0);
     }
@@ -141,8 +129,7 @@ impl CatchUp {
 
         let stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= STALL);
         let target = match self.mode {
-            Mode::Fetching(target) => Some(self.reconsider(now, target, certifier)),
-            Mode::Needy => self.choose(certifier, |offer| offer.header.height > Height::GENESIS),
+            Mode::Fetching(target) => Some(self.reconsider(now, target, ledger.executed_height(), certifier)),
             Mode::Following => self.choose(certifier, |offer| {
                 let far = offer.header.time.since(ledger.executed_time()) > REPLAY_MAX;
                 offer.header.height > ledger.executed_height() && (stalled || far)
@@ -154,17 +141,19 @@ impl CatchUp {
                 tracing::info!(from = %ledger.executed_height(), to = %certificate.header.height, "fetching a snapshot");
             }
             self.mode = Mode::Fetching(certificate);
-            let (attempt, peers) = (self.attempt, self.holders(&certificate));
-            out.state(StateTask::Download { now, attempt, certificate, peers });
-        } else if self.mode == Mode::Needy && self.peers_without_offers() > self.faults {
-            // An honest peer has no certified state, so it has forgotten no block either.
-            out.state(StateTask::StartOver { attempt: self.attempt });
+            out.state(StateTask::Download { now, certificate, peers: self.holders(&certificate) });
         }
     }
 
     /// Liars can serve true pieces just fast enough not to be dropped, so a snapshot that only they may hold is
     /// given up for one that an honest peer does, or else when their turn is over. What was fetched is kept.
-    fn reconsider(&mut self, now: Time, target: Certificate, certifier: &Certifier) -> Certificate {
+    fn reconsider(
+        &mut self,
+        now: Time,
+        target: Certificate,
+        executed: Height,
+        certifier: &Certifier,
+    ) -> Certificate {
         if self.has_honest_holder(&target) {
             return target;
         }
@@ -174,7 +163,7 @@ impl CatchUp {
             self.turn_ends = now + TURN;
         }
         let may_leave = is_over || self.support(&target) == 0;
-        let best = self.choose(certifier, |offer| offer.header.height > Height::GENESIS);
+        let best = self.choose(certifier, |offer| offer.header.height > executed);
         best.filter(|best| self.has_honest_holder(best) || may_leave && self.support(best) > 0)
             .unwrap_or(target)
     }
@@ -217,10 +206,6 @@ impl CatchUp {
             }
             self.offers.retain(|_, offers| !offers.contains(&best));
         }
-    }
-
-    fn peers_without_offers(&self) -> usize {
-        self.offers.values().filter(|offers| offers.is_empty()).count()
     }
 
     fn holders(&self, certificate: &Certificate) -> NodeSet {

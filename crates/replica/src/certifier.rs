@@ -1,4 +1,5 @@
-//! Turns the replicas' shares on a header into a certificate, and their signatures into an endorsement.
+//! Turns the replicas' shares on a header into a certificate, and their signatures into an endorsement. It also
+//! notices when this replica's header is not its peers'.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,6 +24,7 @@ const UNCERTIFIED_TOLERATED: u64 = 4;
 const CERTIFICATES_KEPT: usize = 1024;
 const RESEND: Duration = Duration::from_millis(400);
 
+/// Signs this replica's headers, and gathers a certificate for each.
 pub(crate) struct Certifier {
     network: NetworkId,
     me: NodeIndex,
@@ -41,24 +43,62 @@ pub(crate) struct Certifier {
     certificates: VecDeque<Certificate>,
     own_share: Option<HeaderShare>,
     resend_at: Time,
+    /// The height whose certificate was last asked for, and who has answered. No other is worth a pairing.
+    asked: (Height, NodeSet),
+    divergence: Divergence,
 }
 
+/// What has been heard of one height.
 #[derive(Default)]
 struct Tally {
-    signers: NodeSet,
+    /// Each node's latest word, unchecked. A node that has repaired itself signs a second header.
+    signed: BTreeMap<NodeIndex, HeaderShare>,
+    /// The same shares, by header.
     shares: BTreeMap<Header, Shares>,
-    /// Unchecked, in the order they came.
-    signatures: Vec<(NodeIndex, tess_crypto::Signature)>,
-    /// Whole certificates, yet to be checked, and everyone who has sent one.
+    /// Whole certificates, yet to be checked.
     offered: Vec<Certificate>,
-    offered_by: NodeSet,
 }
 
-pub(crate) enum Finding {
+impl Tally {
+    fn add(&mut self, from: NodeIndex, signed: HeaderShare) {
+        let member = from.0.into();
+        if let Some(old) = self.signed.insert(from, signed).filter(|old| old.header != signed.header) {
+            self.shares.entry(old.header).or_default().remove(member);
+            self.shares.retain(|header, _| self.signed.values().any(|signed| signed.header == *header));
+        }
+        self.shares.entry(signed.header).or_default().add(member, signed.share);
+    }
+
+    fn signers_of(&self, header: &Header) -> usize {
+        self.signed.values().filter(|signed| signed.header == *header).count()
+    }
+}
+
+/// What this replica has done about headers that differ from its own, since its last certificate.
+#[derive(Default)]
+struct Divergence {
+    /// The last repair that was begun.
+    tried: Option<Repair>,
+    /// From when a repair is asked for until the state has been replaced. Nothing is signed meanwhile.
+    is_repairing: bool,
+    is_disputed: bool,
+}
+
+/// Rule H2. The ways to put a state right, the cheaper first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Repair {
+    /// Execute the blocks since the newest certified state again.
+    Reexecute,
+    /// Forget the state in memory, and fetch all of it from peers.
+    Refetch,
+}
+
+/// What a poll of the certifier found.
+pub(crate) enum CertifierEvent {
     /// Without an endorsement only if the certificate was fetched whole.
-    Certified(Certificate, Option<Endorsement>),
-    /// The subnet certified another header than this replica's own, or more nodes signed one than can lie.
-    Diverged { ours: Header, theirs: Header },
+    Certified(Box<Certificate>, Option<Endorsement>),
+    /// This replica's header can never be certified. The certifier waits for [`Certifier::restart_from`].
+    Diverged(Repair),
 }
 
 impl Certifier {
@@ -79,6 +119,8 @@ impl Certifier {
             certificates: VecDeque::new(),
             own_share: None,
             resend_at: Time::NEVER,
+            asked: Default::default(),
+            divergence: Divergence::default(),
         })
     }
 
@@ -87,8 +129,15 @@ impl Certifier {
         self.executed = certificate.map_or(Height::GENESIS, |certificate| certificate.header.height);
         self.uncertified.clear();
         self.tallies.retain(|height, _| *height > self.executed);
-        self.certificates = certificate.into_iter().collect();
+        self.certificates.retain(|older| older.header.height < self.executed);
+        self.certificates.extend(certificate);
         self.own_share = None;
+        self.divergence.is_repairing = false;
+    }
+
+    /// Whether more than f peers disagree with this replica's root, though it has executed the blocks twice.
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.divergence.is_disputed
     }
 
     pub(crate) fn faults(&self) -> usize {
@@ -133,6 +182,9 @@ impl Certifier {
 
     /// Rule H1. Sign the header of every block executed, unless the subnet is long past it.
     pub(crate) fn executed(&mut self, now: Time, header: Header, out: &mut Outbox) {
+        if self.divergence.is_repairing {
+            return;
+        }
         self.executed = header.height;
         self.uncertified.insert(header.height, header);
         if self.uncertified.len() > UNCERTIFIED_MAX {
@@ -150,21 +202,19 @@ impl Certifier {
     }
 
     pub(crate) fn receive_share(&mut self, from: NodeIndex, signed: HeaderShare) {
-        let HeaderShare { header, share, signature } = signed;
-        self.reached[usize::from(from.0)] = header.height;
+        let height = signed.header.height;
+        self.reached[usize::from(from.0)] = height;
         self.reached_by_quorum = *self.reached.clone().select_nth_unstable(self.faults()).1;
-        if let Some(tally) = self.tally(header.height)
-            && tally.signers.insert(from)
-        {
-            tally.shares.entry(header).or_default().add(from.0.into(), share);
-            tally.signatures.push((from, signature));
+        if let Some(tally) = self.tally(height) {
+            tally.add(from, signed);
         }
     }
 
     pub(crate) fn receive_certificate(&mut self, from: NodeIndex, certificate: Certificate) {
-        if self.uncertified.contains_key(&certificate.header.height)
+        let (asked, answered) = &mut self.asked;
+        if certificate.header.height == *asked
+            && answered.insert(from)
             && let Some(tally) = self.tally(certificate.header.height)
-            && tally.offered_by.insert(from)
         {
             tally.offered.push(certificate);
         }
@@ -177,59 +227,102 @@ impl Certifier {
             .then(|| self.tallies.entry(height).or_default())
     }
 
-    pub(crate) fn poll(&mut self, now: Time, out: &mut Outbox) -> Vec<Finding> {
-        let is_ripe = |tally: &Tally| tally.signers.len() >= self.quorum || !tally.offered.is_empty();
+    pub(crate) fn poll(&mut self, now: Time, out: &mut Outbox) -> Vec<CertifierEvent> {
+        let is_ripe = |tally: &Tally| tally.signed.len() >= self.quorum || !tally.offered.is_empty();
         let ripe =
             self.uncertified.values().filter(|header| self.tallies.get(&header.height).is_some_and(is_ripe));
         let ripe: Vec<Header> = ripe.copied().collect();
-        let findings = if ripe.len() > COMBINED_AT_ONCE_MAX {
+        let mut events: Vec<_> = if ripe.len() > COMBINED_AT_ONCE_MAX {
             ripe.into_iter().rev().find_map(|header| self.certify(header)).into_iter().collect()
         } else {
             ripe.into_iter().filter_map(|header| self.certify(header)).collect()
         };
+        events.extend(self.heed_dissent());
 
         if now >= self.deadline()
             && let Some(share) = self.own_share
         {
             out.broadcast(PeerMessage::HeaderShare(share));
             out.broadcast(PeerMessage::FetchCertificate(share.header.height));
+            self.asked = (share.header.height, NodeSet::EMPTY);
             self.resend_at = now + RESEND;
         }
-        findings
+        events
     }
 
-    /// Rule H2. A certificate is believed over this replica's own execution. So are f + 1 peers, since with a bare
-    /// quorum up there will be no certificate until this replica is put right.
-    fn certify(&mut self, ours: Header) -> Option<Finding> {
-        let mut tally = self.tallies.remove(&ours.height)?;
+    fn certify(&mut self, ours: Header) -> Option<CertifierEvent> {
+        let tally = self.tallies.get_mut(&ours.height).filter(|_| !self.divergence.is_repairing)?;
         let combined = tally.shares.iter_mut().find_map(|(header, shares)| {
             let signature = self.combiner.combine(&header.message(self.network), shares)?;
             Some(Certificate { header: *header, signature })
         });
-        let Some(certificate) =
-            combined.or_else(|| tally.offered.drain(..).find(|offer| self.verifies(offer)))
-        else {
-            let faults = self.faults();
-            let rival =
-                tally.shares.iter().find(|(header, shares)| **header != ours && shares.len() > faults);
-            let finding = rival.map(|(theirs, _)| Finding::Diverged { ours, theirs: *theirs });
-            self.tallies.insert(ours.height, tally);
-            return finding;
-        };
+        let offered = std::mem::take(&mut tally.offered);
+        let certificate = combined.or_else(|| offered.into_iter().find(|offer| self.verifies(offer)))?;
         if certificate.header != ours {
-            return Some(Finding::Diverged { ours, theirs: certificate.header });
+            // Rule H2. A certificate is believed over this replica's own execution.
+            let repair = if self.divergence.tried.is_none() { Repair::Reexecute } else { Repair::Refetch };
+            tracing::error!(
+                height = %ours.height, ours = %ours.root, certified = %certificate.header.root, ?repair,
+                "this replica's state differs from the certified one; answering nothing until it is repaired"
+            );
+            return Some(self.begin(repair));
         }
 
+        if std::mem::take(&mut self.divergence).is_disputed {
+            tracing::info!(height = %ours.height, "the replicas agree on the state again");
+        }
+        let tally = self.tallies.remove(&ours.height)?;
         self.uncertified.retain(|height, _| *height > ours.height);
         self.tallies = self.tallies.split_off(&ours.height);
         if self.certificates.len() == CERTIFICATES_KEPT {
             self.certificates.pop_front();
         }
         self.certificates.push_back(certificate);
-        Some(Finding::Certified(
-            certificate,
-            endorsements::gather(self.network, &self.subnet, ours, tally.signatures),
-        ))
+        let signatures = tally.signed.into_iter().filter(|(_, signed)| signed.header == ours);
+        let signatures = signatures.map(|(signer, signed)| (signer, signed.signature));
+        let endorsement = endorsements::gather(self.network, &self.subnet, ours, signatures);
+        Some(CertifierEvent::Certified(Box::new(certificate), endorsement))
+    }
+
+    /// Rule H2. If more than f peers sign other headers, this replica's cannot be certified, and one of them is no
+    /// liar. With a bare quorum up there will be no certificate at all until the wrong replica is repaired. Any
+    /// replica may be that one, so each executes the blocks again.
+    fn heed_dissent(&mut self) -> Option<CertifierEvent> {
+        let faults = self.faults();
+        let (ours, tally) = self.uncertified.values().find_map(|ours| {
+            let tally = self.tallies.get(&ours.height)?;
+            (tally.signed.len() - tally.signers_of(ours) > faults).then_some((*ours, tally))
+        })?;
+        let (height, agreeing) = (ours.height, tally.signers_of(&ours));
+        let rivals = tally.shares.keys().filter(|header| **header != ours);
+        let (rivals, theirs) = rivals.map(|header| (tally.signers_of(header), header.root)).max()?;
+        let Some(tried) = self.divergence.tried else {
+            tracing::error!(
+                %height, ours = %ours.root, agreeing, %theirs, rivals,
+                "this replica's state differs from that of more than f peers; executing the blocks again"
+            );
+            return Some(self.begin(Repair::Reexecute));
+        };
+        // The peers need time to repair themselves too, and to sign this height again.
+        if self.executed.above(height) < UNCERTIFIED_TOLERATED {
+            return None;
+        }
+        if !std::mem::replace(&mut self.divergence.is_disputed, true) {
+            tracing::error!(
+                %height, ours = %ours.root, agreeing, %theirs, rivals,
+                "the replicas disagree about the state, and no quorum agrees; nothing more is certified or answered. \
+                 The certified state is kept. Wipe nothing: see RootDisputed in docs/operations.md"
+            );
+        }
+        let is_outvoted = agreeing <= faults && rivals > faults;
+        (is_outvoted && tried == Repair::Reexecute).then(|| self.begin(Repair::Refetch))
+    }
+
+    fn begin(&mut self, repair: Repair) -> CertifierEvent {
+        (self.divergence.tried, self.divergence.is_repairing) = (Some(repair), true);
+        self.uncertified.clear();
+        self.own_share = None;
+        CertifierEvent::Diverged(repair)
     }
 
     pub(crate) fn deadline(&self) -> Time {

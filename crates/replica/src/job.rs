@@ -75,6 +75,8 @@ pub(crate) enum Entry {
 pub(crate) enum LogTask {
     Append(Vec<Entry>),
     Sync(SyncToken),
+    /// Make the log durable, now that the blocks up to this height have been executed.
+    SyncExecuted(Height),
     PruneBelow(Height),
 }
 
@@ -98,19 +100,19 @@ pub(crate) enum StateTask {
         from_slice: u64,
         endorsement: Arc<Endorsement>,
     },
-    StartCheckpoint,
+    /// Save a certified state of at least this height, unless one is saved already.
+    Checkpoint(Height),
     ContinueCheckpoint(Written),
     ServePiece(NodeIndex, SnapshotRequest),
-    /// Throw the state away, for it cannot be trusted.
+    /// Undo all that was executed since the newest certified state.
+    RollBack,
+    /// Forget the state in memory, for it cannot be trusted. The disk is left as it is.
     Reset,
-    /// Go back to the empty state, as if that had been fetched.
-    StartOver {
-        attempt: u64,
-    },
+    /// The replica has heard of a [`Report::Adopted`]. The tasks that it gave before this were for the old state.
+    AcknowledgeAdoption,
     /// Start fetching this state, or turn to it, or just see to it that the fetching goes on.
     Download {
         now: Time,
-        attempt: u64,
         certificate: Certificate,
         peers: NodeSet,
     },
@@ -128,6 +130,7 @@ pub(crate) enum Question {
 
 pub(crate) enum Report {
     Synced(SyncToken),
+    SyncedExecuted(Height),
     Screened {
         signed: Vec<(SignedCall, ConnectionId)>,
         forged: Vec<(SignedCall, ConnectionId)>,
@@ -137,7 +140,6 @@ pub(crate) enum Report {
     Executed {
         header: Header,
         executed: Box<Executed>,
-        wants_checkpoint: bool,
     },
     /// One response for each question, unless the state is being replaced.
     Proven(Vec<(ConnectionId, Option<Response>)>),
@@ -151,18 +153,31 @@ pub(crate) enum Report {
     Outrun(bool),
     CheckpointPart(Checkpoint),
     CheckpointWritten(io::Result<Written>),
-    /// With the height that is now durable, unless it came to nothing.
-    CheckpointEnded(Option<Height>),
+    /// The state at this height is now durable.
+    Checkpointed(Height),
     PieceServed(NodeIndex, SnapshotResponse),
     PiecesWanted(Vec<(NodeIndex, SnapshotRequest)>),
     PieceTaken(NodeIndex),
     /// No peer is left that serves the state being fetched.
     Stranded,
-    Downloaded(Box<Restored>),
-    /// The state failed a check.
-    Damaged(String),
-    /// The disk refused a write or a sync.
-    DiskFailed(String),
+    /// The state is no longer the result of the blocks executed so far.
+    Adopted(Box<Restored>, Origin),
+    /// A write failed, or something else that fetching the state again would not put right.
+    Fatal(String),
+}
+
+/// Where an adopted state came from.
+#[derive(Debug)]
+pub(crate) enum Origin {
+    /// The node's own disk, at its start.
+    Checkpoint,
+    Snapshot,
+    /// It is this replica's newest certified state.
+    RollBack,
+    /// It is the empty state, as the replica asked.
+    Reset,
+    /// It is the empty state, because the last one failed this check.
+    Damage(tess_state::Error),
 }
 
 /// What the replica needs to know of a state that it did not execute itself.

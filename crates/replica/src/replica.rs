@@ -1,5 +1,6 @@
 //! Which part of the replica hears of what, and in which order they act.
 
+mod adoption;
 mod peers;
 mod progress;
 mod reports;
@@ -20,7 +21,7 @@ use crate::courier::Courier;
 use crate::desk::Desk;
 use crate::draws::Draws;
 use crate::intake::Intake;
-use crate::job::{Entry, Restored};
+use crate::job::{Entry, Origin, Restored};
 use crate::ledger::Ledger;
 use crate::mailroom::{BUSY_STREAMS_MAX, Mailroom};
 use crate::outbox::Outbox;
@@ -50,8 +51,8 @@ pub struct Replica {
     catch_up: CatchUp,
     /// When the state next has something to run, even if nothing more comes in.
     state_wakes_at: Time,
-    /// Whether the newest certificate is for a block that this replica executed since it started.
-    certified_live: bool,
+    /// When this replica last certified a block that it executed since it adopted its state.
+    certified_at: Option<Time>,
     pieces_asked: BTreeMap<NodeIndex, usize>,
     rations: Rations,
     /// As of the last poll.
@@ -85,6 +86,10 @@ impl Core for Replica {
             self.ledger.poll(now, &mut self.intake.pool, &mut self.out);
             self.certify(now);
             self.draws.poll(now, &mut self.certifier, &mut self.out);
+            if self.has_recovered() {
+                let (finalized, executed) = (self.consensus.finalized(), self.ledger.executed_height());
+                self.retention.sync_once_executed(finalized, executed, &mut self.out);
+            }
         }
         self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.admission, &mut self.out);
         for (call, connection) in self.admission.drain_taken() {
@@ -125,6 +130,7 @@ impl Core for Replica {
         let gauges = [
             ("tess_round_trip_microseconds", self.peers.round_trip().mean.as_micros() as u64),
             ("tess_checkpoint_height", self.retention.durable().0),
+            ("tess_root_disputed", self.certifier.is_disputed().into()),
             ("tess_finalized_bytes_total", self.ledger.bytes()),
             ("tess_quorum_executed_height", self.certifier.frontier().0),
             ("tess_snapshot_target_height", self.catch_up.target().0),
@@ -192,7 +198,7 @@ impl Replica {
             retention: Retention::new(now, &network, me, restored.summary.block.height),
             catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
             state_wakes_at: Time::NEVER,
-            certified_live: false,
+            certified_at: None,
             pieces_asked: BTreeMap::new(),
             rations: Rations::default(),
             phase: Phase::Behind,
@@ -201,11 +207,13 @@ impl Replica {
             out: Outbox::new(me, subnet.everyone()),
             consensus: Consensus::new(network.clone(), &identity, timing, base, records, now),
         };
-        replica.restart_from(now, restored);
+        replica.adopt(now, restored, Origin::Checkpoint);
         Ok(replica)
     }
 
-    /// Rule H5. A replica takes calls and serves reads only while it can tell that it is current.
+    /// Rule H5. A replica takes calls and serves reads only while it can tell that it is current, and has
+    /// its state on disk. The certificate must be recent by the block's time and by when it came, so that a block
+    /// that was dated ahead cannot hide a partition.
     fn phase(&self, now: Time) -> Phase {
         let is_fresh = |Certificate { header, .. }: &Certificate| {
             now.since(header.time) < STALE_AFTER
@@ -213,9 +221,9 @@ impl Replica {
         };
         if self.catch_up.is_syncing() {
             Phase::Syncing
-        } else if self.certified_live
-            && self.consensus.is_caught_up()
-            && self.consensus.has_outlived_its_past()
+        } else if self.certified_at.is_some_and(|at| now.since(at) < STALE_AFTER)
+            && self.has_recovered()
+            && self.retention.is_saved()
             && self.certifier.newest().is_some_and(is_fresh)
         {
             Phase::Serving
@@ -224,20 +232,7 @@ impl Replica {
         }
     }
 
-    fn distrust_state(&mut self) {
-        self.tallies.add("tess_states_distrusted_total", 1);
-        self.retention.restart_from(None);
-        self.catch_up.need_snapshot();
-    }
-
-    /// Goes on from a checkpoint or a snapshot.
-    fn restart_from(&mut self, now: Time, restored: Restored) {
-        self.certified_live = false;
-        self.catch_up.finished();
-        self.ledger.restart_from(now, &restored.summary.block);
-        self.certifier.restart_from(restored.certificate);
-        self.retention.restart_from(restored.certificate);
-        self.desk.restart_from(&restored);
-        self.follow(now, &restored.summary);
+    fn has_recovered(&self) -> bool {
+        self.consensus.is_caught_up() && self.consensus.has_outlived_its_past()
     }
 }

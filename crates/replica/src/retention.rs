@@ -1,28 +1,42 @@
-//! Which old states a replica holds on to, when it writes a checkpoint, and so how much history it needs.
+//! Which old states and blocks a replica keeps, when it writes a checkpoint, and whether its disk is up to date.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tess_protocol::{Certificate, Height, Network, NodeId, Time};
+use tess_protocol::{Certificate, Header, Height, Network, NodeId, Time};
 
-use crate::job::StateTask;
+use crate::job::{LogTask, StateTask};
 use crate::outbox::Outbox;
 
 /// The first height in each such span of block time is pinned. All replicas pick the same ones, so a snapshot
 /// can be fetched from many at once.
 const PIN_SPAN: Duration = Duration::from_secs(5);
-const PINS_MAX: usize = 3;
-/// Scattered writes touch most of a state within seconds, so a longer pace writes little more each time.
-const CHECKPOINT_PACE: Duration = Duration::from_secs(30);
+/// A pin is also taken once a whole span of this many heights has had none. Old blocks are freed only when the pins
+/// move, and that must not depend on block time being right.
+const PIN_SPAN_HEIGHTS: u64 = 256;
+pub(crate) const PINS_MAX: usize = 3;
+/// Scattered writes touch most of a state within seconds, so a longer interval writes little more each time.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Decides what is kept, in memory and on disk.
+///
+/// The checkpoint and the log above it must together hold every call that the replica has executed. That is untrue
+/// for a while after a start, a snapshot or damage, and [`Retention::is_saved`] says when it holds again.
 pub(crate) struct Retention {
+    /// The certified states that peers can fetch, oldest first.
     pins: VecDeque<Certificate>,
     /// The pin dropped last. A peer that has only just fetched it still needs the blocks after it.
     unpinned: Height,
+    /// The height of the newest checkpoint on disk. It never falls.
     durable: Height,
-    checkpointing: bool,
-    /// Its place in each period of the clock. Replicas take turns, so that neither a quorum nor the nodes of one
-    /// machine are all busy writing at once.
+    /// The log does not lead on from any checkpoint below this.
+    checkpoint_needed: Height,
+    /// What was final when the replica had recovered. The log must be synced after that block has been executed.
+    sync_needed: Option<Height>,
+    sync_requested: Option<Height>,
+    synced: Option<Height>,
+    /// This replica's place in each checkpoint interval. Replicas take turns, so that neither a quorum nor the nodes
+    /// of one machine are all busy writing at once.
     turn: Duration,
     checkpoint_at: Time,
 }
@@ -31,21 +45,38 @@ impl Retention {
     pub(crate) fn new(now: Time, network: &Network, me: NodeId, durable: Height) -> Self {
         let nodes = network.subnet(me.subnet).map_or(1, |subnet| subnet.members.len()) as u32;
         let subnets = network.subnets.len() as u32;
-        let turn =
-            CHECKPOINT_PACE * (u32::from(me.index.0) * subnets + u32::from(me.subnet.0)) / (nodes * subnets);
+        let place = u32::from(me.index.0) * subnets + u32::from(me.subnet.0);
+        let turn = CHECKPOINT_INTERVAL * place / (nodes * subnets);
         Self {
             pins: VecDeque::new(),
             unpinned: Height::GENESIS,
             durable,
-            checkpointing: false,
+            checkpoint_needed: durable,
+            sync_needed: None,
+            sync_requested: None,
+            synced: None,
             turn,
             checkpoint_at: next_turn(now, turn),
         }
     }
 
-    pub(crate) fn restart_from(&mut self, certificate: Option<Certificate>) {
+    /// Goes on from a state that replaces all earlier ones. `log_from` is the height from which the log leads on.
+    pub(crate) fn restart_from(
+        &mut self,
+        certificate: Option<Certificate>,
+        log_from: Height,
+        out: &mut Outbox,
+    ) {
         self.pins = certificate.into_iter().collect();
         self.unpinned = certificate.map_or(self.unpinned, |certificate| certificate.header.height);
+        self.sync_needed = None;
+        self.checkpoint_needed = self.checkpoint_needed.max(log_from);
+        out.state(StateTask::Checkpoint(self.checkpoint_needed));
+    }
+
+    /// Goes back to a certified state of this replica's own. The pins up to it are as good as before.
+    pub(crate) fn roll_back(&mut self, height: Height) {
+        self.pins.retain(|pin| pin.header.height <= height);
     }
 
     pub(crate) fn pins(&self) -> Vec<Certificate> {
@@ -61,10 +92,31 @@ impl Retention {
         self.durable
     }
 
+    /// Rule H5. Whether this replica's disk would bring back every call that was saved before it recovered. Until
+    /// then it must not pass for repaired, or its operator would go on to replace the next machine.
+    pub(crate) fn is_saved(&self) -> bool {
+        self.durable >= self.checkpoint_needed
+            && self.sync_needed.is_some()
+            && self.synced >= self.sync_needed
+    }
+
+    /// To be called while consensus is current. A block's batches go to the log when it is executed, if the replica
+    /// did not vote for it, and nothing else syncs them until the next vote.
+    pub(crate) fn sync_once_executed(&mut self, finalized: Height, executed: Height, out: &mut Outbox) {
+        let needed = *self.sync_needed.get_or_insert(finalized);
+        if executed >= needed && self.sync_requested < Some(needed) {
+            self.sync_requested = Some(needed);
+            out.log(LogTask::SyncExecuted(needed));
+        }
+    }
+
+    pub(crate) fn synced(&mut self, executed: Height) {
+        self.synced = Some(executed);
+    }
+
     /// Returns whether the start of history has moved.
-    pub(crate) fn certified(&mut self, certificate: Certificate, out: &mut Outbox) -> bool {
-        let span = |certificate: &Certificate| u128::from(certificate.header.time.0) / PIN_SPAN.as_micros();
-        if self.pins.back().is_none_or(|newest| span(newest) < span(&certificate)) {
+    pub(crate) fn certified(&mut self, now: Time, certificate: Certificate, out: &mut Outbox) -> bool {
+        if self.pins.back().is_none_or(|newest| is_next_pin(&newest.header, &certificate.header)) {
             self.pins.push_back(certificate);
         }
         let dropped = (self.pins.len() > PINS_MAX).then(|| self.pins.pop_front()).flatten();
@@ -72,31 +124,29 @@ impl Retention {
 
         let pinned = self.pins.iter().map(|pin| pin.header.height).collect();
         out.state(StateTask::Certified { certificate, pinned });
+        if now >= self.checkpoint_at {
+            self.checkpoint_at = next_turn(now, self.turn);
+            out.state(StateTask::Checkpoint(certificate.header.height));
+        }
         dropped.is_some()
     }
 
-    pub(crate) fn checkpoint_soon(&mut self, now: Time) {
-        if !self.checkpointing {
-            self.checkpoint_at = now;
-        }
+    /// The log is pruned only below a durable checkpoint. It also keeps the blocks after the pins, for a peer that
+    /// fetches one of those and then asks this replica after a restart.
+    pub(crate) fn checkpointed(&mut self, height: Height, out: &mut Outbox) {
+        self.durable = height;
+        let oldest_pin = self.pins.front().map_or(Height::GENESIS, |pin| pin.header.height);
+        out.log(LogTask::PruneBelow(height.min(oldest_pin)));
     }
+}
 
-    pub(crate) fn checkpoint_if_due(&mut self, now: Time, certified: Height, out: &mut Outbox) {
-        if !self.checkpointing && now >= self.checkpoint_at && certified != self.durable {
-            self.checkpointing = true;
-            self.checkpoint_at = next_turn(now, self.turn);
-            out.state(StateTask::StartCheckpoint);
-        }
-    }
-
-    pub(crate) fn checkpoint_ended(&mut self, durable: Option<Height>) {
-        self.checkpointing = false;
-        self.durable = durable.unwrap_or(self.durable);
-    }
+fn is_next_pin(newest: &Header, header: &Header) -> bool {
+    let span = |header: &Header| u128::from(header.time.0) / PIN_SPAN.as_micros();
+    span(header) > span(newest) || header.height.0 / PIN_SPAN_HEIGHTS > newest.height.0 / PIN_SPAN_HEIGHTS + 1
 }
 
 /// A checkpoint out of turn does not move the later ones, or a lull would bring all replicas into step.
 fn next_turn(now: Time, turn: Duration) -> Time {
-    let earliest = now + CHECKPOINT_PACE / 6 - turn;
-    Time(earliest.0.next_multiple_of(CHECKPOINT_PACE.as_micros() as u64)) + turn
+    let earliest = now + CHECKPOINT_INTERVAL / 6 - turn;
+    Time(earliest.0.next_multiple_of(CHECKPOINT_INTERVAL.as_micros() as u64)) + turn
 }

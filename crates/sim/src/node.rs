@@ -24,6 +24,8 @@ pub(crate) struct Node {
     pub(crate) twin: Option<usize>,
     /// For its next start.
     pub(crate) miscomputes_from: Option<Height>,
+    /// For its next start.
+    pub(crate) other_rules_from: Option<Height>,
     /// From being made to miscompute until it has been seen to recover.
     pub(crate) may_diverge: bool,
     /// Added to each job of a worker.
@@ -71,6 +73,7 @@ impl Node {
             is_two_faced: false,
             twin: None,
             miscomputes_from: None,
+            other_rules_from: None,
             may_diverge: false,
             slowness: BTreeMap::new(),
             side: 0,
@@ -83,7 +86,7 @@ impl Node {
     pub(crate) fn conduct(&self) -> Conduct {
         Conduct {
             keeps_promises: !self.is_two_faced,
-            computes_truly: self.lie != Some(Lie::Corrupt) && !self.may_diverge,
+            computes_truly: !matches!(self.lie, Some(Lie::Corrupt | Lie::Echo)) && !self.may_diverge,
         }
     }
 

@@ -147,6 +147,9 @@ impl Sim {
         if let Some(height) = node.miscomputes_from.take() {
             workers = tess_liar::miscompute_from(height, workers);
         }
+        if let Some(height) = node.other_rules_from.take() {
+            workers = tess_liar::follow_other_rules_from(height, workers);
+        }
         let mut core = Liar::new(replica, &self.network, node.identity.clone());
         core.lie(node.lie);
 

@@ -17,6 +17,8 @@ pub enum Error {
     Disk(String),
     #[error("the state on disk has format {found}, and this program knows only format {known}")]
     UnknownFormat { found: u32, known: u32 },
+    #[error("{0} is intact, but this release cannot decode it; run the release that wrote it")]
+    Undecodable(String),
     #[error("this state has no disk to save to")]
     NoDisk,
     #[error("a checkpoint is under way already")]

@@ -123,6 +123,16 @@ impl State {
         self.close_retired_segments();
     }
 
+    /// Makes a frozen version the working copy, and releases all later ones.
+    pub fn roll_back(&mut self, version: Version) -> Result<(), Error> {
+        let root = self.trie.hold(self.frozen_root(version)?);
+        let working = std::mem::replace(&mut self.working, root);
+        for later in self.frozen.split_off(&(version + 1)).into_values().chain([working]) {
+            self.trie.release(later);
+        }
+        Ok(())
+    }
+
     /// The frozen versions, oldest first.
     pub fn versions(&self) -> impl DoubleEndedIterator<Item = Version> {
         self.frozen.keys().copied()

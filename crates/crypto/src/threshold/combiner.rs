@@ -37,6 +37,11 @@ impl Shares {
         first
     }
 
+    /// Drops a member's share. It cannot be added again.
+    pub fn remove(&mut self, member: usize) {
+        self.held.retain(|held| held.member != member);
+    }
+
     /// How many shares are held and not known to be bad.
     pub fn len(&self) -> usize {
         self.held.len()

@@ -8,7 +8,7 @@ use tess_protocol::{Certificate, Endorsement, Header, Height, Time};
 
 use super::Replica;
 use crate::PeerMessage;
-use crate::certifier::Finding;
+use crate::certifier::CertifierEvent;
 use crate::job::{Entry, LogTask, Task};
 use crate::ledger::keep_batches;
 use crate::supply::Supply;
@@ -80,19 +80,12 @@ impl Replica {
     }
 
     pub(super) fn certify(&mut self, now: Time) {
-        for finding in self.certifier.poll(now, &mut self.out) {
-            match finding {
-                Finding::Certified(certificate, endorsement) => {
-                    self.on_certified(now, certificate, endorsement)
+        for event in self.certifier.poll(now, &mut self.out) {
+            match event {
+                CertifierEvent::Certified(certificate, endorsement) => {
+                    self.on_certified(now, *certificate, endorsement)
                 }
-                Finding::Diverged { ours, theirs } => {
-                    tracing::error!(
-                        height = %ours.height, ours = %ours.root, certified = %theirs.root,
-                        "this replica's state differs from the certified one; answering nothing until it is fetched again"
-                    );
-                    self.tallies.add("tess_wrong_roots_total", 1);
-                    return self.distrust_state();
-                }
+                CertifierEvent::Diverged(repair) => self.repair(repair),
             }
         }
     }
@@ -100,11 +93,10 @@ impl Replica {
     fn on_certified(&mut self, now: Time, certificate: Certificate, endorsement: Option<Endorsement>) {
         let height = certificate.header.height;
         tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
-        self.certified_live = true;
-        let history_moved = self.retention.certified(certificate, &mut self.out);
+        self.certified_at = Some(now);
+        let history_moved = self.retention.certified(now, certificate, &mut self.out);
         self.courier.certified(now, height, endorsement, &mut self.out);
         self.desk.certified(height);
-        self.retention.checkpoint_if_due(now, height, &mut self.out);
         if history_moved {
             self.forget_below(now, self.retention.history_from());
         }

@@ -4,16 +4,14 @@ use tess_protocol::Time;
 
 use super::Replica;
 use crate::PeerMessage;
-use crate::job::{Entry, LogTask, Report, StateTask, Task};
-
-/// The log reaches this far below the checkpoint, for peers whose own is older after a power cut.
-const LOG_SLACK_HEIGHTS: u64 = 64;
+use crate::job::{Entry, Report, StateTask, Task};
 
 impl Replica {
     pub(super) fn on_report(&mut self, now: Time, report: Report) {
         let out = &mut self.out;
         match report {
             Report::Synced(token) => self.consensus.synced(token),
+            Report::SyncedExecuted(height) => self.retention.synced(height),
             Report::Screened { signed, forged } => self.admission.screened(now, signed, forged, out),
             Report::Verified(batches) => {
                 for (batch, spans) in batches {
@@ -21,13 +19,7 @@ impl Replica {
                     self.mailroom.note_carried(batch.id(), spans.unwrap_or_default());
                 }
             }
-            Report::Executed { .. } if self.catch_up.is_syncing() => {}
-            Report::Executed { header, executed, wants_checkpoint } => {
-                self.on_executed(now, header, &executed);
-                if wants_checkpoint {
-                    self.retention.checkpoint_soon(now);
-                }
-            }
+            Report::Executed { header, executed } => self.on_executed(now, header, &executed),
             Report::Proven(responses) => self.desk.proven(responses, out),
             Report::Packed { to, parcels, end } => self.courier.packed(to, parcels, end, out),
 
@@ -37,12 +29,11 @@ impl Replica {
             Report::CheckpointWritten(Err(error)) => {
                 out.halt(format!("could not write a checkpoint: {error}"))
             }
-            Report::CheckpointEnded(durable) => {
-                self.retention.checkpoint_ended(durable);
-                if let Some(block) = durable.and_then(|height| self.ledger.block(height)) {
+            Report::Checkpointed(height) => {
+                if let Some(block) = self.ledger.block(height) {
                     out.append(Entry::Base(block.clone()));
                 }
-                out.log(LogTask::PruneBelow(self.retention.durable().minus(LOG_SLACK_HEIGHTS)));
+                self.retention.checkpointed(height, out);
             }
 
             Report::PieceServed(peer, piece) => {
@@ -56,20 +47,11 @@ impl Replica {
             }
             Report::PieceTaken(from) => self.catch_up.piece_taken(from),
             Report::Stranded => self.catch_up.stranded(),
-            Report::Downloaded(restored) => {
-                tracing::info!(height = %restored.summary.block.height, "the snapshot is complete");
-                self.tallies.add("tess_snapshots_fetched_total", 1);
-                out.append(Entry::Base(restored.summary.block.clone()));
-                self.consensus.jump(now, restored.summary.block.clone());
-                self.restart_from(now, *restored);
-                self.retention.checkpoint_soon(now);
+            Report::Adopted(restored, origin) => {
+                out.state(StateTask::AcknowledgeAdoption);
+                self.adopt(now, *restored, origin);
             }
-            Report::Damaged(why) => {
-                tracing::error!("the state is damaged ({why}); answering nothing until it is fetched again");
-                out.state(StateTask::Reset);
-                self.distrust_state();
-            }
-            Report::DiskFailed(why) => out.halt(why),
+            Report::Fatal(why) => out.halt(why),
         }
     }
 }

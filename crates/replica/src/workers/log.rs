@@ -1,7 +1,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tess_consensus::{Record, SyncToken};
+use tess_consensus::Record;
 use tess_disk::{Disk, Log};
 use tess_protocol::encode;
 
@@ -22,27 +22,29 @@ impl LogWorker {
         Self { log, disk, unsynced_bytes: 0 }
     }
 
-    /// One sync serves all the jobs that ask for one. Returns the last of those.
-    fn write(&mut self, jobs: Vec<Job>) -> io::Result<Option<SyncToken>> {
-        let (mut sync, mut prune) = (None, None);
+    /// One sync serves all the jobs that ask for one.
+    fn write(&mut self, jobs: Vec<Job>) -> io::Result<Vec<Report>> {
+        let (mut reports, mut prune) = (Vec::new(), None);
         for job in jobs {
             match job.0 {
                 Task::Log(LogTask::Append(entries)) => {
                     entries.iter().try_for_each(|entry| self.append(entry))?
                 }
-                Task::Log(LogTask::Sync(token)) => sync = Some(token),
+                Task::Log(LogTask::Sync(token)) => reports.push(Report::Synced(token)),
+                Task::Log(LogTask::SyncExecuted(height)) => reports.push(Report::SyncedExecuted(height)),
                 Task::Log(LogTask::PruneBelow(height)) => prune = Some(height),
                 _ => {}
             }
         }
-        if sync.is_some() || self.unsynced_bytes >= UNSYNCED_BYTES_MAX {
+        // Pruning waits for a sync too, since the records that stay join the block that was appended just before.
+        if !reports.is_empty() || prune.is_some() || self.unsynced_bytes >= UNSYNCED_BYTES_MAX {
             self.log.sync()?;
             self.unsynced_bytes = 0;
         }
         if let Some(height) = prune {
             self.log.prune(height.0)?;
         }
-        Ok(sync)
+        Ok(reports)
     }
 
     fn append(&mut self, entry: &Entry) -> io::Result<()> {
@@ -64,8 +66,8 @@ impl LogWorker {
 impl Worker for LogWorker {
     fn run(&mut self, jobs: Vec<Job>) -> Vec<Done> {
         match self.write(jobs) {
-            Ok(synced) => synced.map(|token| Done(Report::Synced(token))).into_iter().collect(),
-            Err(error) => vec![Done(Report::DiskFailed(format!("could not write the log: {error}")))],
+            Ok(reports) => reports.into_iter().map(Done).collect(),
+            Err(error) => vec![Done(Report::Fatal(format!("could not write the log: {error}")))],
         }
     }
 }

@@ -12,7 +12,7 @@ use tess_protocol::{
 use tess_state::{Download, Error, FORESEEN_KEYS, Progress, State, Written};
 
 use crate::certifier::UNCERTIFIED_MAX;
-use crate::job::{Question, Report, Restored, StateTask, Task};
+use crate::job::{Origin, Question, Report, Restored, StateTask, Task};
 use crate::{Config, ConnectionId, Done, Job, Worker};
 
 /// Proofs made in one go, so that a flood of large reads can neither hold up a block nor fill memory.
@@ -26,16 +26,18 @@ pub(crate) struct StateWorker {
     subnet: SubnetId,
     state: State,
     executor: Executor,
-    /// What proofs are made under. Absent while the state cannot be trusted, or before the first certificate.
+    /// What proofs are made under. Absent until the first certificate after the empty state.
     certificate: Option<Certificate>,
     pinned: Vec<Height>,
     download: Option<(Certificate, Download)>,
     /// Everyone who has been named for the download's target. Naming one again does not wipe its slate.
     sources: NodeSet,
-    /// How many states it has taken up.
-    adopted: u64,
-    /// From a failed check until the replica has answered it with a reset.
-    damaged: bool,
+    /// How many adoptions the replica has yet to acknowledge. Until it has, its tasks are for a state that is gone.
+    unacknowledged: usize,
+    /// The height of the newest checkpoint. No older state is ever saved over it, since the log may be pruned to it.
+    durable: Height,
+    /// A checkpoint is due while this is above the durable one.
+    checkpoint_wanted: Height,
     /// As last reported.
     outrun: bool,
     reports: Vec<Report>,
@@ -45,11 +47,9 @@ impl Worker for StateWorker {
     fn run(&mut self, jobs: Vec<Job>) -> Vec<Done> {
         for job in jobs {
             if let Task::State(task) = job.0
-                && let Err(error) = self.perform(task).and_then(|()| self.state.health())
-                && !std::mem::replace(&mut self.damaged, true)
+                && let Err(error) = self.perform(task).and_then(|()| self.checkpoint_if_wanted())
             {
-                (self.certificate, self.download) = (None, None);
-                self.reports.push(Report::Damaged(error.to_string()));
+                self.recover_from(error);
             }
         }
         if self.outrun != self.state.is_outrun() {
@@ -80,65 +80,100 @@ impl StateWorker {
             pinned: Vec::new(),
             download: None,
             sources: NodeSet::EMPTY,
-            adopted: 0,
-            damaged: false,
+            unacknowledged: 0,
+            durable: Height::GENESIS,
+            checkpoint_wanted: Height::GENESIS,
             outrun: false,
             reports: Vec::new(),
         };
-        let certificate = checkpoint.and_then(|checkpoint| decode(&checkpoint.note).ok());
-        let restored = worker.adopt(certificate).or_else(|error| {
-            tracing::warn!("the checkpoint is damaged ({error}); the state will be fetched from peers");
-            worker.state.reset()?;
-            worker.adopt(None)
-        })?;
+        let certificate = checkpoint.map(|checkpoint| decode(&checkpoint.note)).transpose();
+        let certificate =
+            certificate.map_err(|_| Error::Undecodable("the checkpoint's certificate".into()))?;
+        let restored = match worker.load(certificate) {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::warn!("the checkpoint is damaged ({error}); the state will be fetched from peers");
+                worker.state.reset();
+                worker.load(None)
+            }
+            loaded => loaded,
+        }?;
+        worker.durable = restored.summary.block.height;
         Ok((worker, restored))
     }
 
-    /// Takes up a state that came from the disk or from peers.
-    fn adopt(&mut self, certificate: Option<Certificate>) -> Result<Restored, Error> {
+    /// Reads what the executor and the replica must know of a state that was not reached by executing.
+    fn load(&mut self, certificate: Option<Certificate>) -> Result<Restored, Error> {
         let summary = self.executor.summary(&mut self.state);
         let outcomes = tess_routing::outcomes_in(&mut self.state);
         self.state.health()?;
         self.certificate = certificate;
-        self.adopted += 1;
-        self.pinned = certificate.iter().map(|certificate| certificate.header.height).collect();
+        self.pinned.retain(|pin| self.state.root(pin.0).is_some());
+        if self.pinned.is_empty() {
+            self.pinned.extend(certificate.map(|certificate| certificate.header.height));
+        }
         Ok(Restored { certificate, summary, outcomes })
+    }
+
+    fn adopt(&mut self, certificate: Option<Certificate>, origin: Origin) -> Result<(), Error> {
+        let restored = self.load(certificate)?;
+        self.download = None;
+        self.unacknowledged += 1;
+        self.reports.push(Report::Adopted(Box::new(restored), origin));
+        Ok(())
+    }
+
+    fn reset(&mut self, origin: Origin) -> Result<(), Error> {
+        self.state.reset();
+        self.adopt(None, origin)
+    }
+
+    /// Only bytes that fail their check on the way from the disk are worth fetching again. Any other failure, such as
+    /// a value that is too large to store, would come back with the same block, and on every replica.
+    fn recover_from(&mut self, error: Error) {
+        let recovered = match error {
+            Error::Damaged(_) => self.reset(Origin::Damage(error)),
+            _ => Err(error),
+        };
+        self.reports.extend(recovered.err().map(|error| Report::Fatal(format!("the state failed: {error}"))));
     }
 
     /// Every task that the replica counts is answered, whatever goes wrong.
     fn perform(&mut self, task: StateTask) -> Result<(), Error> {
         match task {
-            StateTask::Execute(_) if self.damaged => {}
-            StateTask::Execute(block) => self.execute(&block)?,
+            StateTask::AcknowledgeAdoption => self.unacknowledged -= 1,
+            StateTask::Execute(_)
+            | StateTask::Certified { .. }
+            | StateTask::RollBack
+            | StateTask::Reset
+            | StateTask::Download { .. }
+                if self.unacknowledged > 0 => {}
+            StateTask::Execute(block) => {
+                // The replica executes nothing while it wants a snapshot.
+                self.download = None;
+                self.execute(&block)?
+            }
             StateTask::Certified { certificate, pinned } => {
-                let is_held = self.state.root(certificate.header.height.0) == Some(certificate.header.root);
-                if is_held && !self.damaged {
+                if self.state.root(certificate.header.height.0) == Some(certificate.header.root) {
                     (self.certificate, self.pinned) = (Some(certificate), pinned);
                     self.release_below(certificate.header.height);
                 }
             }
             StateTask::Prove(questions) => self.prove(questions),
             StateTask::Pack { to, from_slice, endorsement } => self.pack(to, from_slice, &endorsement),
-            StateTask::StartCheckpoint => self.start_checkpoint(),
-            StateTask::ContinueCheckpoint(written) => self.continue_checkpoint(written),
+            StateTask::Checkpoint(height) => self.checkpoint_wanted = self.checkpoint_wanted.max(height),
+            StateTask::ContinueCheckpoint(written) => self.continue_checkpoint(written)?,
             StateTask::ServePiece(peer, request) => {
                 self.reports.push(Report::PieceServed(peer, self.state.serve(&request)));
             }
-            StateTask::Reset => match self.state.reset() {
-                Ok(()) => self.damaged = false,
-                Err(error) => {
-                    self.reports.push(Report::DiskFailed(format!("could not clear the state: {error}")))
+            StateTask::RollBack => match self.certificate {
+                Some(certificate) => {
+                    self.state.roll_back(certificate.header.height.0)?;
+                    self.adopt(Some(certificate), Origin::RollBack)?;
                 }
+                None => self.reset(Origin::RollBack)?,
             },
-            StateTask::Download { attempt, .. } | StateTask::StartOver { attempt }
-                if self.damaged || attempt < self.adopted => {}
-            StateTask::StartOver { .. } => {
-                self.download = None;
-                self.state.reset()?;
-                let restored = self.adopt(None)?;
-                self.reports.push(Report::Downloaded(Box::new(restored)));
-            }
-            StateTask::Download { now, certificate, peers, .. } => {
+            StateTask::Reset => self.reset(Origin::Reset)?,
+            StateTask::Download { now, certificate, peers } => {
                 self.aim_download(certificate, peers);
                 self.advance_download(now)?;
             }
@@ -150,7 +185,7 @@ impl StateWorker {
                 }
             }
         }
-        Ok(())
+        self.state.health()
     }
 
     fn execute(&mut self, finalized: &FinalizedBlock) -> Result<(), Error> {
@@ -161,8 +196,11 @@ impl StateWorker {
         // Further back than the certifier looks, since it hears of this block only later.
         self.release_below(height.minus(2 * UNCERTIFIED_MAX as u64));
         let is_a_lull = executed.messages == 0 && self.state.changed_bytes() > LULL_CHECKPOINT_BYTES;
-        let wants_checkpoint = is_a_lull || self.state.wants_checkpoint();
-        self.reports.push(Report::Executed { header, executed, wants_checkpoint });
+        if (is_a_lull || self.state.wants_checkpoint()) && !self.state.is_checkpointing() {
+            let certified = self.certificate.map_or(Height::GENESIS, |certificate| certificate.header.height);
+            self.checkpoint_wanted = self.checkpoint_wanted.max(certified.next());
+        }
+        self.reports.push(Report::Executed { header, executed });
         Ok(())
     }
 
@@ -235,19 +273,28 @@ impl StateWorker {
     }
 
     /// A checkpoint is always of a certified state, and carries its certificate.
-    fn start_checkpoint(&mut self) {
-        let part = self.certificate.filter(|_| !self.state.is_checkpointing()).and_then(|certificate| {
-            self.state.checkpoint(certificate.header.height.0, encode(&certificate)).ok()
-        });
-        self.reports.push(part.map_or(Report::CheckpointEnded(None), Report::CheckpointPart));
+    fn checkpoint_if_wanted(&mut self) -> Result<(), Error> {
+        if self.checkpoint_wanted > self.durable
+            && !self.state.is_checkpointing()
+            && let Some(certificate) =
+                self.certificate.filter(|it| it.header.height >= self.checkpoint_wanted)
+        {
+            let part = self.state.checkpoint(certificate.header.height.0, encode(&certificate))?;
+            self.reports.push(Report::CheckpointPart(part));
+        }
+        Ok(())
     }
 
-    fn continue_checkpoint(&mut self, written: Written) {
-        self.reports.push(match self.state.checkpointed(written) {
-            Ok(Progress::More(part)) => Report::CheckpointPart(part),
-            Ok(Progress::Durable(version)) => Report::CheckpointEnded(Some(Height(version))),
-            Ok(Progress::Done) | Err(_) => Report::CheckpointEnded(None),
-        });
+    fn continue_checkpoint(&mut self, written: Written) -> Result<(), Error> {
+        match self.state.checkpointed(written)? {
+            Progress::More(part) => self.reports.push(Report::CheckpointPart(part)),
+            Progress::Durable(version) => {
+                self.durable = Height(version);
+                self.reports.push(Report::Checkpointed(self.durable));
+            }
+            Progress::Done => {}
+        }
+        Ok(())
     }
 
     fn aim_download(&mut self, certificate: Certificate, peers: NodeSet) {
@@ -257,14 +304,11 @@ impl StateWorker {
         self.sources = named.union(peers);
         let peers: Vec<_> = peers.iter().map(|peer| peer.0.into()).collect();
         match &mut self.download {
-            Some((target, download)) if !is_same || self.sources != named || download.is_stranded() => {
+            Some((target, download)) if !is_same || self.sources != named => {
                 download.retarget(height.0, root, &peers);
                 *target = certificate;
             }
-            None => {
-                self.download = Some((certificate, Download::new(height.0, root, &peers)));
-                self.certificate = None;
-            }
+            None => self.download = Some((certificate, Download::new(height.0, root, &peers))),
             Some(_) => {}
         }
         self.download.iter_mut().for_each(|(_, download)| download.keep_only(&peers));
@@ -279,9 +323,9 @@ impl StateWorker {
 
         if let Some((certificate, download)) = self.download.take_if(|(_, download)| download.is_complete()) {
             download.finish(&mut self.state)?;
-            let restored = self.adopt(Some(certificate))?;
-            self.reports.push(Report::Downloaded(Box::new(restored)));
-        } else if self.download.as_ref().is_some_and(|(_, download)| download.is_stranded()) {
+            self.adopt(Some(certificate), Origin::Snapshot)?;
+        } else if self.download.take_if(|(_, download)| download.is_stranded()).is_some() {
+            // What was fetched stays in the state until its next checkpoint, for another download to use.
             self.reports.push(Report::Stranded);
         }
         Ok(())

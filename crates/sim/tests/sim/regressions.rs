@@ -11,16 +11,11 @@ use tess_protocol::{BlockHash, CellId, Height, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Lie, Setup, Sim, Ticket};
 
-use crate::stories::{SECOND, add, add_at, comes_back};
+use crate::stories::{SECOND, add, add_at, comes_back, metric};
 
 fn subnet_of(nodes: u8) -> Sim {
     let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
     Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() })
-}
-
-fn metric(sim: &Sim, node: usize, name: &str) -> u64 {
-    let metrics = sim.status(node).unwrap().metrics;
-    metrics.into_iter().find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
 }
 
 fn finalizes_in_time(sim: &mut Sim, node: usize) {
@@ -77,8 +72,10 @@ fn a_power_cut_between_a_snapshot_and_its_checkpoint_forgets_no_round() {
     sim.run_for(60 * SECOND);
     sim.slow([0], Lane::Checkpoint, 60 * SECOND);
     sim.wipe([0]);
-    comes_back(&mut sim, 0, 10 * SECOND);
+    let has_adopted = |sim: &Sim| metric(sim, 0, "tess_snapshots_fetched_total") == 1;
+    assert!(sim.run_until(10 * SECOND, has_adopted), "{}", sim.describe());
     sim.run_for(10 * SECOND);
+    assert_eq!(metric(&sim, 0, "tess_checkpoint_height"), 0);
     let before = sim.status(0).unwrap().notarized;
 
     sim.power_off([0]);

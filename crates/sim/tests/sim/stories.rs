@@ -16,6 +16,11 @@ pub(crate) fn add_at(cell: CellId) -> Vec<Op> {
     vec![Op::Forward(Message::new(decode(&encode(&cell)).unwrap(), "add", encode(&1u64), 0))]
 }
 
+pub(crate) fn metric(sim: &Sim, node: usize, name: &str) -> u64 {
+    let metrics = sim.status(node).unwrap().metrics;
+    metrics.into_iter().find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
+}
+
 pub(crate) fn comes_back(sim: &mut Sim, node: usize, within: Duration) {
     let serves = |sim: &Sim| sim.status(node).is_some_and(|status| status.phase == Phase::Serving);
     assert!(sim.run_until(within, serves), "{}", sim.describe());

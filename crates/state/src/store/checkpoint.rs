@@ -4,7 +4,7 @@
 use super::manifest::{SavedVersion, SegmentEntry};
 use super::part::{Checkpoint, Ending, Written};
 use super::record::{Place, Record};
-use super::{Store, recovery};
+use super::{Store, segments};
 use crate::arena::{NodeId, Status};
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
@@ -82,13 +82,10 @@ impl State {
     pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.writing = false;
-        let Some(mut job) = store.job.take() else {
-            recovery::remove_files(&*store.disk, &[])?;
-            return Ok(Progress::Done);
-        };
         if let Some(segment) = &mut self.trie.segments.slots[written.slot] {
             segment.file = Some(written.file);
         }
+        let Some(mut job) = store.job.take() else { return Ok(Progress::Done) };
         job.in_part.drain(..).for_each(|id| self.trie.nodes.set_status(id, Status::Saved));
         let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
 
@@ -216,16 +213,20 @@ impl Store {
     /// Moves the manifest on to a goal whose nodes all have places.
     fn end(&mut self, goal: &Goal, trie: &mut Trie) -> Ending {
         let manifest = &mut self.manifest;
-        let mut retired = Vec::new();
+        let mut replaced = Vec::new();
         match goal {
             Goal::Version { version, note, root, prunes } => {
                 let root = root.map(|id| (trie.nodes[id].hash, trie.nodes.place(id)));
                 manifest.saved = Some(SavedVersion { version: *version, note: note.clone(), root });
                 if *prunes {
                     manifest.drafts.clear();
-                    retired = trie.segments.retire(root.map_or(0, |(_, place)| place.segments()), *version);
+                    let needed = root.map_or(0, |(_, place)| place.segments());
+                    replaced
+                        .extend(trie.segments.retire(needed, *version).into_iter().map(segments::file_name));
                 }
+                replaced.append(&mut self.unusable_files);
             }
+            Goal::Drafts(_) if !self.unusable_files.is_empty() => return Ending { manifest: None, replaced },
             Goal::Drafts(drafts) => {
                 let entry = |draft: &Draft| {
                     (trie.nodes[draft.root].hash, trie.nodes.place(draft.root), draft.fetched_bytes)
@@ -241,6 +242,7 @@ impl Store {
                 bytes: segment.bytes,
             })
             .collect();
-        Ending { manifest: manifest.clone(), retired }
+        replaced.retain(|name| name != manifest.file_name());
+        Ending { manifest: Some(manifest.clone()), replaced }
     }
 }

@@ -60,7 +60,7 @@ impl Manifest {
         let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
         match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {
             Some((format, body)) => match u32::from_le_bytes(*format) {
-                FORMAT => borsh::from_slice(body).map_err(|_| garbled()),
+                FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
                 found => Err(Error::UnknownFormat { found, known: FORMAT }),
             },
             None => Err(garbled()),

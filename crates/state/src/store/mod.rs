@@ -2,6 +2,9 @@
 //!
 //! Nodes are appended to *segments*, children first, and a branch's record says where its children
 //! are. A *manifest* names a root and the segments under it; writing one completes a checkpoint.
+//!
+//! A checkpoint's files are removed only once a later checkpoint is durable. That holds for a damaged
+//! one too, since it may be the last copy of most of the state.
 
 mod checkpoint;
 mod cleaning;
@@ -40,6 +43,8 @@ pub(crate) struct Store {
     /// A part is out with the writer. It outlasts its job if the state is reset meanwhile.
     writing: bool,
     damage_at_open: Vec<String>,
+    /// The files of a checkpoint that could not be opened. The next saved version removes them.
+    unusable_files: Vec<String>,
 }
 
 impl Store {
@@ -53,6 +58,7 @@ impl Store {
             job: None,
             writing: false,
             damage_at_open: Vec::new(),
+            unusable_files: Vec::new(),
         }
     }
 }

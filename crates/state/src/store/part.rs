@@ -5,9 +5,9 @@ use std::{fmt, io};
 
 use tess_disk::{Disk, File};
 
+use super::cleaning;
 use super::manifest::Manifest;
 use super::segments::{self, Segments};
-use super::{cleaning, recovery};
 
 /// One part of a checkpoint. Write it, and hand the result to [`crate::State::checkpointed`].
 #[must_use]
@@ -22,9 +22,10 @@ pub struct Checkpoint {
 
 /// What the last part does besides.
 pub(super) struct Ending {
-    pub(super) manifest: Manifest,
-    /// The segments that the new manifest no longer names.
-    pub(super) retired: Vec<u64>,
+    /// Absent for a download's drafts while a manifest would overwrite that of a damaged checkpoint.
+    pub(super) manifest: Option<Manifest>,
+    /// The files that the new manifest replaces.
+    pub(super) replaced: Vec<String>,
 }
 
 /// Proof that a [`Checkpoint`] is on disk.
@@ -51,12 +52,13 @@ impl Checkpoint {
         let Some(ending) = self.ending else {
             return Ok(Written { slot: self.slot, file, victims: None });
         };
-        ending.manifest.write(&*self.disk)?;
-        for number in ending.retired {
-            recovery::remove(&*self.disk, &segments::file_name(number))?;
-        }
+        let Some(manifest) = ending.manifest else {
+            return Ok(Written { slot: self.slot, file, victims: Some(0) });
+        };
+        manifest.write(&*self.disk)?;
+        ending.replaced.iter().try_for_each(|name| self.disk.remove(name))?;
         // What a download has spilled would pass for garbage.
-        let Manifest { saved, drafts, .. } = ending.manifest;
+        let Manifest { saved, drafts, .. } = manifest;
         let root = saved.and_then(|saved| saved.root).filter(|_| drafts.is_empty());
         let victims = root.map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place));
         Ok(Written { slot: self.slot, file, victims: Some(victims) })

@@ -1,4 +1,4 @@
-//! Starting from a disk, and starting over.
+//! Opening the state on a disk, and forgetting it in memory.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ impl State {
         }
         manifests.sort_by_key(|manifest| Reverse(manifest.sequence));
 
+        store.manifest.sequence = manifests.first().map_or(0, |newest| newest.sequence);
+
         let mut state = Self::in_memory();
         let mut keep = Vec::new();
         for manifest in manifests {
@@ -52,7 +54,16 @@ impl State {
                 Err(error) => return Err(error),
             }
         }
-        remove_files(&*disk, &keep)?;
+        let mut others = names.iter().filter(|name| name.starts_with("state-") && !keep.contains(name));
+        if store.damage_at_open.is_empty() {
+            // These belong to a checkpoint that has been replaced, or to one that was never finished.
+            others.try_for_each(|name| disk.remove(name))?;
+        } else {
+            store.unusable_files = others.cloned().collect();
+            let taken = store.unusable_files.iter().filter_map(|name| segments::number_of(name));
+            let next_number = &mut store.manifest.next_segment_number;
+            *next_number = taken.fold(*next_number, |next, taken| next.max(taken + 1));
+        }
 
         let saved = store.manifest.saved.clone();
         state.trie.nodes.budget_bytes = memory_budget_bytes;
@@ -90,30 +101,19 @@ impl State {
         self.store.as_ref().map_or(&[], |store| &store.damage_at_open)
     }
 
-    /// Forgets everything, in memory and on disk, and with it any failure.
-    pub fn reset(&mut self) -> Result<(), Error> {
-        let mut old = std::mem::replace(self, Self::in_memory());
+    /// Forgets everything in memory, and with it any failure. The last checkpoint stays on disk until the next
+    /// replaces it, and nothing that is saved from now on refers to it.
+    pub fn reset(&mut self) {
+        let old = std::mem::replace(self, Self::in_memory());
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
-        let Some(Store { disk, writing, .. }) = old.store.take() else { return Ok(()) };
-        self.store = Some(Store { writing, ..Store::new(disk.clone()) });
-        remove_files(&*disk, &[])
-    }
-}
-
-/// Manifests sort before segments, so a crash in here leaves none that names a removed segment.
-pub(super) fn remove_files(disk: &dyn Disk, keep: &[String]) -> Result<(), Error> {
-    for name in disk.list()? {
-        if name.starts_with("state-") && !keep.contains(&name) {
-            remove(disk, &name)?;
+        let Some(store) = old.store else { return };
+        self.trie.segments = old.trie.segments;
+        self.trie.segments.active = None;
+        if !store.writing {
+            // A part that failed while it was encoded may have taken a slot, and created no file.
+            self.trie.segments.slots.iter_mut().for_each(|slot| _ = slot.take_if(|it| it.file.is_none()));
         }
-    }
-    Ok(())
-}
-
-/// A reset and the last part of a checkpoint may both remove a file.
-pub(super) fn remove(disk: &dyn Disk, name: &str) -> std::io::Result<()> {
-    match disk.remove(name) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result,
+        self.store = Some(Store { floor: 0, victims: 0, unsaved_bytes_before: 0, job: None, ..store });
+        self.close_retired_segments();
     }
 }

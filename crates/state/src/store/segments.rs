@@ -8,6 +8,7 @@ use super::record::{Place, Record, SLOTS};
 use crate::{Error, Version};
 
 const SEGMENT_BYTES_MIN: u64 = 1 << 20;
+const NAME_PREFIX: &str = "state-segment-";
 
 #[derive(Clone)]
 pub(super) struct Segment {
@@ -21,7 +22,11 @@ pub(super) struct Segment {
 }
 
 pub(super) fn file_name(number: u64) -> String {
-    format!("state-segment-{number:08}")
+    format!("{NAME_PREFIX}{number:08}")
+}
+
+pub(super) fn number_of(file_name: &str) -> Option<u64> {
+    file_name.strip_prefix(NAME_PREFIX)?.parse().ok()
 }
 
 #[derive(Clone)]

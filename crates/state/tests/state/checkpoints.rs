@@ -195,16 +195,25 @@ fn a_damaged_byte_is_noticed_or_harmless() {
 }
 
 #[test]
-fn a_lost_segment_leaves_an_empty_state_and_says_so() {
+fn a_checkpoint_that_lost_a_segment_opens_as_an_empty_state_and_stays_until_it_is_replaced() {
     let disk = MemoryDisk::new();
     saved_world(&disk, ROOMY, &rows(100, &mut Rng::with_seed(5)));
     disk.open("someone-elses").unwrap();
     disk.remove("state-segment-00000000").unwrap();
 
-    let (state, restored) = open(&disk, ROOMY);
+    let before = disk.list().unwrap();
+
+    let (mut state, restored) = open(&disk, ROOMY);
     assert_eq!(restored, None);
     assert_eq!(state.damage_at_open(), ["state-segment-00000000 is missing or cut short"]);
-    assert_eq!(disk.list().unwrap(), ["someone-elses"]);
+    assert_eq!(disk.list().unwrap(), before);
+
+    state.put(b"new", b"row");
+    state.commit(7).unwrap();
+    save(&mut state, 7);
+    assert_eq!(disk.list().unwrap(), ["someone-elses", "state-manifest-0", "state-segment-00000000"]);
+    let (state, restored) = open(&disk, ROOMY);
+    assert_eq!((restored, state.damage_at_open()), (Some(7), &[][..]));
 }
 
 #[test]
@@ -220,17 +229,66 @@ fn a_format_from_the_future_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_checkpoint_overtaken_by_a_reset_leaves_nothing() {
-    let disk = MemoryDisk::new();
-    let (mut state, _) = open(&disk, ROOMY);
-    state.put(b"wrong", b"root");
-    state.commit(1).unwrap();
-    let part = begin_saving(&mut state, 1);
+fn a_reset_leaves_the_last_checkpoint_on_disk_until_the_next_is_durable() {
+    for operations in 0..12 {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(operations));
+        let models = [rows(2000, rng), rows(10, rng)];
+        let mut state = saved_world(&disk, ROOMY, &models[0]);
+        let before = disk.bytes_used();
 
-    state.reset().unwrap();
-    assert!(state.is_checkpointing());
-    assert!(matches!(state.checkpointed(part.write().unwrap()), Ok(Progress::Done)));
-    assert_eq!(open(&disk, ROOMY).1, None);
+        state.reset();
+        assert_eq!((state.versions().count(), disk.bytes_used()), (0, before));
+        models[1].iter().for_each(|(key, value)| state.put(key, value));
+        state.commit(1).unwrap();
+        disk.fail_after(operations);
+        let is_saved = begin_saving(&mut state, 1).write().is_ok();
+        disk.repair();
+        disk.power_cut(operations);
+
+        let (mut state, version) = open(&disk, ROOMY);
+        assert_holds(&mut state, version.unwrap(), &models[version.unwrap() as usize]);
+        assert!(!is_saved || version == Some(1) && disk.bytes_used() < before / 10);
+        assert!(is_saved || operations < 11, "the last case should let the checkpoint finish");
+    }
+}
+
+#[test]
+fn a_checkpoint_overtaken_by_a_reset_gives_way_to_the_next() {
+    for budget in [0, ROOMY] {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(8));
+        let (mut state, _) = open(&disk, budget);
+        rows(2000, rng).iter().for_each(|(key, value)| state.put(key, value));
+        state.commit(1).unwrap();
+        let part = begin_saving(&mut state, 1);
+
+        state.reset();
+        assert!(state.is_checkpointing());
+        assert!(matches!(state.checkpointed(part.write().unwrap()), Ok(Progress::Done)));
+
+        let model = rows(10, rng);
+        model.iter().for_each(|(key, value)| state.put(key, value));
+        state.commit(2).unwrap();
+        save(&mut state, 2);
+        assert_holds(&mut open(&disk, budget).0, 2, &model);
+        assert!(disk.bytes_used() < 10_000);
+    }
+}
+
+#[test]
+fn a_state_rolled_back_is_as_if_the_later_versions_had_never_been() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(9));
+    let model = rows(2000, rng);
+    let mut state = saved_world(&disk, ROOMY, &model);
+    let before = state.resident_bytes();
+    for version in 1..4 {
+        change(&mut state, &mut model.clone(), rng, 50);
+        state.commit(version).unwrap();
+    }
+
+    state.roll_back(0).unwrap();
+
+    assert_eq!((state.resident_bytes(), state.commit(1).ok()), (before, state.root(0)));
+    assert_holds(&mut state, 1, &model);
 }
 
 /// What a killed process wrote can be read by the next, and may still be lost with the power.

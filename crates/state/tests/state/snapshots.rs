@@ -200,6 +200,6 @@ fn a_download_starts_again_after_damage_to_what_it_builds_on() {
 
     disk.power_cut(1);
     scene.run_until(|scene| scene.client.health().is_err());
-    scene.client.reset().unwrap();
+    scene.client.reset();
     scene.finish();
 }

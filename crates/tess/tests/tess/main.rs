@@ -4,6 +4,7 @@ mod bad_input;
 mod command;
 mod crashes;
 mod desk;
+mod disagreements;
 mod disks;
 mod founding;
 mod hosts;

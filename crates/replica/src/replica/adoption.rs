@@ -1,0 +1,56 @@
+//! Going on from a state that the replica did not reach by executing the last block.
+
+use tess_protocol::Time;
+
+use super::Replica;
+use crate::certifier::Repair;
+use crate::job::{Entry, Origin, Restored, StateTask};
+
+impl Replica {
+    /// Rule H2. Neither repair touches the disk, because this replica cannot always know that it is the wrong one.
+    pub(super) fn repair(&mut self, repair: Repair) {
+        self.tallies.add("tess_states_distrusted_total", 1);
+        self.tallies.add("tess_wrong_roots_total", 1);
+        self.certified_at = None;
+        self.out.state(match repair {
+            Repair::Reexecute => StateTask::RollBack,
+            Repair::Refetch => StateTask::Reset,
+        });
+    }
+
+    pub(super) fn adopt(&mut self, now: Time, restored: Restored, origin: Origin) {
+        let Restored { certificate, summary, .. } = &restored;
+        let height = summary.block.height;
+        match &origin {
+            Origin::Snapshot => {
+                tracing::info!(%height, "the snapshot is complete");
+                self.tallies.add("tess_snapshots_fetched_total", 1);
+                self.out.append(Entry::Base(summary.block.clone()));
+                self.consensus.jump(now, summary.block.clone());
+            }
+            Origin::Damage(error) => {
+                tracing::error!("{error}; answering nothing until then, and keeping its files");
+                self.tallies.add("tess_states_distrusted_total", 1);
+            }
+            Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
+        }
+        self.certified_at = None;
+        self.catch_up.finished();
+        self.ledger.restart_from(now, &summary.block);
+        self.certifier.restart_from(*certificate);
+        // Blocks that fill a gap come from peers, and are not logged.
+        let log_from = self.ledger.gap_below().unwrap_or(height);
+        match origin {
+            Origin::RollBack => self.retention.roll_back(height),
+            Origin::Checkpoint | Origin::Snapshot => {
+                self.retention.restart_from(*certificate, log_from, &mut self.out)
+            }
+            Origin::Reset | Origin::Damage(_) => {
+                let past_suspect_checkpoint = self.retention.durable().next();
+                self.retention.restart_from(None, log_from.max(past_suspect_checkpoint), &mut self.out)
+            }
+        }
+        self.desk.restart_from(&restored);
+        self.follow(now, summary);
+    }
+}

@@ -1,0 +1,219 @@
+//! No saved call is lost, even with more faults than a subnet can serve through. See `journal/disagreement.md`.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tess_disk::Disk;
+use tess_protocol::api::Phase;
+use tess_protocol::{CellId, Height};
+use tess_replica::{PeerMessage, Rigging};
+use tess_sim::{Lane, Lie, Setup, Sim};
+
+use crate::stories::{SECOND, add, comes_back, metric};
+
+const SAVED: u64 = 100;
+
+/// Saves calls for over a minute, so that every node has written checkpoints and pruned its log.
+fn with_saved_calls(nodes: u8) -> (Sim, CellId) {
+    let rigging = Rigging { log_segment_bytes: Some(8 << 10), ..Rigging::default() };
+    let mut sim = Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    for _ in 0..SAVED {
+        add(&mut sim, cell, 1);
+        sim.run_for(SECOND / 2);
+    }
+    (sim, cell)
+}
+
+fn state_files(sim: &Sim, node: usize) -> Vec<String> {
+    sim.disk(node).list().unwrap().into_iter().filter(|name| name.starts_with("state-")).collect()
+}
+
+fn count_after_a_power_cut(sim: &mut Sim, cell: CellId, nodes: usize) -> u64 {
+    sim.power_off(0..nodes);
+    sim.heal(0..nodes);
+    sim.start(0..nodes);
+    add(sim, cell, 0)
+}
+
+/// Five nodes execute by other rules than the other eight, as in a rolling upgrade that nothing refused.
+fn split_five_to_eight() -> (Sim, CellId) {
+    let (mut sim, cell) = with_saved_calls(13);
+    sim.follow_other_rules(0..5);
+    sim.run_for(30 * SECOND);
+    for node in 0..13 {
+        assert_eq!(metric(&sim, node, "tess_root_disputed"), 1, "{}", sim.describe());
+        assert_eq!(sim.status(node).unwrap().phase, Phase::Behind);
+    }
+    (sim, cell)
+}
+
+#[test]
+fn a_subnet_that_splits_five_to_eight_stops_and_keeps_every_saved_call() {
+    let (mut sim, cell) = split_five_to_eight();
+    let files: Vec<_> = (0..13).map(|node| state_files(&sim, node)).collect();
+
+    sim.run_for(300 * SECOND);
+
+    assert!((0..13).all(|node| !files[node].is_empty() && state_files(&sim, node) == files[node]));
+    assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED);
+}
+
+#[test]
+fn it_goes_on_once_a_quorum_agrees_without_the_others_being_restarted() {
+    let (mut sim, cell) = split_five_to_eight();
+
+    sim.kill([0]);
+    sim.start([0]);
+
+    assert_eq!(add(&mut sim, cell, 1), SAVED + 1);
+    assert!((5..13).all(|node| metric(&sim, node, "tess_root_disputed") == 0));
+}
+
+#[test]
+fn five_nodes_that_miscompute_one_block_alike_all_repair_themselves() {
+    let (mut sim, cell) = with_saved_calls(13);
+
+    sim.miscompute(0..5);
+
+    assert_eq!(add(&mut sim, cell, 1), SAVED + 1);
+    assert!((0..5).all(|node| metric(&sim, node, "tess_states_distrusted_total") == 1));
+}
+
+#[test]
+fn one_wrong_node_whose_header_four_liars_repeat_repairs_itself_and_harms_no_other() {
+    let (mut sim, cell) = with_saved_calls(13);
+    sim.lie(9..13, Lie::Echo);
+
+    sim.miscompute([0]);
+
+    assert_eq!(add(&mut sim, cell, 1), SAVED + 1);
+    assert!((1..9).any(|node| metric(&sim, node, "tess_states_distrusted_total") > 0), "nobody was misled");
+    assert!((1..9).all(|node| metric(&sim, node, "tess_snapshots_fetched_total") == 0));
+    sim.heal(9..13);
+    sim.wipe(9..13);
+    assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED + 1);
+}
+
+#[test]
+fn liars_alone_cannot_make_a_node_doubt_its_state() {
+    let (mut sim, cell) = with_saved_calls(13);
+    sim.lie(9..13, Lie::Corrupt);
+    sim.meddle(|sending| match &mut sending.message {
+        PeerMessage::HeaderShare(signed) if sending.from >= 9 => signed.header.root = Default::default(),
+        PeerMessage::HeaderShare(_) => sending.held_for = SECOND / 10,
+        _ => {}
+    });
+
+    (0..20).for_each(|_| _ = add(&mut sim, cell, 1));
+
+    assert!((0..9).all(|node| metric(&sim, node, "tess_states_distrusted_total") == 0));
+}
+
+#[test]
+fn a_node_that_is_wrong_twice_in_a_bare_quorum_fetches_the_state_again() {
+    let (mut sim, _) = with_saved_calls(4);
+    sim.kill([3]);
+
+    sim.follow_other_rules([0]);
+
+    assert!(sim.run_until(20 * SECOND, |sim| metric(sim, 0, "tess_snapshots_fetched_total") > 0));
+    assert!((1..3).all(|node| metric(&sim, node, "tess_states_distrusted_total") == 0));
+}
+
+#[test]
+fn a_fault_in_every_disks_reads_at_once_deletes_nothing() {
+    let (mut sim, cell) = with_saved_calls(4);
+    sim.kill(0..4);
+    let flip = |sim: &Sim| {
+        for node in 0..4 {
+            let segments = state_files(sim, node).into_iter().filter(|name| name.contains("segment"));
+            for file in segments.map(|name| sim.disk(node).open(&name).unwrap()) {
+                let mut bytes = vec![0; file.size().unwrap() as usize];
+                file.read_at(0, &mut bytes).unwrap();
+                bytes.iter_mut().for_each(|byte| *byte ^= 1);
+                file.write_at(0, &bytes).and_then(|()| file.sync()).unwrap();
+            }
+        }
+    };
+    let files: Vec<_> = (0..4).map(|node| state_files(&sim, node)).collect();
+    flip(&sim);
+
+    sim.start(0..4);
+    sim.run_for(60 * SECOND);
+
+    assert!((0..4).all(|node| sim.status(node).unwrap().certificate.is_none()));
+    assert!((0..4).all(|node| state_files(&sim, node) == files[node]));
+    sim.kill(0..4);
+    flip(&sim);
+    assert_eq!(count_after_a_power_cut(&mut sim, cell, 4), SAVED);
+}
+
+/// Machines are replaced as docs/operations.md says: f at most, and all of a group serve before the next is begun.
+/// The power goes as the last group is wiped.
+fn count_after_replacing(nodes: u8, slow_lane: Lane, slowness: Duration) -> u64 {
+    let (mut sim, cell) = with_saved_calls(nodes);
+    let (nodes, faults) = (usize::from(nodes), usize::from(nodes / 3));
+    sim.slow(0..nodes, slow_lane, slowness);
+    for group in Vec::from_iter(0..nodes - faults).chunks(faults) {
+        sim.wipe(group.iter().copied());
+        let started = sim.now();
+        while !group.iter().all(|node| sim.status(*node).unwrap().phase == Phase::Serving) {
+            assert!(sim.now().since(started) < 60 * SECOND, "{}", sim.describe());
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "add", &0u64);
+            sim.run_for(SECOND / 40);
+        }
+    }
+    sim.wipe(nodes - faults..nodes);
+    count_after_a_power_cut(&mut sim, cell, nodes)
+}
+
+#[test]
+fn a_node_that_serves_again_has_the_state_on_its_disk() {
+    for (nodes, seconds) in [(4, 0), (4, 1), (4, 2), (4, 5), (13, 0), (13, 2), (13, 5)] {
+        assert_eq!(count_after_replacing(nodes, Lane::Checkpoint, seconds * SECOND), SAVED);
+    }
+    assert_eq!(count_after_replacing(4, Lane::Log, SECOND / 4), SAVED);
+}
+
+/// Every clock is a day ahead for one call, and block time then stands still for a day.
+fn with_block_time_far_ahead() -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    sim.skew(0..4, 86_400 * SECOND);
+    add(&mut sim, cell, 1);
+    sim.unskew(0..4);
+    (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+    (sim, cell)
+}
+
+#[test]
+fn the_pins_move_on_while_block_time_stands_still() {
+    let (mut sim, cell) = with_block_time_far_ahead();
+    let before = sim.status(1).unwrap().executed;
+    while sim.status(1).unwrap().executed < before.plus(520) {
+        add(&mut sim, cell, 1);
+    }
+
+    let newest = Rc::new(Cell::new(Height::GENESIS));
+    let seen = newest.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Snapshots(pins) = &sending.message {
+            seen.set(pins.last().unwrap().header.height);
+        }
+    });
+    sim.inject(0, 1, &PeerMessage::FetchSnapshots);
+    sim.run_for(SECOND);
+    assert!(newest.get() > before.plus(200));
+}
+
+#[test]
+fn a_node_that_is_cut_off_stops_serving_though_block_time_is_ahead() {
+    let (mut sim, _) = with_block_time_far_ahead();
+
+    sim.partition([1]);
+
+    assert!(sim.run_until(6 * SECOND, |sim| sim.status(1).unwrap().phase == Phase::Behind));
+}
