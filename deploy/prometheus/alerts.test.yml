@@ -134,3 +134,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, subnet: "0" }
             exp_annotations: { summary: "The replicas of subnet 0 disagree about its state, and it has stopped. Wipe nothing" }
+
+  - name: after a minute, one node runs another version
+    interval: 5s
+    input_series:
+      - { series: 'tess_protocol_version{subnet="0",instance="a"}', values: 2x40 }
+      - { series: 'tess_protocol_version{subnet="1",instance="b"}', values: 2x12 3x28 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: VersionsDiffer, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: VersionsDiffer
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Nodes run different protocol versions, and refuse each other" }

@@ -55,6 +55,11 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
+      - alert: VersionsDiffer
+        expr: max(tess_protocol_version) != min(tess_protocol_version)
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Nodes run different protocol versions, and refuse each other" }
       - alert: NodeHasLied
         expr: max by (subnet) (tess_proven_liars) > 0
         labels: { severity: page }

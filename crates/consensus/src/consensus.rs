@@ -282,7 +282,8 @@ impl Consensus {
     fn on_proposal(&mut self, from: NodeIndex, proposal: Proposal) {
         let (block, vote) = (&proposal.block, proposal.vote());
         self.relay.voted(from, vote.ballot);
-        let is_bounded = block.payload.batches.len() <= BLOCK_BATCHES_MAX
+        let is_bounded = block.version == tess_protocol::PROTOCOL_VERSION
+            && block.payload.batches.len() <= BLOCK_BATCHES_MAX
             && block.standings.benched.len() < self.committee.size;
         let is_news = self.rounds.get(&block.height).is_none_or(|round| {
             round.candidate(vote.ballot.block).is_none() && !round.is_disqualified(block.maker)

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Signature;
-use tess_protocol::{Block, BlockHash, Height, Identity, NetworkId, NodeIndex, SubnetId, encode};
+use tess_protocol::{
+    Block, BlockHash, Height, Identity, NetworkId, NodeIndex, PROTOCOL_VERSION, SubnetId, encode,
+};
 
 pub(crate) const NAMESPACE: &[u8] = b"tess/vote";
 
@@ -34,8 +36,9 @@ impl Ballot {
         Vote { ballot: self, signature: voter.voting.sign(NAMESPACE, &message) }
     }
 
+    /// It holds the version, because an upgrade discards the blocks above its stop, and their votes must not count again.
     pub(crate) fn message(&self, network: NetworkId, subnet: SubnetId) -> Vec<u8> {
-        encode(&(network, subnet, self))
+        encode(&(PROTOCOL_VERSION, network, subnet, self))
     }
 }
 

@@ -75,6 +75,19 @@ impl Log {
         Ok((log, recovered))
     }
 
+    /// Whether the disk holds a log, in whatever format.
+    pub fn exists(disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list()?.iter().any(|name| segment_named(name).is_some()))
+    }
+
+    /// Removes the whole log, unread. It must not be open.
+    pub fn remove(disk: &dyn Disk) -> io::Result<()> {
+        disk.list()?
+            .iter()
+            .filter(|name| segment_named(name).is_some())
+            .try_for_each(|name| disk.remove(name))
+    }
+
     /// Closes segments at this size rather than 8 MiB, so that a small simulation gets to prune.
     #[must_use]
     pub fn with_segment_bytes(self, segment_bytes: u64) -> Self {

@@ -85,6 +85,7 @@ impl Bench {
                 identity: identity.clone(),
                 memory_budget_bytes: 64 << 20,
                 module_cache: None,
+                stop_at: None,
                 timing: Default::default(),
                 rigging: Default::default(),
             };

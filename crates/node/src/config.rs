@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use tess_protocol::{Identity, Network};
+use tess_protocol::{Identity, Network, Time};
 use tess_replica::Timing;
 
 const MEMORY_BUDGET_MIB: usize = 512;
@@ -25,6 +25,8 @@ pub struct Config {
     #[serde(default = "default_memory_budget_mib")]
     pub memory_budget_mib: usize,
     pub module_cache: Option<PathBuf>,
+    /// In seconds since the Unix epoch.
+    pub stop_at: Option<u64>,
     #[serde(default)]
     pub listen: Listen,
     pub api_tls: Option<ApiTls>,
@@ -97,6 +99,7 @@ impl Config {
             data: data.into(),
             memory_budget_mib: MEMORY_BUDGET_MIB,
             module_cache: None,
+            stop_at: None,
             listen: Listen::default(),
             api_tls: None,
             pace: Pace::default(),
@@ -130,6 +133,7 @@ impl Config {
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
             module_cache: self.module_cache.clone(),
             timing: self.pace.timing(),
+            stop_at: self.stop_at.map(|seconds| Time::default() + Duration::from_secs(seconds)),
         })
     }
 

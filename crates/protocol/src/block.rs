@@ -3,7 +3,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
-use crate::{Batch, BatchId, BlockHash, Height, NodeIndex, Time, encode};
+use crate::{Batch, BatchId, BlockHash, Height, NodeIndex, PROTOCOL_VERSION, Time, encode};
 
 /// What a block asks the subnet to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,7 +30,7 @@ pub struct Standings {
 }
 
 /// The default block is the genesis of every subnet.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     pub height: Height,
     pub parent: BlockHash,
@@ -38,6 +38,15 @@ pub struct Block {
     pub time: Time,
     pub standings: Standings,
     pub payload: Payload,
+    /// The [`PROTOCOL_VERSION`] whose rules it is executed by.
+    pub version: u16,
+}
+
+impl Default for Block {
+    fn default() -> Self {
+        let (height, parent, maker, time, standings, payload) = Default::default();
+        Self { height, parent, maker, time, standings, payload, version: PROTOCOL_VERSION }
+    }
 }
 
 impl Block {

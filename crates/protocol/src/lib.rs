@@ -17,6 +17,7 @@ mod outcome;
 mod parcel;
 mod pass;
 mod time;
+mod version;
 
 pub use batch::{Batch, Draw};
 pub use block::{Block, FinalizedBlock, Payload, Standings, TenantLoad};
@@ -32,3 +33,4 @@ pub use outcome::{Failure, Outcome, OutcomeChunk, Verdict};
 pub use parcel::{Endorsement, Parcel};
 pub use pass::{Pass, PassPolicy, PassSubject};
 pub use time::Time;
+pub use version::PROTOCOL_VERSION;

@@ -5,9 +5,6 @@ use std::time::Duration;
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
-/// Raised whenever bytes on a wire change meaning.
-pub const WIRE_VERSION: u16 = 1;
-
 pub const SUBNET_NODES_MAX: usize = 64;
 /// One frame between nodes, or between a node and a client.
 pub const FRAME_BYTES_MAX: usize = 4 * MIB;

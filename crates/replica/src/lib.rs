@@ -27,6 +27,7 @@ mod retention;
 mod shell;
 mod status;
 mod supply;
+mod upgrade;
 mod workers;
 
 use std::path::PathBuf;
@@ -42,8 +43,10 @@ pub use message::{HeaderShare, PeerMessage};
 pub use replica::Replica;
 pub use shell::{ConnectionId, Core, Effect, Input, Lane, Worker};
 pub use tess_consensus::Timing;
+pub use upgrade::UpgradeError;
 
 use job::Entry;
+use upgrade::DiskVersion;
 use workers::{CheckpointWorker, LogWorker, StateWorker, VerifierWorker};
 
 pub struct Config {
@@ -54,6 +57,8 @@ pub struct Config {
     /// Where compiled modules are kept, and shared with other nodes of this machine.
     pub module_cache: Option<PathBuf>,
     pub timing: Timing,
+    /// The first block with this time or a later one is the last to be executed, so that a new release can take over.
+    pub stop_at: Option<Time>,
     #[doc(hidden)]
     pub rigging: Rigging,
 }
@@ -75,6 +80,13 @@ pub enum OpenError {
     Key(#[from] tess_crypto::threshold::Error),
     #[error(transparent)]
     Log(#[from] tess_disk::OpenError),
+    #[error(
+        "a record of the log is intact, but this release cannot decode it ({0}). It may be a vote, so the node will \
+         not go on without it. Run the release that wrote it"
+    )]
+    UndecodableRecord(#[from] tess_protocol::Malformed),
+    #[error(transparent)]
+    Upgrade(#[from] UpgradeError),
     #[error(transparent)]
     State(#[from] tess_state::Error),
 }
@@ -90,6 +102,10 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
         return Err(OpenError::Stranger);
     }
 
+    let version = DiskVersion::read(&*disk)?;
+    let (state, restored) = StateWorker::open(&config, disk.clone())?;
+    version.claim(&*disk, restored.summary.block.time, config.stop_at, now)?;
+
     let (mut log, recovered) = Log::open(disk.clone())?;
     if let Some(bytes) = config.rigging.log_segment_bytes {
         log = log.with_segment_bytes(bytes);
@@ -99,8 +115,8 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
     }
     let proofs = evidence::recover(&*disk, network, identity.node.subnet).into_iter();
     let proofs = proofs.map(|proof| Entry::Consensus(Box::new(Record::Equivocation(Box::new(proof)))));
-    let entries = proofs.chain(recovered.records.iter().filter_map(|record| decode(record).ok())).collect();
-    let (state, restored) = StateWorker::open(&config, disk.clone())?;
+    let entries = proofs.map(Ok).chain(recovered.records.iter().map(|record| decode(record)));
+    let entries = entries.collect::<Result<_, _>>()?;
 
     let subnet = network.subnet(identity.node.subnet).ok_or(OpenError::Stranger)?;
     let certifying = Verifier::new(&subnet.certifying.key)?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tess_consensus::Consensus;
 use tess_peers::Peers;
 use tess_protocol::api::{Evidence, Phase, Status};
-use tess_protocol::{Certificate, NetworkId, NodeId, NodeIndex, Time, encode};
+use tess_protocol::{Certificate, NetworkId, NodeId, NodeIndex, PROTOCOL_VERSION, Time, encode};
 
 use crate::admission::Admission;
 use crate::catch_up::CatchUp;
@@ -130,6 +130,8 @@ impl Core for Replica {
         let gauges = [
             ("tess_round_trip_microseconds", self.peers.round_trip().mean.as_micros() as u64),
             ("tess_checkpoint_height", self.retention.durable().0),
+            ("tess_protocol_version", PROTOCOL_VERSION.into()),
+            ("tess_stopped_for_upgrade", self.retention.is_stopped().into()),
             ("tess_root_disputed", self.certifier.is_disputed().into()),
             ("tess_finalized_bytes_total", self.ledger.bytes()),
             ("tess_quorum_executed_height", self.certifier.frontier().0),
@@ -161,7 +163,7 @@ impl Replica {
         log: Vec<Entry>,
         now: Time,
     ) -> Result<Self, OpenError> {
-        let Config { network, identity, timing, rigging, .. } = config;
+        let Config { network, identity, timing, stop_at, rigging, .. } = config;
         let me = identity.node;
         let subnet = network.subnet(me.subnet).ok_or(OpenError::Stranger)?;
         // Secret, so that clients cannot choose ids that collide in this node's tables.
@@ -195,7 +197,7 @@ impl Replica {
                 rigging.busy_streams_max.unwrap_or(BUSY_STREAMS_MAX),
             ),
             draws: Draws::new(&identity),
-            retention: Retention::new(now, &network, me, restored.summary.block.height),
+            retention: Retention::new(now, &network, me, restored.summary.block.height, stop_at),
             catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
             state_wakes_at: Time::NEVER,
             certified_at: None,

@@ -39,10 +39,19 @@ pub(crate) struct Retention {
     /// of one machine are all busy writing at once.
     turn: Duration,
     checkpoint_at: Time,
+    stop_at: Time,
+    /// The height of the last block to be executed before an upgrade, once that is certified.
+    stopped: Option<Height>,
 }
 
 impl Retention {
-    pub(crate) fn new(now: Time, network: &Network, me: NodeId, durable: Height) -> Self {
+    pub(crate) fn new(
+        now: Time,
+        network: &Network,
+        me: NodeId,
+        durable: Height,
+        stop_at: Option<Time>,
+    ) -> Self {
         let nodes = network.subnet(me.subnet).map_or(1, |subnet| subnet.members.len()) as u32;
         let subnets = network.subnets.len() as u32;
         let place = u32::from(me.index.0) * subnets + u32::from(me.subnet.0);
@@ -57,6 +66,8 @@ impl Retention {
             synced: None,
             turn,
             checkpoint_at: next_turn(now, turn),
+            stop_at: stop_at.unwrap_or(Time::NEVER),
+            stopped: None,
         }
     }
 
@@ -69,6 +80,8 @@ impl Retention {
     ) {
         self.pins = certificate.into_iter().collect();
         self.unpinned = certificate.map_or(self.unpinned, |certificate| certificate.header.height);
+        self.stopped =
+            certificate.map(|it| it.header).filter(|it| it.time >= self.stop_at).map(|it| it.height);
         self.sync_needed = None;
         self.checkpoint_needed = self.checkpoint_needed.max(log_from);
         out.state(StateTask::Checkpoint(self.checkpoint_needed));
@@ -100,6 +113,11 @@ impl Retention {
             && self.synced >= self.sync_needed
     }
 
+    /// Whether the next release can take over this replica's disk.
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.stopped == Some(self.durable)
+    }
+
     /// To be called while consensus is current. A block's batches go to the log when it is executed, if the replica
     /// did not vote for it, and nothing else syncs them until the next vote.
     pub(crate) fn sync_once_executed(&mut self, finalized: Height, executed: Height, out: &mut Outbox) {
@@ -124,7 +142,8 @@ impl Retention {
 
         let pinned = self.pins.iter().map(|pin| pin.header.height).collect();
         out.state(StateTask::Certified { certificate, pinned });
-        if now >= self.checkpoint_at {
+        self.stopped = (certificate.header.time >= self.stop_at).then_some(certificate.header.height);
+        if now >= self.checkpoint_at || self.stopped.is_some() {
             self.checkpoint_at = next_turn(now, self.turn);
             out.state(StateTask::Checkpoint(certificate.header.height));
         }
@@ -135,6 +154,9 @@ impl Retention {
     /// fetches one of those and then asks this replica after a restart.
     pub(crate) fn checkpointed(&mut self, height: Height, out: &mut Outbox) {
         self.durable = height;
+        if self.is_stopped() {
+            tracing::info!(%height, "stopped for an upgrade; the next release can start from this checkpoint");
+        }
         let oldest_pin = self.pins.front().map_or(Height::GENESIS, |pin| pin.header.height);
         out.log(LogTask::PruneBelow(height.min(oldest_pin)));
     }

@@ -136,6 +136,7 @@ impl Sim {
             identity: node.identity.clone(),
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
+            stop_at: None,
             timing: self.setup.timing,
             rigging: self.setup.rigging,
         };

@@ -38,9 +38,14 @@ Exit codes:
   4  unknown: there is no certified outcome, and the call may have run, or may yet
   5  pending: the call is certified as accepted, and its verdict is still to come";
 
+/// The release, and the protocol version that decides which other releases it can run with.
+fn version() -> &'static str {
+    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), tess_protocol::PROTOCOL_VERSION).leak()
+}
+
 /// Tessellate Commons: a replicated computer for small stateful programs, called cells
 #[derive(Parser)]
-#[command(name = "tess", version, after_help = AFTER_HELP)]
+#[command(name = "tess", version = version(), after_help = AFTER_HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -196,6 +196,7 @@ impl Consensus {
             time: self.now.max(self.tree.tip_block().time + TICK),
             standings: ranking.standings_after(maker),
             payload,
+            version: tess_protocol::PROTOCOL_VERSION,
         };
         let proposal = Proposal::sign(block, &self.committee.identity);
         let vote = proposal.vote();

@@ -75,6 +75,12 @@ fn backs_after(tamper: fn(&mut Block, &Block), mut stage: Stage) -> bool {
 }
 
 #[test]
+fn a_block_of_another_version_is_not_backed() {
+    assert!(!backs_after(|block, _| block.version += 1, Stage::new()));
+    assert!(!backs_after(|block, _| block.version -= 1, Stage::new()));
+}
+
+#[test]
 fn a_block_must_follow_its_parent_in_time_and_standings() {
     assert!(backs_after(|_, _| {}, Stage::new()));
     assert!(!backs_after(|block, parent| block.time = parent.time, Stage::new()));

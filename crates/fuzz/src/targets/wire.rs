@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_client::Verifier;
 use tess_node::{Joiner, read_hello};
+use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::limits::WIRE_VERSION;
 use tess_protocol::{Batch, Parcel, SignedCall, SubnetId, decode, encode};
 use tess_replica::PeerMessage;
 use tess_routing::{Message, layout};
@@ -136,9 +136,9 @@ pub(super) fn link_pieces() -> Box<dyn Target> {
 pub(super) fn hello() -> Box<dyn Target> {
     let Bench { network, identities, .. } = Bench::new();
     let me = identities[VICTIM].node;
-    fixed(vec![encode(&(b"tess", WIRE_VERSION, network.id, identities[LIAR].node))], move |input| {
+    fixed(vec![encode(&(b"tess", PROTOCOL_VERSION, network.id, identities[LIAR].node))], move |input| {
         let Ok(peer) = read_hello(input, network.id, me) else { return false };
-        assert!(peer != me && input == encode(&(b"tess", WIRE_VERSION, network.id, peer)));
+        assert!(peer != me && input == encode(&(b"tess", PROTOCOL_VERSION, network.id, peer)));
         true
     })
 }

@@ -18,7 +18,7 @@ use rustls::{
     SignatureScheme,
 };
 use tess_crypto::{PublicKey, SecretKey};
-use tess_protocol::limits::WIRE_VERSION;
+use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::{NetworkId, NodeId, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -102,7 +102,7 @@ impl Greeter {
     }
 
     async fn exchange_hellos(&self, socket: &mut TcpStream) -> Result<(NodeId, Arc<Pinned>)> {
-        let ours = Hello { magic: MAGIC, version: WIRE_VERSION, network: self.network, node: self.me };
+        let ours = Hello { magic: MAGIC, version: PROTOCOL_VERSION, network: self.network, node: self.me };
         socket.write_all(&encode(&ours)).await?;
         let mut bytes = [0; HELLO_BYTES];
         socket.read_exact(&mut bytes).await.context("it hung up without a hello")?;
@@ -117,7 +117,10 @@ impl Greeter {
 pub fn read_hello(bytes: &[u8], ours: NetworkId, me: NodeId) -> Result<NodeId> {
     let Hello { magic, version, network, node } = decode(bytes)?;
     ensure!(magic == MAGIC, "it is not a node; clients belong on the API port");
-    ensure!(version == WIRE_VERSION, "it speaks wire version {version}, and we speak {WIRE_VERSION}");
+    ensure!(
+        version == PROTOCOL_VERSION,
+        "it runs protocol version {version}, and we run {PROTOCOL_VERSION}; see \"Upgrading\" in docs/operations.md"
+    );
     ensure!(network == ours, "it is of network {network}, and we are of {ours}");
     ensure!(node != me, "it claims to be this very node");
     Ok(node)

@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use tess_crypto::SecretKey;
 use tess_node::Conditions;
-use tess_protocol::limits::WIRE_VERSION;
+use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::{NetworkId, NodeIndex, encode};
 use tess_replica::Effect;
 
@@ -85,16 +85,16 @@ fn strangers_on_the_peer_port_get_a_hello_and_no_more() {
     let hello = |version: u16, network, from| encode(&(b"tess", version, network, from));
     let strangers = [
         b"GET / HTTP/1.1\r\n\r\n"[..17].to_vec(),
-        hello(WIRE_VERSION + 1, net.network.id, id(0, 1)),
-        hello(WIRE_VERSION, NetworkId([7; 8]), id(0, 1)),
-        hello(WIRE_VERSION, net.network.id, id(0, 200)),
-        hello(WIRE_VERSION, net.network.id, node.id),
+        hello(PROTOCOL_VERSION + 1, net.network.id, id(0, 1)),
+        hello(PROTOCOL_VERSION, NetworkId([7; 8]), id(0, 1)),
+        hello(PROTOCOL_VERSION, net.network.id, id(0, 200)),
+        hello(PROTOCOL_VERSION, net.network.id, node.id),
     ];
 
     for stranger in &strangers {
         let mut socket = connect(&net.addresses(node.id).peer);
         socket.write_all(stranger).unwrap();
-        assert_eq!(read_until_closed(&mut socket), hello(WIRE_VERSION, net.network.id, node.id));
+        assert_eq!(read_until_closed(&mut socket), hello(PROTOCOL_VERSION, net.network.id, node.id));
     }
 
     assert_eq!(node.metric("tess_peer_refused_connections_total"), strangers.len() as u64);

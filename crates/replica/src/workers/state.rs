@@ -38,6 +38,9 @@ pub(crate) struct StateWorker {
     durable: Height,
     /// A checkpoint is due while this is above the durable one.
     checkpoint_wanted: Height,
+    stop_at: Time,
+    /// The time of the block that the working copy is the result of.
+    time: Time,
     /// As last reported.
     outrun: bool,
     reports: Vec<Report>,
@@ -83,6 +86,8 @@ impl StateWorker {
             unacknowledged: 0,
             durable: Height::GENESIS,
             checkpoint_wanted: Height::GENESIS,
+            stop_at: config.stop_at.unwrap_or(Time::NEVER),
+            time: Time::default(),
             outrun: false,
             reports: Vec::new(),
         };
@@ -106,7 +111,7 @@ impl StateWorker {
         let summary = self.executor.summary(&mut self.state);
         let outcomes = tess_routing::outcomes_in(&mut self.state);
         self.state.health()?;
-        self.certificate = certificate;
+        (self.certificate, self.time) = (certificate, summary.block.time);
         self.pinned.retain(|pin| self.state.root(pin.0).is_some());
         if self.pinned.is_empty() {
             self.pinned.extend(certificate.map(|certificate| certificate.header.height));
@@ -147,6 +152,7 @@ impl StateWorker {
             | StateTask::Reset
             | StateTask::Download { .. }
                 if self.unacknowledged > 0 => {}
+            StateTask::Execute(_) if self.time >= self.stop_at => {}
             StateTask::Execute(block) => {
                 // The replica executes nothing while it wants a snapshot.
                 self.download = None;
@@ -192,6 +198,7 @@ impl StateWorker {
         let executed = Box::new(self.executor.execute(&mut self.state, finalized)?);
         let block = &finalized.block;
         let (height, time) = (block.height, block.time);
+        self.time = time;
         let header = Header { subnet: self.subnet, height, time, block: block.hash(), root: executed.root };
         // Further back than the certifier looks, since it hears of this block only later.
         self.release_below(height.minus(2 * UNCERTIFIED_MAX as u64));

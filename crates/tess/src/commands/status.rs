@@ -80,6 +80,23 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if serving < subnet.quorum() {
         write!(text, ". It needs {}, and takes no calls until it has them", subnet.quorum())?;
     }
+    let with = |metric: &str| {
+        let statuses = reports.iter().flat_map(|(_, status)| status);
+        let values = statuses.flat_map(|status| &status.metrics).filter(|(name, _)| name == metric);
+        values.fold(BTreeMap::new(), |mut nodes, (_, value)| {
+            *nodes.entry(*value).or_insert(0) += 1;
+            nodes
+        })
+    };
+    for (version, nodes) in with("tess_protocol_version") {
+        write!(text, "\n  {nodes} run protocol version {version}")?;
+    }
+    if let Some(nodes) = with("tess_stopped_for_upgrade").get(&1) {
+        write!(text, "\n  {nodes} have stopped for an upgrade")?;
+    }
+    if let Some(nodes) = with("tess_root_disputed").get(&1) {
+        write!(text, "\n  {nodes} dispute the state's root; see RootDisputed in docs/operations.md")?;
+    }
     write!(text, "\n  node   phase    notarized  finalized  certified  root")?;
     for (node, status) in reports {
         write!(text, "\n  {:<7}", node.to_string())?;

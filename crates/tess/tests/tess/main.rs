@@ -14,4 +14,5 @@ mod partitions;
 mod repairs;
 mod site;
 mod subnet;
+mod upgrades;
 mod watching;

@@ -1,0 +1,106 @@
+//! Keeps a release from replaying a log that another wrote, and lets it take over a disk that was stopped for it.
+//!
+//! A disk says what it is by the names of two empty files, since a file's name is durable whole or not at all.
+//! `protocol-N` names the version that wrote the log. `stop-at-T` promises that this node has executed no block after
+//! the first that is dated `T` or later.
+//!
+//! If the checkpoint is of that block, the node signed no later header. When n - f nodes have stopped so, nothing in
+//! their logs above it was ever certified, and the next release may discard those blocks.
+
+use std::io;
+use std::time::Duration;
+
+use tess_disk::{Disk, Log};
+use tess_protocol::{PROTOCOL_VERSION, Time};
+
+const VERSION_PREFIX: &str = "protocol-";
+const STOP_PREFIX: &str = "stop-at-";
+/// A block may be dated a little ahead of the clock, so a stop that is nearer than this may have been passed already.
+const STOP_NOTICE: Duration = Duration::from_secs(10);
+
+/// Why a release will not start on a disk. Its log and its checkpoint are unchanged.
+#[derive(Debug, thiserror::Error)]
+pub enum UpgradeError {
+    #[error(
+        "the data folder is of protocol version {0}, and this release runs the older version {PROTOCOL_VERSION}. \
+         Nothing was changed. Run the release that wrote it"
+    )]
+    Downgrade(u64),
+    #[error(
+        "the data folder is of protocol version {0}, and this release runs version {PROTOCOL_VERSION}. The node did \
+         not reach a `stop_at`, so its log would be replayed under other rules. Nothing was changed. Run the release \
+         that wrote it, and see \"Upgrading\" in docs/operations.md"
+    )]
+    NotStopped(u64),
+    #[error("`stop_at` is past, or less than {STOP_NOTICE:?} away. Remove it, or name a later time")]
+    StopTooSoon,
+    #[error("cannot read or write the data folder's version: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// What a disk says of itself, once this release has found no reason to refuse it outright.
+pub(crate) struct DiskVersion {
+    /// Absent on a disk without a log.
+    version: Option<u64>,
+    stop_at: Option<Time>,
+}
+
+impl DiskVersion {
+    /// To be called before anything else on the disk is read.
+    pub(crate) fn read(disk: &dyn Disk) -> Result<Self, UpgradeError> {
+        let names = disk.list()?;
+        let number = |prefix| names.iter().find_map(|name| name.strip_prefix(prefix)?.parse().ok());
+        // The first version left no mark.
+        let version = number(VERSION_PREFIX).or(Log::exists(disk)?.then_some(1));
+        let found = Self { version, stop_at: number(STOP_PREFIX).map(Time) };
+        match version {
+            Some(version) if version > PROTOCOL_VERSION.into() => Err(UpgradeError::Downgrade(version)),
+            _ if found.stop_at.is_none() => {
+                found.older().map_or(Ok(found), |it| Err(UpgradeError::NotStopped(it)))
+            }
+            _ => Ok(found),
+        }
+    }
+
+    /// Marks the disk as this release's, with the stop that is now configured. `checkpointed` is the time of the
+    /// checkpoint's block. The steps are in an order that a crash may cut anywhere.
+    pub(crate) fn claim(
+        self,
+        disk: &dyn Disk,
+        checkpointed: Time,
+        stop_at: Option<Time>,
+        now: Time,
+    ) -> Result<(), UpgradeError> {
+        if let Some(older) = self.older()
+            && self.stop_at.is_none_or(|stop_at| checkpointed < stop_at)
+        {
+            return Err(UpgradeError::NotStopped(older));
+        }
+        let keeps_stop = stop_at == self.stop_at && self.older().is_none();
+        if !keeps_stop && stop_at.is_some_and(|stop_at| stop_at < now.max(checkpointed) + STOP_NOTICE) {
+            return Err(UpgradeError::StopTooSoon);
+        }
+
+        if let Some(older) = self.older() {
+            tracing::warn!(
+                from = older,
+                to = PROTOCOL_VERSION,
+                "upgrading the data folder at its checkpoint"
+            );
+            Log::remove(disk)?;
+            disk.remove(&format!("{VERSION_PREFIX}{older}"))?;
+        }
+        if let Some(Time(old)) = self.stop_at.filter(|_| !keeps_stop) {
+            disk.remove(&format!("{STOP_PREFIX}{old}"))?;
+        }
+        disk.open(&format!("{VERSION_PREFIX}{PROTOCOL_VERSION}"))?;
+        if let Some(Time(new)) = stop_at {
+            disk.open(&format!("{STOP_PREFIX}{new}"))?;
+        }
+        Ok(())
+    }
+
+    fn older(&self) -> Option<u64> {
+        self.version.filter(|version| *version < PROTOCOL_VERSION.into())
+    }
+}

@@ -1,0 +1,34 @@
+# Versions, and stopping for an upgrade
+
+## The problem
+
+A reviewer rolled four nodes from one commit to another that had changed the beacon. The subnet halted, and no log had a
+warning. The links' version had been set once and never raised, because nothing made anyone raise it. The advised way out,
+to stop everything, was not safe either: each node would replay up to 30 s of saved calls from its own checkpoint, under the
+new rules. And a log record that did not decode was dropped in silence, though it might be a vote.
+
+## One number
+
+We considered three: for links, for the log and for execution. They would let a release that changes only the log be rolled
+out. But each change must then be sorted into the right one by hand, which is the mistake that we were fixing. So there is
+one `PROTOCOL_VERSION`. The formats of the log's frames and of checkpoints keep their own numbers, as they belong to crates
+that know nothing of the protocol.
+
+## Where to stop
+
+These were reasoned about, and only the last was built.
+
+- *A checkpoint on SIGTERM.* Each node would save a different height, and its log would still hold finalized blocks above
+  that, some of them certified by others. It would shorten a restart, but it makes no upgrade safe, so we left it out.
+- *Drain, then stop.* Empty blocks release timers and prune outcomes, so they too can execute differently, and their roots
+  have been certified. The new release would also have to read the old log.
+- *A halt height*, as in the Cosmos SDK. Rounds have no fixed pace and each subnet has its own heights, so an operator could
+  not name one.
+- **A halt time.** The first block of that time is the last to be executed. It needs no change to consensus: blocks go on
+  being finalized, and rule H4 soon makes them empty. The new release discards the log unread, so its format may change
+  freely.
+
+Discarding finalized blocks is safe because a client learns of a call only by a certificate, and n - f nodes signed no later
+header. Two things could break that, and both are refused. A stop in the past could make nodes halt below heights that they
+had already signed, so a stop counts only if the folder recorded it at least 10 s ahead. Old votes for the discarded heights
+could be replayed, or passed off as proof of equivocation, so the version is in every vote's signed message.
