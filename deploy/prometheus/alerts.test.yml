@@ -96,6 +96,18 @@ tests:
           - exp_labels: { severity: page, subnet: "0", to: "2" }
             exp_annotations: { summary: "Subnet 2 is not taking the stream from subnet 0" }
 
+  - name: after a minute, a subnet comes to a slice that it cannot decode
+    interval: 5s
+    input_series:
+      - { series: 'tess_stream_stopped{subnet="1",instance="a",from="0"}', values: _x12 1x12 }
+    alert_rule_test:
+      - { eval_time: 50s, alertname: StreamStopped, exp_alerts: [] }
+      - eval_time: 70s
+        alertname: StreamStopped
+        exp_alerts:
+          - exp_labels: { severity: page, subnet: "1", from: "0" }
+            exp_annotations: { summary: "Subnet 1 cannot decode the stream from subnet 0" }
+
   - name: a restart is no news, and a death is
     interval: 5s
     input_series:

@@ -47,6 +47,10 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Subnet {{ $labels.to }} is not taking the stream from subnet {{ $labels.subnet }}" }
+      - alert: StreamStopped
+        expr: quantile by (subnet, from) (0.5, tess_stream_stopped) > 0
+        labels: { severity: page }
+        annotations: { summary: "Subnet {{ $labels.subnet }} cannot decode the stream from subnet {{ $labels.from }}" }
 
   - name: nodes
     rules:

@@ -12,7 +12,10 @@ use tess_protocol::api::{Read, Request, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{CREATE, Create, DEPLOY};
 use tess_protocol::*;
-use tess_replica::{Config, ConnectionId, Core, Effect, Input, Lane, PeerMessage, Replica, Worker};
+use tess_replica::{
+    Config, ConnectionId, Core, Effect, Input, Lane, PeerMessage, Replica, StreamMessage, StreamRequest,
+    Worker,
+};
 use tess_state::Download;
 
 pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -165,8 +168,9 @@ impl Bench {
         for message in rare.into_iter().chain(pieces.into_iter().map(|(_, it)| PeerMessage::FetchPiece(it))) {
             self.send(LIAR, VICTIM, message);
         }
-        self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Subscribe(0));
-        self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Collect(0));
+        let request = StreamRequest { next_slice: Some(0), acknowledged: 0 };
+        self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Stream(StreamMessage::Request(request)));
+        self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Stream(StreamMessage::Probe));
     }
 
     /// The victim's newest.

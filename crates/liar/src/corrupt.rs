@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tess_consensus::Message;
 use tess_protocol::api::{Request, Response, Tag};
-use tess_protocol::{Parcel, Proof, SubnetId, decode, encode};
-use tess_replica::{ConnectionId, Effect, Input, PeerMessage};
+use tess_protocol::{CertifiedSlice, Proof, SubnetId, decode, encode};
+use tess_replica::{ConnectionId, Effect, Input, PeerMessage, StreamMessage};
 
 use crate::Tamper;
 
@@ -17,7 +17,7 @@ pub(crate) struct Corrupt {
     reads: BTreeMap<(ConnectionId, Tag), Vec<u8>>,
     /// By the ranges that were read.
     old_proofs: BTreeMap<Vec<u8>, Proof>,
-    old_parcels: BTreeMap<SubnetId, Parcel>,
+    old_parcels: BTreeMap<SubnetId, CertifiedSlice>,
     old_share: Option<[u8; 48]>,
 }
 
@@ -63,11 +63,13 @@ impl Corrupt {
                     *piece = altered;
                 }
             }
-            PeerMessage::Parcel(parcel) if self.turn.is_multiple_of(3) => {
+            PeerMessage::Stream(StreamMessage::Slice(parcel)) if self.turn.is_multiple_of(3) => {
                 *parcel = self.old_parcels.entry(subnet).or_insert_with(|| parcel.clone()).clone();
             }
-            PeerMessage::Parcel(parcel) => self.parcel(parcel),
-            PeerMessage::Collect(from_slice) if self.turn.is_multiple_of(2) => *from_slice = u64::MAX,
+            PeerMessage::Stream(StreamMessage::Slice(parcel)) => self.parcel(parcel),
+            PeerMessage::Stream(StreamMessage::Request(request)) if self.turn.is_multiple_of(2) => {
+                request.next_slice = Some(u64::MAX);
+            }
             _ => {}
         }
     }
@@ -108,7 +110,7 @@ impl Corrupt {
         }
     }
 
-    fn parcel(&mut self, Parcel { endorsement, witness }: &mut Parcel) {
+    fn parcel(&mut self, CertifiedSlice { endorsement, witness }: &mut CertifiedSlice) {
         match self.turn % 4 {
             0 => *witness = self.flip(witness),
             1 => endorsement.header.height = endorsement.header.height.next(),

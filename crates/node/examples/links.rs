@@ -14,7 +14,7 @@ use tess_crypto::{Hash, SecretKey};
 use tess_disk::Disk;
 use tess_node::{Build, Conditions, Config, Opened, Orders};
 use tess_protocol::api::Status;
-use tess_protocol::{Addresses, Network, NodeId, NodeSet, Time, decode, encode};
+use tess_protocol::{Addresses, Height, Network, NodeId, NodeSet, Time, decode, encode};
 use tess_replica::{Core, Effect, Input, PeerMessage};
 
 const WATCHED: Duration = Duration::from_secs(3);
@@ -48,7 +48,7 @@ impl Build for Chatter {
 impl Core for Speaker {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
-            Input::Peer(_, PeerMessage::Subscribe(sent)) => {
+            Input::Peer(_, PeerMessage::FetchBlocks(Height(sent))) => {
                 self.chatter.delays.lock().unwrap().push(now.since(Time(sent)));
             }
             _ => _ = self.chatter.received.fetch_add(1, Relaxed),
@@ -61,7 +61,7 @@ impl Core for Speaker {
         }
         self.next = now + self.chatter.mean_gap * u32::from(Hash::of(&encode(&(now, self.me))).0[0]) / 128;
         let send = |message| Effect::Send { subnet: self.me.subnet, to: self.others, message };
-        vec![send(PeerMessage::Subscribe(now.0)), send(self.filler.clone())]
+        vec![send(PeerMessage::FetchBlocks(Height(now.0))), send(self.filler.clone())]
     }
 
     fn deadline(&self) -> Time {

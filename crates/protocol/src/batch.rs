@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tess_crypto::{Hash, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
-use crate::{BatchId, Height, Malformed, NetworkId, Parcel, SignedCall, SubnetId, decode, encode};
+use crate::{BatchId, CertifiedSlice, Height, Malformed, NetworkId, SignedCall, SubnetId, decode, encode};
 
 /// Randomness for the cells that asked for it at `height`, signed only after that height was finalized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,13 +31,13 @@ pub struct Batch {
     bytes: Bytes,
     salt: u64,
     calls: Vec<SignedCall>,
-    parcels: Vec<Parcel>,
+    parcels: Vec<CertifiedSlice>,
     draws: Vec<Draw>,
 }
 
 impl Batch {
     /// `salt` tells apart batches with the same contents: a call that was turned away may be sent again.
-    pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[Parcel], draws: &[Draw]) -> Self {
+    pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[CertifiedSlice], draws: &[Draw]) -> Self {
         let mut bytes =
             Vec::with_capacity(calls.iter().map(|call| 4 + call.bytes().len()).sum::<usize>() + 32);
         put_len(&mut bytes, calls.len());
@@ -93,7 +93,7 @@ impl Batch {
         &self.calls
     }
 
-    pub fn parcels(&self) -> &[Parcel] {
+    pub fn parcels(&self) -> &[CertifiedSlice] {
         &self.parcels
     }
 

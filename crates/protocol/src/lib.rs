@@ -7,6 +7,7 @@ mod batch;
 mod block;
 mod call;
 mod certificate;
+mod certified_slice;
 mod encoding;
 mod ids;
 pub mod keys;
@@ -14,7 +15,6 @@ pub mod limits;
 pub mod manager;
 mod network;
 mod outcome;
-mod parcel;
 mod pass;
 mod time;
 mod version;
@@ -23,6 +23,7 @@ pub use batch::{Batch, Draw};
 pub use block::{Block, FinalizedBlock, Payload, Standings, TenantLoad};
 pub use call::{Call, Caller, SignedCall};
 pub use certificate::{Certificate, Header, Proof};
+pub use certified_slice::{CertifiedSlice, Endorsement};
 pub use encoding::{Malformed, decode, encode};
 pub use ids::{
     BatchId, BlockHash, CallId, CellId, Height, NetworkId, NodeId, NodeIndex, NodeSet, Nonce, Rank, SubnetId,
@@ -30,7 +31,6 @@ pub use ids::{
 };
 pub use network::{Addresses, Identity, Member, Network, Subnet};
 pub use outcome::{Failure, Outcome, OutcomeChunk, Verdict};
-pub use parcel::{Endorsement, Parcel};
 pub use pass::{Pass, PassPolicy, PassSubject};
 pub use time::Time;
 pub use version::PROTOCOL_VERSION;

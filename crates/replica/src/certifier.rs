@@ -1,17 +1,14 @@
-//! Turns the replicas' shares on a header into a certificate, and their signatures into an endorsement. It also
-//! notices when this replica's header is not its peers'.
+//! Turns the replicas' shares on a header into a certificate. It also notices when
+//! this replica's header is not its peers'.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tess_crypto::SecretKey;
 use tess_crypto::threshold::{self, Combiner, SecretShare, Share, Shares, Signature};
-use tess_protocol::{
-    Certificate, Endorsement, Header, Height, Identity, NetworkId, NodeIndex, NodeSet, Subnet, Time,
-};
+use tess_protocol::{Certificate, Header, Height, Identity, NetworkId, NodeIndex, NodeSet, Subnet, Time};
 
 use crate::outbox::Outbox;
-use crate::{HeaderShare, PeerMessage, endorsements};
+use crate::{HeaderShare, PeerMessage};
 
 /// How many executed heights may wait for a certificate. Older ones are certified through their successors.
 pub(crate) const UNCERTIFIED_MAX: usize = 48;
@@ -28,10 +25,8 @@ const RESEND: Duration = Duration::from_millis(400);
 pub(crate) struct Certifier {
     network: NetworkId,
     me: NodeIndex,
-    subnet: Subnet,
     quorum: usize,
     secret: SecretShare,
-    voting: SecretKey,
     combiner: Combiner,
     executed: Height,
     /// This replica's own headers that have no certificate yet.
@@ -95,8 +90,7 @@ pub(crate) enum Repair {
 
 /// What a poll of the certifier found.
 pub(crate) enum CertifierEvent {
-    /// Without an endorsement only if the certificate was fetched whole.
-    Certified(Box<Certificate>, Option<Endorsement>),
+    Certified(Box<Certificate>),
     /// This replica's header can never be certified. The certifier waits for [`Certifier::restart_from`].
     Diverged(Repair),
 }
@@ -106,9 +100,7 @@ impl Certifier {
         Ok(Self {
             network: identity.network,
             me: identity.node.index,
-            subnet: subnet.clone(),
             quorum: subnet.quorum(),
-            voting: identity.voting.clone(),
             secret: identity.certifying.clone(),
             combiner: Combiner::new(&subnet.certifying)?,
             executed: Height::GENESIS,
@@ -162,9 +154,11 @@ impl Certifier {
         self.reached_by_quorum.max(self.height())
     }
 
-    /// Rule H4. Liars can say that they keep up and so hide slow honest nodes, but cannot say it with a certificate.
-    pub(crate) fn lag_behind(&self, finalized: Height) -> u64 {
-        let uncertified = self.executed.above(self.height().plus(UNCERTIFIED_TOLERATED));
+    /// Rule H4. Liars can say that they keep up and so hide slow honest nodes, but cannot say it with a certificate
+    /// or an endorsement.
+    pub(crate) fn lag_behind(&self, finalized: Height, unendorsed_heights: u64) -> u64 {
+        let unsigned = self.executed.above(self.height()).max(unendorsed_heights);
+        let uncertified = unsigned.saturating_sub(UNCERTIFIED_TOLERATED);
         finalized.above(self.frontier()).max(uncertified)
     }
 
@@ -181,7 +175,13 @@ impl Certifier {
     }
 
     /// Rule H1. Sign the header of every block executed, unless the subnet is long past it.
-    pub(crate) fn executed(&mut self, now: Time, header: Header, out: &mut Outbox) {
+    pub(crate) fn executed(
+        &mut self,
+        now: Time,
+        header: Header,
+        signature: tess_crypto::Signature,
+        out: &mut Outbox,
+    ) {
         if self.divergence.is_repairing {
             return;
         }
@@ -192,7 +192,6 @@ impl Certifier {
             self.tallies.retain(|height, _| *height >= header.height.minus(UNCERTIFIED_MAX as u64));
         }
         if self.frontier().above(header.height) < UNCERTIFIED_MAX as u64 {
-            let signature = endorsements::sign(&self.voting, self.network, &header);
             let share = HeaderShare { header, share: self.sign(&header.message(self.network)), signature };
             self.receive_share(self.me, share);
             out.broadcast(PeerMessage::HeaderShare(share));
@@ -271,17 +270,14 @@ impl Certifier {
         if std::mem::take(&mut self.divergence).is_disputed {
             tracing::info!(height = %ours.height, "the replicas agree on the state again");
         }
-        let tally = self.tallies.remove(&ours.height)?;
+        self.tallies.remove(&ours.height);
         self.uncertified.retain(|height, _| *height > ours.height);
         self.tallies = self.tallies.split_off(&ours.height);
         if self.certificates.len() == CERTIFICATES_KEPT {
             self.certificates.pop_front();
         }
         self.certificates.push_back(certificate);
-        let signatures = tally.signed.into_iter().filter(|(_, signed)| signed.header == ours);
-        let signatures = signatures.map(|(signer, signed)| (signer, signed.signature));
-        let endorsement = endorsements::gather(self.network, &self.subnet, ours, signatures);
-        Some(CertifierEvent::Certified(Box::new(certificate), endorsement))
+        Some(CertifierEvent::Certified(Box::new(certificate)))
     }
 
     /// Rule H2. If more than f peers sign other headers, this replica's cannot be certified, and one of them is no

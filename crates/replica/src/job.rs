@@ -9,11 +9,11 @@ use tess_execution::{Executed, Summary};
 use tess_protocol::api::{Response, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{
-    Batch, Block, CallId, Certificate, Endorsement, FinalizedBlock, Header, Height, NodeId, NodeIndex,
-    NodeSet, Parcel, SignedCall, Time,
+    Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, SignedCall, Time,
 };
-use tess_routing::ParcelSpan;
+use tess_routing::SliceSpan;
 use tess_state::{Checkpoint, SnapshotRequest, SnapshotResponse, Written};
+use tess_streams::{ProofJob, Proven};
 
 use crate::{ConnectionId, Lane};
 
@@ -95,11 +95,9 @@ pub(crate) enum StateTask {
         pinned: Vec<Height>,
     },
     Prove(Vec<(ConnectionId, Question)>),
-    Pack {
-        to: NodeId,
-        from_slice: u64,
-        endorsement: Arc<Endorsement>,
-    },
+    /// Streams are proven at this height or above from now on, so keep those versions.
+    Endorsed(Height),
+    ProveStream(ProofJob),
     /// Save a certified state of at least this height, unless one is saved already.
     Checkpoint(Height),
     ContinueCheckpoint(Written),
@@ -136,19 +134,14 @@ pub(crate) enum Report {
         forged: Vec<(SignedCall, ConnectionId)>,
     },
     /// For each batch, the spans of its parcels if it is valid.
-    Verified(Vec<(Arc<Batch>, Option<Vec<ParcelSpan>>)>),
+    Verified(Vec<(Arc<Batch>, Option<Vec<SliceSpan>>)>),
     Executed {
         header: Header,
         executed: Box<Executed>,
     },
     /// One response for each question, unless the state is being replaced.
     Proven(Vec<(ConnectionId, Option<Response>)>),
-    /// Parcels, and the slice they end before.
-    Packed {
-        to: NodeId,
-        parcels: Vec<Parcel>,
-        end: u64,
-    },
+    StreamProven(Proven),
     /// Whether execution must wait for the checkpoint, to stay within the memory budget. Sent when it changes.
     Outrun(bool),
     CheckpointPart(Checkpoint),

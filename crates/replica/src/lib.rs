@@ -8,16 +8,13 @@
 mod admission;
 mod catch_up;
 mod certifier;
-mod courier;
 mod desk;
 mod draws;
-mod endorsements;
 mod evidence;
 mod intake;
 mod job;
 mod lead;
 mod ledger;
-mod mailroom;
 mod message;
 mod outbox;
 mod outcome_index;
@@ -43,6 +40,7 @@ pub use message::{HeaderShare, PeerMessage};
 pub use replica::Replica;
 pub use shell::{ConnectionId, Core, Effect, Input, Lane, Worker};
 pub use tess_consensus::Timing;
+pub use tess_streams::{Request as StreamRequest, StreamMessage};
 pub use upgrade::UpgradeError;
 
 use job::Entry;
@@ -68,8 +66,6 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rigging {
     pub log_segment_bytes: Option<u64>,
-    /// How many streams may be busy before their lanes rest.
-    pub busy_streams_max: Option<usize>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -3,10 +3,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Signature;
 use tess_crypto::threshold::Share;
-use tess_protocol::{Batch, BatchId, Block, Certificate, Header, Height, Parcel};
+use tess_protocol::{Batch, BatchId, Block, Certificate, Header, Height};
 use tess_state::{SnapshotRequest, SnapshotResponse};
+use tess_streams::StreamMessage;
 
-/// All that nodes say to each other. Only the last three cross between subnets.
+/// All that nodes say to each other. Only the last crosses between subnets.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Consensus(tess_consensus::Message),
@@ -32,11 +33,7 @@ pub enum PeerMessage {
     FetchPiece(SnapshotRequest),
     Piece(SnapshotResponse),
 
-    Parcel(Parcel),
-    /// Asks for a while for the stream to the sender's subnet, from this slice on.
-    Subscribe(u64),
-    /// The sender is about to make a block. It wants the stream from this slice on, and then a rest.
-    Collect(u64),
+    Stream(StreamMessage),
 }
 
 /// One replica's part of a certificate, and of an endorsement.

@@ -1,5 +1,6 @@
 use tess_protocol::api::{Rejection, Response};
 use tess_protocol::{CallId, NodeId, NodeIndex, NodeSet, SubnetId};
+use tess_streams::StreamMessage;
 
 use crate::job::{Entry, LogTask, StateTask, Task, VerifierTask};
 use crate::{ConnectionId, Effect, Job, PeerMessage};
@@ -44,8 +45,12 @@ impl Outbox {
         self.send(self.peers, message);
     }
 
-    pub(crate) fn send_abroad(&mut self, to: NodeId, message: PeerMessage) {
-        self.effects.push(Effect::Send { subnet: to.subnet, to: NodeSet::only(to.index), message });
+    pub(crate) fn send_to_other_subnets(&mut self, messages: Vec<(NodeId, StreamMessage)>) {
+        self.effects.extend(messages.into_iter().map(|(to, message)| Effect::Send {
+            subnet: to.subnet,
+            to: NodeSet::only(to.index),
+            message: PeerMessage::Stream(message),
+        }));
     }
 
     pub(crate) fn respond(&mut self, connection: ConnectionId, response: Response) {

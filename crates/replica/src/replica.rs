@@ -5,6 +5,7 @@ mod peers;
 mod progress;
 mod reports;
 mod requests;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,17 +14,16 @@ use tess_consensus::Consensus;
 use tess_peers::Peers;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Certificate, NetworkId, NodeId, NodeIndex, PROTOCOL_VERSION, Time, encode};
+use tess_streams::{Endorser, StreamReceiver, StreamSender};
 
 use crate::admission::Admission;
 use crate::catch_up::CatchUp;
 use crate::certifier::Certifier;
-use crate::courier::Courier;
 use crate::desk::Desk;
 use crate::draws::Draws;
 use crate::intake::Intake;
 use crate::job::{Entry, Origin, Restored};
 use crate::ledger::Ledger;
-use crate::mailroom::{BUSY_STREAMS_MAX, Mailroom};
 use crate::outbox::Outbox;
 use crate::rations::Rations;
 use crate::retention::Retention;
@@ -44,8 +44,9 @@ pub struct Replica {
     ledger: Ledger,
     certifier: Certifier,
     desk: Desk,
-    courier: Courier,
-    mailroom: Mailroom,
+    endorser: Endorser,
+    stream_sender: StreamSender,
+    stream_receiver: StreamReceiver,
     draws: Draws,
     retention: Retention,
     catch_up: CatchUp,
@@ -68,7 +69,7 @@ impl Core for Replica {
             Input::Peer(from, message) if from.subnet == self.me.subnet => {
                 self.on_peer(now, from.index, message)
             }
-            Input::Peer(from, message) => self.on_foreigner(now, from, message),
+            Input::Peer(from, message) => self.on_other_subnet(now, from, message),
             Input::Requests(connection, requests) => {
                 let phase = self.phase(now);
                 requests.into_iter().for_each(|request| self.on_request(now, phase, connection, request));
@@ -81,7 +82,7 @@ impl Core for Replica {
 
     fn poll(&mut self, now: Time) -> Vec<Effect> {
         self.run_consensus(now);
-        self.collect_parcels(now);
+        self.run_streams(now);
         if !self.catch_up.is_syncing() {
             self.ledger.poll(now, &mut self.intake.pool, &mut self.out);
             self.certify(now);
@@ -147,10 +148,10 @@ impl Core for Replica {
             executed: self.ledger.executed_height(),
             certificate: self.certifier.newest().copied(),
             rounds: self.consensus.rounds(),
-            backlogs: self.courier.backlogs(),
+            backlogs: self.stream_receiver.backlogs(),
             busiest: self.tallies.busiest(),
             liars: self.consensus.liars().iter().collect(),
-            metrics: self.tallies.metrics(gauges),
+            metrics: self.tallies.metrics(gauges).into_iter().chain(self.stream_metrics()).collect(),
             evidence: self.consensus.evidence().map(|proof| Evidence(encode(proof))).collect(),
         }
     }
@@ -163,7 +164,7 @@ impl Replica {
         log: Vec<Entry>,
         now: Time,
     ) -> Result<Self, OpenError> {
-        let Config { network, identity, timing, stop_at, rigging, .. } = config;
+        let Config { network, identity, timing, stop_at, .. } = config;
         let me = identity.node;
         let subnet = network.subnet(me.subnet).ok_or(OpenError::Stranger)?;
         // Secret, so that clients cannot choose ids that collide in this node's tables.
@@ -190,12 +191,9 @@ impl Replica {
             ledger,
             certifier: Certifier::new(subnet, &identity)?,
             desk: Desk::new(seed),
-            courier: Courier::new(&network, me.index),
-            mailroom: Mailroom::new(
-                network.clone(),
-                me,
-                rigging.busy_streams_max.unwrap_or(BUSY_STREAMS_MAX),
-            ),
+            endorser: Endorser::new(subnet, &identity),
+            stream_sender: StreamSender::default(),
+            stream_receiver: StreamReceiver::new(network.clone(), me),
             draws: Draws::new(&identity),
             retention: Retention::new(now, &network, me, restored.summary.block.height, stop_at),
             catch_up: CatchUp::new(now, me.subnet, subnet.faults()),

@@ -4,11 +4,11 @@ use tess_consensus::{Payloads, Validity};
 use tess_ingress::Holding;
 use tess_protocol::limits::{BATCH_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{Batch, BatchId, Block, Draw, NodeSet, Payload, Time};
+use tess_streams::StreamReceiver;
 
 use crate::draws::Draws;
 use crate::intake::Intake;
 use crate::ledger::Ledger;
-use crate::mailroom::Mailroom;
 use crate::outbox::Outbox;
 
 /// With more finalized heights than this waiting for a quorum to execute them, blocks shrink.
@@ -20,7 +20,7 @@ const LAG_REFUSED: u64 = 2 * LAG_MAX;
 
 pub(crate) struct Supply<'a> {
     pub(crate) intake: &'a mut Intake,
-    pub(crate) mailroom: &'a mut Mailroom,
+    pub(crate) streams: &'a mut StreamReceiver,
     pub(crate) draws: &'a Draws,
     pub(crate) ledger: &'a Ledger,
     pub(crate) out: &'a mut Outbox,
@@ -40,7 +40,7 @@ impl Payloads for Supply<'_> {
         let chain = self.ledger.unexecuted_batches(unfinalized);
         self.state_has_work
             || self.intake.pool.has_candidates(&chain.iter().copied().collect())
-            || self.mailroom.has_messages(&chain)
+            || self.streams.has_messages(&chain)
             || self.new_draw(&chain).is_some()
     }
 
@@ -59,7 +59,7 @@ impl Payloads for Supply<'_> {
         // Streams go first: they finish calls that were accepted already.
         let parcel_bytes_max = ((BATCH_BYTES_MAX * 3 / 4) >> halvings).max(2 * PARCEL_BYTES_MAX);
         let (spans, parcels): (Vec<_>, Vec<_>) =
-            self.mailroom.pick(&chain, now.0 as usize, parcel_bytes_max).into_iter().unzip();
+            self.streams.pick(now, &chain, parcel_bytes_max).into_iter().unzip();
         let draw = self.new_draw(&chain);
         // Bytes shrink with the gas: calls that a block has no gas for must be stored, which is more work still.
         let (mut batches, mut bytes_max) = (Vec::new(), BLOCK_BYTES_MAX >> halvings);
@@ -67,7 +67,7 @@ impl Payloads for Supply<'_> {
             let batch = Batch::seal(self.intake.salts.next(now), &[], &parcels, draw.as_slice());
             bytes_max = bytes_max.saturating_sub(batch.size());
             batches.push(batch.id());
-            self.mailroom.note_carried(batch.id(), spans);
+            self.streams.note_carried(batch.id(), spans);
             self.intake.spread(now, batch, self.out);
         }
 

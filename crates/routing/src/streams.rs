@@ -3,13 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
-use tess_protocol::{Parcel, SubnetId, keys};
+use tess_protocol::{CertifiedSlice, SubnetId, keys};
 use tess_state::{FORESEEN_KEYS, Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
+use crate::certified_slice::Contents;
 use crate::layout::{self, Rows, numbered};
 use crate::outcomes::append;
-use crate::parcel::Contents;
 use crate::{Body, Message, Traffic};
 
 /// How far both streams between this subnet and one peer have got. All three count slices.
@@ -45,7 +45,7 @@ impl Outbox {
 impl Traffic {
     /// The parcel's endorsement, and its witness's root, must have been checked. It may still be old, out of
     /// order, or meant for another subnet.
-    pub fn take_parcel(&mut self, parcel: &Parcel) {
+    pub fn take_parcel(&mut self, parcel: &CertifiedSlice) {
         let (source, here) = (parcel.endorsement.header.subnet, self.router.here);
         self.gas_used += LOOKUP_GAS;
         if self.router.destination(source) == here {

@@ -74,15 +74,13 @@ impl Setup {
         let busy_pace = Duration::from_millis(pick(rng, &[40, 120, 120, 120, 300]));
         let log_segment_bytes = pick(rng, &[None, Some(2 << 10), Some(32 << 10)]);
         let seed = rng.u64(..);
-        // These networks are too small to crowd a node, so half of them are told that any stream does.
-        let busy_streams_max = seed.is_multiple_of(2).then_some(0);
         Self {
             seed,
             subnets,
             nodes,
             timing: Timing { busy_pace, ..Timing::default() },
             memory_budget_bytes: pick(rng, &[0, 64 << 10, 1 << 20, 64 << 20]),
-            rigging: Rigging { log_segment_bytes, busy_streams_max },
+            rigging: Rigging { log_segment_bytes },
             real_signatures: rng.u8(0..32) == 0,
             failpoint: None,
             weather: Weather::default(),

@@ -30,7 +30,7 @@ pub use foresight::{FORESEEN_KEYS, Foresight};
 pub use snapshot::{Download, Peer, SnapshotRequest, SnapshotResponse};
 pub use state::State;
 pub use store::{Checkpoint, Progress, Restored, Written};
-pub use wire::Malformed;
+pub use wire::{Malformed, withhold};
 pub use witness::{Page, Unproven, Witness};
 
 /// The block height at which the state was frozen.

@@ -54,17 +54,17 @@ impl Subnet {
     }
 
     /// Unsigned, since signatures are checked before a block reaches the executor.
-    pub(crate) fn parcel(&mut self, to: SubnetId, from_slice: u64) -> Parcel {
+    pub(crate) fn parcel(&mut self, to: SubnetId, from_slice: u64) -> CertifiedSlice {
         let Block { height, time, .. } = self.summary.block;
         let packed = tess_routing::pack(&mut self.state, height, to, from_slice);
         let witness = packed.expect("the newest state is held").0.into();
         let root = self.state.root(height.0).expect("the newest state is held");
         let header = Header { subnet: self.id, height, time, block: self.summary.block.hash(), root };
         let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
-        Parcel { endorsement, witness }
+        CertifiedSlice { endorsement, witness }
     }
 
-    pub(crate) fn execute(&mut self, time: Time, parcels: &[Parcel], seed: u64) -> Executed {
+    pub(crate) fn execute(&mut self, time: Time, parcels: &[CertifiedSlice], seed: u64) -> Executed {
         let draw = self.summary.draw_wanted.map(|height| {
             let mut signature = threshold::Signature([0; 48]);
             signature.0[..32].copy_from_slice(&Hash::of(&encode(&(seed, self.id, height))).0);

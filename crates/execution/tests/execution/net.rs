@@ -54,7 +54,7 @@ pub(crate) struct Host {
     pub(crate) twin: Option<(Executor, State)>,
     /// For the next block.
     pub(crate) calls: Vec<SignedCall>,
-    pub(crate) parcels: Vec<Parcel>,
+    pub(crate) parcels: Vec<CertifiedSlice>,
     pub(crate) draws: Vec<Draw>,
 }
 
@@ -254,14 +254,14 @@ impl Net {
     }
 
     /// As the source's replicas would send it now, but for the signature, which is not routing's to check.
-    pub(crate) fn parcel(&mut self, source: u16, to: u16, from_slice: u64) -> Parcel {
+    pub(crate) fn parcel(&mut self, source: u16, to: u16, from_slice: u64) -> CertifiedSlice {
         let host = &mut self.subnets[usize::from(source)];
         let Block { height, time, .. } = host.summary.block;
         let (witness, end) = tess_routing::pack(&mut host.state, height, SubnetId(to), from_slice).unwrap();
         let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
         let header = Header { subnet: SubnetId(source), height, time, block, root };
         let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
-        let parcel = Parcel { endorsement, witness: witness.into() };
+        let parcel = CertifiedSlice { endorsement, witness: witness.into() };
         let span = tess_routing::inspect(&parcel, SubnetId(to)).unwrap();
         assert!(end == from_slice || (span.slices.start <= from_slice && span.slices.end == end), "{span:?}");
         parcel

@@ -3,13 +3,13 @@
 use probe::Op::{Flood, Forward, Note, Put, Send};
 use tess_protocol::limits::PARCEL_BYTES_MAX;
 use tess_protocol::manager::Quotas;
-use tess_protocol::{CellId, Parcel, SubnetId, keys};
-use tess_routing::{BadParcel, Router, StreamHead, inspect, layout};
+use tess_protocol::{CellId, CertifiedSlice, SubnetId, keys};
+use tess_routing::{BadSlice, Router, StreamHead, inspect, layout};
 
 use crate::net::*;
 
 /// Three notes from subnet 0 to subnet 1, each in a slice and a parcel of its own. None has arrived.
-fn three_parcels(net: &mut Net) -> (CellId, [Parcel; 3]) {
+fn three_parcels(net: &mut Net) -> (CellId, [CertifiedSlice; 3]) {
     let [sender, receiver] = net.probes([0, 1]);
     net.cut_off.insert(1);
     let parcels = [0, 1, 2].map(|n| {
@@ -20,7 +20,7 @@ fn three_parcels(net: &mut Net) -> (CellId, [Parcel; 3]) {
     (receiver, parcels)
 }
 
-fn deliver(net: &mut Net, subnet: u16, parcels: &[&Parcel]) {
+fn deliver(net: &mut Net, subnet: u16, parcels: &[&CertifiedSlice]) {
     net.subnets[usize::from(subnet)].parcels.extend(parcels.iter().copied().cloned());
     net.block(subnet);
 }
@@ -56,7 +56,7 @@ fn a_parcel_means_nothing_to_any_subnet_but_its_own() {
     let (_, [mut parcel, ..]) = three_parcels(&mut net);
 
     for stranger in [0, 2] {
-        assert_eq!(inspect(&parcel, SubnetId(stranger)), Err(BadParcel::NotForUs));
+        assert_eq!(inspect(&parcel, SubnetId(stranger)), Err(BadSlice::NotForUs));
         deliver(&mut net, stranger, &[&parcel]);
         assert_eq!(net.head(stranger, 0), StreamHead::default());
     }
@@ -65,7 +65,7 @@ fn a_parcel_means_nothing_to_any_subnet_but_its_own() {
     let inside_the_slice = altered.windows(500).position(|run| run == [0; 500]).unwrap() + 250;
     altered[inside_the_slice] = 1;
     parcel.witness = altered.into();
-    assert_eq!(inspect(&parcel, SubnetId(1)), Err(BadParcel::WrongRoot));
+    assert_eq!(inspect(&parcel, SubnetId(1)), Err(BadSlice::WrongRoot));
 }
 
 #[test]

@@ -63,8 +63,7 @@ impl Target for Live {
 
 fn as_peer(bench: &mut Bench, input: &[u8]) -> Option<Input> {
     let mut message = decode(input).ok()?;
-    let crosses =
-        matches!(message, PeerMessage::Parcel(_) | PeerMessage::Subscribe(_) | PeerMessage::Collect(_));
+    let crosses = matches!(message, PeerMessage::Stream(_));
     let liar = &bench.identities[if crosses { FOREIGN_LIAR } else { LIAR }];
     // The rest keep their bad signatures.
     if !input.iter().fold(0u8, |sum, byte| sum.wrapping_add(*byte)).is_multiple_of(8) {

@@ -6,8 +6,8 @@ use tess_node::{Joiner, read_hello};
 use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Batch, Parcel, SignedCall, SubnetId, decode, encode};
-use tess_replica::PeerMessage;
+use tess_protocol::{Batch, CertifiedSlice, SignedCall, SubnetId, decode, encode};
+use tess_replica::{PeerMessage, StreamMessage};
 use tess_routing::{Message, layout};
 use tess_state::Witness;
 
@@ -28,8 +28,10 @@ fn batches() -> impl Iterator<Item = Batch> {
     messages().filter_map(|it| if let PeerMessage::Batch(batch) = it { Some((*batch).clone()) } else { None })
 }
 
-fn parcels() -> impl Iterator<Item = Parcel> {
-    messages().filter_map(|it| if let PeerMessage::Parcel(parcel) = it { Some(parcel) } else { None })
+fn parcels() -> impl Iterator<Item = CertifiedSlice> {
+    messages().filter_map(|it| {
+        if let PeerMessage::Stream(StreamMessage::Slice(parcel)) = it { Some(parcel) } else { None }
+    })
 }
 
 pub(super) fn peer_message() -> Box<dyn Target> {
@@ -84,7 +86,7 @@ pub(super) fn batch() -> Box<dyn Target> {
 /// A parcel is looked into before its signature is, so its sender can make the root fit any witness.
 pub(super) fn parcel() -> Box<dyn Target> {
     fixed(parcels().map(|parcel| encode(&parcel)).collect(), |input| {
-        let Some(mut parcel) = canonical::<Parcel>(input) else { return false };
+        let Some(mut parcel) = canonical::<CertifiedSlice>(input) else { return false };
         let Ok(witness) = Witness::parse(&parcel.witness) else { return false };
         parcel.endorsement.header.root = witness.root();
         let here = SubnetId(parcel.endorsement.header.subnet.0 ^ 1);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tess_crypto::PublicKey;
 use tess_ingress::{Holding, Pool, Salts};
 use tess_protocol::{
-    Addresses, Batch, BatchId, Draw, Endorsement, Height, Network, NodeIndex, NodeSet, Parcel, Time, decode,
-    encode,
+    Addresses, Batch, BatchId, CertifiedSlice, Draw, Endorsement, Height, Network, NodeIndex, NodeSet, Time,
+    decode, encode,
 };
 
 use crate::{START, call};
@@ -185,7 +185,7 @@ fn a_batch_of_many_parcels_or_draws_is_refused_before_any_is_checked() {
     let signature = tess_crypto::threshold::Signature([0; 48]);
     let header = decode(&[0; 82]).unwrap();
     let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
-    let parcel = Parcel { endorsement, witness: Default::default() };
+    let parcel = CertifiedSlice { endorsement, witness: Default::default() };
     let is_read = |parcels, draws| {
         let draws = vec![Draw { height: Height(1), signature }; draws];
         decode::<Batch>(&encode(&Batch::seal(0, &[], &vec![parcel.clone(); parcels], &draws))).is_ok()

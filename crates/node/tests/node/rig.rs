@@ -143,7 +143,7 @@ impl Node {
             sent += 1;
             self.send(to, [note(sent)]);
             to.inputs.recv_timeout(Duration::from_millis(100)).is_ok_and(
-                |input| matches!(input, Input::Peer(from, PeerMessage::Subscribe(_)) if from == self.id),
+                |input| matches!(input, Input::Peer(from, PeerMessage::FetchBlocks(_)) if from == self.id),
             )
         });
         self.send(to, [note(u64::MAX)]);
@@ -164,7 +164,7 @@ impl Node {
 
     pub(crate) fn next_note(&self) -> (NodeId, u64) {
         match self.next_message() {
-            (from, PeerMessage::Subscribe(number)) => (from, number),
+            (from, PeerMessage::FetchBlocks(Height(number))) => (from, number),
             _ => panic!("expected a note"),
         }
     }
@@ -199,7 +199,7 @@ impl Drop for Node {
 
 /// A small urgent message that tests can tell from others.
 pub(crate) fn note(number: u64) -> PeerMessage {
-    PeerMessage::Subscribe(number)
+    PeerMessage::FetchBlocks(Height(number))
 }
 
 pub(crate) fn bulk(bytes: usize) -> PeerMessage {

@@ -1,6 +1,6 @@
-//! What other replicas send, from this subnet and from others.
+//! What the other replicas of this subnet send.
 
-use tess_protocol::{NodeId, NodeIndex, Time};
+use tess_protocol::{NodeIndex, Time};
 
 use super::Replica;
 use crate::PeerMessage;
@@ -20,7 +20,10 @@ impl Replica {
             PeerMessage::FetchBatches(wanted) => {
                 self.rations.serve(now, from, || self.intake.serve(from, &wanted, out))
             }
-            PeerMessage::HeaderShare(share) => self.certifier.receive_share(from, share),
+            PeerMessage::HeaderShare(share) => {
+                self.endorser.receive(from, share.header, share.signature);
+                self.certifier.receive_share(from, share);
+            }
             PeerMessage::FetchCertificate(height) => {
                 if let Some(certificate) = self.certifier.at(height) {
                     out.tell(from, PeerMessage::Certificate(*certificate));
@@ -48,23 +51,7 @@ impl Replica {
                 self.tallies.received_piece(&piece);
                 self.catch_up.receive_piece(now, from, piece, out);
             }
-            PeerMessage::Parcel(_) | PeerMessage::Subscribe(_) | PeerMessage::Collect(_) => {}
-        }
-    }
-
-    pub(super) fn on_foreigner(&mut self, now: Time, from: NodeId, message: PeerMessage) {
-        match message {
-            PeerMessage::Parcel(parcel) => {
-                let repeats = self.mailroom.receive(from, parcel);
-                if repeats {
-                    self.courier.acknowledge_again(from.subnet);
-                }
-            }
-            PeerMessage::Subscribe(from_slice) => {
-                self.courier.subscribe(now, from, from_slice, &mut self.out)
-            }
-            PeerMessage::Collect(from_slice) => self.courier.collect(now, from, from_slice, &mut self.out),
-            _ => {}
+            PeerMessage::Stream(_) => {}
         }
     }
 }

@@ -4,7 +4,7 @@ use tess_consensus::Output;
 use tess_execution::{Executed, Summary};
 use tess_ingress::Strain;
 use tess_protocol::api::Phase;
-use tess_protocol::{Certificate, Endorsement, Header, Height, Time};
+use tess_protocol::{Certificate, Header, Height, Time};
 
 use super::Replica;
 use crate::PeerMessage;
@@ -16,11 +16,11 @@ use crate::supply::Supply;
 impl Replica {
     pub(super) fn run_consensus(&mut self, now: Time) {
         let mut supply = Supply {
-            lag: self.certifier.lag_behind(self.consensus.finalized()),
+            lag: self.certifier.lag_behind(self.consensus.finalized(), self.endorser.unendorsed_heights()),
             faults: self.certifier.faults(),
             state_has_work: now >= self.state_wakes_at,
             intake: &mut self.intake,
-            mailroom: &mut self.mailroom,
+            streams: &mut self.stream_receiver,
             draws: &self.draws,
             ledger: &self.ledger,
             out: &mut self.out,
@@ -45,13 +45,6 @@ impl Replica {
         }
     }
 
-    pub(super) fn collect_parcels(&mut self, now: Time) {
-        if let Some(height) = self.consensus.own_turn_ahead() {
-            let chain = || self.ledger.unexecuted_batches(&self.consensus.unfinalized());
-            self.mailroom.collect(now, height, chain, &mut self.out);
-        }
-    }
-
     pub(super) fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
         tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
@@ -59,7 +52,9 @@ impl Replica {
         self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
         self.tallies.executed(executed);
 
-        self.certifier.executed(now, header, &mut self.out);
+        let signature = self.endorser.executed(header, &executed.summary.streams);
+        self.certifier.executed(now, header, signature, &mut self.out);
+        executed.undecodable.iter().for_each(|&(from, slice)| self.stream_receiver.stop_at(from, slice));
         let (waits, waited) = self.desk.executed(now, header.height, executed, &mut self.out);
         self.tallies.add("tess_call_wait_microseconds_count", waits);
         self.tallies.add("tess_call_wait_microseconds_sum", waited.as_micros() as u64);
@@ -72,8 +67,12 @@ impl Replica {
     pub(super) fn follow(&mut self, now: Time, summary: &Summary) {
         self.admission.follow(summary);
         self.intake.follow(summary);
-        self.mailroom.executed(now, &summary.streams, self.phase == Phase::Serving, &mut self.out);
-        self.courier.executed(summary.block.height, summary.streams.clone());
+        self.stream_receiver.executed(
+            now,
+            summary.block.height,
+            &summary.streams,
+            self.phase == Phase::Serving,
+        );
         self.draws.want(now, summary.draw_wanted);
         self.state_wakes_at =
             if summary.has_backlog { now } else { summary.next_timer.unwrap_or(Time::NEVER) };
@@ -82,20 +81,17 @@ impl Replica {
     pub(super) fn certify(&mut self, now: Time) {
         for event in self.certifier.poll(now, &mut self.out) {
             match event {
-                CertifierEvent::Certified(certificate, endorsement) => {
-                    self.on_certified(now, *certificate, endorsement)
-                }
+                CertifierEvent::Certified(certificate) => self.on_certified(now, *certificate),
                 CertifierEvent::Diverged(repair) => self.repair(repair),
             }
         }
     }
 
-    fn on_certified(&mut self, now: Time, certificate: Certificate, endorsement: Option<Endorsement>) {
+    fn on_certified(&mut self, now: Time, certificate: Certificate) {
         let height = certificate.header.height;
         tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
         self.certified_at = Some(now);
         let history_moved = self.retention.certified(now, certificate, &mut self.out);
-        self.courier.certified(now, height, endorsement, &mut self.out);
         self.desk.certified(height);
         if history_moved {
             self.forget_below(now, self.retention.history_from());
@@ -106,6 +102,6 @@ impl Replica {
         self.consensus.forget_below(height);
         self.ledger.forget_below(height);
         self.intake.pool.forget_below(now, height);
-        self.mailroom.retain_carried(|batch| self.intake.pool.get(batch).is_some());
+        self.stream_receiver.retain_carried(|batch| self.intake.pool.get(batch).is_some());
     }
 }

@@ -16,12 +16,12 @@ impl Replica {
             Report::Verified(batches) => {
                 for (batch, spans) in batches {
                     self.intake.verified(&batch, spans.is_some());
-                    self.mailroom.note_carried(batch.id(), spans.unwrap_or_default());
+                    self.stream_receiver.note_carried(batch.id(), spans.unwrap_or_default());
                 }
             }
             Report::Executed { header, executed } => self.on_executed(now, header, &executed),
             Report::Proven(responses) => self.desk.proven(responses, out),
-            Report::Packed { to, parcels, end } => self.courier.packed(to, parcels, end, out),
+            Report::StreamProven(proven) => out.send_to_other_subnets(self.stream_sender.proven(now, proven)),
 
             Report::Outrun(outrun) => self.ledger.hold(now, outrun),
             Report::CheckpointPart(part) => out.work(Task::Checkpoint(part)),

@@ -6,8 +6,7 @@ use tess_protocol::api::{Rejection, Response};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::{FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{
-    Certificate, Endorsement, FinalizedBlock, Header, Height, NodeId, NodeIndex, NodeSet, Parcel, Proof,
-    SubnetId, Time, decode, encode,
+    Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, Proof, SubnetId, Time, decode, encode,
 };
 use tess_state::{Download, Error, FORESEEN_KEYS, Progress, State, Written};
 
@@ -19,7 +18,6 @@ use crate::{Config, ConnectionId, Done, Job, Worker};
 const PROOF_BYTES_MAX: usize = 16 << 20;
 /// This much is better written while there is nothing else to do than in the next surge.
 const LULL_CHECKPOINT_BYTES: usize = 16 << 20;
-const PARCELS_AT_ONCE_MAX: usize = 4;
 
 /// Owns the state: executes blocks, and between them makes proofs, checkpoints and snapshot pieces.
 pub(crate) struct StateWorker {
@@ -29,6 +27,8 @@ pub(crate) struct StateWorker {
     /// What proofs are made under. Absent until the first certificate after the empty state.
     certificate: Option<Certificate>,
     pinned: Vec<Height>,
+    /// The height at which streams are proven, which liars can make lag the certificate. Unbounded without streams.
+    endorsed: Height,
     download: Option<(Certificate, Download)>,
     /// Everyone who has been named for the download's target. Naming one again does not wipe its slate.
     sources: NodeSet,
@@ -81,6 +81,7 @@ impl StateWorker {
             executor: Executor::new(config.network.clone(), subnet, config.module_cache.clone()),
             certificate: None,
             pinned: Vec::new(),
+            endorsed: Height(u64::MAX),
             download: None,
             sources: NodeSet::EMPTY,
             unacknowledged: 0,
@@ -161,11 +162,12 @@ impl StateWorker {
             StateTask::Certified { certificate, pinned } => {
                 if self.state.root(certificate.header.height.0) == Some(certificate.header.root) {
                     (self.certificate, self.pinned) = (Some(certificate), pinned);
-                    self.release_below(certificate.header.height);
+                    self.release_below(certificate.header.height.min(self.endorsed));
                 }
             }
             StateTask::Prove(questions) => self.prove(questions),
-            StateTask::Pack { to, from_slice, endorsement } => self.pack(to, from_slice, &endorsement),
+            StateTask::Endorsed(height) => self.endorsed = height,
+            StateTask::ProveStream(job) => self.reports.push(Report::StreamProven(job.run(&mut self.state))),
             StateTask::Checkpoint(height) => self.checkpoint_wanted = self.checkpoint_wanted.max(height),
             StateTask::ContinueCheckpoint(written) => self.continue_checkpoint(written)?,
             StateTask::ServePiece(peer, request) => {
@@ -260,23 +262,6 @@ impl StateWorker {
         let ranges: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
         let witness = self.state.witness(certificate.header.height.0, &ranges, bytes_max).ok()?;
         Some(Proof { certificate, witness: witness.into() })
-    }
-
-    fn pack(&mut self, to: NodeId, from_slice: u64, endorsement: &Endorsement) {
-        let (mut parcels, mut end) = (Vec::new(), from_slice);
-        while self.certificate.is_some_and(|certificate| certificate.header == endorsement.header)
-            && let Ok((witness, next)) =
-                tess_routing::pack(&mut self.state, endorsement.header.height, to.subnet, end)
-            && (next > end || parcels.is_empty())
-        {
-            let is_full = witness.len() >= tess_protocol::limits::SLICE_BYTES_MAX;
-            parcels.push(Parcel { endorsement: endorsement.clone(), witness: witness.into() });
-            end = next;
-            if !is_full || parcels.len() == PARCELS_AT_ONCE_MAX {
-                break;
-            }
-        }
-        self.reports.push(Report::Packed { to, parcels, end });
     }
 
     /// A checkpoint is always of a certified state, and carries its certificate.

@@ -2,10 +2,10 @@ use std::sync::Arc;
 
 use tess_crypto::threshold::Verifier;
 use tess_protocol::{Batch, Draw, Network, NodeIndex, NodeSet, SignedCall, SubnetId};
-use tess_routing::ParcelSpan;
+use tess_routing::SliceSpan;
 
 use crate::job::{Report, Task, VerifierTask};
-use crate::{ConnectionId, Done, Job, Worker, endorsements};
+use crate::{ConnectionId, Done, Job, Worker};
 
 /// Checks the signatures in batches.
 pub(crate) struct VerifierWorker {
@@ -59,18 +59,14 @@ impl VerifierWorker {
         Report::Verified(batches.into_iter().map(verify).collect())
     }
 
-    fn verify_all_but_calls(&self, batch: &Batch) -> Option<Vec<ParcelSpan>> {
+    fn verify_all_but_calls(&self, batch: &Batch) -> Option<Vec<SliceSpan>> {
         let (network, here) = (self.network.id, self.here);
         if batch.calls().iter().any(|call| call.network() != network || call.cell().subnet != here) {
             return None;
         }
-        let spans = batch.parcels().iter().map(|parcel| tess_routing::inspect(parcel, here).ok());
-        let spans = spans.collect::<Option<Vec<_>>>()?;
-
+        let spans = tess_streams::verify(&self.network, here, batch.parcels())?;
         let is_drawn =
             |draw: &Draw| self.certifying.verify(&Draw::message(network, here, draw.height), &draw.signature);
-        let endorsements = batch.parcels().iter().map(|parcel| &parcel.endorsement);
-        (endorsements::all_true(&self.network, endorsements) && batch.draws().iter().all(is_drawn))
-            .then_some(spans)
+        batch.draws().iter().all(is_drawn).then_some(spans)
     }
 }

@@ -14,7 +14,7 @@ use tess_sim::{Lane, Lie, Setup, Sim, Ticket};
 use crate::stories::{SECOND, add, add_at, comes_back, metric};
 
 fn subnet_of(nodes: u8) -> Sim {
-    let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
+    let rigging = Rigging { log_segment_bytes: Some(2 << 10) };
     Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() })
 }
 

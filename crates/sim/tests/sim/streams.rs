@@ -1,35 +1,56 @@
-//! Endorsements and resting lanes. See `journal/streams.md`.
+//! Streams between whole subnets. See `journal/streams.md`.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_protocol::{CellId, Endorsement, NodeIndex, Parcel};
-use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Lie, Setup, Sim};
+use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, encode};
+use tess_replica::{PeerMessage, StreamMessage};
+use tess_sim::{Lane, Lie, Setup, Sim};
+use tess_state::Witness;
 
 use crate::stories::{SECOND, add_at};
 
 /// Two subnets of 13, with a cell on each.
-fn pair(rigging: Rigging) -> (Sim, CellId, CellId) {
-    let mut sim = Sim::new(Setup { subnets: 2, rigging, real_signatures: false, ..Setup::default() });
+fn pair() -> (Sim, CellId, CellId) {
+    let mut sim = Sim::new(Setup { subnets: 2, real_signatures: false, ..Setup::default() });
     let (here, there) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
     (sim, here, there)
 }
 
-fn crowded() -> Rigging {
-    Rigging { busy_streams_max: Some(0), ..Rigging::default() }
-}
-
-fn overhear_parcels(sim: &mut Sim) -> Rc<RefCell<Vec<Parcel>>> {
-    let parcels = Rc::new(RefCell::new(Vec::new()));
-    let heard = parcels.clone();
+fn overhear(sim: &mut Sim) -> Rc<RefCell<Vec<StreamMessage>>> {
+    let messages = Rc::new(RefCell::new(Vec::new()));
+    let heard = messages.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Parcel(parcel) = &sending.message {
-            heard.borrow_mut().push(parcel.clone());
+        if let PeerMessage::Stream(message) = &sending.message {
+            heard.borrow_mut().push(message.clone());
         }
     });
-    parcels
+    messages
+}
+
+/// What subnet 0 of a [`pair`] sends for its first call across.
+fn first_slice() -> CertifiedSlice {
+    let (mut sim, here, there) = pair();
+    let heard = overhear(&mut sim);
+    sim.call::<u64>(here, "run", &add_at(there));
+    let slice = |message| if let StreamMessage::Slice(slice) = message { Some(slice) } else { None };
+    heard.take().into_iter().find_map(slice).unwrap()
+}
+
+/// Has every node of subnet 0 send its partner the slice, signed with `keys` in the name of `signers`.
+fn forge(sim: &mut Sim, mut slice: CertifiedSlice, signers: &[u8], keys: &[usize]) {
+    let header = slice.endorsement.header;
+    let sign = |liar: &usize| {
+        let identity = sim.take_over(*liar);
+        identity.voting.sign(Endorsement::NAMESPACE, &header.message(identity.network))
+    };
+    slice.endorsement.signatures = keys.iter().map(sign).collect();
+    slice.endorsement.signers = signers.iter().copied().map(NodeIndex).collect();
+    for message in [StreamMessage::Probe, StreamMessage::Slice(slice)].map(PeerMessage::Stream) {
+        (0..13).for_each(|node| sim.inject(node, 13 + node, &message));
+        sim.run_for(3 * SECOND);
+    }
 }
 
 /// Sends 20 calls a second across for 10 seconds. Returns how many were not answered `within` that of their sending.
@@ -47,50 +68,61 @@ fn late_crossings(sim: &mut Sim, here: CellId, there: CellId, within: Duration) 
 }
 
 #[test]
-fn it_takes_five_of_thirteen_to_forge_a_parcel() {
-    let (mut twin, here, there) = pair(Rigging::default());
-    let heard = overhear_parcels(&mut twin);
-    twin.call::<u64>(here, "run", &add_at(there));
-    let Parcel { endorsement: Endorsement { header, .. }, witness } = heard.borrow()[0].clone();
+fn it_takes_nine_of_thirteen_to_forge_a_slice() {
+    let slice = first_slice();
 
     // The same keys, in a world where that call was never made.
     let count_after_forgery = |signers: &[u8], keys: &[usize]| {
-        let (mut sim, _, there) = pair(Rigging::default());
-        let sign = |liar: &usize| {
-            let identity = sim.take_over(*liar);
-            identity.voting.sign(Endorsement::NAMESPACE, &header.message(identity.network))
-        };
-        let signatures = keys.iter().map(sign).collect();
-        let signers = signers.iter().copied().map(NodeIndex).collect();
-        let endorsement = Endorsement { header, signers, signatures };
-        let forgery = PeerMessage::Parcel(Parcel { endorsement, witness: witness.clone() });
-        (13..26).for_each(|node| sim.inject(0, node, &forgery));
-        sim.run_for(3 * SECOND);
+        let (mut sim, _, there) = pair();
+        forge(&mut sim, slice.clone(), signers, keys);
         sim.read::<u64>(there, b"count")
     };
 
-    assert_eq!(count_after_forgery(&[0, 1, 2, 3], &[0, 1, 2, 3]), None);
-    assert_eq!(count_after_forgery(&[0, 1, 2, 3, 4], &[0, 1, 2, 3]), None);
-    assert_eq!(count_after_forgery(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 3]), None);
-    assert_eq!(count_after_forgery(&[0, 1, 2, 3, 13], &[0, 1, 2, 3, 13]), None);
-    assert_eq!(count_after_forgery(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]), Some(1));
+    let (eight, nine) = ([0, 1, 2, 3, 4, 5, 6, 7], [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    assert_eq!(count_after_forgery(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]), None);
+    assert_eq!(count_after_forgery(&eight, &eight.map(usize::from)), None);
+    assert_eq!(count_after_forgery(&nine, &eight.map(usize::from)), None);
+    assert_eq!(count_after_forgery(&nine, &[0, 1, 2, 3, 4, 5, 6, 7, 7]), None);
+    assert_eq!(count_after_forgery(&[0, 1, 2, 3, 4, 5, 6, 7, 13], &[0, 1, 2, 3, 4, 5, 6, 7, 13]), None);
+    assert_eq!(count_after_forgery(&nine, &nine.map(usize::from)), Some(1));
 }
 
 #[test]
-fn resting_lanes_carry_under_half_the_parcels_and_as_promptly() {
-    let [open, resting] = [Rigging::default(), crowded()].map(|rigging| {
-        let (mut sim, here, there) = pair(rigging);
-        let heard = overhear_parcels(&mut sim);
-        assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
-        heard.borrow().len()
-    });
+fn a_slice_that_cannot_be_decoded_raises_an_alert_and_the_subnet_goes_on() {
+    let (mut slice, (mut sim, _, there)) = (first_slice(), pair());
+    let mut witness = slice.witness.to_vec();
+    // The kind of message follows its address.
+    let address = witness.windows(8).position(|bytes| bytes == encode(&there)).unwrap();
+    witness[address + 8] = 99;
+    slice.endorsement.header.root = Witness::parse(&witness).unwrap().root();
+    slice.witness = witness.into();
 
-    assert!(resting < open / 2, "{resting} parcels against {open}");
+    forge(&mut sim, slice, &[0, 1, 2, 3, 4, 5, 6, 7, 8], &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+
+    let alert = (r#"tess_stream_stopped{from="0"}"#.to_owned(), 1);
+    assert!((13..26).all(|node| sim.status(node).unwrap().metrics.contains(&alert)));
+    let before = sim.status(13).unwrap().finalized;
+    sim.run_for(6 * SECOND);
+    assert!((1..=5).contains(&sim.status(13).unwrap().finalized.above(before)), "it should be idle");
+    assert_eq!(sim.call::<u64>(there, "run", &vec![probe::Op::Add(1)]), 1);
 }
 
 #[test]
-fn a_call_after_the_crowd_has_gone_finds_a_lane() {
-    let (mut sim, here, there) = pair(crowded());
+fn a_busy_stream_costs_under_half_a_message_for_each_node_and_round() {
+    let (mut sim, here, there) = pair();
+    let heard = overhear(&mut sim);
+    let rounds = |sim: &Sim| [0, 13].map(|node| sim.status(node).unwrap().finalized.0).iter().sum::<u64>();
+    let before = rounds(&sim);
+
+    assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
+
+    let (messages, rounds) = (heard.borrow().len() as u64, rounds(&sim) - before);
+    assert!(messages < rounds * 13 / 2, "{messages} messages in {rounds} rounds");
+}
+
+#[test]
+fn a_call_after_a_pause_crosses_promptly_and_then_the_streams_fall_silent() {
+    let (mut sim, here, there) = pair();
     late_crossings(&mut sim, here, there, SECOND);
 
     for pause in [1, 2, 4, 8] {
@@ -100,17 +132,71 @@ fn a_call_after_the_crowd_has_gone_finds_a_lane() {
         sim.run_for(SECOND);
         assert!(call.answer().is_some(), "after {pause} s");
     }
+
+    // Each node renews its spent credit once, in its next turn.
+    sim.run_for(5 * SECOND);
+    let heard = overhear(&mut sim);
+    sim.run_for(60 * SECOND);
+    let heard = heard.take();
+    assert!(heard.len() <= 26 && heard.iter().all(|it| matches!(it, StreamMessage::Request(_))), "{heard:?}");
 }
 
 #[test]
-fn resting_lanes_get_past_four_liars_at_each_end() {
+fn streams_get_past_four_liars_at_each_end() {
     for lie in [Lie::Equivocate, Lie::Corrupt] {
-        let (mut sim, here, there) = pair(crowded());
+        let (mut sim, here, there) = pair();
         late_crossings(&mut sim, here, there, SECOND);
 
         sim.lie((0..4).chain(17..21), lie);
 
         assert_eq!(late_crossings(&mut sim, here, there, 2 * SECOND), 0, "{lie:?}");
         assert_eq!(sim.read(there, b"count"), Some(400u64));
+    }
+}
+
+/// Has these nodes help to make certificates, but spoil the signatures that go with their shares.
+fn spoil_signatures(sim: &mut Sim, liars: &'static [usize]) {
+    sim.meddle(move |sending| {
+        if let PeerMessage::HeaderShare(share) = &mut sending.message
+            && liars.contains(&sending.from)
+        {
+            share.signature.0[0] ^= 1;
+        }
+    });
+}
+
+#[test]
+fn good_shares_with_bad_signatures_do_not_delay_streams() {
+    let (mut sim, here, there) = pair();
+    spoil_signatures(&mut sim, &[0, 1, 2, 3, 17, 18, 19, 20]);
+
+    assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
+}
+
+#[test]
+fn liars_cannot_help_a_subnet_to_outrun_an_honest_node_whose_signature_is_needed() {
+    let (mut sim, here, there) = pair();
+    spoil_signatures(&mut sim, &[0, 1, 2, 3]);
+    sim.slow([4], Lane::State, SECOND);
+
+    for _ in 0..4 {
+        late_crossings(&mut sim, here, there, SECOND);
+    }
+
+    assert_eq!(late_crossings(&mut sim, here, there, 10 * SECOND), 0);
+}
+
+#[test]
+fn a_stream_resumes_after_every_request_has_been_lost() {
+    for restarted in [0..13, 13..26] {
+        let (mut sim, here, there) = pair();
+        sim.call::<u64>(here, "run", &add_at(there));
+        sim.run_for(20 * SECOND);
+
+        sim.kill(restarted.clone());
+        sim.start(restarted);
+        sim.run_for(5 * SECOND);
+
+        assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
     }
 }

@@ -67,10 +67,10 @@ async fn prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum() {
     sees(4, "up == 1 and tess_serving == 1 and tess_calls_answered_total > 0").await;
     sees(4, "rate(tess_rounds_won_total{rank='0'}[1m]) > 0").await;
     sees(4, "histogram_quantile(0.5, rate(tess_round_milliseconds_bucket[1m])) > 0").await;
-    // A rule that names a metric wrongly would never fire. That of streams needs a second subnet.
+    // A rule that names a metric wrongly would never fire. Those of streams need a second subnet.
     let rules = fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
     let words = rules.split(|it: char| !it.is_ascii_lowercase() && it != '_');
-    for metric in words.filter(|word| word.starts_with("tess_") && *word != "tess_stream_backlog_slices") {
+    for metric in words.filter(|word| word.starts_with("tess_") && !word.starts_with("tess_stream_")) {
         sees(4, metric).await;
     }
 

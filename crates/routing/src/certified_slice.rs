@@ -1,9 +1,9 @@
-//! A parcel is a proof of one stream's head and of some of its slices (rule S2).
+//! A certified slice is a proof of one stream's head and of some of its slices (rule S2).
 
 use std::ops::Range;
 
 use tess_protocol::limits::{PARCEL_BYTES_MAX, SLICE_BYTES_MAX};
-use tess_protocol::{Height, Parcel, SubnetId, decode, keys::KeyRange};
+use tess_protocol::{CertifiedSlice, Height, SubnetId, decode, keys::KeyRange};
 use tess_state::{State, Witness};
 
 use crate::StreamHead;
@@ -12,31 +12,31 @@ use crate::layout::{self, decode_row, number_of, numbered};
 /// A witness ends with the slice that takes it past its limit, and the way to that slice. The endorsement comes on top.
 const WITNESS_BYTES_MAX: usize = PARCEL_BYTES_MAX - SLICE_BYTES_MAX - 16 * 1024;
 
-/// What a parcel would bring to the subnet that takes it.
+/// What a certified slice would bring to the subnet that takes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ParcelSpan {
+pub struct SliceSpan {
     pub source: SubnetId,
-    /// Empty if the parcel only acknowledges. It may start before the slice that [`pack`] was asked for.
+    /// Empty if the certified slice only acknowledges. It may start before the slice that [`pack`] was asked for.
     pub slices: Range<u64>,
     /// How many of the receiver's slices the source has taken.
     pub acknowledges: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadParcel {
-    #[error("the parcel is larger than {PARCEL_BYTES_MAX} bytes")]
+pub enum BadSlice {
+    #[error("the certified slice is larger than {PARCEL_BYTES_MAX} bytes")]
     TooLarge,
-    #[error("the parcel's witness is malformed")]
+    #[error("the certified slice's witness is malformed")]
     Malformed,
-    #[error("the parcel's witness does not hash to its endorsed root")]
+    #[error("the certified slice's witness does not hash to its endorsed root")]
     WrongRoot,
-    #[error("the parcel shows no stream from another subnet to this one")]
+    #[error("the certified slice shows no stream from another subnet to this one")]
     NotForUs,
 }
 
 /// Proves, as of `height`, the head of the stream to `to` and as many slices from `from_slice` on as fit.
 ///
-/// Returns the witness, and the slice that the next parcel should start from.
+/// Returns the witness, and the slice that the next certified slice should start from.
 pub fn pack(
     state: &mut State,
     height: Height,
@@ -56,23 +56,39 @@ pub fn pack(
     Ok((bytes, end.max(from_slice)))
 }
 
-/// Checks all of a parcel but the signatures of its endorsement.
-pub fn inspect(parcel: &Parcel, here: SubnetId) -> Result<ParcelSpan, BadParcel> {
-    let header = &parcel.endorsement.header;
-    if parcel.size() > PARCEL_BYTES_MAX {
-        return Err(BadParcel::TooLarge);
+/// Checks all of a certified slice but the signatures of its endorsement.
+pub fn inspect(slice: &CertifiedSlice, here: SubnetId) -> Result<SliceSpan, BadSlice> {
+    let header = &slice.endorsement.header;
+    if slice.size() > PARCEL_BYTES_MAX {
+        return Err(BadSlice::TooLarge);
     }
-    let witness = Witness::parse(&parcel.witness).map_err(|_| BadParcel::Malformed)?;
+    let witness = Witness::parse(&slice.witness).map_err(|_| BadSlice::Malformed)?;
     if witness.root() != header.root {
-        return Err(BadParcel::WrongRoot);
+        return Err(BadSlice::WrongRoot);
     }
     let contents =
-        Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadParcel::NotForUs)?;
-    Ok(ParcelSpan {
-        source: header.subnet,
-        slices: contents.last_run(),
-        acknowledges: contents.head.received,
-    })
+        Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadSlice::NotForUs)?;
+    Ok(SliceSpan { source: header.subnet, slices: contents.last_run(), acknowledges: contents.head.received })
+}
+
+/// Leaves out the slices below `needed_from`, which the chain has already. `span` is what [`inspect`] found.
+///
+/// The root does not change, so the endorsement still holds. Slices that share a leaf with other rows stay.
+pub fn trim(
+    slice: &CertifiedSlice,
+    span: &SliceSpan,
+    here: SubnetId,
+    needed_from: u64,
+) -> (SliceSpan, CertifiedSlice) {
+    let trimmed = || {
+        let prefix = layout::slices(here);
+        let is_needless = |key: &[u8]| key.starts_with(&prefix) && number_of(key) < needed_from;
+        let witness = tess_state::withhold(&slice.witness, is_needless).ok()?;
+        let slices = Contents::of(&Witness::parse(&witness).ok()?, here)?.last_run();
+        let slice = CertifiedSlice { endorsement: slice.endorsement.clone(), witness: witness.into() };
+        Some((SliceSpan { slices, ..*span }, slice))
+    };
+    (span.slices.start < needed_from).then(trimmed).flatten().unwrap_or_else(|| (span.clone(), slice.clone()))
 }
 
 /// What a witness shows of the stream to one subnet.

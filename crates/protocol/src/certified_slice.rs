@@ -6,17 +6,18 @@ use tess_crypto::Signature;
 
 use crate::{Header, NodeSet};
 
-/// Slices of another subnet's stream to this one, and that subnet's acknowledgement.
+/// A part of another subnet's stream to this one, with proof: any number of consecutive slices, and that subnet's
+/// acknowledgement of the opposite stream.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Parcel {
+pub struct CertifiedSlice {
     pub endorsement: Endorsement,
     /// The source's state trie, pruned to the stream. It must hash to the endorsed root.
     pub witness: Bytes,
 }
 
-/// A header under the voting keys of f + 1 of its subnet's nodes.
+/// A header under the voting keys of n - f of its subnet's nodes.
 ///
-/// It says what a [`crate::Certificate`] says, in more bytes but for a tenth of the checking. That suits a subnet,
+/// It says what a [`crate::Certificate`] says, in more bytes but for a fifth of the checking. That suits a subnet,
 /// which checks one from every other in each round.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endorsement {
@@ -30,7 +31,7 @@ impl Endorsement {
     pub const NAMESPACE: &[u8] = b"tess/endorsement";
 }
 
-impl Parcel {
+impl CertifiedSlice {
     /// About what it adds to a batch, and never less.
     pub fn size(&self) -> usize {
         size_of::<Self>() + size_of_val(&self.endorsement.signatures[..]) + self.witness.len()

@@ -1,0 +1,35 @@
+//! Joins the two ends of the streams to the network, to consensus and to the state worker.
+
+use tess_protocol::{NodeId, Time};
+use tess_streams::StreamMessage;
+
+use super::Replica;
+use crate::PeerMessage;
+use crate::job::StateTask;
+
+impl Replica {
+    /// A node of another subnet is heard only on the subject of streams. Rule L5 bounds what it can cause.
+    pub(super) fn on_other_subnet(&mut self, now: Time, from: NodeId, message: PeerMessage) {
+        let PeerMessage::Stream(message) = message else { return };
+        match message {
+            StreamMessage::Request(request) => self.stream_sender.requested(from, request),
+            StreamMessage::Slice(slice) => self.stream_receiver.receive(now, from, slice),
+            StreamMessage::Probe => self.stream_receiver.probed(now, from),
+        }
+    }
+
+    pub(super) fn run_streams(&mut self, now: Time) {
+        let chain = || self.ledger.unexecuted_batches(&self.consensus.unfinalized());
+        self.out.send_to_other_subnets(self.stream_receiver.poll(self.consensus.own_turn_ahead(), chain));
+
+        if let Some(state) = self.endorser.poll() {
+            self.out.state(StateTask::Endorsed(state.endorsement.header.height));
+            self.stream_sender.endorsed(now, state);
+        }
+        self.stream_sender.poll(now).into_iter().for_each(|job| self.out.state(StateTask::ProveStream(job)));
+    }
+
+    pub(super) fn stream_metrics(&self) -> impl Iterator<Item = (String, u64)> {
+        self.stream_receiver.stopped().map(|from| (format!(r#"tess_stream_stopped{{from="{from}"}}"#), 1))
+    }
+}

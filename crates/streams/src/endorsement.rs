@@ -1,0 +1,170 @@
+//! Rule E1. How a header comes to be endorsed, and how another subnet checks that it was.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tess_crypto::{SecretKey, Signature, SignatureBatch};
+use tess_protocol::{
+    CertifiedSlice, Endorsement, Header, Height, Identity, Network, NetworkId, NodeIndex, NodeSet, Subnet,
+    SubnetId,
+};
+use tess_routing::{SliceSpan, StreamHead};
+
+/// Signatures are kept for heights within this distance of the executed one. An older height needs no endorsement of
+/// its own, because its unacknowledged slices are still in every later state.
+const HEIGHT_WINDOW: u64 = 48;
+
+/// Signs this node's headers, and collects its peers' signatures on them into endorsements.
+///
+/// It is independent of certification. Liars can help to make a certificate and yet withhold their signatures, but
+/// the n - f honest nodes sign every header, so an endorsement never needs a liar.
+pub struct Endorser {
+    network: NetworkId,
+    subnet: Subnet,
+    me: NodeIndex,
+    key: SecretKey,
+    executed: Height,
+    endorsed: Height,
+    /// The states that this node has executed above `endorsed`, if they hold any stream.
+    waiting: BTreeMap<Height, (Header, Vec<(SubnetId, StreamHead)>)>,
+    tallies: BTreeMap<Height, Tally>,
+    /// Whether anything has arrived since the last poll.
+    has_news: bool,
+}
+
+/// The signatures for one height. Only a node's first counts, so each node can cause one check for each height.
+#[derive(Default)]
+struct Tally {
+    heard: NodeSet,
+    unchecked: Vec<(NodeIndex, Header, Signature)>,
+    /// These are on this node's own header.
+    valid: BTreeMap<NodeIndex, Signature>,
+}
+
+/// A state of this subnet that other subnets will believe.
+pub struct EndorsedState {
+    /// The signatures on its header.
+    pub endorsement: Arc<Endorsement>,
+    /// How far its streams have got.
+    pub heads: Vec<(SubnetId, StreamHead)>,
+}
+
+impl Endorser {
+    /// `identity` is that of a member of `subnet`.
+    pub fn new(subnet: &Subnet, identity: &Identity) -> Self {
+        Self {
+            network: identity.network,
+            subnet: subnet.clone(),
+            me: identity.node.index,
+            key: identity.voting.clone(),
+            executed: Height::GENESIS,
+            endorsed: Height::GENESIS,
+            waiting: BTreeMap::new(),
+            tallies: BTreeMap::new(),
+            has_news: false,
+        }
+    }
+
+    /// Takes the result of executing a block, and returns the signature that this node should send to its peers.
+    pub fn executed(&mut self, header: Header, heads: &[(SubnetId, StreamHead)]) -> Signature {
+        let signature = self.key.sign(Endorsement::NAMESPACE, &header.message(self.network));
+        self.executed = header.height;
+        self.forget_through(header.height.minus(HEIGHT_WINDOW));
+        if !heads.is_empty() && header.height > self.endorsed {
+            let is_repeat = self.waiting.insert(header.height, (header, heads.to_vec())).is_some();
+            let tally = self.tallies.entry(header.height).or_default();
+            // A height is executed twice only after the state was replaced, and the header may then differ.
+            if is_repeat {
+                *tally = Tally::default();
+            }
+            tally.heard.insert(self.me);
+            tally.valid.insert(self.me, signature);
+            self.has_news = true;
+        }
+        signature
+    }
+
+    /// Takes a peer's signature, which is checked only if it is needed.
+    pub fn receive(&mut self, from: NodeIndex, header: Header, signature: Signature) {
+        let is_awaited = self.waiting.contains_key(&header.height);
+        if is_awaited || (1..=HEIGHT_WINDOW).contains(&header.height.above(self.executed)) {
+            let tally = self.tallies.entry(header.height).or_default();
+            if tally.heard.insert(from) {
+                tally.unchecked.push((from, header, signature));
+                self.has_news |= is_awaited;
+            }
+        }
+    }
+
+    /// Returns the newest state that has become endorsed since the last poll.
+    pub fn poll(&mut self) -> Option<EndorsedState> {
+        if !std::mem::take(&mut self.has_news) {
+            return None;
+        }
+        let endorsed = self.waiting.values().rev().find_map(|(header, heads)| {
+            let endorsement =
+                self.tallies.get_mut(&header.height)?.endorse(self.network, &self.subnet, *header)?;
+            Some(EndorsedState { endorsement: Arc::new(endorsement), heads: heads.clone() })
+        })?;
+        self.endorsed = endorsed.endorsement.header.height;
+        self.forget_through(self.endorsed);
+        Some(endorsed)
+    }
+
+    /// How many executed heights are waiting for an endorsement. Rule H4 counts them as lag, or liars could help the
+    /// quicker nodes to leave behind an honest one whose signature the streams need.
+    pub fn unendorsed_heights(&self) -> u64 {
+        self.waiting.len() as u64
+    }
+
+    fn forget_through(&mut self, height: Height) {
+        self.waiting = self.waiting.split_off(&height.next());
+        self.tallies = self.tallies.split_off(&height.next());
+    }
+}
+
+impl Tally {
+    /// Checks as few signatures as could complete a quorum, until there is one or too few are left.
+    fn endorse(&mut self, network: NetworkId, subnet: &Subnet, header: Header) -> Option<Endorsement> {
+        self.unchecked.retain(|(signer, signed, _)| *signed == header && subnet.member(*signer).is_some());
+        while let missing @ 1.. = subnet.quorum() - self.valid.len() {
+            let checked = self.unchecked.split_off(self.unchecked.len().checked_sub(missing)?);
+            let (message, mut batch) = (header.message(network), SignatureBatch::new());
+            for (signer, _, signature) in &checked {
+                batch.push(subnet.member(*signer)?.voting, Endorsement::NAMESPACE, &message, *signature);
+            }
+            let forged = batch.forged();
+            let valid = checked.into_iter().enumerate().filter(|(position, _)| !forged.contains(position));
+            self.valid.extend(valid.map(|(_, (signer, _, signature))| (signer, signature)));
+        }
+        let (signers, signatures) =
+            (self.valid.keys().copied().collect(), self.valid.values().copied().collect());
+        Some(Endorsement { header, signers, signatures })
+    }
+}
+
+/// Checks the certified slices of a batch for subnet `here`. Returns what each brings, or `None` if any is invalid.
+pub fn verify(network: &Network, here: SubnetId, slices: &[CertifiedSlice]) -> Option<Vec<SliceSpan>> {
+    let spans = slices.iter().map(|slice| tess_routing::inspect(slice, here).ok()).collect::<Option<_>>()?;
+    are_genuine(network, slices.iter().map(|slice| &slice.endorsement)).then_some(spans)
+}
+
+/// Whether each endorsement is signed by n - f nodes of the subnet that it speaks for.
+pub(crate) fn are_genuine<'a>(
+    network: &Network,
+    endorsements: impl IntoIterator<Item = &'a Endorsement>,
+) -> bool {
+    let mut batch = SignatureBatch::new();
+    for Endorsement { header, signers, signatures } in endorsements {
+        let Some(subnet) = network.subnet(header.subnet) else { return false };
+        if signers.len() != subnet.quorum() || signatures.len() != signers.len() {
+            return false;
+        }
+        let message = header.message(network.id);
+        for (signer, signature) in signers.iter().zip(signatures) {
+            let Some(member) = subnet.member(signer) else { return false };
+            batch.push(member.voting, Endorsement::NAMESPACE, &message, *signature);
+        }
+    }
+    batch.verify()
+}

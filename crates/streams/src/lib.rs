@@ -1,0 +1,29 @@
+//! Carries each stream from the state of one subnet to the block makers of another.
+//!
+//! Routing writes a subnet's outgoing messages into its state as numbered slices. This crate moves them:
+//!
+//! 1. The [`Endorser`] collects n - f signatures on the header of each executed block.
+//! 2. Shortly before its turn as maker, a node's [`StreamReceiver`] sends a [`Request`] to a node of each other subnet.
+//! 3. That node's [`StreamSender`] answers with certified slices: witnesses of the stream under an endorsed header.
+//! 4. The receiver picks those that the chain lacks for its block, and every voter [`verify`]s them.
+//!
+//! Routing takes slices only in order and only once, so nothing here but the check of endorsements and witnesses bears
+//! on safety. Comments cite the rules of `docs/replica.md`.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![warn(missing_docs)]
+
+mod endorsement;
+mod link;
+mod message;
+mod progress;
+mod proof;
+mod receiver;
+mod sender;
+mod source;
+
+pub use endorsement::{EndorsedState, Endorser, verify};
+pub use message::{CREDIT, Request, StreamMessage};
+pub use proof::{ProofJob, Proven};
+pub use receiver::StreamReceiver;
+pub use sender::StreamSender;

@@ -1,0 +1,31 @@
+//! What nodes of different subnets say to each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::CertifiedSlice;
+
+/// How many certified slices one [`Request`] entitles its sender to. The first brings the requester up to date, and
+/// the other two cover the blocks that the source executes before the requester makes its own.
+pub const CREDIT: u8 = 3;
+
+/// What a certified slice costs beyond its bytes, for the limits on what a node holds and what it sends twice.
+pub(crate) const SLICE_OVERHEAD_BYTES: usize = 16 << 10;
+
+/// A message between nodes of different subnets.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StreamMessage {
+    /// Rule L1. Asks for the stream to the requester's subnet.
+    Request(Request),
+    /// An answer to a request. It uses up one credit.
+    Slice(CertifiedSlice),
+    /// Rule L4. The sender has unacknowledged slices, and asks for a new request in case the last was lost.
+    Probe,
+}
+
+/// Says how far the requester has got, and grants [`CREDIT`]. It replaces the requester's earlier requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    /// The first slice that the requester lacks. `None` if the stream has stopped, and only acknowledgements are wanted.
+    pub next_slice: Option<u64>,
+    /// How many slices of the opposite stream the requester already knows to have been taken.
+    pub acknowledged: u64,
+}

@@ -1,0 +1,231 @@
+//! The receiving end of the streams to this subnet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tess_protocol::limits::BATCH_PARCELS_MAX;
+use tess_protocol::{BatchId, CertifiedSlice, Height, Network, NodeId, NodeIndex, SubnetId, Time};
+use tess_routing::{SliceSpan, StreamHead};
+
+use crate::StreamMessage;
+use crate::endorsement::are_genuine;
+use crate::link::Held;
+use crate::progress::Progress;
+use crate::source::Source;
+
+/// Fetches certified slices shortly before this node's turn as maker, and picks them for its block.
+///
+/// Several methods take a `chain`: the batches of the blocks that are to be extended and are not yet executed, in order.
+pub struct StreamReceiver {
+    network: Arc<Network>,
+    me: NodeId,
+    sources: BTreeMap<SubnetId, Source>,
+    /// What the batches in the pool carry.
+    carried: BTreeMap<BatchId, Vec<SliceSpan>>,
+    executed: Height,
+    /// The height of this node's current or latest turn.
+    turn: Height,
+    /// Whether a request may have become due since the last poll.
+    has_news: bool,
+    messages: Vec<(NodeId, StreamMessage)>,
+}
+
+/// Where a picked slice is held, and the first of its slices that the block needs.
+struct Picked {
+    subnet: SubnetId,
+    node: NodeIndex,
+    position: usize,
+    needed_from: u64,
+}
+
+impl StreamReceiver {
+    /// `me` is a node of `network`.
+    pub fn new(network: Arc<Network>, me: NodeId) -> Self {
+        Self {
+            network,
+            me,
+            sources: BTreeMap::new(),
+            carried: BTreeMap::new(),
+            executed: Height::GENESIS,
+            turn: Height::GENESIS,
+            has_news: false,
+            messages: Vec::new(),
+        }
+    }
+
+    /// Takes a certified slice from another subnet's node. One that was not asked for is dropped unread.
+    pub fn receive(&mut self, now: Time, from: NodeId, slice: CertifiedSlice) {
+        if let Some(source) = self.sources.get_mut(&from.subnet) {
+            source.receive(now, from.index, slice, self.me.subnet, self.executed);
+        }
+    }
+
+    /// Takes a probe from another subnet's node.
+    pub fn probed(&mut self, now: Time, from: NodeId) {
+        self.source(from.subnet).into_iter().for_each(|source| source.probed(now, from.index));
+        self.has_news = true;
+    }
+
+    /// Rule S6. Stops asking for a stream that has come to a slice which execution could not decode.
+    pub fn stop_at(&mut self, subnet: SubnetId, slice: u64) {
+        self.source(subnet).into_iter().for_each(|source| source.stop_at(slice));
+    }
+
+    /// Takes the streams' heads after the block at `height`. A node that is not `current` judges and probes nobody.
+    pub fn executed(
+        &mut self,
+        now: Time,
+        height: Height,
+        heads: &[(SubnetId, StreamHead)],
+        is_current: bool,
+    ) {
+        (self.executed, self.has_news) = (height, true);
+        for &(subnet, head) in heads {
+            let Some(source) = self.source(subnet) else { continue };
+            source.executed(now, head);
+            if is_current {
+                source.review_links(now, height);
+                let probed = source.take_probes(now).iter();
+                self.messages.extend(probed.map(|index| (NodeId { subnet, index }, StreamMessage::Probe)));
+            }
+        }
+    }
+
+    fn source(&mut self, id: SubnetId) -> Option<&mut Source> {
+        let (subnet, here) = (self.network.subnet(id)?, self.network.subnet(self.me.subnet)?);
+        Some(
+            self.sources
+                .entry(id)
+                .or_insert_with(|| Source::new(id, subnet, self.me.index, here.members.len())),
+        )
+    }
+
+    /// Rule L1. Returns the messages to send. `turn` is the height of a block that this node expects to make soon.
+    pub fn poll(
+        &mut self,
+        turn: Option<Height>,
+        chain: impl FnOnce() -> Vec<BatchId>,
+    ) -> Vec<(NodeId, StreamMessage)> {
+        let is_turn = turn.is_some();
+        let is_new_turn = turn.is_some_and(|turn| std::mem::replace(&mut self.turn, turn) != turn);
+        let may_be_due = std::mem::take(&mut self.has_news) || is_turn;
+        let mut links = self.sources.values().flat_map(|source| source.links.values());
+        if is_new_turn || (may_be_due && links.any(|link| link.is_request_due(is_turn))) {
+            let progress = self.progress_after(&chain());
+            for ((&subnet, source), chain) in self.sources.iter_mut().zip(progress.into_values()) {
+                for (&index, link) in &mut source.links {
+                    if is_new_turn {
+                        link.begin_turn(chain);
+                    }
+                    if link.is_request_due(is_turn) {
+                        let request = StreamMessage::Request(link.request(chain, self.executed));
+                        self.messages.push((NodeId { subnet, index }, request));
+                    }
+                }
+            }
+        }
+        std::mem::take(&mut self.messages)
+    }
+
+    /// Records what a valid batch carries, so that the chains which name it can be followed.
+    pub fn note_carried(&mut self, batch: BatchId, spans: Vec<SliceSpan>) {
+        if !spans.is_empty() {
+            self.carried.insert(batch, spans);
+        }
+    }
+
+    /// Forgets the batches that are no longer held.
+    pub fn retain_carried(&mut self, is_held: impl Fn(BatchId) -> bool) {
+        self.carried.retain(|batch, _| is_held(*batch));
+    }
+
+    /// Whether a block on top of `chain` could bring new messages.
+    pub fn has_messages(&self, chain: &[BatchId]) -> bool {
+        let mut sources = self.sources.values().zip(self.progress_after(chain).into_values());
+        sources.any(|(source, progress)| source.spans().any(|span| progress.slice_after(span).is_some()))
+    }
+
+    /// Rule L2. Returns the verified slices that take each stream on from where `chain` leaves it.
+    pub fn pick(
+        &mut self,
+        now: Time,
+        chain: &[BatchId],
+        bytes_max: usize,
+    ) -> Vec<(SliceSpan, CertifiedSlice)> {
+        loop {
+            let picked = self.pick_unverified(now, chain, bytes_max);
+            if self.verify(now, &picked) {
+                let trim = |picked: &Picked| {
+                    let Held { span, slice, .. } = self.held(picked);
+                    tess_routing::trim(slice, span, self.me.subnet, picked.needed_from)
+                };
+                return picked.iter().map(trim).collect();
+            }
+        }
+    }
+
+    /// Sources take turns, starting from one that changes with the time, so that none is always cut off by `bytes_max`.
+    fn pick_unverified(&self, now: Time, chain: &[BatchId], bytes_max: usize) -> Vec<Picked> {
+        let mut waiting: VecDeque<_> = self.progress_after(chain).into_iter().collect();
+        waiting.rotate_left(now.0 as usize % waiting.len().max(1));
+        let (mut picked, mut bytes) = (Vec::new(), 0);
+        while picked.len() < BATCH_PARCELS_MAX
+            && let Some((subnet, mut progress)) = waiting.pop_front()
+        {
+            if let Some((node, position, held)) = self.sources[&subnet].best_after(now, &progress)
+                && bytes + held.slice.size() <= bytes_max
+            {
+                bytes += held.slice.size();
+                let needed_from = progress.slice_after(&held.span).and(progress.next_slice);
+                picked.push(Picked { subnet, node, position, needed_from: needed_from.unwrap_or(u64::MAX) });
+                progress.advance(&held.span);
+                waiting.push_back((subnet, progress));
+            }
+        }
+        picked
+    }
+
+    /// Returns whether all the endorsements are genuine. If not, the nodes that sent false ones are rejected.
+    fn verify(&mut self, now: Time, picked: &[Picked]) -> bool {
+        let unverified: Vec<_> = picked.iter().filter(|picked| !self.held(picked).is_verified).collect();
+        let endorsement = |picked| &self.held(picked).slice.endorsement;
+        let all_are_genuine = are_genuine(&self.network, unverified.iter().map(|picked| endorsement(picked)));
+        let (genuine, forged): (Vec<_>, Vec<_>) = unverified
+            .into_iter()
+            .partition(|picked| all_are_genuine || are_genuine(&self.network, [endorsement(picked)]));
+        for picked in genuine {
+            let link =
+                self.sources.get_mut(&picked.subnet).and_then(|source| source.links.get_mut(&picked.node));
+            link.into_iter().for_each(|link| link.held[picked.position].is_verified = true);
+        }
+        for picked in &forged {
+            self.sources.entry(picked.subnet).and_modify(|source| source.reject(now, picked.node));
+        }
+        forged.is_empty()
+    }
+
+    fn held(&self, picked: &Picked) -> &Held {
+        &self.sources[&picked.subnet].links[&picked.node].held[picked.position]
+    }
+
+    fn progress_after(&self, chain: &[BatchId]) -> BTreeMap<SubnetId, Progress> {
+        let mut progress: BTreeMap<_, _> =
+            self.sources.iter().map(|(id, source)| (*id, source.executed_progress())).collect();
+        for span in chain.iter().filter_map(|batch| self.carried.get(batch)).flatten() {
+            progress.entry(span.source).and_modify(|progress| progress.advance(span));
+        }
+        progress
+    }
+
+    /// How many slices each subnet has yet to acknowledge, if any.
+    pub fn backlogs(&self) -> Vec<(SubnetId, u64)> {
+        let backlogs =
+            self.sources.iter().map(|(id, source)| (*id, source.head.sent - source.head.acknowledged));
+        backlogs.filter(|(_, slices)| *slices > 0).collect()
+    }
+
+    /// The subnets whose streams have stopped at a slice that cannot be decoded.
+    pub fn stopped(&self) -> impl Iterator<Item = SubnetId> {
+        self.sources.iter().filter(|(_, source)| source.is_stopped()).map(|(id, _)| *id)
+    }
+}

@@ -1,0 +1,148 @@
+//! The sending end of this subnet's streams.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_peers::RateLimiter;
+use tess_protocol::{Endorsement, NodeId, SubnetId, Time};
+use tess_routing::StreamHead;
+
+use crate::message::SLICE_OVERHEAD_BYTES;
+use crate::{CREDIT, EndorsedState, ProofJob, Proven, Request, StreamMessage};
+
+/// An acknowledgement is sent by itself only when its stream has had no new slice for this long. It only frees
+/// storage, and one that travels with a slice costs no signature checks.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(400);
+/// Rule L5. The bytes that a node may be sent a second time. Honest nodes need that only after a loss.
+const REPEATS: RateLimiter = RateLimiter::new(256 << 10, Duration::from_secs(2));
+
+/// Rule L1. Answers the requests of other subnets' nodes. It sends nothing that has not been asked for.
+#[derive(Default)]
+pub struct StreamSender {
+    /// For the state that `streams` describes.
+    endorsement: Option<Arc<Endorsement>>,
+    streams: BTreeMap<SubnetId, Stream>,
+    requesters: BTreeMap<NodeId, Requester>,
+    /// The requesters that may have become due something since the last poll.
+    to_review: BTreeSet<NodeId>,
+}
+
+/// The stream to one subnet, as of the newest endorsed state.
+#[derive(Default)]
+struct Stream {
+    head: StreamHead,
+    appended_at: Time,
+}
+
+/// One node's latest request, and what it has been sent.
+struct Requester {
+    /// The request, moved on past what has been sent in answer to it.
+    wants: Request,
+    credit: u8,
+    /// Whether a job for it is under way. There is never more than one.
+    is_proving: bool,
+    /// The furthest slice and acknowledgement that it has ever been sent. Anything short of these is a repeat.
+    furthest_slice: u64,
+    furthest_acknowledgement: u64,
+    repeats: RateLimiter,
+}
+
+impl StreamSender {
+    /// Serves from this state from now on. Its version must be kept until the next is endorsed.
+    pub fn endorsed(&mut self, now: Time, state: EndorsedState) {
+        self.endorsement = Some(state.endorsement);
+        for (subnet, head) in state.heads {
+            let stream = self.streams.entry(subnet).or_default();
+            if head.sent > stream.head.sent {
+                stream.appended_at = now;
+            }
+            stream.head = head;
+        }
+        let waiting = self.requesters.iter().filter(|(_, requester)| requester.credit > 0);
+        self.to_review.extend(waiting.map(|(node, _)| *node));
+    }
+
+    /// Takes a request. Its credit does not lapse, so a stream that is idle costs no messages.
+    pub fn requested(&mut self, from: NodeId, request: Request) {
+        let requester = self.requesters.entry(from).or_insert(Requester {
+            wants: request,
+            credit: 0,
+            is_proving: false,
+            furthest_slice: 0,
+            furthest_acknowledgement: 0,
+            repeats: REPEATS,
+        });
+        (requester.wants, requester.credit) = (request, CREDIT);
+        self.to_review.insert(from);
+    }
+
+    /// Returns the proofs to make. What has to wait is looked at again when the next state is endorsed.
+    pub fn poll(&mut self, now: Time) -> Vec<ProofJob> {
+        let Some(endorsement) = &self.endorsement else { return Vec::new() };
+        let job_for = |to: NodeId| {
+            let requester = self.requesters.get_mut(&to)?;
+            let job = requester.next_job(now, to, self.streams.get(&to.subnet)?, endorsement)?;
+            requester.is_proving = true;
+            Some(job)
+        };
+        std::mem::take(&mut self.to_review).into_iter().filter_map(job_for).collect()
+    }
+
+    /// Takes the result of a job, and returns the messages to send.
+    pub fn proven(&mut self, now: Time, proven: Proven) -> Vec<(NodeId, StreamMessage)> {
+        let Proven { job, certified, end } = proven;
+        let Some(requester) = self.requesters.get_mut(&job.to) else { return Vec::new() };
+        requester.is_proving = false;
+        if certified.is_empty() {
+            return Vec::new();
+        }
+        self.to_review.insert(job.to);
+        if requester.is_repeat(&job) {
+            let bytes: usize = certified.iter().map(|slice| slice.size() + SLICE_OVERHEAD_BYTES).sum();
+            requester.repeats.spend(now, bytes as u64);
+        }
+        requester.furthest_slice = requester.furthest_slice.max(end);
+        requester.furthest_acknowledgement = requester.furthest_acknowledgement.max(job.acknowledges);
+
+        // A newer request may have come meanwhile. If that starts below these slices, it is served next.
+        let wants = &mut requester.wants;
+        let stream = &self.streams[&job.to.subnet];
+        wants.next_slice = wants.next_slice.map(|next| {
+            if next.max(stream.head.acknowledged) >= job.slices.start { next.max(end) } else { next }
+        });
+        wants.acknowledged = wants.acknowledged.max(job.acknowledges);
+        requester.credit -= certified.len() as u8;
+        certified.into_iter().map(|slice| (job.to, StreamMessage::Slice(slice))).collect()
+    }
+}
+
+impl Requester {
+    fn next_job(
+        &self,
+        now: Time,
+        to: NodeId,
+        Stream { head, appended_at }: &Stream,
+        endorsement: &Arc<Endorsement>,
+    ) -> Option<ProofJob> {
+        let next = self.wants.next_slice.map_or(head.sent, |next| next.clamp(head.acknowledged, head.sent));
+        let may_acknowledge_alone =
+            self.wants.next_slice.is_none() || now.since(*appended_at) >= ACKNOWLEDGEMENT_DELAY;
+        let is_owed = next < head.sent || (head.received > self.wants.acknowledged && may_acknowledge_alone);
+        if !is_owed || self.credit == 0 || self.is_proving {
+            return None;
+        }
+        let (slices, acknowledges) = (next..head.sent, head.received);
+        let job =
+            ProofJob { to, slices, acknowledges, credit: self.credit, endorsement: endorsement.clone() };
+        (!self.is_repeat(&job) || self.repeats.allows(now)).then_some(job)
+    }
+
+    fn is_repeat(&self, job: &ProofJob) -> bool {
+        if job.slices.is_empty() {
+            job.acknowledges <= self.furthest_acknowledgement
+        } else {
+            job.slices.start < self.furthest_slice
+        }
+    }
+}

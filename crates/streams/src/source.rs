@@ -1,0 +1,171 @@
+//! The stream from one other subnet, and the choice of which of its nodes to ask.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_peers::{PeerHealth, RateLimiter};
+use tess_protocol::{CertifiedSlice, Height, NodeIndex, NodeSet, Subnet, SubnetId, Time};
+use tess_routing::{SliceSpan, StreamHead};
+
+use crate::link::{Held, Link, Renewal};
+use crate::progress::Progress;
+
+/// Rule L4. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Rule L5. How many probes a second are answered.
+const PROBES_ANSWERED: RateLimiter = RateLimiter::new(1, Duration::from_secs(1));
+
+/// All that a receiver knows of one other subnet.
+pub(crate) struct Source {
+    id: SubnetId,
+    /// As of the last block executed.
+    pub(crate) head: StreamHead,
+    /// A slice that could not be decoded (rule S6).
+    undecodable: Option<u64>,
+    /// The nodes that are always asked, each with the limit on its probes. There is one, unless that subnet is larger.
+    partners: BTreeMap<NodeIndex, RateLimiter>,
+    /// The f nodes from which a backup is chosen. With a partner they make f + 1, so one is honest.
+    backups: Vec<NodeIndex>,
+    /// The partners, and one backup while all of them are suspects.
+    pub(crate) links: BTreeMap<NodeIndex, Link>,
+    health: PeerHealth,
+    /// `None` until the first probe, which is sent at once: a node that has just started holds no requests.
+    probe_at: Option<Time>,
+}
+
+impl Source {
+    /// `me` is this node's index in its own subnet of `nodes_here`.
+    pub(crate) fn new(id: SubnetId, subnet: &Subnet, me: NodeIndex, nodes_here: usize) -> Self {
+        let (nodes, faults) = (subnet.members.len(), subnet.faults());
+        let pairs = nodes.min(nodes_here);
+        let first = usize::from(me.0) % pairs;
+        let partners = (first..nodes).step_by(pairs).map(|index| NodeIndex(index as u8));
+        // Backups are spread out, because neighbours in the network file often share a machine.
+        let backup = |step| NodeIndex(((first + step * nodes / (faults + 1)) % nodes) as u8);
+        Self {
+            id,
+            head: StreamHead::default(),
+            undecodable: None,
+            links: partners.clone().map(|partner| (partner, Link::default())).collect(),
+            partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
+            backups: (1..=faults).map(backup).collect(),
+            health: PeerHealth::default(),
+            probe_at: None,
+        }
+    }
+
+    pub(crate) fn executed_progress(&self) -> Progress {
+        let next_slice = Some(self.head.received).filter(|_| !self.is_stopped());
+        Progress { next_slice, acknowledged: self.head.acknowledged }
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.undecodable == Some(self.head.received)
+    }
+
+    pub(crate) fn stop_at(&mut self, slice: u64) {
+        if self.undecodable.replace(slice) != Some(slice) {
+            tracing::error!(
+                from = %self.id, slice,
+                "a slice cannot be decoded; its stream has stopped until this subnet runs a release that can decode it"
+            );
+        }
+    }
+
+    /// Takes the head after a block, and drops what can no longer be of use.
+    pub(crate) fn executed(&mut self, now: Time, head: StreamHead) {
+        let before = std::mem::replace(&mut self.head, head);
+        if before.acknowledged == before.sent || head.acknowledged > before.acknowledged {
+            self.probe_at = self.probe_at.map(|_| now + PROBE_INTERVAL);
+        }
+        let progress = self.executed_progress();
+        self.links.values_mut().for_each(|link| link.held.retain(|held| !progress.has_passed(&held.span)));
+    }
+
+    /// Rule L3. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
+    pub(crate) fn review_links(&mut self, now: Time, executed: Height) {
+        for (node, link) in &mut self.links {
+            if link.take_missed_slice(self.head.received, executed) {
+                tracing::debug!(subnet = %self.id, %node, "a node did not send a slice in time");
+                self.health.failed(now, *node);
+            }
+        }
+        let is_healthy = |node: &NodeIndex| !self.health.is_suspect(now, *node);
+        let backup = self.links.keys().copied().find(|node| !self.partners.contains_key(node));
+        let wanted = if self.partners.keys().any(is_healthy) {
+            None
+        } else {
+            backup.filter(is_healthy).or_else(|| self.backups.iter().copied().find(is_healthy)).or(backup)
+        };
+        if wanted != backup {
+            self.links.retain(|node, _| Some(*node) != backup);
+            // A backup is asked at once, so that it is connected and tried before this node's turn depends on it.
+            wanted.into_iter().for_each(|node| self.links.entry(node).or_default().renewal = Renewal::Now);
+        }
+    }
+
+    /// Rule L4. Returns the partners to probe. They are also sent a request, in case it is their acknowledgement
+    /// that has been lost.
+    pub(crate) fn take_probes(&mut self, now: Time) -> NodeSet {
+        let mut probed = NodeSet::EMPTY;
+        if self.head.acknowledged < self.head.sent && self.probe_at.is_none_or(|at| at <= now) {
+            self.probe_at = Some(now + PROBE_INTERVAL);
+            for (node, link) in self.links.iter_mut().filter(|(node, _)| self.partners.contains_key(node)) {
+                if !link.held.iter().any(|held| held.span.acknowledges >= self.head.sent) {
+                    link.renewal = Renewal::Now;
+                    probed.insert(*node);
+                }
+            }
+        }
+        probed
+    }
+
+    pub(crate) fn probed(&mut self, now: Time, from: NodeIndex) {
+        if let (Some(limit), Some(link)) = (self.partners.get_mut(&from), self.links.get_mut(&from))
+            && limit.allows(now)
+        {
+            limit.spend(now, 1);
+            link.renewal = Renewal::Now;
+        }
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        now: Time,
+        from: NodeIndex,
+        slice: CertifiedSlice,
+        here: SubnetId,
+        executed: Height,
+    ) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        if link.take_credit() {
+            match tess_routing::inspect(&slice, here) {
+                Ok(span) if span.source == self.id => link.receive(span, slice, executed),
+                _ => self.reject(now, from),
+            }
+        }
+    }
+
+    /// Records that a node has sent a false slice.
+    pub(crate) fn reject(&mut self, now: Time, node: NodeIndex) {
+        if !self.health.is_suspect(now, node) {
+            tracing::warn!(subnet = %self.id, %node, "a node sent a false stream slice");
+        }
+        self.health.failed(now, node);
+        self.links.entry(node).and_modify(Link::reject);
+    }
+
+    /// Of all that is held, what takes the stream furthest from `progress`, with its link and its position there.
+    pub(crate) fn best_after(&self, now: Time, progress: &Progress) -> Option<(NodeIndex, usize, &Held)> {
+        let held = self.links.iter().flat_map(|(node, link)| {
+            link.held.iter().enumerate().map(|(position, held)| (*node, position, held))
+        });
+        held.filter(|(_, _, held)| progress.is_advanced_by(&held.span)).max_by_key(|(node, _, held)| {
+            (progress.slice_after(&held.span), !self.health.is_suspect(now, *node), held.span.acknowledges)
+        })
+    }
+
+    pub(crate) fn spans(&self) -> impl Iterator<Item = &SliceSpan> {
+        self.links.values().flat_map(|link| &link.held).map(|held| &held.span)
+    }
+}

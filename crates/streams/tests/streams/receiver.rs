@@ -1,0 +1,315 @@
+//! Rules L1 to L5, at the receiving end.
+
+use std::ops::Range;
+
+use tess_crypto::Hash;
+use tess_protocol::limits::PARCEL_BYTES_MAX;
+use tess_protocol::{BatchId, CertifiedSlice, Height, Time};
+use tess_routing::{SliceSpan, StreamHead};
+use tess_streams::{Request, StreamMessage, StreamReceiver};
+
+use crate::fixture::*;
+
+const PARTNER: u8 = 0;
+const BACKUP: u8 = 2;
+
+/// Node 0 of the destination subnet.
+struct Maker {
+    receiver: StreamReceiver,
+    head: StreamHead,
+    height: Height,
+    now: Time,
+    /// The batches of the blocks that are not yet executed.
+    chain: Vec<BatchId>,
+}
+
+impl Maker {
+    fn new(source: &SourceSubnet) -> Self {
+        let receiver = StreamReceiver::new(source.network.clone(), node(DESTINATION, 0));
+        let mut maker = Self {
+            receiver,
+            head: StreamHead::default(),
+            height: Height::GENESIS,
+            now: START,
+            chain: Vec::new(),
+        };
+        maker.execute(1);
+        maker
+    }
+
+    /// Executes blocks that leave the stream at `self.head`, and returns what is sent out of turn.
+    fn execute(&mut self, blocks: u64) -> Vec<(u8, StreamMessage)> {
+        for _ in 0..blocks {
+            self.height = self.height.next();
+            self.receiver.executed(self.now, self.height, &[(SOURCE, self.head)], true);
+        }
+        self.poll(None)
+    }
+
+    /// What is sent when the next block is this node's to make.
+    fn turn(&mut self) -> Vec<(u8, StreamMessage)> {
+        self.poll(Some(self.height.plus(self.chain.len() as u64).next()))
+    }
+
+    fn poll(&mut self, turn: Option<Height>) -> Vec<(u8, StreamMessage)> {
+        let sent = self.receiver.poll(turn, || self.chain.clone());
+        sent.into_iter().map(|(to, message)| (to.index.0, message)).collect()
+    }
+
+    fn receive(&mut self, from: u8, slice: CertifiedSlice) {
+        self.receiver.receive(self.now, node(SOURCE, from), slice);
+    }
+
+    /// Another maker's block, not yet executed, brings these slices.
+    fn extend_chain(&mut self, slices: Range<u64>) {
+        let batch = BatchId(Hash::of(&slices.end.to_le_bytes()));
+        self.receiver.note_carried(batch, vec![SliceSpan { source: SOURCE, slices, acknowledges: 0 }]);
+        self.chain.push(batch);
+    }
+
+    fn pick(&mut self) -> Vec<(SliceSpan, CertifiedSlice)> {
+        self.receiver.pick(self.now, &self.chain, usize::MAX)
+    }
+
+    /// The first and last slice that a block would bring.
+    fn picked_slices(&mut self) -> Option<Range<u64>> {
+        let picked = self.pick();
+        Some(picked.first()?.0.slices.start..picked.last()?.0.slices.end)
+    }
+}
+
+fn request(to: u8, next_slice: u64) -> (u8, StreamMessage) {
+    (to, StreamMessage::Request(Request { next_slice: Some(next_slice), acknowledged: 0 }))
+}
+
+#[test]
+fn a_node_asks_only_in_its_turn_and_only_when_its_credit_is_spent() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    assert_eq!(maker.execute(5), []);
+    assert_eq!(maker.turn(), [request(PARTNER, 0)]);
+
+    for slice in 0..3 {
+        maker.execute(1);
+        assert_eq!(maker.turn(), []);
+        source.append(1, 5_000);
+        maker.receive(PARTNER, source.certified(slice));
+    }
+
+    assert_eq!(maker.execute(1), []);
+    assert_eq!(maker.turn(), [request(PARTNER, 3)]);
+    assert_eq!(maker.picked_slices(), Some(0..3));
+}
+
+#[test]
+fn a_block_carries_only_the_slices_that_its_chain_lacks() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(3, 5_000);
+    maker.turn();
+    maker.receive(PARTNER, source.certified(0));
+
+    maker.extend_chain(0..2);
+    let [(span, slice)] = maker.pick().try_into().unwrap();
+
+    assert!(span.slices == (2..3) && slice.size() < 7_000);
+    assert_eq!(tess_streams::verify(&source.network, DESTINATION, &[slice]), Some(vec![span]));
+    maker.extend_chain(2..3);
+    assert!(!maker.receiver.has_messages(&maker.chain) && maker.pick().is_empty());
+}
+
+#[test]
+fn slices_of_an_abandoned_block_are_asked_for_again() {
+    let source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    maker.extend_chain(0..2);
+    assert_eq!(maker.turn(), [request(PARTNER, 2)]);
+
+    maker.chain.clear();
+    maker.execute(2);
+
+    assert_eq!(maker.turn(), [request(PARTNER, 0)]);
+}
+
+#[test]
+fn a_silent_partner_gets_a_backup_until_it_is_forgiven() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    maker.turn();
+    assert_eq!(maker.execute(10), []);
+
+    // Other makers bring a slice that the partner has not sent.
+    maker.head.received = 1;
+    assert_eq!(maker.execute(1), [request(BACKUP, 1)]);
+    source.append(2, 5_000);
+    maker.receive(BACKUP, source.certified(1));
+    assert_eq!(maker.turn(), [request(PARTNER, 1)]);
+    assert_eq!(maker.picked_slices(), Some(1..2));
+
+    maker.now = maker.now + 20 * SECOND;
+    maker.execute(1);
+    assert_eq!(maker.picked_slices(), None);
+}
+
+#[test]
+fn backups_are_tried_in_turn_and_are_at_most_f() {
+    let source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    maker.turn();
+
+    let mut asked = Vec::new();
+    for _ in 0..20 {
+        maker.head.received += 1;
+        asked.extend(maker.execute(3).into_iter().map(|(node, _)| node));
+    }
+
+    assert_eq!(asked, [2, 5, 7, 10]);
+}
+
+#[test]
+fn unsigned_slices_from_far_ahead_do_not_excuse_a_partner() {
+    let mut liar = SourceSubnet::new();
+    let mut maker = Maker::new(&liar);
+    liar.head.sent = 1 << 60;
+    liar.append(1, 5_000);
+
+    maker.turn();
+    (0..3).for_each(|_| maker.receive(PARTNER, liar.forged(1 << 60)));
+    maker.head.received = 1;
+
+    assert_eq!(maker.execute(3), [request(BACKUP, 1)]);
+}
+
+#[test]
+fn a_forged_slice_is_never_picked_and_its_sender_is_replaced() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(1, 5_000);
+    maker.turn();
+    maker.receive(PARTNER, source.forged(0));
+
+    assert_eq!(maker.picked_slices(), None);
+    assert_eq!(maker.turn(), []);
+    assert_eq!(maker.execute(1), [request(BACKUP, 0)]);
+
+    // The partner is still asked, and offers more than the honest backup.
+    assert_eq!(maker.turn(), [request(PARTNER, 0)]);
+    maker.receive(BACKUP, source.certified(0));
+    source.append(5, 5_000);
+    maker.receive(PARTNER, source.forged(0));
+    assert_eq!(maker.picked_slices(), Some(0..1));
+}
+
+#[test]
+fn only_what_was_asked_for_is_read() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(1, 5_000);
+
+    maker.receive(PARTNER, source.certified(0));
+    maker.turn();
+    (1..13).for_each(|stranger| maker.receive(stranger, source.certified(0)));
+
+    assert_eq!(maker.picked_slices(), None);
+}
+
+#[test]
+fn a_node_can_fill_only_so_much_memory() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(300, 60_000);
+
+    for _ in 0..20 {
+        for (_, message) in maker.turn() {
+            let StreamMessage::Request(Request { next_slice: Some(next), .. }) = message else { panic!() };
+            (0..10).for_each(|n| maker.receive(PARTNER, source.certified(next + 3 * n)));
+        }
+    }
+
+    let held: usize = maker.pick().iter().map(|(_, slice)| slice.size()).sum();
+    assert!((3 * PARCEL_BYTES_MAX..6 * PARCEL_BYTES_MAX).contains(&held), "{held}");
+}
+
+#[test]
+fn a_node_that_wastes_its_credit_gets_no_more_in_that_turn() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(1, 5_000);
+    maker.turn();
+
+    (0..3).for_each(|_| maker.receive(PARTNER, source.certified(0)));
+
+    assert_eq!(maker.turn(), []);
+    maker.execute(1);
+    assert_eq!(maker.turn(), [request(PARTNER, 1)]);
+}
+
+#[test]
+fn a_partner_is_probed_at_the_first_slice_and_then_only_while_acknowledgements_stall() {
+    let source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    let probes = |maker: &mut Maker| {
+        maker.now = maker.now + SECOND;
+        maker.execute(1).contains(&(PARTNER, StreamMessage::Probe))
+    };
+    assert!(!probes(&mut maker));
+
+    maker.head.sent = 10;
+    assert_eq!([(); 3].map(|()| probes(&mut maker)), [true, false, true]);
+
+    for acknowledged in (1..=10).chain([10; 5]) {
+        maker.head.acknowledged = acknowledged;
+        assert!(!probes(&mut maker));
+    }
+}
+
+#[test]
+fn a_flood_of_probes_draws_a_request_a_second_and_only_for_the_partner() {
+    let source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+
+    let mut sent = Vec::new();
+    for _ in 0..10_000 {
+        maker.now = maker.now + SECOND / 1_000;
+        (0..13).for_each(|index| maker.receiver.probed(maker.now, node(SOURCE, index)));
+        sent.extend(maker.poll(None));
+    }
+
+    assert_eq!(sent, vec![request(PARTNER, 0); 11]);
+}
+
+#[test]
+fn a_stopped_stream_brings_acknowledgements_and_no_work() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(2, 5_000);
+    maker.turn();
+    maker.receive(PARTNER, source.certified(0));
+
+    maker.head.received = 1;
+    maker.receiver.stop_at(SOURCE, 1);
+    maker.execute(1);
+
+    assert_eq!(Vec::from_iter(maker.receiver.stopped()), [SOURCE]);
+    assert!(!maker.receiver.has_messages(&[]) && maker.pick().is_empty());
+    assert_eq!(
+        maker.turn(),
+        [(PARTNER, StreamMessage::Request(Request { next_slice: None, acknowledged: 0 }))]
+    );
+    source.head.received = 4;
+    source.append(0, 0);
+    maker.receive(PARTNER, source.certified(2));
+    assert_eq!(maker.pick()[0].0.acknowledges, 4);
+}
+
+#[test]
+fn every_node_of_a_larger_subnet_is_somebodys_partner() {
+    let mut network = (*SourceSubnet::new().network).clone();
+    network.subnets[1].members.truncate(4);
+    let mut receiver = StreamReceiver::new(network.into(), node(DESTINATION, 0));
+    receiver.executed(START, Height(1), &[(SOURCE, StreamHead::default())], true);
+
+    let asked = receiver.poll(Some(Height(2)), Vec::new).into_iter().map(|(to, _)| to.index.0);
+
+    assert_eq!(Vec::from_iter(asked), [0, 4, 8, 12]);
+}
