@@ -45,6 +45,16 @@ struct Signed {
     is_forgotten: bool,
 }
 
+impl Conduct {
+    /// What holds under both.
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self {
+            keeps_promises: self.keeps_promises && other.keeps_promises,
+            computes_truly: self.computes_truly && other.computes_truly,
+        }
+    }
+}
+
 impl Observer {
     pub(crate) fn new(network: &Network) -> Self {
         let chains =

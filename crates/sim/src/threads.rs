@@ -12,6 +12,7 @@ use tess_protocol::api::Request;
 use tess_protocol::{NodeId, Time, decode};
 use tess_replica::{ConnectionId, Core, Done, Effect, Input, Lane};
 
+use crate::observer::Conduct;
 use crate::{Sim, costs};
 
 /// A replica may ask to be polled again at once, but not this often in a row with nothing coming in.
@@ -24,7 +25,8 @@ pub(crate) enum Happening {
     Peer(NodeId, Arc<Vec<u8>>),
     Requests(Vec<Request>),
     Wake,
-    TurnEnded(Vec<Effect>),
+    /// With what the node could be held to when the turn began.
+    TurnEnded(Conduct, Vec<Effect>),
     WorkBegins(Lane),
     WorkEnded(Lane, Vec<Done>),
 }
@@ -58,9 +60,9 @@ impl Sim {
             Happening::Requests(requests) => process.inbox.requests.push(requests),
             Happening::Wake if self.now < process.wake_at && process.wake_at != Time::NEVER => return,
             Happening::Wake => (process.wake_at, process.inbox.is_alarm_due) = (Time::NEVER, true),
-            Happening::TurnEnded(effects) => {
+            Happening::TurnEnded(conduct, effects) => {
                 process.is_busy = false;
-                effects.into_iter().for_each(|effect| self.perform(number, effect));
+                effects.into_iter().for_each(|effect| self.perform(number, conduct, effect));
             }
             Happening::WorkBegins(lane) => return self.work(number, lane),
             Happening::WorkEnded(lane, done) => {
@@ -115,7 +117,7 @@ impl Sim {
         cost += cost_of_sending(&effects) + costs::of_signatures();
         process.is_busy = true;
         let ends = if pays { self.now + cost } else { self.now };
-        self.schedule_for(number, ends, Happening::TurnEnded(effects));
+        self.schedule_for(number, ends, Happening::TurnEnded(self.nodes[number].conduct(), effects));
         self.set_alarm(number);
     }
 

@@ -18,7 +18,7 @@ use crate::Setup;
 use crate::bandwidth::{Bandwidth, Transfer};
 use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
-use crate::observer::Observer;
+use crate::observer::{Conduct, Observer};
 use crate::threads::{Happening, Inbox};
 
 /// Some time in 2027.
@@ -180,9 +180,10 @@ impl Sim {
         tracing::error_span!("at", time = ?self.elapsed(), node)
     }
 
-    pub(crate) fn perform(&mut self, number: usize, effect: Effect) {
+    /// A lie may have begun or ended since the effect was made, so the node is held to the lesser standard.
+    pub(crate) fn perform(&mut self, number: usize, made_under: Conduct, effect: Effect) {
         let node = &mut self.nodes[number];
-        let (id, conduct) = (node.identity.node, node.conduct());
+        let (id, conduct) = (node.identity.node, node.conduct().and(made_under));
         let Some(process) = &mut node.process else { return };
         match effect {
             Effect::Send { subnet, to, message } => {
