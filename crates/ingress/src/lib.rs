@@ -4,17 +4,13 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
-mod allowance;
 mod checkers;
 mod pool;
-mod portions;
 mod recent;
 mod signatures;
-mod usage;
 
-pub use admission::Admission;
-pub use allowance::Strain;
+pub use admission::{Admission, CheckedCalls, Refusal, SignatureCheck, TenantTerms};
 pub use checkers::Salts;
 pub use pool::{Holding, Pool};
 pub use recent::{CallMap, RecentCalls, call_map, fingerprint};
-pub use signatures::{all_signed, forged};
+pub use signatures::all_signed;

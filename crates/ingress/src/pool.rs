@@ -174,7 +174,6 @@ impl Pool {
     /// A batch of this node's own, which it has checked.
     pub fn add_own(&mut self, now: Time, batch: Arc<Batch>) {
         self.unfinalized.entry(self.me).or_default().push_back(batch.id());
-        self.validated.push(batch.clone());
         self.hold(now, self.me, batch, Standing::Valid);
     }
 
@@ -250,6 +249,7 @@ impl Pool {
         }
     }
 
+    /// The batches of peers that have been found valid since the last time.
     pub fn take_validated(&mut self) -> Vec<Arc<Batch>> {
         std::mem::take(&mut self.validated)
     }

@@ -71,6 +71,7 @@ impl Intake {
     pub(crate) fn spread(&mut self, now: Time, batch: Batch, out: &mut Outbox) {
         let batch = Arc::new(batch);
         self.attest(&batch);
+        batch.calls().iter().for_each(|call| self.recent.insert(call.id()));
         self.pool.add_own(now, batch.clone());
         out.broadcast(PeerMessage::Batch(batch));
     }
@@ -115,7 +116,7 @@ impl Intake {
         out: &mut Outbox,
     ) {
         for batch in self.pool.take_validated() {
-            admission.observe(now, batch.calls());
+            admission.observe(batch.calls());
             batch.calls().iter().for_each(|call| self.recent.insert(call.id()));
         }
 
@@ -163,11 +164,12 @@ impl Intake {
         Duration::from_micros((self.lead.get().as_micros() % self.pace.as_micros()) as u64)
     }
 
-    /// Rule A2. One batch a round, at the last moment that gets it into the next block.
     fn next_batch(&self, admission: &Admission) -> Time {
-        if !admission.has_calls() {
-            return Time::NEVER;
-        }
+        if admission.has_calls() { self.next_seal() } else { Time::NEVER }
+    }
+
+    /// Rule A2. One batch a round, at the last moment that gets it into the next block.
+    pub(crate) fn next_seal(&self) -> Time {
         let in_time = self.proposal_due.filter(|due| *due > self.sealed_for).map(|due| due - self.lead());
         let due =
             if self.overflowed { self.sealed_at } else { in_time.unwrap_or(self.sealed_at + self.pace) };

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_consensus::{Record, SyncToken};
 use tess_execution::{Executed, Summary};
+use tess_ingress::{CheckedCalls, SignatureCheck};
 use tess_protocol::api::{Response, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{
-    Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, SignedCall, Time,
+    Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, Time,
 };
 use tess_routing::SliceSpan;
 use tess_state::{Checkpoint, SnapshotRequest, SnapshotResponse, Written};
@@ -82,7 +83,7 @@ pub(crate) enum LogTask {
 
 pub(crate) enum VerifierTask {
     /// Calls that clients sent to this node.
-    Screen(Vec<(SignedCall, ConnectionId)>),
+    CheckCalls(SignatureCheck<ConnectionId>),
     /// Batches that peers sent.
     Verify(Vec<(NodeIndex, Arc<Batch>)>),
 }
@@ -129,10 +130,7 @@ pub(crate) enum Question {
 pub(crate) enum Report {
     Synced(SyncToken),
     SyncedExecuted(Height),
-    Screened {
-        signed: Vec<(SignedCall, ConnectionId)>,
-        forged: Vec<(SignedCall, ConnectionId)>,
-    },
+    CallsChecked(CheckedCalls<ConnectionId>),
     /// For each batch, the spans of its parcels if it is valid.
     Verified(Vec<(Arc<Batch>, Option<Vec<SliceSpan>>)>),
     Executed {

@@ -74,8 +74,8 @@ impl Core for Replica {
                 let phase = self.phase(now);
                 requests.into_iter().for_each(|request| self.on_request(now, phase, connection, request));
             }
-            // What waits for a closed connection is dropped by the shell, or expires.
-            Input::Closed(_) => {}
+            // What else waits for a closed connection is dropped by the shell, or expires.
+            Input::Closed(connection) => self.admission.closed(connection),
             Input::Done(done) => self.on_report(now, done.0),
         }
     }
@@ -96,7 +96,7 @@ impl Core for Replica {
         for (call, connection) in self.admission.drain_taken() {
             self.desk.watch(now, connection, call, &mut self.out);
         }
-        self.admission.poll(now, &mut self.out);
+        self.admission.poll(now, self.intake.next_seal(), &mut self.out);
         self.desk.poll(now, self.certifier.height(), &mut self.out);
 
         let phase = self.phase(now);
@@ -124,6 +124,7 @@ impl Core for Replica {
         by_phase
             .min(self.consensus.deadline())
             .min(self.intake.deadline(&self.admission))
+            .min(self.admission.deadline(self.intake.next_seal()))
             .min(self.desk.deadline())
     }
 
@@ -138,6 +139,7 @@ impl Core for Replica {
             ("tess_quorum_executed_height", self.certifier.frontier().0),
             ("tess_snapshot_target_height", self.catch_up.target().0),
             ("tess_admission_queue_calls", self.admission.waiting_calls() as u64),
+            ("tess_admission_overloaded", self.admission.is_overloaded().into()),
             ("tess_own_unfinalized_bytes", self.intake.pool.own_backlog().1 as u64),
         ];
         Status {
@@ -230,6 +232,14 @@ impl Replica {
         } else {
             Phase::Behind
         }
+    }
+
+    /// Rule V5. Whether this replica has caught up since it started, so that it can only be behind because it lags.
+    fn is_only_lagging(&self) -> bool {
+        !self.catch_up.is_syncing()
+            && self.certified_at.is_some()
+            && self.has_recovered()
+            && self.retention.is_saved()
     }
 
     fn has_recovered(&self) -> bool {

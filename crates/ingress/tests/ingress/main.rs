@@ -1,4 +1,6 @@
-mod fairness;
+mod admission;
+mod node;
+mod overload;
 mod pool;
 
 use tess_crypto::SecretKey;

@@ -2,7 +2,6 @@
 
 use tess_consensus::Output;
 use tess_execution::{Executed, Summary};
-use tess_ingress::Strain;
 use tess_protocol::api::Phase;
 use tess_protocol::{Certificate, Header, Height, Time};
 
@@ -39,6 +38,7 @@ impl Replica {
                     let (age, batches) = (now.since(block.time), block.payload.batches.len());
                     tracing::debug!(height = %block.height, maker = %block.maker, batches, ?age, "finalized");
                     self.intake.pool.retire(now, &block.payload.batches);
+                    self.admission.finalized(now, block.height);
                     self.ledger.finalized(block);
                 }
             }
@@ -48,7 +48,7 @@ impl Replica {
     pub(super) fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
         tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
-        self.admission.review(now, Strain::of(took, executed.gas_used));
+        self.admission.executed(now, took, executed);
         self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
         self.tallies.executed(executed);
 
@@ -65,7 +65,7 @@ impl Replica {
 
     /// Tells each part what it needs to know of the newest state.
     pub(super) fn follow(&mut self, now: Time, summary: &Summary) {
-        self.admission.follow(summary);
+        self.admission.follow(now, summary);
         self.intake.follow(summary);
         self.stream_receiver.executed(
             now,

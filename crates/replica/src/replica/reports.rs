@@ -12,7 +12,7 @@ impl Replica {
         match report {
             Report::Synced(token) => self.consensus.synced(token),
             Report::SyncedExecuted(height) => self.retention.synced(height),
-            Report::Screened { signed, forged } => self.admission.screened(now, signed, forged, out),
+            Report::CallsChecked(checked) => self.admission.checked(now, checked),
             Report::Verified(batches) => {
                 for (batch, spans) in batches {
                     self.intake.verified(&batch, spans.is_some());

@@ -1,7 +1,7 @@
 //! What clients ask of a replica.
 
 use tess_protocol::api::{Phase, Rejection, Request, Response};
-use tess_protocol::{SignedCall, Time};
+use tess_protocol::{CellId, SignedCall, TenantId, Time};
 
 use super::Replica;
 use crate::{ConnectionId, Core};
@@ -10,16 +10,8 @@ impl Replica {
     pub(super) fn on_request(&mut self, now: Time, phase: Phase, connection: ConnectionId, request: Request) {
         let available = if phase == Phase::Serving { Ok(()) } else { Err(Rejection::Unavailable) };
         match request {
-            Request::Call(call) | Request::CallWithPass(call, _) => {
-                let id = call.id();
-                if let Err(why) = self
-                    .check_address(&call)
-                    .and(available)
-                    .and_then(|()| self.on_call(now, connection, call))
-                {
-                    self.out.reject(connection, id, why);
-                }
-            }
+            Request::Call(call) => self.on_call(now, phase, connection, call, None),
+            Request::CallWithPass(call, pass) => self.on_call(now, phase, connection, call, Some(&pass)),
             Request::Read(tag, read) => {
                 self.tallies.add("tess_reads_total", 1);
                 let certified = self.certifier.height();
@@ -56,7 +48,34 @@ impl Replica {
         }
     }
 
-    fn on_call(&mut self, now: Time, connection: ConnectionId, call: SignedCall) -> Result<(), Rejection> {
+    fn on_call(
+        &mut self,
+        now: Time,
+        phase: Phase,
+        connection: ConnectionId,
+        call: SignedCall,
+        pass: Option<&[u8]>,
+    ) {
+        let id = call.id();
+        if let Err(why) = self.try_call(now, phase, connection, call, pass) {
+            self.out.reject(connection, id, why);
+        }
+    }
+
+    fn try_call(
+        &mut self,
+        now: Time,
+        phase: Phase,
+        connection: ConnectionId,
+        call: SignedCall,
+        pass: Option<&[u8]>,
+    ) -> Result<(), Rejection> {
+        self.check_address(&call)?;
+        // Rule V5. The operator must be able to suspend a tenant that has made every replica lag.
+        let is_for_operator = call.cell() == CellId::manager(self.me.subnet, TenantId::OPERATOR);
+        if phase != Phase::Serving && !(is_for_operator && self.is_only_lagging()) {
+            return Err(Rejection::Unavailable);
+        }
         // Rule A3.
         let is_coming = self.intake.recent.contains(call.id())
             && !self.desk.loses_patience(now, self.intake.tried_until, call.id());
@@ -64,7 +83,7 @@ impl Replica {
             self.desk.watch(now, connection, call.id(), &mut self.out);
             Ok(())
         } else {
-            self.admission.offer(call, connection)
+            self.admission.offer(now, call, pass, connection)
         }
     }
 }

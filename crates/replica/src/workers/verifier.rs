@@ -1,11 +1,11 @@
 use std::sync::Arc;
 
 use tess_crypto::threshold::Verifier;
-use tess_protocol::{Batch, Draw, Network, NodeIndex, NodeSet, SignedCall, SubnetId};
+use tess_protocol::{Batch, Draw, Network, NodeIndex, NodeSet, SubnetId};
 use tess_routing::SliceSpan;
 
 use crate::job::{Report, Task, VerifierTask};
-use crate::{ConnectionId, Done, Job, Worker};
+use crate::{Done, Job, Worker};
 
 /// Checks the signatures in batches.
 pub(crate) struct VerifierWorker {
@@ -20,21 +20,12 @@ pub(crate) struct VerifierWorker {
 impl Worker for VerifierWorker {
     fn run(&mut self, jobs: Vec<Job>) -> Vec<Done> {
         let run = |job: Job| match job.0 {
-            Task::Verifier(VerifierTask::Screen(calls)) => Some(Done(screen(calls))),
+            Task::Verifier(VerifierTask::CheckCalls(check)) => Some(Done(Report::CallsChecked(check.run()))),
             Task::Verifier(VerifierTask::Verify(batches)) => Some(Done(self.verify(batches))),
             _ => None,
         };
         jobs.into_iter().filter_map(run).collect()
     }
-}
-
-fn screen(calls: Vec<(SignedCall, ConnectionId)>) -> Report {
-    let mut positions = tess_ingress::forged(calls.iter().map(|(call, _)| call)).into_iter().peekable();
-    let (mut signed, mut forged) = (Vec::with_capacity(calls.len()), Vec::new());
-    for (position, call) in calls.into_iter().enumerate() {
-        if positions.next_if_eq(&position).is_some() { &mut forged } else { &mut signed }.push(call);
-    }
-    Report::Screened { signed, forged }
 }
 
 impl VerifierWorker {

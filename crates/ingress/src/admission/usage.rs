@@ -1,3 +1,5 @@
+//! The count of each client's recent calls.
+
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -9,14 +11,15 @@ use tess_protocol::Time;
 const COUNTERS: usize = 1 << 22;
 /// Both of a client's counters lie in one cache line.
 const LINE: usize = 64;
-/// A client that is refused stops being counted. It must not be forgotten so soon that it keeps coming back as light.
+/// A client whose calls are refused unchecked stops being counted. It must not be forgotten so soon that it keeps coming
+/// back as light.
 const HALF_LIFE: Duration = Duration::from_secs(30);
 
 /// About how many calls each client has made to this subnet lately, through any replica.
 ///
 /// A count-min sketch: keys are free, so the memory must not grow with their number. It may count too many,
 /// never too few.
-pub(crate) struct Usage {
+pub(super) struct Usage {
     /// Empty until the first call, so that an idle node stays small.
     counters: Vec<u8>,
     hasher: FixedState,
@@ -24,11 +27,11 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    pub(crate) fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64) -> Self {
         Self { counters: Vec::new(), hasher: FixedState::with_seed(seed), halved_at: Time::default() }
     }
 
-    pub(crate) fn of(&self, client: &PublicKey) -> u8 {
+    pub(super) fn of(&self, client: &PublicKey) -> u8 {
         self.places(client)
             .map(|place| self.counters.get(place).copied().unwrap_or(0))
             .into_iter()
@@ -36,7 +39,7 @@ impl Usage {
             .unwrap_or(0)
     }
 
-    pub(crate) fn count(&mut self, client: &PublicKey) {
+    pub(super) fn count(&mut self, client: &PublicKey) {
         if self.counters.is_empty() {
             self.counters = vec![0; COUNTERS];
         }
@@ -46,7 +49,7 @@ impl Usage {
         }
     }
 
-    pub(crate) fn age(&mut self, now: Time) {
+    pub(super) fn age(&mut self, now: Time) {
         if now.since(self.halved_at) >= HALF_LIFE {
             self.counters.iter_mut().for_each(|counter| *counter /= 2);
             self.halved_at = now;

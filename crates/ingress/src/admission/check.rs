@@ -1,0 +1,126 @@
+//! The check of clients' signatures and passes. It is the only way to make a [`Verified`] call.
+
+use tess_crypto::{PublicKey, SignatureBatch};
+use tess_protocol::api::Rejection;
+use tess_protocol::{Pass, PassSubject, SignedCall, TenantId, Time};
+
+use super::Refusal;
+use super::queue::Standing;
+
+/// A call as it arrived. Nothing that it says of itself is known to be true.
+pub(super) struct Unverified<C> {
+    pub(super) call: SignedCall,
+    pub(super) pass: Option<ClaimedPass>,
+    pub(super) standing: Standing,
+    pub(super) from: C,
+    pub(super) since: Time,
+}
+
+/// A pass that is valid at this time, and the key that must have signed it.
+pub(super) struct ClaimedPass {
+    pub(super) pass: Pass,
+    pub(super) issuer: PublicKey,
+}
+
+/// A call that its sender has signed. If it needs a pass, its tenant's issuer has signed that.
+pub(super) struct Verified<C> {
+    call: SignedCall,
+    standing: Standing,
+    from: C,
+}
+
+/// Calls whose signatures a worker is to check.
+pub struct SignatureCheck<C> {
+    /// From connections that have sent no forgery lately.
+    pub(super) trusted: Vec<Unverified<C>>,
+    /// From the others. They are checked apart, because one forgery makes the check of a whole group slow.
+    pub(super) suspect: Vec<Unverified<C>>,
+}
+
+/// The result of a [`SignatureCheck`].
+pub struct CheckedCalls<C> {
+    verified: Vec<Verified<C>>,
+    forged: Vec<Refusal<C>>,
+}
+
+impl<C: Copy> Unverified<C> {
+    pub(super) fn refuse(&self, why: Rejection) -> Refusal<C> {
+        Refusal { connection: self.from, call: self.call.id(), why }
+    }
+}
+
+impl<C: Copy> Verified<C> {
+    pub(super) fn call(&self) -> &SignedCall {
+        &self.call
+    }
+
+    pub(super) fn tenant(&self) -> TenantId {
+        self.call.cell().tenant
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub(super) fn overloaded(&self) -> Refusal<C> {
+        Refusal { connection: self.from, call: self.call.id(), why: Rejection::Overloaded }
+    }
+
+    pub(super) fn into_parts(self) -> (SignedCall, C) {
+        (self.call, self.from)
+    }
+}
+
+impl<C: Copy> SignatureCheck<C> {
+    /// Slow: it takes up to some milliseconds.
+    pub fn run(self) -> CheckedCalls<C> {
+        let mut checked =
+            CheckedCalls { verified: Vec::with_capacity(self.trusted.len()), forged: Vec::new() };
+        checked.check(self.trusted);
+        checked.check(self.suspect);
+        checked
+    }
+}
+
+impl<C: Copy> CheckedCalls<C> {
+    fn check(&mut self, calls: Vec<Unverified<C>>) {
+        let mut signatures = SignatureBatch::new();
+        for Unverified { call, pass, .. } in &calls {
+            signatures.push(call.sender(), SignedCall::NAMESPACE, &call.id().0.0, call.signature());
+            if let Some(ClaimedPass { pass, issuer }) = pass {
+                let subject = PassSubject {
+                    network: call.network(),
+                    tenant: call.cell().tenant,
+                    client: call.sender(),
+                };
+                signatures.push(*issuer, Pass::NAMESPACE, &pass.message(subject), pass.signature);
+            }
+        }
+
+        let (mut forged, mut positions) = (signatures.forged().into_iter().peekable(), 0..);
+        let mut next_is_forged = || forged.next_if_eq(&positions.next().unwrap_or_default()).is_some();
+        for unverified in calls {
+            let call_is_forged = next_is_forged();
+            let pass_is_forged = unverified.pass.is_some() && next_is_forged();
+            if call_is_forged {
+                self.forged.push(unverified.refuse(Rejection::BadSignature));
+            } else if pass_is_forged {
+                self.forged.push(unverified.refuse(Rejection::BadPass));
+            } else {
+                let Unverified { call, pass, standing, from, .. } = unverified;
+                let call = if pass.is_some() { call.with_checked_pass() } else { call };
+                self.verified.push(Verified { call, standing, from });
+            }
+        }
+    }
+
+    /// Each call's connection, and whether the call was genuine.
+    pub(super) fn verdicts(&self) -> impl Iterator<Item = (C, bool)> {
+        let genuine = self.verified.iter().map(|call| (call.from, true));
+        genuine.chain(self.forged.iter().map(|refusal| (refusal.connection, false)))
+    }
+
+    pub(super) fn into_parts(self) -> (Vec<Verified<C>>, Vec<Refusal<C>>) {
+        (self.verified, self.forged)
+    }
+}

@@ -1,0 +1,218 @@
+//! The way of a client's call from its arrival until it is taken for a batch.
+//!
+//! ```text
+//! offer -> unverified calls -> signature check -> admission queue -> take
+//!          (by connection)     (on a worker)      (by tenant, then by client)
+//! ```
+//!
+//! Anyone can put any sender and tenant in a call. So until its signature is checked, a call counts only against the
+//! connection that it came by.
+
+mod check;
+mod overload;
+mod queue;
+mod unverified;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use check::{CheckedCalls, SignatureCheck};
+use check::{ClaimedPass, Unverified};
+use queue::{Queue, Standing};
+use tess_crypto::PublicKey;
+use tess_peers::RateLimiter;
+use tess_protocol::api::Rejection;
+use tess_protocol::{CallId, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode};
+use unverified::UnverifiedCalls;
+
+/// A call that has waited this long at one stage is refused, because another replica may have room for it.
+const WAIT_MAX: Duration = Duration::from_millis(400);
+/// The most that may wait at one stage. It holds several of the largest calls.
+const BYTES_MAX: usize = 8 << 20;
+/// Guests may save up their allowance for this long.
+const GUEST_BURST: Duration = Duration::from_secs(1);
+
+/// What the state says of a tenant that admission needs to know.
+#[derive(Clone, Copy, Debug)]
+pub struct TenantTerms {
+    pub owner: PublicKey,
+    /// Tenants that all want more than there is share the subnet in proportion to this.
+    pub weight: u64,
+    pub pass_policy: Option<PassPolicy>,
+}
+
+/// A call that admission has given up, and the connection that must be told.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal<C> {
+    pub connection: C,
+    pub call: CallId,
+    pub why: Rejection,
+}
+
+/// Decides which of the calls that clients send to this node go into its batches, and in which order.
+///
+/// `C` names a connection.
+pub struct Admission<C> {
+    tenants: BTreeMap<TenantId, TenantTerms>,
+    /// This node's part of the allowance of each tenant that requires passes.
+    guests: BTreeMap<TenantId, RateLimiter>,
+    unverified: UnverifiedCalls<C>,
+    queue: Queue<C>,
+    refusals: Vec<Refusal<C>>,
+    nodes: usize,
+    /// The time of the last block executed, and when it was executed by this node's own clock.
+    block_time: (Time, Time),
+}
+
+impl<C: Copy + Ord> Admission<C> {
+    /// `nodes` is the size of the subnet. `seed` must be secret.
+    pub fn new(nodes: usize, seed: u64) -> Self {
+        Self {
+            tenants: BTreeMap::new(),
+            guests: BTreeMap::new(),
+            unverified: UnverifiedCalls::new(),
+            queue: Queue::new(nodes, seed),
+            refusals: Vec::new(),
+            nodes,
+            block_time: Default::default(),
+        }
+    }
+
+    /// Takes the tenants from the newest state, whose block has the time `block_time`.
+    pub fn follow(&mut self, now: Time, block_time: Time, tenants: BTreeMap<TenantId, TenantTerms>) {
+        let guests = tenants.iter().filter_map(|(id, terms)| {
+            let per_second = terms.pass_policy?.guest_calls_per_s.into();
+            let mut limiter = self.guests.get(id).copied().unwrap_or(RateLimiter::new(0, GUEST_BURST));
+            limiter.set_rate(per_second);
+            Some((*id, limiter))
+        });
+        self.guests = guests.collect();
+        self.queue.set_weights(tenants.iter().map(|(id, terms)| (*id, terms.weight)));
+        (self.tenants, self.block_time) = (tenants, (block_time, now));
+    }
+
+    /// Accepts a call for a signature check. A refusal here is cheap, and changes nothing, so it may go by what the call
+    /// claims.
+    pub fn offer(
+        &mut self,
+        now: Time,
+        call: SignedCall,
+        pass: Option<&[u8]>,
+        from: C,
+    ) -> Result<(), Rejection> {
+        let cell = call.cell();
+        let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
+        let is_owner = || call.sender() == terms.owner;
+        let (standing, pass) = match (terms.pass_policy, pass) {
+            _ if cell.is_manager() && is_owner() => (Standing::Owner, None),
+            _ if cell.is_manager() => return Err(Rejection::NotOwner),
+            (None, _) => (Standing::Client, None),
+            _ if is_owner() => (Standing::Client, None),
+            (Some(policy), Some(pass)) => (Standing::Client, Some(self.claimed_pass(now, policy, pass)?)),
+            (Some(policy), None) if policy.guest_calls_per_s == 0 => return Err(Rejection::TenantFull),
+            (Some(_), None) => (Standing::Guest, None),
+        };
+        let is_over_allowance = standing == Standing::Guest
+            && self.guests.get(&cell.tenant).is_some_and(|limiter| !limiter.allows(now));
+        if is_over_allowance || !self.queue.has_room(&call, standing) {
+            return Err(Rejection::Overloaded);
+        }
+        self.unverified.push(Unverified { call, pass, standing, from, since: now }, &mut self.refusals);
+        Ok(())
+    }
+
+    /// Passes are judged by block time, so that all nodes agree on them whatever their own clocks say.
+    fn claimed_pass(&self, now: Time, policy: PassPolicy, bytes: &[u8]) -> Result<ClaimedPass, Rejection> {
+        let (block_time, executed_at) = self.block_time;
+        let time = block_time + now.since(executed_at);
+        let pass = decode::<Pass>(bytes).ok().filter(|pass| pass.is_valid_at(time));
+        pass.map(|pass| ClaimedPass { pass, issuer: policy.issuer }).ok_or(Rejection::BadPass)
+    }
+
+    /// Forgets a closed connection, and those of its calls that have not been checked.
+    pub fn closed(&mut self, connection: C) {
+        self.unverified.forget(connection);
+    }
+
+    /// When [`Admission::start_check`] next has a check to start. `next_take` is when the next batch is due.
+    pub fn next_check(&self, next_take: Time) -> Time {
+        self.unverified.next_check(next_take)
+    }
+
+    /// The signatures to check now, if it is time. There is no further check until this one is finished.
+    pub fn start_check(&mut self, now: Time, next_take: Time) -> Option<SignatureCheck<C>> {
+        (self.next_check(next_take) <= now).then(|| self.unverified.start_check(now, &mut self.refusals))
+    }
+
+    /// Queues the calls whose signatures were good, and charges the others to their connections.
+    pub fn finish_check(&mut self, now: Time, checked: CheckedCalls<C>) {
+        self.unverified.finish_check(now, &checked);
+        let (verified, forged) = checked.into_parts();
+        self.refusals.extend(forged);
+        for call in verified {
+            let guests = self.guests.get_mut(&call.tenant()).filter(|_| call.standing() == Standing::Guest);
+            if let Some(limiter) = guests {
+                if !limiter.allows(now) {
+                    self.refusals.push(call.overloaded());
+                    continue;
+                }
+                // Every node has an equal part of the allowance.
+                limiter.spend(now, self.nodes as u64);
+            }
+            self.queue.push(now, call);
+        }
+        self.queue.shed(now, &mut self.refusals);
+    }
+
+    /// Whether a verified call waits. [`Admission::take`] may still return none, while the subnet is overloaded.
+    pub fn has_calls(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// How many calls wait, verified or not.
+    pub fn waiting_calls(&self) -> usize {
+        self.unverified.len() + self.queue.len()
+    }
+
+    /// The calls for the next batch, with their connections. It stops at the call that reaches `bytes_max`, which may
+    /// therefore pass it, so that a large call neither starves nor blocks others. The calls always fit in a batch.
+    pub fn take(&mut self, now: Time, bytes_max: usize) -> Vec<(SignedCall, C)> {
+        self.queue.take(now, bytes_max)
+    }
+
+    /// Counts the calls of a peer's valid batch against their senders.
+    pub fn observe(&mut self, calls: &[SignedCall]) {
+        self.queue.observe(calls);
+    }
+
+    /// Takes the measurements of a block: the `delay` from its finalization until it had been executed, how long the
+    /// execution itself `took`, and whose the work was.
+    pub fn executed(
+        &mut self,
+        now: Time,
+        delay: Duration,
+        took: Duration,
+        loads: &BTreeMap<TenantId, TenantLoad>,
+    ) {
+        self.queue.executed(now, delay, took, loads);
+    }
+
+    /// The calls that have been given up since the last time.
+    pub fn take_refusals(&mut self, now: Time) -> Vec<Refusal<C>> {
+        if now >= self.next_expiry() {
+            self.queue.shed(now, &mut self.refusals);
+        }
+        std::mem::take(&mut self.refusals)
+    }
+
+    /// When a call may next have waited too long.
+    pub fn next_expiry(&self) -> Time {
+        self.queue.next_expiry()
+    }
+
+    /// Whether rule V3 limits the rate of calls.
+    pub fn is_overloaded(&self) -> bool {
+        self.queue.is_overloaded()
+    }
+}

@@ -1,0 +1,199 @@
+//! The controller for overload (rule V3): how fast this node may admit each tenant's calls.
+//!
+//! It counts in seconds of the subnet's time. A subnet has one such second to give in each second, so the controller
+//! needs to know no capacity: it measures what each tenant's calls take. While execution keeps up there is no limit.
+//! Otherwise a tenant's calls may take, of each second,
+//!
+//! ```text
+//! gain(delay) × max(the tenant's fair share, its recent share) × max(1 / nodes, this node's recent share of it)
+//! ```
+//!
+//! A gain below 1 shrinks every share that is above the fair one, and the backlog with it. The gain is at least a
+//! half. So neither another tenant, nor faulty nodes, nor a pause can push a tenant below half of its fair share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_peers::RateLimiter;
+use tess_protocol::limits::MESSAGE_GAS_MAX;
+use tess_protocol::{TenantId, TenantLoad, Time};
+
+/// The delay from finalization to execution at which the gain is 1.
+const DELAY_TARGET: Duration = Duration::from_millis(100);
+/// This much more delay halves the gain. It is about the time that a change of rate takes to show in the delay, because
+/// a steeper gain makes the rate oscillate.
+const DELAY_PER_HALVING: Duration = Duration::from_millis(300);
+const GAIN_MIN: f64 = 0.5;
+/// The limit is lifted once the delay has stayed under its target, and no call has been held back, for this long.
+const LIMIT_LIFETIME: Duration = Duration::from_secs(1);
+/// Measurements fade with this time constant.
+const MEMORY: Duration = Duration::from_millis(500);
+/// An unused rate is saved up for this long, which is more than a round.
+const BURST: Duration = Duration::from_millis(150);
+/// What a byte of a call takes of the subnet's time, so 16 MB a second. Every node receives, logs and keeps each byte,
+/// and none of that shows in the time of execution.
+const BYTE_TIME: Duration = Duration::from_nanos(64);
+/// No call is reckoned at more than the costliest message, although a tenant's cells can keep each other busy without calls.
+const CALL_TIME_MAX: Duration = Duration::from_nanos(MESSAGE_GAS_MAX);
+/// Every tenant's fair share is at least this, so that its owner can always reach its manager.
+const FAIR_SHARE_MIN: f64 = 0.01;
+
+/// Measures the delay of execution and each tenant's part in it, and sets a rate for each tenant.
+pub(super) struct OverloadController {
+    nodes: usize,
+    weights: BTreeMap<TenantId, u64>,
+    /// The tenants that have used the subnet in the last few seconds.
+    active: BTreeMap<TenantId, Recent>,
+    /// Present while there is a limit.
+    limit: Option<Limit>,
+    /// When the bytes executed so far would all have been carried, at [`BYTE_TIME`] each.
+    bytes_carried_at: Time,
+    measured_at: Time,
+}
+
+/// What one tenant has used lately. All of it fades.
+#[derive(Default)]
+struct Recent {
+    seconds: f64,
+    executed_calls: f64,
+    own_calls: f64,
+    peers_calls: f64,
+}
+
+/// The limit on the rate of calls, and what each tenant has spent of it.
+struct Limit {
+    gain: f64,
+    until: Time,
+    /// In nanoseconds of the subnet's time. A tenant that has not been active has none until the next block.
+    limiters: BTreeMap<TenantId, RateLimiter>,
+}
+
+impl OverloadController {
+    pub(super) fn new(nodes: usize) -> Self {
+        Self {
+            nodes,
+            weights: BTreeMap::new(),
+            active: BTreeMap::new(),
+            limit: None,
+            bytes_carried_at: Time::default(),
+            measured_at: Time::default(),
+        }
+    }
+
+    pub(super) fn set_weights(&mut self, weights: impl Iterator<Item = (TenantId, u64)>) {
+        self.weights = weights.collect();
+    }
+
+    pub(super) fn weight(&self, tenant: TenantId) -> u64 {
+        self.weights.get(&tenant).map_or(1, |weight| *weight).max(1)
+    }
+
+    pub(super) fn is_limiting(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Takes the measurements of one block, and sets the rates until the next.
+    pub(super) fn executed(
+        &mut self,
+        now: Time,
+        delay: Duration,
+        took: Duration,
+        loads: &BTreeMap<TenantId, TenantLoad>,
+    ) {
+        self.measure(now, took, loads);
+        let bytes = loads.values().map(|load| load.call_bytes).sum();
+        // A node that replays old blocks gets their bytes all at once, so the backlog of bytes is bounded.
+        self.bytes_carried_at =
+            (self.bytes_carried_at.max(now) + time_of(bytes)).min(now + DELAY_TARGET + DELAY_PER_HALVING);
+        let delay = delay.max(self.bytes_carried_at.since(now));
+
+        let halvings = (delay.as_secs_f64() - DELAY_TARGET.as_secs_f64()) / DELAY_PER_HALVING.as_secs_f64();
+        let gain = halvings.exp2().recip().max(GAIN_MIN);
+        let (until, mut limiters) = self.limit.take().map(|it| (it.until, it.limiters)).unwrap_or_default();
+        let until = if delay > DELAY_TARGET { now + LIMIT_LIFETIME } else { until };
+        if now < until {
+            for tenant in self.active.keys() {
+                let limiter = limiters.entry(*tenant).or_insert(RateLimiter::new(0, BURST));
+                limiter.set_rate(self.nanos_per_s(*tenant, gain));
+            }
+            self.limit = Some(Limit { gain, until, limiters });
+        }
+    }
+
+    fn measure(&mut self, now: Time, took: Duration, loads: &BTreeMap<TenantId, TenantLoad>) {
+        let fade = (-now.since(self.measured_at).div_duration_f64(MEMORY)).exp();
+        self.measured_at = now;
+        self.active.retain(|_, recent| {
+            let Recent { seconds, executed_calls, own_calls, peers_calls } = recent;
+            [seconds, executed_calls, own_calls, peers_calls].into_iter().for_each(|it| *it *= fade);
+            recent.seconds > BYTE_TIME.as_secs_f64() || recent.own_calls + recent.peers_calls > 0.5
+        });
+        let gas: u64 = loads.values().map(|load| load.gas).sum();
+        for (tenant, load) in loads.iter().filter(|(tenant, _)| self.weights.contains_key(tenant)) {
+            let execution = took.mul_f64(load.gas as f64 / gas.max(1) as f64);
+            let recent = self.active.entry(*tenant).or_default();
+            recent.seconds += execution.max(time_of(load.call_bytes)).as_secs_f64();
+            recent.executed_calls += load.calls as f64;
+        }
+    }
+
+    /// Counts calls that a peer has admitted.
+    pub(super) fn observe(&mut self, tenant: TenantId, calls: usize) {
+        if self.weights.contains_key(&tenant) {
+            self.active.entry(tenant).or_default().peers_calls += calls as f64;
+        }
+    }
+
+    /// The formula at the top of this file.
+    fn nanos_per_s(&self, tenant: TenantId, gain: f64) -> u64 {
+        let others =
+            self.active.keys().filter(|other| **other != tenant).map(|other| self.weight(*other) as f64);
+        let weight = self.weight(tenant) as f64;
+        let mut tenant_share = (weight / (weight + others.sum::<f64>())).max(FAIR_SHARE_MIN);
+        let mut node_share = 1.0 / self.nodes as f64;
+        if let Some(recent) = self.active.get(&tenant) {
+            // The quotient of two zeros is NaN, which `max` ignores.
+            tenant_share =
+                tenant_share.max(recent.seconds / self.active.values().map(|it| it.seconds).sum::<f64>());
+            node_share = node_share.max(recent.own_calls / (recent.own_calls + recent.peers_calls));
+        }
+        (gain * tenant_share * node_share * 1e9) as u64
+    }
+
+    /// How much of the subnet's time one of the tenant's calls has taken lately, with all the messages that it led to.
+    pub(super) fn call_time(&self, tenant: TenantId) -> Duration {
+        let seconds = self.active.get(&tenant).map_or(0.0, |it| it.seconds / it.executed_calls.max(1.0));
+        Duration::from_secs_f64(seconds).min(CALL_TIME_MAX)
+    }
+
+    /// How many of the tenant's calls this node may admit within `span`, if there is a limit. It is at least one.
+    pub(super) fn calls_within(&self, tenant: TenantId, span: Duration) -> Option<usize> {
+        let nanos = self.nanos_per_s(tenant, self.limit.as_ref()?.gain) as f64 * span.as_secs_f64();
+        Some(((nanos / self.call_time(tenant).as_nanos().max(1) as f64) as usize).max(1))
+    }
+
+    /// Admits one call if the tenant's rate allows it. The call counts for `call_time` or for its bytes, whichever is more.
+    pub(super) fn try_admit(
+        &mut self,
+        now: Time,
+        tenant: TenantId,
+        call_time: Duration,
+        bytes: usize,
+    ) -> bool {
+        if let Some(Limit { limiters, until, .. }) = &mut self.limit
+            && let Some(limiter) = limiters.get_mut(&tenant)
+        {
+            if !limiter.allows(now) {
+                *until = now + LIMIT_LIFETIME;
+                return false;
+            }
+            limiter.spend(now, call_time.max(time_of(bytes as u64)).as_nanos() as u64);
+        }
+        self.active.entry(tenant).or_default().own_calls += 1.0;
+        true
+    }
+}
+
+fn time_of(bytes: u64) -> Duration {
+    Duration::from_nanos(bytes.saturating_mul(BYTE_TIME.as_nanos() as u64))
+}

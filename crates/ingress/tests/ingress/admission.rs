@@ -1,0 +1,251 @@
+//! Forgeries, passes and the sharing of a batch. Connections have names, which come back with their calls.
+
+use std::time::Duration;
+
+use tess_protocol::api::Rejection;
+use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
+use tess_protocol::{Batch, NetworkId, Pass, PassPolicy, PassSubject, SignedCall, TenantId, Time};
+
+use crate::node::{ISSUER, Node, OWNER, count, forged, key, to_manager};
+use crate::{START, call};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[test]
+fn forgeries_in_the_owners_name_take_no_room_from_real_calls_on_the_same_socket() {
+    let mut node = Node::new();
+    let forgery = forged(&to_manager(OWNER, 1, 66_000));
+
+    for nonce in 0..50 {
+        node.offer("gateway", &forgery, 5);
+        node.offer("gateway", &call(1, 1, nonce, 100), 10);
+
+        assert_eq!(node.round(48 << 10).len(), 10);
+        assert_eq!(node.refusals(), vec![("gateway", Rejection::BadSignature); 5]);
+    }
+}
+
+#[test]
+fn forgeries_do_not_count_against_the_client_that_they_name() {
+    let mut node = Node::new();
+    node.offer("forger", &forged(&call(1, 1, 0, 100)), 200);
+    node.round(usize::MAX);
+    node.admission.observe(&[call(2, 1, 0, 100)]);
+
+    node.offer("has called once", &call(2, 1, 1, 100), 1);
+    node.offer("victim", &call(1, 1, 0, 100), 1);
+
+    assert_eq!(node.round(1)[0].1, "victim");
+}
+
+#[test]
+fn a_thousand_forging_connections_take_only_half_of_the_checks() {
+    let mut node = Node::new();
+    node.offer("gateway", &call(1, 1, 0, 100), 1);
+    node.round(usize::MAX);
+
+    let forgery = forged(&call(2, 1, 0, 100));
+    (0..1000).for_each(|number| node.offer(format!("forger {number}").leak(), &forgery, 10));
+    node.offer("gateway", &call(1, 1, 1, 100), 500);
+    node.check_once();
+
+    assert_eq!(count(&node.take(usize::MAX), "gateway"), 128);
+}
+
+#[test]
+fn connections_pay_for_their_forgeries_even_after_a_good_call() {
+    let mut node = Node::new();
+    let forgers: Vec<&str> = (0..4).map(|number| &*format!("forger {number}").leak()).collect();
+    let flood =
+        |node: &mut Node| forgers.iter().for_each(|it| node.offer(it, &forged(&call(2, 1, 0, 100)), 200));
+    forgers.iter().chain(&["gateway"]).for_each(|name| node.offer(name, &call(1, 1, 0, 100), 1));
+    flood(&mut node);
+    node.round(usize::MAX);
+
+    flood(&mut node);
+    node.offer("gateway", &call(1, 1, 1, 100), 500);
+    node.check_once();
+
+    assert!(count(&node.take(usize::MAX), "gateway") > 200);
+}
+
+#[test]
+fn too_many_unchecked_bytes_fall_on_the_connection_that_sent_most() {
+    let mut node = Node::new();
+    node.offer("person", &call(1, 1, 0, 100), 100);
+
+    node.offer("forger", &forged(&to_manager(OWNER, 1, MODULE_BYTES_MAX)), 100);
+
+    let refusals = node.refusals();
+    assert!(refusals.len() >= 90 && refusals.iter().all(|it| *it == ("forger", Rejection::Overloaded)));
+    assert_eq!(node.round(usize::MAX).len(), 100);
+}
+
+#[test]
+fn the_unchecked_calls_of_a_closed_connection_are_dropped() {
+    let mut node = Node::new();
+    node.offer("gone", &call(1, 1, 0, 100), 100);
+    node.offer("person", &call(2, 1, 0, 100), 1);
+
+    node.admission.closed("gone");
+
+    assert_eq!((node.admission.waiting_calls(), node.round(usize::MAX).len()), (1, 1));
+}
+
+#[test]
+fn signatures_are_checked_once_a_round_just_before_the_batch() {
+    let mut node = Node::new();
+    node.offer("person", &call(1, 1, 0, 100), 1);
+    node.check_once();
+    let next_take = node.now + Duration::from_millis(50);
+
+    node.offer("person", &call(1, 1, 1, 100), 10);
+    assert!(node.admission.next_check(next_take) >= next_take - Duration::from_millis(10));
+    assert!(node.admission.next_check(next_take) <= next_take);
+    node.offer("person", &call(1, 1, 1, 100), 300);
+    assert!(node.admission.next_check(next_take) <= node.now);
+}
+
+fn pass(issuer: u8, client: u8, tenant: u16, valid_until: Time) -> Pass {
+    let subject =
+        PassSubject { network: NetworkId([0; 8]), tenant: TenantId(tenant), client: key(client).public() };
+    Pass::issue(&key(issuer), subject, START - HOUR, valid_until)
+}
+
+fn policy(guest_calls_per_s: u32) -> PassPolicy {
+    PassPolicy { issuer: key(ISSUER).public(), guest_calls_per_s, guest_nonce_bytes: 0 }
+}
+
+#[test]
+fn only_the_issuers_current_pass_for_this_key_and_tenant_lets_a_call_in() {
+    let mut node = Node::with(|terms| terms.pass_policy = Some(policy(0)));
+    let (later, person) = (START + HOUR, call(1, 1, 0, 100));
+    let extended = Pass { valid_until: later, ..pass(ISSUER, 1, 1, START) };
+    let false_passes = [
+        pass(1, 1, 1, later),
+        pass(ISSUER, 2, 1, later),
+        pass(ISSUER, 1, 2, later),
+        pass(ISSUER, 1, 1, START),
+        extended,
+    ];
+
+    false_passes.iter().for_each(|pass| node.offer_with_pass("cheat", &person, &pass.to_bytes()));
+    node.offer_with_pass("cheat", &person, b"nonsense");
+    node.offer_with_pass("holder", &person, &pass(ISSUER, 1, 1, later).to_bytes());
+    node.offer_with_pass("thief", &forged(&person), &pass(ISSUER, 1, 1, later).to_bytes());
+    node.offer("guest", &person, 1);
+
+    assert_eq!(node.round(usize::MAX), [(person.with_checked_pass(), "holder")]);
+    let mut expected = vec![("cheat", Rejection::BadPass); 6];
+    expected.extend([("guest", Rejection::TenantFull), ("thief", Rejection::BadSignature)]);
+    assert_eq!(node.refusals(), expected);
+}
+
+#[test]
+fn guests_share_their_allowance_and_go_behind_the_holders() {
+    let mut node = Node::with(|terms| terms.pass_policy = Some(policy(130)));
+    let holder = call(1, 1, 0, 100);
+    node.admission.observe(&vec![holder.clone(); 200]);
+    let mut guests = 0;
+
+    for round in 0..200 {
+        node.offer("guest", &call(round + 2, 1, 0, 100), 5);
+        node.offer("forger", &forged(&call(2, 1, 0, 100)), 5);
+        node.offer_with_pass("holder", &holder, &pass(ISSUER, 1, 1, START + HOUR).to_bytes());
+        let batch = node.round(usize::MAX);
+        assert_eq!(batch[0].1, "holder");
+        guests += count(&batch, "guest");
+    }
+
+    // One node of 13 takes 10 a second, and had a second's worth saved.
+    assert!((100..=112).contains(&guests), "{guests}");
+}
+
+#[test]
+fn a_batch_keeps_the_word_that_a_pass_was_checked() {
+    let calls = [call(1, 1, 0, 100), call(2, 1, 0, 100).with_checked_pass()];
+    let sent = tess_protocol::encode(&Batch::seal(0, &calls, &[], &[]));
+
+    assert_eq!(tess_protocol::decode::<Batch>(&sent).unwrap().calls(), calls);
+    assert!(
+        !tess_protocol::decode::<SignedCall>(&tess_protocol::encode(&calls[1])).unwrap().has_checked_pass()
+    );
+}
+
+#[test]
+fn tenants_share_a_batch_by_bytes_however_much_each_offers() {
+    let mut node = Node::new();
+    let (large, small) = (call(1, 1, 0, 876), call(2, 2, 0, 126));
+    assert_eq!((large.bytes().len(), small.bytes().len()), (1000, 250));
+    node.offer("greedy", &large, 1000);
+    node.offer("modest", &small, 300);
+
+    let batch = node.round(100_000);
+
+    assert_eq!((count(&batch, "greedy"), count(&batch, "modest")), (50, 200));
+}
+
+#[test]
+fn room_that_one_tenant_leaves_goes_to_another() {
+    let mut node = Node::new();
+    node.offer("greedy", &call(1, 1, 0, 876), 1000);
+    node.offer("modest", &call(2, 2, 0, 876), 1);
+
+    assert_eq!(count(&node.round(100_000), "greedy"), 99);
+}
+
+#[test]
+fn a_person_goes_ahead_of_a_bot_that_came_first() {
+    let mut node = Node::new();
+    let bot = call(66, 1, 0, 100);
+    node.admission.observe(&vec![bot.clone(); 200]);
+    node.offer("bot", &bot, 500);
+    node.offer("person", &call(1, 1, 0, 100), 1);
+
+    assert_eq!(node.round(1000)[0].1, "person");
+}
+
+#[test]
+fn an_overflow_falls_on_the_heaviest_client_of_the_fullest_tenant() {
+    let mut node = Node::new();
+    let bot = call(66, 1, 0, 16_000);
+    node.offer("person", &call(1, 1, 0, 100), 10);
+    node.offer("neighbour", &call(66, 2, 0, 100), 100);
+
+    for _ in 0..10 {
+        node.offer("bot", &bot, 100);
+        node.check();
+    }
+
+    let refusals = node.refusals();
+    assert!(refusals.iter().all(|(name, _)| *name == "bot"));
+    assert_eq!(1000 - refusals.len(), ((8 << 20) - 110 * 224) / bot.bytes().len());
+}
+
+#[test]
+fn a_call_that_finds_no_room_is_told_so_soon_unless_it_is_the_owners() {
+    let mut node = Node::new();
+    node.offer("person", &call(1, 1, 0, 100), 1);
+    node.offer("owner", &to_manager(OWNER, 1, 100), 1);
+    node.check();
+
+    node.now = START + Duration::from_millis(300);
+    assert!(node.refusals().is_empty());
+    node.now = START + Duration::from_millis(500);
+    assert_eq!(node.refusals(), [("person", Rejection::Overloaded)]);
+    assert_eq!(count(&node.take(usize::MAX), "owner"), 1);
+}
+
+#[test]
+fn the_largest_call_neither_starves_nor_holds_up_another_tenant() {
+    let mut node = Node::new();
+    node.offer("owner", &to_manager(OWNER, 1, MODULE_BYTES_MAX), 2);
+    node.offer("person", &call(1, 2, 0, 0), 900);
+
+    let batch = node.round(usize::MAX);
+
+    assert_eq!((count(&batch, "person"), count(&batch, "owner")), (900, 1));
+    let calls: Vec<_> = batch.into_iter().map(|(call, _)| call).collect();
+    assert!(Batch::seal(0, &calls, &[], &[]).size() <= BATCH_BYTES_MAX);
+    assert_eq!(node.take(1000).len(), 1);
+}

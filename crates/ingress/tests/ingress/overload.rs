@@ -1,0 +1,180 @@
+//! The controller for overload, in a closed loop with a model of the subnet: twelve peers admit what this node does,
+//! a batch is finalized three rounds later, and blocks wait for one executor.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tess_protocol::{SignedCall, TenantId, TenantLoad, Time};
+
+use crate::call;
+use crate::node::{NODES, Name, Node, OWNER, ROUND, count, to_manager};
+
+/// So the subnet runs 260 calls a round, of which 20 are this node's.
+const CALL_TIME: Duration = Duration::from_nanos(ROUND.as_nanos() as u64 / 260);
+const ROUNDS_TO_FINALIZE: u32 = 3;
+
+struct Subnet {
+    node: Node,
+    /// The blocks on their way: when each is finalized, when it will have run, how long that takes, and its loads.
+    blocks: VecDeque<(Time, Time, Duration, BTreeMap<TenantId, TenantLoad>)>,
+    busy_until: Time,
+    /// Work that every block has without any call of this node's, as calls of tenant 1 or as messages of tenant 2.
+    liars_calls: u64,
+    endless_messages: u64,
+}
+
+impl Subnet {
+    fn new() -> Self {
+        let node = Node::new();
+        Self { node, blocks: VecDeque::new(), busy_until: Time(0), liars_calls: 0, endless_messages: 0 }
+    }
+
+    /// Plays some rounds with the same offers. Returns what the last second admitted in each round, on average.
+    fn play<const N: usize>(&mut self, rounds: usize, offers: [(Name, &SignedCall, usize); N]) -> [f64; N] {
+        let batches: Vec<_> = (0..rounds).map(|_| self.round(&offers)).collect();
+        let last = &batches[rounds.saturating_sub(20)..];
+        offers.map(|(name, ..)| {
+            last.iter().map(|batch| count(batch, name)).sum::<usize>() as f64 / last.len() as f64
+        })
+    }
+
+    fn round(&mut self, offers: &[(Name, &SignedCall, usize)]) -> Vec<(SignedCall, Name)> {
+        offers.iter().for_each(|(name, call, copies)| self.node.offer(name, call, *copies));
+        let batch = self.node.round(usize::MAX);
+        let calls: Vec<_> = batch.iter().map(|(call, _)| call.clone()).collect();
+        (1..NODES).for_each(|_| self.node.admission.observe(&calls));
+
+        let mut loads = BTreeMap::<TenantId, TenantLoad>::new();
+        let mut add = |tenant, messages: u64, calls: u64, bytes: usize| {
+            let load = loads.entry(tenant).or_default();
+            load.gas += messages * 1000;
+            load.calls += calls;
+            load.call_bytes += calls * bytes as u64;
+        };
+        calls.iter().for_each(|call| add(call.cell().tenant, NODES as u64, NODES as u64, call.bytes().len()));
+        add(TenantId(1), self.liars_calls, self.liars_calls, 0);
+        add(TenantId(2), self.endless_messages, 0, 0);
+        let took = CALL_TIME * (loads.values().map(|load| load.gas).sum::<u64>() / 1000) as u32;
+        let finalized = self.node.now + ROUND * ROUNDS_TO_FINALIZE;
+        self.busy_until = self.busy_until.max(finalized) + took;
+        self.blocks.push_back((finalized, self.busy_until, took, loads));
+
+        while let Some((finalized, done, took, loads)) =
+            self.blocks.pop_front_if(|block| block.1 <= self.node.now)
+        {
+            self.node.admission.executed(self.node.now, done.since(finalized), took, &loads);
+        }
+        batch
+    }
+
+    /// How long the newest block will take from finalization to execution.
+    fn delay(&self) -> Duration {
+        self.blocks.back().map_or(Duration::ZERO, |(finalized, done, ..)| done.since(*finalized))
+    }
+}
+
+fn person() -> SignedCall {
+    call(1, 1, 0, 100)
+}
+
+#[test]
+fn a_subnet_that_keeps_up_limits_nobody() {
+    let mut subnet = Subnet::new();
+
+    assert_eq!(subnet.play(100, [("person", &person(), 19)]), [19.0]);
+    assert!(!subnet.node.admission.is_overloaded() && subnet.node.refusals().is_empty());
+}
+
+#[test]
+fn at_three_times_its_capacity_the_subnet_stays_busy_with_a_short_backlog_and_then_recovers() {
+    let mut subnet = Subnet::new();
+    subnet.play(80, [("person", &person(), 60)]);
+
+    for _ in 0..5 {
+        let [admitted] = subnet.play(20, [("person", &person(), 60)]);
+        assert!((18.0..22.0).contains(&admitted), "{admitted}");
+        assert!(subnet.delay() < Duration::from_millis(200), "{:?}", subnet.delay());
+        assert!(subnet.node.admission.waiting_calls() < 200);
+    }
+
+    assert_eq!(subnet.play(80, [("person", &person(), 10)]), [10.0]);
+    assert!(!subnet.node.admission.is_overloaded());
+}
+
+#[test]
+fn bots_get_only_what_people_leave() {
+    let mut subnet = Subnet::new();
+    let (bot, mut admitted) = (call(255, 1, 0, 100), (0, 0));
+
+    for round in 0..200 {
+        let batch = subnet.round(&[("bot", &bot, 50), ("person", &call(round, 1, 0, 100), 15)]);
+        if round >= 100 {
+            admitted = (admitted.0 + count(&batch, "person"), admitted.1 + count(&batch, "bot"));
+        }
+    }
+
+    assert!(admitted.0 >= 1490 && (400..600).contains(&admitted.1), "{admitted:?}");
+}
+
+#[test]
+fn tenants_that_both_want_too_much_share_by_weight() {
+    let mut subnet = Subnet::new();
+    subnet.node = Node::with(|terms| terms.weight *= 3);
+
+    let [heavy, light] = subnet.play(200, [("heavy", &person(), 30), ("light", &call(2, 2, 0, 100), 60)]);
+
+    assert!((14.0..16.0).contains(&heavy) && (4.0..6.0).contains(&light), "{heavy} and {light}");
+}
+
+#[test]
+fn a_flood_gets_what_another_tenant_leaves_of_its_share() {
+    let mut subnet = Subnet::new();
+
+    let [modest, flood] = subnet.play(200, [("modest", &person(), 4), ("flood", &call(2, 2, 0, 100), 60)]);
+
+    assert!(modest == 4.0 && (15.0..17.0).contains(&flood), "{modest} and {flood}");
+}
+
+#[test]
+fn a_flood_of_bytes_is_limited_although_it_is_cheap_to_execute() {
+    let mut subnet = Subnet::new();
+
+    let [modest, flood] = subnet.play(200, [("modest", &person(), 4), ("flood", &call(2, 2, 0, 16_000), 12)]);
+
+    // 16 MB a second would be 3.7 of them a round.
+    assert!(modest == 4.0 && (2.5..4.0).contains(&flood), "{modest} and {flood}");
+}
+
+#[test]
+fn a_tenant_that_fills_execution_without_calls_leaves_others_half_of_their_share_and_its_owner_a_way_in() {
+    let mut subnet = Subnet::new();
+    subnet.endless_messages = 260;
+    subnet.play(40, [("modest", &person(), 4)]);
+    let (owner, operator) = (to_manager(OWNER, 2, 100), to_manager(OWNER, 0, 100));
+
+    let admitted =
+        subnet.play(40, [("modest", &person(), 3), ("owner", &owner, 1), ("operator", &operator, 1)]);
+
+    assert!(subnet.node.admission.is_overloaded());
+    assert_eq!(admitted, [3.0, 1.0, 1.0]);
+}
+
+#[test]
+fn liars_who_fill_execution_leave_an_honest_node_half_of_its_share() {
+    let mut subnet = Subnet::new();
+    subnet.liars_calls = 260;
+
+    let [admitted] = subnet.play(100, [("person", &person(), 60)]);
+
+    assert!(admitted >= 9.5, "{admitted}");
+}
+
+#[test]
+fn a_pause_of_execution_holds_back_no_call_of_a_modest_load() {
+    let mut subnet = Subnet::new();
+    subnet.play(20, [("person", &person(), 8)]);
+
+    subnet.busy_until = subnet.node.now + Duration::from_millis(600);
+
+    assert!((0..60).all(|_| subnet.round(&[("person", &person(), 8)]).len() == 8));
+}
