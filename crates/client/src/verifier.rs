@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tess_crypto::threshold;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::limits::READ_BYTES_MAX;
+use tess_protocol::limits::PAGE_BYTES_MIN;
 use tess_protocol::{
     CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, SubnetId, Time, Verdict, decode,
 };
@@ -17,10 +17,6 @@ use crate::Invalid;
 
 /// Replicas answer at their newest height, so older certificates seldom come back.
 const HEIGHTS_REMEMBERED: usize = 256;
-
-/// An honest replica takes the ranges in order, and stops early only when its witness is full. Deep keys can fill a
-/// witness with branches, so it is the witness that must have this size, and not the entries in it.
-const PAGE_BYTES_MIN: usize = READ_BYTES_MAX / 8;
 
 /// Checks certificates and proofs. Share one between threads, and each certificate costs them one pairing in all.
 #[derive(Debug)]

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tess_consensus::Message;
-use tess_protocol::api::{Request, Response, Tag};
+use tess_protocol::api::{Query, Read, Request, Response, Subscription, Tag};
 use tess_protocol::{CertifiedSlice, Proof, SubnetId, decode, encode};
 use tess_replica::{ConnectionId, Effect, Input, PeerMessage, StreamMessage};
 
@@ -24,11 +24,7 @@ pub(crate) struct Corrupt {
 impl Tamper for Corrupt {
     fn input(&mut self, input: Input, _: &mut Vec<Effect>) -> Option<Input> {
         if let Input::Requests(connection, requests) = &input {
-            for request in requests {
-                if let Request::Read(tag, read) = request {
-                    self.reads.insert((*connection, *tag), encode(&read.ranges));
-                }
-            }
+            requests.iter().for_each(|request| self.request(*connection, request));
         }
         Some(input)
     }
@@ -38,7 +34,7 @@ impl Tamper for Corrupt {
         match &mut effect {
             Effect::Send { subnet, message, .. } => self.message(*subnet, message),
             Effect::Respond(connection, response) => self.response(*connection, response),
-            Effect::Work(_) | Effect::Straggling(_) | Effect::Halt(_) => {}
+            Effect::Work(_) | Effect::Notice(_) | Effect::Straggling(_) | Effect::Halt(_) => {}
         }
         effects.push(effect);
     }
@@ -74,13 +70,23 @@ impl Corrupt {
         }
     }
 
+    pub(crate) fn request(&mut self, connection: ConnectionId, request: &Request) {
+        if let Request::Read(tag, Read { ranges, .. })
+        | Request::Query(tag, Query { ranges, .. })
+        | Request::Subscribe(tag, Subscription { ranges, .. }) = request
+        {
+            self.reads.insert((connection, *tag), encode(ranges));
+        }
+    }
+
     fn response(&mut self, connection: ConnectionId, response: &mut Response) {
+        let is_update = matches!(response, Response::Update(..));
         match response {
             Response::Outcomes(proof) => self.proof(proof),
-            Response::Read(tag, result) => {
-                let (Some(ranges), Ok(proof)) = (self.reads.remove(&(connection, *tag)), result) else {
-                    return;
-                };
+            Response::Read(tag, result) | Response::Update(tag, result) => {
+                let key = (connection, *tag);
+                let ranges = if is_update { self.reads.get(&key).cloned() } else { self.reads.remove(&key) };
+                let (Some(ranges), Ok(proof)) = (ranges, result) else { return };
                 match self.old_proofs.get(&ranges) {
                     Some(old) if self.turn.is_multiple_of(2) => *proof = old.clone(),
                     None if self.old_proofs.len() < REMEMBERED_MAX => {

@@ -1,27 +1,19 @@
 //! The operator's port: metrics for Prometheus, probes for whatever supervises the node, and backups.
 
 use std::cell::Cell;
-use std::convert::Infallible;
 use std::fmt::Write;
 use std::rc::Rc;
 
 use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
 use tess_protocol::api::{Phase, Status};
+use tess_server::{Reply, reply, serve_admin};
 use tokio::net::TcpListener;
 
-use crate::api::{Reply, reply};
-use crate::crowd::Crowd;
 use crate::link::Links;
-use crate::listen;
 use crate::shell::Shell;
 
-const CONNECTIONS_MAX: usize = 32;
-const HEAD_BYTES_MAX: usize = 16 << 10;
 const BODY_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
@@ -58,38 +50,22 @@ counters!(
     peer_received_bytes,
     peer_dropped_messages,
     peer_refused_connections,
-    client_sent_frames,
-    client_sent_bytes,
-    client_received_frames,
-    client_received_bytes,
 );
 
 pub(crate) struct Admin {
     pub(crate) shell: Rc<Shell>,
     pub(crate) links: Links,
-    pub(crate) clients: Rc<Crowd>,
 }
 
 impl Admin {
     pub(crate) async fn serve(self, listener: TcpListener) {
-        let (admin, crowd) = (Rc::new(self), Crowd::new(CONNECTIONS_MAX, usize::MAX));
-        loop {
-            let (socket, _) = listen::accept(&admin.shell, &listener).await;
-            let admin = admin.clone();
-            let service = service_fn(move |request| {
-                let admin = admin.clone();
-                async move { Ok::<_, Infallible>(admin.answer(request).await) }
-            });
-            let mut http = http1::Builder::new();
-            crowd
-                .admit(|_| http.max_buf_size(HEAD_BYTES_MAX).serve_connection(TokioIo::new(socket), service));
-        }
+        serve_admin(listener, async move |request| self.answer(request).await).await;
     }
 
     async fn answer(&self, request: hyper::Request<Incoming>) -> Reply {
         let text = |status, text: &'static str| reply(status, "text/plain", text);
         match request.uri().path() {
-            "/metrics" => reply(StatusCode::OK, "text/plain; version=0.0.4", self.metrics()),
+            "/metrics" => reply(StatusCode::OK, "text/plain; version=0.0.4", self.metrics().await),
             // This thread is the core's, so an answer shows that the core is not stuck.
             "/livez" => text(StatusCode::OK, "alive\n"),
             "/readyz" => match self.shell.status().phase {
@@ -111,14 +87,19 @@ impl Admin {
         self.shell.export.ask(&self.shell, &question.to_bytes()).await
     }
 
-    fn metrics(&self) -> String {
+    async fn metrics(&self) -> String {
+        let clients = self.shell.api.metrics().await;
         let connections = [
             ("tess_peer_connections", self.links.connected() as u64),
             ("tess_peer_queue_bytes", self.links.queued_bytes() as u64),
-            ("tess_client_connections", self.clients.len() as u64),
-            ("tess_client_evicted_connections_total", self.clients.evicted()),
         ];
-        let own = self.shell.counters.samples().chain(connections).map(|(name, value)| (name.into(), value));
+        let own = self
+            .shell
+            .counters
+            .samples()
+            .chain(connections)
+            .chain(clients)
+            .map(|(name, value)| (name.into(), value));
         exposition(own.chain(replica_samples(self.shell.status())).collect())
     }
 }

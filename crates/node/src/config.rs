@@ -2,6 +2,7 @@
 //! explains each setting.
 
 use std::fs;
+use std::net::IpAddr;
 use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -43,6 +44,8 @@ pub struct Listen {
     pub api: Option<String>,
     pub admin: Option<String>,
     pub clients_max: NonZero<usize>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<IpAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +84,7 @@ fn default_memory_budget_mib() -> usize {
 
 impl Default for Listen {
     fn default() -> Self {
-        Self { peer: None, api: None, admin: None, clients_max: CLIENTS_MAX }
+        Self { peer: None, api: None, admin: None, clients_max: CLIENTS_MAX, gateways: Vec::new() }
     }
 }
 

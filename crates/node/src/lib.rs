@@ -1,13 +1,13 @@
 //! The real shell of a replica: sockets, disks, threads, HTTP and metrics. It knows no protocol rules.
 //!
-//! One thread runs every socket and the replica's core, and each worker has one more. Tasks that read a
-//! socket hand what they get straight to the core; the core is polled once after all of them have run.
+//! One thread runs the links to peers and the replica's core. Tasks that read a link hand what they get straight to the
+//! core, which is polled once after all of them have run. A second thread runs the clients' sockets and makes their
+//! proofs, and each worker has one more.
 
 mod admin;
 mod api;
 mod clock;
 mod config;
-mod crowd;
 mod export;
 mod folder;
 mod link;

@@ -2,17 +2,11 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tokio::net::{self, TcpListener, TcpSocket, TcpStream};
-
-use crate::shell::Shell;
+use tokio::net::{self, TcpListener, TcpSocket};
 
 const BACKLOG: u32 = 1024;
-
-/// Out of files or memory, accepting again at once would only spin.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// `setting` is the name under `[listen]` that would choose another address.
 pub(crate) async fn bind(address: &str, setting: &str) -> Result<TcpListener> {
@@ -32,17 +26,4 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
-}
-
-pub(crate) async fn accept(shell: &Shell, listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-            Err(error) => {
-                shell.complain(&anyhow!("cannot accept a connection: {error}"));
-                shell.clock.sleep(ACCEPT_PAUSE).await;
-            }
-        }
-    }
 }

@@ -24,9 +24,9 @@ use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::admin::Admin;
 use crate::clock::Clock;
-use crate::crowd::Crowd;
 use crate::link::Links;
 use crate::shell::Shell;
+use crate::wire::Wire;
 use crate::workers::Workers;
 use crate::{Config, DataFolder, Log, LogFormat, Orders, Sabotage, api, listen};
 
@@ -106,7 +106,7 @@ pub fn raise_open_files() -> u64 {
 }
 
 fn block_on(node: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = runtime::Builder::new_current_thread().enable_io().build_local(LocalOptions::default())?;
+    let runtime = runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(node)
 }
 
@@ -128,11 +128,12 @@ async fn operate(
     let published = &network.member(identity.node).context("the network has no such node")?.addresses;
     // We keep a handle of our own, for the folder's lock lasts only as long as one does.
     let folder = Arc::new(DataFolder::open(&config.data, network.id, identity.node)?);
-    let tls = config.api_tls.as_ref().map(api::tls_acceptor).transpose()?;
+    let tls = config.api_tls.as_ref().map(|files| tess_server::tls_acceptor(&files.certificate, &files.key));
+    let tls = tls.transpose().context("cannot use the files under [api_tls]")?;
 
     // Recovery comes before listening, so that clients and peers are refused at once rather than kept waiting.
     let clock = Clock::new()?;
-    let (core, workers) = build.open(replica, folder.clone(), clock.now())?;
+    let (mut core, workers) = build.open(replica, folder.clone(), clock.now())?;
     let peer_port = listen::bind(config.listen.peer.as_ref().unwrap_or(&published.peer), "peer").await?;
     let api_port =
         listen::bind(config.listen.api.as_deref().unwrap_or(published.api_socket()), "api").await?;
@@ -141,15 +142,16 @@ async fn operate(
         "listening"
     );
 
-    let shell = Rc::new(Shell::new(identity.node, clock, core));
-    shell.wire.impose(first.conditions);
-    let links = Links::start(shell.clone(), network, &identity, peer_port)?;
+    let wire = Arc::new(Wire::new(identity.node));
+    wire.impose(first.conditions);
     // Clients may have half of the files, so that they can never keep us from our peers or our disk.
-    let clients_max = (config.listen.clients_max.get() as u64).min(raise_open_files() / 2);
-    let clients = Crowd::new(clients_max as usize, api::BUFFERS_BYTES_MAX);
-    task::spawn_local(api::serve(shell.clone(), clients.clone(), api_port, tls));
+    let clients_max = (config.listen.clients_max.get() as u64).min(raise_open_files() / 2) as usize;
+    let limits = api::limits(clients_max, config.listen.gateways.clone());
+    let (api, _api_thread) = api::start(api_port, tls, limits, wire.clone(), core.take_proofs())?;
+    let shell = Rc::new(Shell::new(identity.node, clock, wire, api, core));
+    let links = Links::start(shell.clone(), network, &identity, peer_port)?;
     if let Some(address) = &config.listen.admin {
-        let admin = Admin { shell: shell.clone(), links: links.clone(), clients };
+        let admin = Admin { shell: shell.clone(), links: links.clone() };
         task::spawn_local(admin.serve(listen::bind(address, "admin").await?));
     }
     let timer = shell.clone();

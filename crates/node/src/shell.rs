@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -14,7 +15,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task;
 
 use crate::admin::Counters;
-use crate::api::Clients;
+use crate::api::{ApiLink, ForClients};
 use crate::clock::Clock;
 use crate::export::Export;
 use crate::link::Links;
@@ -32,8 +33,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Shell {
     pub(crate) clock: Clock,
-    pub(crate) wire: Wire,
-    pub(crate) clients: Clients,
+    pub(crate) wire: Arc<Wire>,
+    pub(crate) api: ApiLink,
     pub(crate) counters: Counters,
     pub(crate) export: Export,
     core: RefCell<Box<dyn Core>>,
@@ -42,11 +43,11 @@ pub(crate) struct Shell {
 }
 
 impl Shell {
-    pub(crate) fn new(me: NodeId, clock: Clock, core: Box<dyn Core>) -> Self {
+    pub(crate) fn new(me: NodeId, clock: Clock, wire: Arc<Wire>, api: ApiLink, core: Box<dyn Core>) -> Self {
         Self {
             clock,
-            wire: Wire::new(me),
-            clients: Clients::default(),
+            wire,
+            api,
             counters: Counters::default(),
             export: Export::new(me),
             core: RefCell::new(core),
@@ -90,12 +91,14 @@ impl Shell {
                 () = stop.notified() => break,
                 Some(done) = reports.recv() => self.collect(done),
                 () = self.fed.notified() => {}
+                () = self.api.has_input() => {}
                 () = self.clock.sleep(wait), if !wait.is_zero() => {}
                 () = task::yield_now(), if wait.is_zero() => {}
             }
             while let Ok(done) = reports.try_recv() {
                 self.collect(done);
             }
+            self.api.take_inputs().into_iter().for_each(|input| self.feed(input));
             // The coming poll covers all that has been fed so far.
             self.fed.notified().now_or_never();
         }
@@ -113,6 +116,7 @@ impl Shell {
         self.counters.polls.add(1);
         let effects = self.core.borrow_mut().poll(self.clock.now());
         let departure = self.wire.departure();
+        let mut for_clients = Vec::new();
         for effect in effects {
             match effect {
                 Effect::Send { subnet, to, message } => {
@@ -120,14 +124,15 @@ impl Shell {
                     links.send(departure, subnet, to, &message);
                 }
                 Effect::Respond(connection, response) => {
-                    self.clients.respond(departure, connection, &response)
+                    for_clients.push(ForClients::Response(connection, response))
                 }
+                Effect::Notice(notice) => for_clients.push(ForClients::Notice(notice)),
                 Effect::Work(job) => workers.assign(job),
                 Effect::Straggling(is_straggling) => workers.give_way(is_straggling),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
             }
         }
-        self.clients.end_frames(departure);
+        self.api.send(for_clients);
         workers.dispatch();
         Ok(())
     }

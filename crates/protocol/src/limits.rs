@@ -48,6 +48,9 @@ pub const READ_RANGES_MAX: usize = 8;
 /// The start or end of a range: the longest key, and one byte to end a range just after it.
 pub const RANGE_BOUND_BYTES_MAX: usize = 321;
 pub const READ_BYTES_MAX: usize = 128 * KIB;
+/// A read is not cut off before it shows this much of the keys and values asked for, so a liar cannot keep a reader
+/// turning empty pages.
+pub const PAGE_BYTES_MIN: usize = 16 * KIB;
 /// How long a height stays readable after a replica has answered a first page from it.
 pub const RETAINED_HEIGHT_LIFETIME: Duration = Duration::from_secs(10);
 /// A subscription is proved this often when nothing in it changes, so that silence shows a fault.

@@ -7,8 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_consensus::{Record, SyncToken};
 use tess_execution::{Executed, Summary};
 use tess_ingress::{CheckedCalls, SignatureCheck};
-use tess_protocol::api::{Response, Tag};
-use tess_protocol::keys::KeyRange;
 use tess_protocol::{
     Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, Time,
 };
@@ -95,7 +93,6 @@ pub(crate) enum StateTask {
         certificate: Certificate,
         pinned: Vec<Height>,
     },
-    Prove(Vec<(ConnectionId, Question)>),
     /// Streams are proven at this height or above from now on, so keep those versions.
     Endorsed(Height),
     ProveStream(ProofJob),
@@ -122,11 +119,6 @@ pub(crate) enum StateTask {
     },
 }
 
-pub(crate) enum Question {
-    Read(Tag, Vec<KeyRange>),
-    Outcomes(Vec<KeyRange>),
-}
-
 pub(crate) enum Report {
     Synced(SyncToken),
     SyncedExecuted(Height),
@@ -137,8 +129,6 @@ pub(crate) enum Report {
         header: Header,
         executed: Box<Executed>,
     },
-    /// One response for each question, unless the state is being replaced.
-    Proven(Vec<(ConnectionId, Option<Response>)>),
     StreamProven(Proven),
     /// Whether execution must wait for the checkpoint, to stay within the memory budget. Sent when it changes.
     Outrun(bool),

@@ -8,7 +8,6 @@
 mod admission;
 mod catch_up;
 mod certifier;
-mod desk;
 mod draws;
 mod evidence;
 mod intake;
@@ -18,6 +17,8 @@ mod ledger;
 mod message;
 mod outbox;
 mod outcome_index;
+mod pending_requests;
+mod proofs;
 mod rations;
 mod replica;
 mod retention;
@@ -37,6 +38,7 @@ use tess_protocol::{Identity, Network, Time, decode};
 
 pub use job::{Done, Job};
 pub use message::{HeaderShare, PeerMessage};
+pub use proofs::{Clients, Notice, ProofInput, Proofs, Room, needs_proof};
 pub use replica::Replica;
 pub use shell::{ConnectionId, Core, Effect, Input, Lane, Worker};
 pub use tess_consensus::Timing;
@@ -45,7 +47,7 @@ pub use upgrade::UpgradeError;
 
 use job::Entry;
 use upgrade::DiskVersion;
-use workers::{CheckpointWorker, LogWorker, StateWorker, VerifierWorker};
+use workers::{CheckpointWorker, LogWorker, SharedState, StateWorker, VerifierWorker};
 
 pub struct Config {
     pub network: Arc<Network>,
@@ -116,11 +118,12 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
 
     let subnet = network.subnet(identity.node.subnet).ok_or(OpenError::Stranger)?;
     let certifying = Verifier::new(&subnet.certifying.key)?;
+    let state = SharedState::new(state);
     let workers: Workers = vec![
         (Lane::Log, Box::new(LogWorker::new(log, disk))),
         (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet, certifying))),
-        (Lane::State, Box::new(state)),
+        (Lane::State, Box::new(state.clone())),
         (Lane::Checkpoint, Box::new(CheckpointWorker { module_cache: config.module_cache.clone() })),
     ];
-    Ok((Replica::new(config, restored, entries, now)?, workers))
+    Ok((Replica::new(config, state, restored, entries, now)?, workers))
 }

@@ -3,7 +3,7 @@ use tess_protocol::{CallId, NodeId, NodeIndex, NodeSet, SubnetId};
 use tess_streams::StreamMessage;
 
 use crate::job::{Entry, LogTask, StateTask, Task, VerifierTask};
-use crate::{ConnectionId, Effect, Job, PeerMessage};
+use crate::{Clients, ConnectionId, Effect, Job, Notice, PeerMessage, Room};
 
 /// Gathers the effects of one poll.
 pub(crate) struct Outbox {
@@ -57,6 +57,10 @@ impl Outbox {
         self.effects.push(Effect::Respond(connection, response));
     }
 
+    pub(crate) fn notice(&mut self, notice: Notice) {
+        self.effects.push(Effect::Notice(notice));
+    }
+
     pub(crate) fn reject(&mut self, connection: ConnectionId, call: CallId, why: Rejection) {
         self.respond(connection, Response::NotAccepted(call, why));
     }
@@ -96,5 +100,16 @@ impl Outbox {
 
     pub(crate) fn halt(&mut self, why: String) {
         self.effects.push(Effect::Halt(why));
+    }
+}
+
+/// A shell that leaves the proofs to the core takes every response as an effect.
+impl Clients for Outbox {
+    fn room(&mut self, _: ConnectionId) -> Room {
+        Room::Free { cost_factor: 1 }
+    }
+
+    fn respond(&mut self, connection: ConnectionId, response: Response) {
+        Outbox::respond(self, connection, response);
     }
 }

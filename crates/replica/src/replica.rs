@@ -19,16 +19,18 @@ use tess_streams::{Endorser, StreamReceiver, StreamSender};
 use crate::admission::Admission;
 use crate::catch_up::CatchUp;
 use crate::certifier::Certifier;
-use crate::desk::Desk;
 use crate::draws::Draws;
 use crate::intake::Intake;
 use crate::job::{Entry, Origin, Restored};
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
+use crate::pending_requests::PendingRequests;
+use crate::proofs::{Progress, ProofMetrics, ProofServer};
 use crate::rations::Rations;
 use crate::retention::Retention;
 use crate::status::Tallies;
-use crate::{Config, Core, Effect, Input, OpenError};
+use crate::workers::SharedState;
+use crate::{Config, Core, Effect, Input, OpenError, Proofs};
 
 /// A replica whose newest certificate is older than this, or this many heights behind a quorum, serves nobody.
 const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -43,7 +45,12 @@ pub struct Replica {
     consensus: Consensus,
     ledger: Ledger,
     certifier: Certifier,
-    desk: Desk,
+    pending: PendingRequests,
+    /// `None` once the shell has taken it.
+    proofs: Option<ProofServer>,
+    proof_metrics: ProofMetrics,
+    /// What the proofs were last told.
+    noticed: Progress,
     endorser: Endorser,
     stream_sender: StreamSender,
     stream_receiver: StreamReceiver,
@@ -72,10 +79,10 @@ impl Core for Replica {
             Input::Peer(from, message) => self.on_other_subnet(now, from, message),
             Input::Requests(connection, requests) => {
                 let phase = self.phase(now);
+                self.pending.opened(connection);
                 requests.into_iter().for_each(|request| self.on_request(now, phase, connection, request));
             }
-            // What else waits for a closed connection is dropped by the shell, or expires.
-            Input::Closed(connection) => self.admission.closed(connection),
+            Input::Closed(connection) => self.on_closed(now, connection),
             Input::Done(done) => self.on_report(now, done.0),
         }
     }
@@ -94,10 +101,10 @@ impl Core for Replica {
         }
         self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.admission, &mut self.out);
         for (call, connection) in self.admission.drain_taken() {
-            self.desk.watch(now, connection, call, &mut self.out);
+            self.pending.watch(now, connection, call, &mut self.out);
         }
         self.admission.poll(now, self.intake.next_seal(), &mut self.out);
-        self.desk.poll(now, self.certifier.height(), &mut self.out);
+        self.pending.expire(now);
 
         let phase = self.phase(now);
         if phase != std::mem::replace(&mut self.phase, phase) {
@@ -110,6 +117,7 @@ impl Core for Replica {
         if is_straggling != std::mem::replace(&mut self.is_straggling, is_straggling) {
             self.out.straggling(is_straggling);
         }
+        self.prove(now);
         let effects = self.out.take();
         self.tallies.polled(&effects, self.consensus.ended_rounds());
         effects
@@ -125,7 +133,7 @@ impl Core for Replica {
             .min(self.consensus.deadline())
             .min(self.intake.deadline(&self.admission))
             .min(self.admission.deadline(self.intake.next_seal()))
-            .min(self.desk.deadline())
+            .min(self.proofs.as_ref().map_or(Time::NEVER, Proofs::deadline))
     }
 
     fn status(&self, now: Time) -> Status {
@@ -153,15 +161,26 @@ impl Core for Replica {
             backlogs: self.stream_receiver.backlogs(),
             busiest: self.tallies.busiest(),
             liars: self.consensus.liars().iter().collect(),
-            metrics: self.tallies.metrics(gauges).into_iter().chain(self.stream_metrics()).collect(),
+            metrics: self
+                .tallies
+                .metrics(gauges)
+                .into_iter()
+                .chain(self.stream_metrics())
+                .chain(self.proof_metrics.samples())
+                .collect(),
             evidence: self.consensus.evidence().map(|proof| Evidence(encode(proof))).collect(),
         }
+    }
+
+    fn take_proofs(&mut self) -> Option<Box<dyn Proofs>> {
+        Some(Box::new(self.proofs.take()?))
     }
 }
 
 impl Replica {
     pub(crate) fn new(
         config: Config,
+        state: SharedState,
         restored: Restored,
         log: Vec<Entry>,
         now: Time,
@@ -184,6 +203,7 @@ impl Replica {
             }
         }
         let ledger = Ledger::from_log(now, &base, &records);
+        let proof_metrics = ProofMetrics::default();
         let mut replica = Self {
             network: network.id,
             me,
@@ -192,7 +212,10 @@ impl Replica {
             intake,
             ledger,
             certifier: Certifier::new(subnet, &identity)?,
-            desk: Desk::new(seed),
+            pending: PendingRequests::new(seed),
+            proofs: Some(ProofServer::new(me.subnet, network.operator, state, proof_metrics.clone())),
+            proof_metrics,
+            noticed: Default::default(),
             endorser: Endorser::new(subnet, &identity),
             stream_sender: StreamSender::default(),
             stream_receiver: StreamReceiver::new(network.clone(), me),

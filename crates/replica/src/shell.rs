@@ -4,7 +4,7 @@ use tess_protocol::api::{Request, Response, Status};
 use tess_protocol::{NodeId, NodeSet, SubnetId, Time};
 use tess_state::State;
 
-use crate::{Done, Job, PeerMessage};
+use crate::{Done, Job, Notice, PeerMessage, Proofs};
 
 /// A replica as its shell sees it. `now` is the wall clock, and never goes back.
 pub trait Core {
@@ -18,6 +18,13 @@ pub trait Core {
     fn deadline(&self) -> Time;
 
     fn status(&self, now: Time) -> Status;
+
+    /// Takes out the part that makes proofs, for the shell to run elsewhere. The shell must then give that part the
+    /// requests that [`crate::needs_proof`], and every [`Effect::Notice`]. Otherwise the core runs it within each poll,
+    /// which suits only a shell that never runs a worker at the same time.
+    fn take_proofs(&mut self) -> Option<Box<dyn Proofs>> {
+        None
+    }
 }
 
 pub enum Input {
@@ -36,6 +43,8 @@ pub enum Effect {
         message: PeerMessage,
     },
     Respond(ConnectionId, Response),
+    /// For the [`Proofs`] that the shell has taken.
+    Notice(Notice),
     Work(Job),
     /// Whether a quorum is well ahead of this replica, so that no call waits for its work. Sent when it changes.
     Straggling(bool),

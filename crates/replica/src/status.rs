@@ -17,8 +17,8 @@ pub(crate) struct Tallies {
     counters: BTreeMap<&'static str, u64>,
     /// Messages run, fading by a sixteenth at each block.
     busiest: BTreeMap<CellId, u64>,
-    /// By the kind of request, and the reason.
-    refusals: BTreeMap<(&'static str, &'static str), u64>,
+    /// Calls that were refused, by the reason.
+    refusals: BTreeMap<&'static str, u64>,
     /// Rounds, by the rank of the maker who won.
     wins: BTreeMap<usize, u64>,
     /// How many rounds took at most each of [`ROUND_BUCKETS_MS`].
@@ -63,12 +63,9 @@ impl Tallies {
     /// Refusals come from many places, and all leave by this one.
     pub(crate) fn polled(&mut self, effects: &[Effect], ended: &VecDeque<RoundStatus>) {
         for effect in effects {
-            let (request, why) = match effect {
-                Effect::Respond(_, Response::NotAccepted(_, why)) => ("call", why),
-                Effect::Respond(_, Response::Read(_, Err(why))) => ("read", why),
-                _ => continue,
-            };
-            *self.refusals.entry((request, reason(why))).or_default() += 1;
+            if let Effect::Respond(_, Response::NotAccepted(_, why)) = effect {
+                *self.refusals.entry(reason(why)).or_default() += 1;
+            }
         }
         let counted = self.last_round.map_or(Height::GENESIS, |(height, _)| height);
         for round in ended.range(ended.partition_point(|round| round.height <= counted)..) {
@@ -98,9 +95,8 @@ impl Tallies {
     ) -> Vec<(String, u64)> {
         let plain = self.counters.iter().map(|(name, count)| (*name, *count)).chain(gauges);
         let mut metrics: Vec<_> = plain.map(|(name, value)| (name.to_owned(), value)).collect();
-        for ((request, reason), count) in &self.refusals {
-            metrics
-                .push((format!(r#"tess_refusals_total{{request="{request}",reason="{reason}"}}"#), *count));
+        for (reason, count) in &self.refusals {
+            metrics.push((format!(r#"tess_refusals_total{{request="call",reason="{reason}"}}"#), *count));
         }
         for (rank, count) in &self.wins {
             metrics.push((format!(r#"tess_rounds_won_total{{rank="{rank}"}}"#), *count));
@@ -114,7 +110,7 @@ impl Tallies {
     }
 }
 
-fn reason(rejection: &Rejection) -> &'static str {
+pub(crate) fn reason(rejection: &Rejection) -> &'static str {
     match rejection {
         Rejection::BadSignature => "bad_signature",
         Rejection::WrongNetwork => "wrong_network",

@@ -78,6 +78,10 @@ impl Server {
         }
     }
 
+    pub fn is_open(&self, session: SessionId) -> bool {
+        self.sessions.borrow().contains_key(&session)
+    }
+
     /// Whether the client keeps up with its responses. If not, work that can wait for [`Service::drained`] should.
     pub fn has_room(&self, session: SessionId) -> bool {
         self.sessions.borrow().get(&session).is_some_and(|queue| queue.has_room())

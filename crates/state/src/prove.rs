@@ -17,10 +17,11 @@ impl Trie {
         root: Root,
         ranges: &[(&[u8], &[u8])],
         bytes_max: usize,
+        entry_bytes_min: usize,
     ) -> Result<Vec<u8>, Error> {
         let Some(root) = root else { return Ok(vec![tag::EMPTY]) };
         let bytes = Cell::new(0);
-        let marked = self.mark(root, ranges, &bytes, bytes_max);
+        let marked = self.mark(root, ranges, &bytes, bytes_max, entry_bytes_min);
         // Writing clears the marks, so it is needed after a failure too.
         let witness = write_marked(&mut self.nodes, &mut self.unwritten, root, bytes.get());
         marked.map(|()| witness)
@@ -32,7 +33,10 @@ impl Trie {
         ranges: &[(&[u8], &[u8])],
         bytes: &Cell<usize>,
         bytes_max: usize,
+        entry_bytes_min: usize,
     ) -> Result<(), Error> {
+        let entry_bytes = Cell::new(0);
+        let is_full = || bytes.get() >= bytes_max && entry_bytes.get() >= entry_bytes_min;
         // A witness shows at least one key, even if nothing is asked.
         let nothing = [(&[][..], &[][..])];
         for &(start, end) in if ranges.is_empty() { &nothing } else { ranges } {
@@ -42,14 +46,16 @@ impl Trie {
                 }
             };
             let visit = |nodes: &mut Arena, leaf| {
-                if !nodes.leaf(leaf).entries().any(|(key, _)| (start..end).contains(&key)) {
-                    return ControlFlow::Continue(());
-                }
+                let inside = nodes.leaf(leaf).entries().skip_while(|(key, _)| *key < start);
+                let sizes =
+                    inside.take_while(|(key, _)| *key < end).map(|(key, value)| key.len() + value.len());
+                let Some(size) = sizes.reduce(|a, b| a + b) else { return ControlFlow::Continue(()) };
+                entry_bytes.set(entry_bytes.get() + size);
                 bytes.set(bytes.get() + show(nodes, leaf, Show::Values));
-                if bytes.get() < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                if is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             };
             self.walk(root, (start, end), pass, visit)?;
-            if bytes.get() >= bytes_max && start < end {
+            if is_full() && start < end {
                 break;
             }
         }

@@ -7,6 +7,7 @@ use tess_crypto::Hash;
 
 use crate::arena::Arena;
 use crate::foresight::Foresight;
+use crate::position::Position;
 use crate::snapshot::Drafts;
 use crate::store::Store;
 use crate::trie::{Root, Trie};
@@ -148,8 +149,46 @@ impl State {
         ranges: &[(&[u8], &[u8])],
         bytes_max: usize,
     ) -> Result<Vec<u8>, Error> {
+        self.page(version, ranges, bytes_max, 0)
+    }
+
+    /// A [`Self::witness`] that also does not stop before it shows `entry_bytes_min` of the ranges' keys and values.
+    /// Deep paths can take it past `bytes_max`, by at most two for each range.
+    pub fn page(
+        &mut self,
+        version: Version,
+        ranges: &[(&[u8], &[u8])],
+        bytes_max: usize,
+        entry_bytes_min: usize,
+    ) -> Result<Vec<u8>, Error> {
         let root = self.frozen_root(version)?;
-        self.attempt(|trie, _| trie.witness(root, ranges, bytes_max))
+        self.attempt(|trie, _| trie.witness(root, ranges, bytes_max, entry_bytes_min))
+    }
+
+    /// The hash of the smallest subtree that must hold all of `start..end`, and its depth.
+    /// If the hash is the same in two versions, so is the range.
+    pub fn covering_hash(
+        &mut self,
+        version: Version,
+        (start, end): (&[u8], &[u8]),
+    ) -> Result<(Hash, usize), Error> {
+        let Some(mut id) = self.frozen_root(version)? else { return Ok((self.trie.hash(None), 0)) };
+        let parting = Position::parting(start, end);
+        self.attempt(|trie, _| {
+            let mut depth = 0;
+            // Before its two ends part, every key of the range goes the way of `start`.
+            while let Some(branch) =
+                trie.open(id)?.filter(|it| parting.is_none_or(|parting| it.position < parting))
+            {
+                (id, depth) = (branch.children[branch.position.side(start)], depth + 1);
+            }
+            Ok((trie.hash(Some(id)), depth))
+        })
+    }
+
+    /// Whether nodes that cannot be evicted, old versions' among them, take up most of the memory budget.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes / 4 * 3
     }
 
     /// The first failure of a read or write, if there has been one.

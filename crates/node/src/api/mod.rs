@@ -1,106 +1,130 @@
-//! The public port. Every connection begins as HTTP, and may go on as a WebSocket.
+//! The public port, and the thread that serves it.
+//!
+//! That thread runs the clients' sockets and makes their proofs. Only calls, and requests for a certificate or the
+//! status, go on to the core's thread, a few hundred or one frame at a time. So no client can delay a vote by more than that.
 
-mod connection;
-mod http;
-mod socket;
+mod delay;
+mod inbox;
+mod router;
+mod status;
 
 use std::cell::Cell;
-use std::convert::Infallible;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures_util::FutureExt;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use rustls::ServerConfig;
-use rustls::crypto::aws_lc_rs;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use anyhow::Result;
+use tess_protocol::api::Response;
+use tess_replica::{ConnectionId, Input, Notice, Proofs};
+use tess_server::{Limits, Server, TlsAcceptor};
+use tokio::net::TcpListener;
+use tokio::runtime::{self, LocalOptions};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task;
 
-pub(crate) use self::connection::Clients;
-use self::http::Visit;
-pub(crate) use self::http::{Reply, reply};
-use crate::crowd::{Charged, Crowd, Guest};
-use crate::shell::Shell;
-use crate::{ApiTls, listen};
+use self::inbox::Inbox;
+use self::router::Router;
+use crate::clock::Clock;
+use crate::wire::Wire;
 
-/// For half-read requests and unread responses, over all clients.
-pub(crate) const BUFFERS_BYTES_MAX: usize = 256 << 20;
+/// For partly read requests and unwritten responses, over all clients.
+const MEMORY_BYTES_MAX: usize = 256 << 20;
 
-const HEAD_BYTES_MAX: usize = 32 << 10;
+type Samples = Vec<(&'static str, u64)>;
 
-/// After this long in silence, the kernel asks whether the client is still there.
-const QUIET_MAX: Duration = Duration::from_secs(60);
-
-trait Duplex: AsyncRead + AsyncWrite + Unpin {}
-
-impl<S: AsyncRead + AsyncWrite + Unpin> Duplex for S {}
-
-/// With TLS or without.
-type Socket = Box<dyn Duplex>;
-
-pub(crate) fn tls_acceptor(files: &ApiTls) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(&files.certificate).and_then(Iterator::collect);
-    let chain = chain.with_context(|| format!("no PEM certificates in {}", files.certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(&files.key)
-        .with_context(|| format!("no PEM private key in {}", files.key.display()))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("the certificate and the key under [api_tls] do not belong together")?;
-    Ok(Arc::new(config).into())
+/// What the core's thread sends to the API's.
+pub(crate) enum ForClients {
+    Response(ConnectionId, Response),
+    Notice(Notice),
+    Metrics(oneshot::Sender<Samples>),
+    Stop,
 }
 
-pub(crate) async fn serve(
-    shell: Rc<Shell>,
-    crowd: Rc<Crowd>,
+/// The core's end of the two queues between the threads.
+pub(crate) struct ApiLink {
+    /// It needs no bound, because all that it carries follows from what passed through the inbox.
+    sender: mpsc::UnboundedSender<Vec<ForClients>>,
+    inbox: Arc<Inbox>,
+    /// Whether the last [`Self::take_inputs`] left some behind.
+    has_more: Cell<bool>,
+}
+
+/// Dropping it closes the port and every connection, and waits for the thread to end.
+pub(crate) struct ApiThread {
+    sender: mpsc::UnboundedSender<Vec<ForClients>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// A node never refuses a connection, since idle ones could then lock everyone out.
+pub(crate) fn limits(connections_max: usize, reserved: Vec<IpAddr>) -> Limits {
+    Limits {
+        connections_max,
+        memory_bytes_max: MEMORY_BYTES_MAX,
+        idle_before_eviction: Duration::ZERO,
+        reserved,
+    }
+}
+
+/// Without `proofs`, every request goes to the core.
+pub(crate) fn start(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-) {
-    loop {
-        let (socket, from) = listen::accept(&shell, &listener).await;
-        crowd.admit(|guest| {
-            visit(shell.clone(), guest, socket, tls.clone()).map(move |ended| {
-                ended.inspect_err(|error| tracing::debug!(%from, "lost a client: {error:#}"))
-            })
-        });
+    limits: Limits,
+    wire: Arc<Wire>,
+    proofs: Option<Box<dyn Proofs>>,
+) -> Result<(ApiLink, ApiThread)> {
+    let (listener, inbox) = (listener.into_std()?, Arc::new(Inbox::default()));
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let link = ApiLink { sender: sender.clone(), inbox: inbox.clone(), has_more: Cell::new(false) };
+    let serve = move || {
+        let runtime =
+            runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+        runtime.block_on(async {
+            let (clock, server) = (Rc::new(Clock::new()?), Server::new(limits));
+            let router = Router::new(server.clone(), wire, inbox, proofs);
+            task::spawn_local(server.serve(TcpListener::from_std(listener)?, tls, router.service()));
+            let timer = clock.clone();
+            task::spawn_local(async move { timer.run().await });
+            task::spawn_local(router.run(clock, receiver)).await.map_err(std::io::Error::other)
+        })
+    };
+    // A node that serves no clients would look alive, and a panic ends the process.
+    let thread =
+        thread::Builder::new().name("api".into()).spawn(|| serve().expect("the API's thread failed"))?;
+    Ok((link, ApiThread { sender, thread: Some(thread) }))
+}
+
+impl ApiLink {
+    pub(crate) fn send(&self, messages: Vec<ForClients>) {
+        if !messages.is_empty() {
+            // The thread ends only when the node does.
+            let _ = self.sender.send(messages);
+        }
+    }
+
+    /// Waits until there may be inputs. If some were left behind, it only lets the links to peers be read first.
+    pub(crate) async fn has_input(&self) {
+        if self.has_more.get() { task::yield_now().await } else { self.inbox.filled.notified().await }
+    }
+
+    pub(crate) fn take_inputs(&self) -> Vec<Input> {
+        let (inputs, has_more) = self.inbox.take();
+        self.has_more.set(has_more);
+        inputs
+    }
+
+    pub(crate) async fn metrics(&self) -> Samples {
+        let (sender, samples) = oneshot::channel();
+        self.send(vec![ForClients::Metrics(sender)]);
+        samples.await.unwrap_or_default()
     }
 }
 
-async fn visit(
-    shell: Rc<Shell>,
-    guest: Rc<Guest>,
-    socket: TcpStream,
-    tls: Option<TlsAcceptor>,
-) -> Result<()> {
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(QUIET_MAX))?;
-    let socket = Charged { socket, guest: guest.clone() };
-    let socket: Socket = match tls {
-        Some(tls) => Box::new(Box::pin(tls.accept(socket)).await?),
-        None => Box::new(socket),
-    };
-
-    let visit = Rc::new(Visit { shell, guest, upgraded: Cell::new(false) });
-    let service = service_fn(|request| {
-        let visit = visit.clone();
-        Box::pin(async move { Ok::<_, Infallible>(visit.answer(request).await) })
-    });
-    let http =
-        http1::Builder::new().max_buf_size(HEAD_BYTES_MAX).serve_connection(TokioIo::new(socket), service);
-    let rest = http.without_shutdown().await?;
-    let mut socket = rest.io.into_inner();
-    if visit.upgraded.get() {
-        Box::pin(socket::serve(&visit.shell, visit.guest.clone(), socket, rest.read_buf.into())).await;
-    } else {
-        socket.shutdown().await?;
+impl Drop for ApiThread {
+    fn drop(&mut self) {
+        let _ = self.sender.send(vec![ForClients::Stop]);
+        let _ = self.thread.take().map(JoinHandle::join);
     }
-    Ok(())
 }

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::{Identity, Network, NodeId, NodeSet, SubnetId, encode};
 use tess_replica::PeerMessage;
+use tess_server::{ConnectionTable, Limits};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::{self, AbortHandle};
@@ -24,8 +25,6 @@ use tokio::task::{self, AbortHandle};
 pub use self::handshake::{Greeter, Stream};
 use self::pieces::Outbox;
 use self::session::Session;
-use crate::crowd::Crowd;
-use crate::listen;
 use crate::shell::Shell;
 
 const REDIAL_MIN: Duration = Duration::from_millis(25);
@@ -34,7 +33,14 @@ const REDIAL_MAX: Duration = Duration::from_millis(400);
 /// Past this the kernel would back off, and be slow to notice that a partition has ended.
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
-const HANDSHAKES_MAX: usize = 256;
+
+/// A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
+const HANDSHAKE_LIMITS: Limits = Limits {
+    connections_max: 512,
+    memory_bytes_max: usize::MAX,
+    idle_before_eviction: Duration::ZERO,
+    reserved: Vec::new(),
+};
 
 /// Two connections made within this time of each other mean that both ends dialled at once.
 const RACE: Duration = Duration::from_secs(1);
@@ -51,6 +57,8 @@ struct Shared {
     network: Arc<Network>,
     me: NodeId,
     greeter: Greeter,
+    /// Incoming connections that have yet to prove whose they are. Addresses that peers have used are reserved.
+    handshakes: Rc<ConnectionTable>,
     peers: RefCell<BTreeMap<NodeId, Rc<Peer>>>,
 }
 
@@ -82,7 +90,9 @@ impl Links {
         let (me, listed) = (identity.node, network.clone());
         let greeter =
             Greeter::new(network.id, me, &identity.link, move |node| Some(listed.member(node)?.link))?;
-        let links = Self(Rc::new(Shared { shell, network, me, greeter, peers: RefCell::default() }));
+        let handshakes = ConnectionTable::new(HANDSHAKE_LIMITS);
+        let links =
+            Self(Rc::new(Shared { shell, network, me, greeter, handshakes, peers: RefCell::default() }));
         for neighbour in links.0.network.nodes().filter(|node| node.subnet == me.subnet) {
             links.peer(neighbour);
         }
@@ -160,18 +170,16 @@ impl Links {
     }
 
     async fn accept(self, listener: TcpListener) {
-        // A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
-        let lobby = Crowd::new(HANDSHAKES_MAX, usize::MAX);
-        loop {
-            let (socket, from) = listen::accept(&self.0.shell, &listener).await;
-            let links = self.clone();
-            lobby.admit(|_| async move {
+        let handshake = |connection: Rc<tess_server::Connection>, socket| {
+            let (links, from) = (self.clone(), connection.address());
+            async move {
                 if let Err(error) = links.answer(socket).await {
                     links.0.shell.counters.peer_refused_connections.add(1);
                     links.0.shell.complain(&error.context(format!("refused {from} on the peer port")));
                 }
-            });
-        }
+            }
+        };
+        self.0.handshakes.clone().accept(listener, handshake).await;
     }
 
     async fn answer(&self, socket: TcpStream) -> Result<()> {
@@ -183,6 +191,9 @@ impl Links {
 
     /// A new connection replaces the old, which may lead to a machine that is gone, unless it lost a race.
     fn adopt(&self, peer: &Rc<Peer>, stream: Stream, dialler: NodeId) {
+        if let Ok(address) = stream.get_ref().0.get_ref().peer_addr() {
+            self.0.handshakes.reserve(address.ip());
+        }
         let replaced = Rc::new(Notify::new());
         let task = task::spawn_local(self.clone().converse(peer.clone(), stream, replaced.clone()));
         let wins_races = dialler == self.0.me.min(peer.id);

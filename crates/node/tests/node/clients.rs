@@ -19,20 +19,20 @@ use tokio_tungstenite::tungstenite::{Message, WebSocket};
 
 use crate::rig::{Net, Node, connect, eventually, http, http_over, id, read_until_closed};
 
-fn send(socket: &mut WebSocket<impl Read + Write>, requests: &[Request]) {
+pub(crate) fn send(socket: &mut WebSocket<impl Read + Write>, requests: &[Request]) {
     socket.send(Message::binary(encode(requests))).unwrap();
 }
 
-fn receive(socket: &mut WebSocket<impl Read + Write>) -> Vec<Response> {
+pub(crate) fn receive(socket: &mut WebSocket<impl Read + Write>) -> Vec<Response> {
     decode(&socket.read().unwrap().into_data()).unwrap()
 }
 
-fn is_served(socket: &mut WebSocket<impl Read + Write>) -> bool {
+pub(crate) fn is_served(socket: &mut WebSocket<impl Read + Write>) -> bool {
     send(socket, &[Request::Status(1)]);
     matches!(receive(socket)[..], [Response::Status(1, _)])
 }
 
-fn proof(witness: Vec<u8>) -> Proof {
+pub(crate) fn proof(witness: Vec<u8>) -> Proof {
     let (block, root) = Default::default();
     let header = Header { subnet: SubnetId(0), height: Height(1), time: Time(0), block, root };
     let signature = decode(&[0; size_of::<threshold::Signature>()]).unwrap();
@@ -225,9 +225,8 @@ fn a_client_waits_a_whole_round_trip_and_its_last_words_still_arrive() {
     assert_eq!(node.next_requests().1, [Request::Certificate(1, None)]);
 }
 
-#[test]
-fn the_api_can_use_tls() {
-    let net = Net::new();
+/// A node whose API uses TLS, and what a client needs to trust it.
+fn tls_node(net: &Net) -> (Node, ClientConfig) {
     let issued = rcgen::generate_simple_self_signed(["node.test".into()]).unwrap();
     let files = ApiTls { certificate: net.dir.path().join("chain.pem"), key: net.dir.path().join("key.pem") };
     fs::write(&files.certificate, issued.cert.pem()).unwrap();
@@ -238,7 +237,15 @@ fn the_api_can_use_tls() {
     roots.add(issued.cert.der().clone()).unwrap();
     let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
     let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let tls = ClientConnection::new(Arc::new(config.with_no_client_auth()), "node.test".try_into().unwrap());
+    (node, config.with_no_client_auth())
+}
+
+#[test]
+fn the_api_can_use_tls() {
+    let net = Net::new();
+    let (node, config) = tls_node(&net);
+
+    let tls = ClientConnection::new(Arc::new(config), "node.test".try_into().unwrap());
     let (_, body) = http_over(StreamOwned::new(tls.unwrap(), connect(&node.api)), "GET /v1/status", b"");
 
     assert_eq!(serde_json::from_slice::<Status>(&body).unwrap().node, node.id);
@@ -256,4 +263,36 @@ fn the_admin_port_shows_metrics_and_tells_alive_from_ready() {
     assert!(metrics.contains("tess_stream_backlog_slices{to=\"1\"} 3\n"));
     assert!(http(&node.admin, "GET /livez", b"").0.contains("200"));
     assert!(http(&node.admin, "GET /readyz", b"").0.contains("503"));
+}
+
+#[test]
+fn a_client_that_offers_http2_gets_it_and_may_have_many_requests_open() {
+    let net = Net::new();
+    let (node, mut config) = tls_node(&net);
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    let read = api::Read { height_min: Height(9), ranges: Vec::new() };
+    let (api, body) = (node.api.clone(), encode(&read));
+
+    let posted = thread::spawn(move || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let socket = tokio::net::TcpStream::connect(api).await.unwrap();
+            let tls = tokio_rustls::TlsConnector::from(Arc::new(config));
+            let socket = tls.connect("node.test".try_into().unwrap(), socket).await.unwrap();
+            let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+            tokio::spawn(connection);
+            let replies = [0, 1].map(|_| {
+                let request = hyper::Request::post("https://node.test/v1/read").body(()).unwrap();
+                let (reply, mut stream) = client.send_request(request, false).unwrap();
+                stream.send_data(body.clone().into(), true).unwrap();
+                async { reply.await.unwrap().into_body().data().await.unwrap().unwrap() }
+            });
+            let [first, second] = replies;
+            [first.await, second.await]
+        })
+    });
+    let connections = [node.next_requests().0, node.next_requests().0];
+    let answer = Response::Read(0, Ok(proof(vec![7; 1000])));
+    node.act(connections.map(|connection| Effect::Respond(connection, answer.clone())));
+
+    assert_eq!(posted.join().unwrap(), [encode(&answer), encode(&answer)]);
 }

@@ -4,3 +4,4 @@ mod clients;
 mod links;
 mod rig;
 mod startup;
+mod strangers;

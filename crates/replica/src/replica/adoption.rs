@@ -50,7 +50,7 @@ impl Replica {
                 self.retention.restart_from(None, log_from.max(past_suspect_checkpoint), &mut self.out)
             }
         }
-        self.desk.restart_from(&restored);
+        self.pending.restart_from(&restored.outcomes);
         self.follow(now, summary);
     }
 }

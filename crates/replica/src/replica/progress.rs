@@ -55,9 +55,13 @@ impl Replica {
         let signature = self.endorser.executed(header, &executed.summary.streams);
         self.certifier.executed(now, header, signature, &mut self.out);
         executed.undecodable.iter().for_each(|&(from, slice)| self.stream_receiver.stop_at(from, slice));
-        let (waits, waited) = self.desk.executed(now, header.height, executed, &mut self.out);
-        self.tallies.add("tess_call_wait_microseconds_count", waits);
-        self.tallies.add("tess_call_wait_microseconds_sum", waited.as_micros() as u64);
+        let waits =
+            self.pending.executed(now, header.height, &executed.outcomes, executed.summary.outcomes_from);
+        for (call, why) in &executed.turned_away {
+            self.pending.turned_away(*call, why, &mut self.out);
+        }
+        self.tallies.add("tess_call_wait_microseconds_count", waits.count);
+        self.tallies.add("tess_call_wait_microseconds_sum", waits.total.as_micros() as u64);
         executed.turned_away.iter().for_each(|(call, _)| self.intake.recent.remove(*call));
         executed.deployed.iter().for_each(|wasm| self.out.work(Task::Compile(wasm.clone())));
         self.follow(now, &executed.summary);
@@ -92,7 +96,6 @@ impl Replica {
         tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
         self.certified_at = Some(now);
         let history_moved = self.retention.certified(now, certificate, &mut self.out);
-        self.desk.certified(height);
         if history_moved {
             self.forget_below(now, self.retention.history_from());
         }

@@ -20,7 +20,6 @@ impl Replica {
                 }
             }
             Report::Executed { header, executed } => self.on_executed(now, header, &executed),
-            Report::Proven(responses) => self.desk.proven(responses, out),
             Report::StreamProven(proven) => out.send_to_other_subnets(self.stream_sender.proven(now, proven)),
 
             Report::Outrun(outrun) => self.ledger.hold(now, outrun),

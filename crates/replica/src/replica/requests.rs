@@ -1,33 +1,24 @@
 //! What clients ask of a replica.
 
+use std::task::Waker;
+
 use tess_protocol::api::{Phase, Rejection, Request, Response};
 use tess_protocol::{CellId, SignedCall, TenantId, Time};
 
-use super::Replica;
-use crate::{ConnectionId, Core};
+use super::{Replica, STALE_AFTER};
+use crate::proofs::Progress;
+use crate::{ConnectionId, Core, Notice, ProofInput, Proofs};
 
 impl Replica {
     pub(super) fn on_request(&mut self, now: Time, phase: Phase, connection: ConnectionId, request: Request) {
-        let available = if phase == Phase::Serving { Ok(()) } else { Err(Rejection::Unavailable) };
         match request {
             Request::Call(call) => self.on_call(now, phase, connection, call, None),
             Request::CallWithPass(call, pass) => self.on_call(now, phase, connection, call, Some(&pass)),
-            Request::Read(tag, read) => {
-                self.tallies.add("tess_reads_total", 1);
-                let certified = self.certifier.height();
-                if let Err(why) =
-                    available.and_then(|()| self.desk.read(now, certified, connection, tag, read))
-                {
-                    self.out.respond(connection, Response::Read(tag, Err(why)));
+            Request::Read(..) | Request::Query(..) | Request::Subscribe(..) | Request::Unsubscribe(_) => {
+                if let Some(proofs) = &mut self.proofs {
+                    proofs.handle(now, ProofInput::Request(connection, request));
                 }
             }
-            Request::Query(tag, _) => {
-                self.out.respond(connection, Response::Read(tag, Err(Rejection::Unavailable)))
-            }
-            Request::Subscribe(tag, _) => {
-                self.out.respond(connection, Response::Update(tag, Err(Rejection::Unavailable)))
-            }
-            Request::Unsubscribe(_) => {}
             Request::Certificate(tag, height) => {
                 let certificate = height.map_or(self.certifier.newest(), |height| self.certifier.at(height));
                 self.out.respond(connection, Response::Certificate(tag, certificate.copied()));
@@ -35,6 +26,33 @@ impl Replica {
             Request::Status(tag) => {
                 self.out.respond(connection, Response::Status(tag, Box::new(self.status(now))))
             }
+        }
+    }
+
+    pub(super) fn on_closed(&mut self, now: Time, connection: ConnectionId) {
+        self.admission.closed(connection);
+        self.pending.closed(connection);
+        self.proofs.iter_mut().for_each(|proofs| proofs.handle(now, ProofInput::Closed(connection)));
+    }
+
+    /// Tells the proofs what has changed, and runs them unless the shell does.
+    pub(super) fn prove(&mut self, now: Time) {
+        let certified_at = self.certified_at.filter(|_| self.phase == Phase::Serving);
+        let progress = Progress {
+            certificate: self.certifier.newest().copied(),
+            serving_until: certified_at.map_or(Time(0), |at| at + STALE_AFTER),
+            serves_operator: self.is_only_lagging(),
+        };
+        let outcomes = self.pending.take_provable(self.certifier.height());
+        if std::mem::replace(&mut self.noticed, progress) != progress || !outcomes.is_empty() {
+            let notice = Notice { progress, outcomes };
+            match &mut self.proofs {
+                Some(proofs) => proofs.handle(now, ProofInput::Notice(notice)),
+                None => self.out.notice(notice),
+            }
+        }
+        while let Some(proofs) = self.proofs.as_mut().filter(|proofs| proofs.deadline() <= now) {
+            proofs.poll(now, Waker::noop(), &mut self.out);
         }
     }
 
@@ -78,9 +96,9 @@ impl Replica {
         }
         // Rule A3.
         let is_coming = self.intake.recent.contains(call.id())
-            && !self.desk.loses_patience(now, self.intake.tried_until, call.id());
-        if is_coming || self.desk.knows(call.id()) {
-            self.desk.watch(now, connection, call.id(), &mut self.out);
+            && !self.pending.loses_patience(now, self.intake.tried_until, call.id());
+        if is_coming || self.pending.knows(call.id()) {
+            self.pending.watch(now, connection, call.id(), &mut self.out);
             Ok(())
         } else {
             self.admission.offer(now, call, pass, connection)

@@ -2,10 +2,12 @@
 
 mod checkpoint;
 mod log;
+mod shared_state;
 mod state;
 mod verifier;
 
 pub(crate) use checkpoint::CheckpointWorker;
 pub(crate) use log::LogWorker;
+pub(crate) use shared_state::{SharedState, StateTurn};
 pub(crate) use state::StateWorker;
 pub(crate) use verifier::VerifierWorker;

@@ -1,32 +1,30 @@
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tess_disk::Disk;
 use tess_execution::Executor;
-use tess_protocol::api::{Rejection, Response};
-use tess_protocol::keys::KeyRange;
-use tess_protocol::limits::{FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{
-    Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, Proof, SubnetId, Time, decode, encode,
+    Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, SubnetId, Time, decode, encode,
 };
-use tess_state::{Download, Error, FORESEEN_KEYS, Progress, State, Written};
+use tess_state::{Download, Error, Progress, State, Written};
 
 use crate::certifier::UNCERTIFIED_MAX;
-use crate::job::{Origin, Question, Report, Restored, StateTask, Task};
-use crate::{Config, ConnectionId, Done, Job, Worker};
+use crate::job::{Origin, Report, Restored, StateTask, Task};
+use crate::{Config, Done, Job, Worker};
 
-/// Proofs made in one go, so that a flood of large reads can neither hold up a block nor fill memory.
-const PROOF_BYTES_MAX: usize = 16 << 20;
 /// This much is better written while there is nothing else to do than in the next surge.
 const LULL_CHECKPOINT_BYTES: usize = 16 << 20;
 
-/// Owns the state: executes blocks, and between them makes proofs, checkpoints and snapshot pieces.
+/// Owns the state: executes blocks, and between them makes checkpoints and snapshot pieces.
 pub(crate) struct StateWorker {
     subnet: SubnetId,
-    state: State,
+    pub(super) state: State,
     executor: Executor,
     /// What proofs are made under. Absent until the first certificate after the empty state.
-    certificate: Option<Certificate>,
+    pub(super) certificate: Option<Certificate>,
     pinned: Vec<Height>,
+    /// Versions that clients are reading page by page.
+    pub(super) retained: BTreeSet<Height>,
     /// The height at which streams are proven, which liars can make lag the certificate. Unbounded without streams.
     endorsed: Height,
     download: Option<(Certificate, Download)>,
@@ -81,6 +79,7 @@ impl StateWorker {
             executor: Executor::new(config.network.clone(), subnet, config.module_cache.clone()),
             certificate: None,
             pinned: Vec::new(),
+            retained: BTreeSet::new(),
             endorsed: Height(u64::MAX),
             download: None,
             sources: NodeSet::EMPTY,
@@ -165,7 +164,6 @@ impl StateWorker {
                     self.release_below(certificate.header.height.min(self.endorsed));
                 }
             }
-            StateTask::Prove(questions) => self.prove(questions),
             StateTask::Endorsed(height) => self.endorsed = height,
             StateTask::ProveStream(job) => self.reports.push(Report::StreamProven(job.run(&mut self.state))),
             StateTask::Checkpoint(height) => self.checkpoint_wanted = self.checkpoint_wanted.max(height),
@@ -216,52 +214,13 @@ impl StateWorker {
     fn release_below(&mut self, height: Height) {
         let serving = self.certificate.map(|certificate| certificate.header.height);
         let is_needed = |version: &Height| {
-            *version >= height || Some(*version) == serving || self.pinned.contains(version)
+            *version >= height
+                || Some(*version) == serving
+                || self.pinned.contains(version)
+                || self.retained.contains(version)
         };
         let spent: Vec<_> = self.state.versions().map(Height).filter(|version| !is_needed(version)).collect();
         spent.into_iter().for_each(|version| self.state.release(version.0));
-    }
-
-    fn prove(&mut self, questions: Vec<(ConnectionId, Question)>) {
-        let (mut responses, mut bytes) = (Vec::with_capacity(questions.len()), 0);
-        for questions in questions.chunks(FORESEEN_KEYS) {
-            self.foresee(questions);
-            responses.extend(
-                questions.iter().map(|(asker, question)| (*asker, self.answer(question, &mut bytes))),
-            );
-        }
-        self.reports.push(Report::Proven(responses));
-    }
-
-    fn foresee(&mut self, questions: &[(ConnectionId, Question)]) {
-        let Some(certificate) = &self.certificate else { return };
-        self.state.foresee_at(certificate.header.height.0, |foresight| {
-            for (_, Question::Read(_, ranges) | Question::Outcomes(ranges)) in questions {
-                ranges.iter().take(FORESEEN_KEYS).for_each(|range| foresight.expect([&range.start]));
-            }
-        });
-    }
-
-    /// `bytes` counts what reads have taken.
-    fn answer(&mut self, question: &Question, bytes: &mut usize) -> Option<Response> {
-        match question {
-            Question::Outcomes(ranges) => self.proof(ranges, FRAME_BYTES_MAX * 3 / 4).map(Response::Outcomes),
-            Question::Read(tag, _) if *bytes > PROOF_BYTES_MAX => {
-                Some(Response::Read(*tag, Err(Rejection::Overloaded)))
-            }
-            Question::Read(tag, ranges) => {
-                let proof = self.proof(ranges, READ_BYTES_MAX);
-                *bytes += proof.as_ref().map_or(0, |proof| proof.witness.len());
-                Some(Response::Read(*tag, proof.ok_or(Rejection::Unavailable)))
-            }
-        }
-    }
-
-    fn proof(&mut self, ranges: &[KeyRange], bytes_max: usize) -> Option<Proof> {
-        let certificate = self.certificate?;
-        let ranges: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
-        let witness = self.state.witness(certificate.header.height.0, &ranges, bytes_max).ok()?;
-        Some(Proof { certificate, witness: witness.into() })
     }
 
     /// A checkpoint is always of a certified state, and carries its certificate.

@@ -1,0 +1,80 @@
+//! The queue of clients' requests from the API's thread to the core's.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+
+use futures_util::FutureExt;
+use tess_protocol::api::Request;
+use tess_replica::Input;
+use tokio::sync::Notify;
+
+use crate::wire::lock;
+
+/// What a request counts for besides its own bytes, so that a bound on bytes also bounds the work of tiny requests.
+pub(super) const REQUEST_BYTES: usize = 256;
+
+/// The core takes about this much between two polls, which is a few hundred calls and well under a millisecond.
+const TAKE_BYTES: usize = 256 << 10;
+
+/// Past this the API's thread stops reading its sockets.
+const FULL_BYTES: usize = 2 << 20;
+
+/// Inputs for the core, each with what it counts for.
+#[derive(Default)]
+pub(super) struct Inbox {
+    queue: Mutex<Queue>,
+    /// Wakes the core's thread.
+    pub(super) filled: Notify,
+    /// Wakes the API's thread, when the inbox is no longer full.
+    pub(super) has_room: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    inputs: VecDeque<(Input, usize)>,
+    bytes: usize,
+}
+
+/// What requests count for in a queue.
+pub(super) fn queued_bytes(requests: &[Request]) -> usize {
+    REQUEST_BYTES * requests.len() + borsh::object_length(requests).unwrap_or(0)
+}
+
+impl Inbox {
+    /// Moves `inputs` into the inbox, and returns whether it is full.
+    pub(super) fn push(&self, inputs: &mut Vec<Input>) -> bool {
+        let is_news = !inputs.is_empty();
+        let mut queue = lock(&self.queue);
+        for input in inputs.drain(..) {
+            let bytes = match &input {
+                Input::Requests(_, requests) => queued_bytes(requests),
+                _ => REQUEST_BYTES,
+            };
+            queue.bytes += bytes;
+            queue.inputs.push_back((input, bytes));
+        }
+        let is_full = queue.bytes >= FULL_BYTES;
+        drop(queue);
+        if is_news {
+            self.filled.notify_one();
+        }
+        is_full
+    }
+
+    /// The next inputs, and whether there are more.
+    pub(super) fn take(&self) -> (Vec<Input>, bool) {
+        self.filled.notified().now_or_never();
+        let (mut queue, mut inputs) = (lock(&self.queue), Vec::new());
+        let before = queue.bytes;
+        while before - queue.bytes < TAKE_BYTES
+            && let Some((input, bytes)) = queue.inputs.pop_front()
+        {
+            queue.bytes -= bytes;
+            inputs.push(input);
+        }
+        if before >= FULL_BYTES && queue.bytes < FULL_BYTES {
+            self.has_room.notify_one();
+        }
+        (inputs, !queue.inputs.is_empty())
+    }
+}

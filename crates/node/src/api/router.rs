@@ -1,0 +1,204 @@
+//! The one task of the API's thread that is not a socket's: it takes each request to whatever answers it.
+
+use std::collections::HashSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
+
+use tess_protocol::Time;
+use tess_protocol::api::{Request, Response};
+use tess_replica::{Clients, ConnectionId, Input, ProofInput, Proofs, needs_proof};
+use tess_server::{Server, Service};
+use tokio::sync::{Notify, mpsc};
+use tokio::task;
+
+use super::delay::{Arrival, Arrivals, Departures};
+use super::inbox::Inbox;
+use super::status::{STATUS_CONNECTION, StatusRequests};
+use super::{ForClients, Samples};
+use crate::clock::Clock;
+use crate::wire::Wire;
+
+/// Past this much in either queue, nothing more is read or proved. They fill only while a delay is imposed.
+const DELAYED_BYTES_MAX: usize = 32 << 20;
+
+/// A status takes as long to encode as a hundred other responses, so only this many are sent in one step.
+const STATUSES_AT_ONCE: usize = 16;
+
+/// Bounds a sleep, which may be for ever by the proofs' deadline.
+const SLEEP_MAX: Duration = Duration::from_secs(3600);
+
+/// Sends reads and subscriptions to the proofs and the rest to the core, and all their responses to the server.
+pub(super) struct Router {
+    server: Rc<Server>,
+    arrivals: Rc<Arrivals>,
+    departures: Departures,
+    proofs: Option<Box<dyn Proofs>>,
+    statuses: StatusRequests,
+    inbox: Arc<Inbox>,
+    for_core: Vec<Input>,
+    /// The open connections that the core has heard of, and so must hear the end of.
+    known_to_core: HashSet<ConnectionId>,
+}
+
+/// Woken by the state's worker.
+#[derive(Default)]
+struct StateFreed(Notify);
+
+impl Wake for StateFreed {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+impl Router {
+    pub(super) fn new(
+        server: Rc<Server>,
+        wire: Arc<Wire>,
+        inbox: Arc<Inbox>,
+        proofs: Option<Box<dyn Proofs>>,
+    ) -> Self {
+        Self {
+            arrivals: Rc::new(Arrivals::new(wire.clone())),
+            departures: Departures::new(server.clone(), wire),
+            server,
+            proofs,
+            statuses: StatusRequests::default(),
+            inbox,
+            for_core: Vec::new(),
+            known_to_core: HashSet::new(),
+        }
+    }
+
+    pub(super) fn service(&self) -> Rc<impl Service + use<>> {
+        self.arrivals.clone()
+    }
+
+    /// Runs until the core's thread says to stop.
+    pub(super) async fn run(
+        mut self,
+        clock: Rc<Clock>,
+        mut from_core: mpsc::UnboundedReceiver<Vec<ForClients>>,
+    ) {
+        let state_freed = Arc::new(StateFreed::default());
+        let waker = Waker::from(state_freed.clone());
+        let mut messages = Vec::new();
+        loop {
+            let now = clock.now();
+            self.departures.begin_group();
+            messages.extend(std::iter::from_fn(|| from_core.try_recv().ok()).flatten());
+            for message in messages.drain(..) {
+                match message {
+                    ForClients::Stop => return,
+                    ForClients::Metrics(asker) => drop(asker.send(self.metrics())),
+                    ForClients::Notice(notice) => self.tell_proofs(now, ProofInput::Notice(notice)),
+                    ForClients::Response(STATUS_CONNECTION, Response::Status(_, status)) => {
+                        self.statuses.answered(status)
+                    }
+                    ForClients::Response(connection, response) => {
+                        self.departures.respond(connection, response)
+                    }
+                }
+            }
+            self.step(now, &waker);
+
+            let due = self.deadline(&clock);
+            if due <= Instant::now() {
+                task::yield_now().await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some(received) = from_core.recv() => messages = received,
+                () = self.arrivals.changed.notified() => {}
+                () = state_freed.0.notified() => {}
+                () = self.inbox.has_room.notified() => {}
+                () = clock.sleep_until(due) => {}
+            }
+        }
+    }
+
+    fn step(&mut self, now: Time, waker: &Waker) {
+        let instant = Instant::now();
+        while let Some((connection, arrival)) = self.arrivals.pop_due(instant) {
+            self.route(now, connection, arrival);
+        }
+        if self.statuses.starts_asking(instant) {
+            self.for_core.push(Input::Requests(STATUS_CONNECTION, vec![Request::Status(0)]));
+        }
+        let is_core_behind = self.inbox.push(&mut self.for_core);
+
+        for connection in self.arrivals.take_drained() {
+            self.tell_proofs(now, ProofInput::Drained(connection));
+        }
+        if self.may_respond() {
+            for (connection, status) in
+                std::iter::from_fn(|| self.statuses.next_response()).take(STATUSES_AT_ONCE)
+            {
+                self.departures.respond(connection, status);
+            }
+            if let Some(proofs) = &mut self.proofs {
+                proofs.poll(now, waker, &mut self.departures);
+            }
+        }
+        self.departures.send_due(|connection| {
+            self.proofs.iter_mut().for_each(|proofs| proofs.handle(now, ProofInput::Drained(connection)));
+        });
+        self.server
+            .set_paused(is_core_behind || self.arrivals.bytes() > DELAYED_BYTES_MAX || !self.may_respond());
+    }
+
+    fn may_respond(&self) -> bool {
+        self.departures.bytes() <= DELAYED_BYTES_MAX
+    }
+
+    fn deadline(&self, clock: &Clock) -> Instant {
+        let now = Instant::now();
+        let wait = self.proofs.as_ref().map_or(SLEEP_MAX, |proofs| proofs.deadline().since(clock.now()));
+        let work = [Some(now + wait.min(SLEEP_MAX)), self.statuses.deadline(now)]
+            .into_iter()
+            .filter(|_| self.may_respond());
+        work.chain([self.arrivals.next_due(), self.departures.next_due()]).flatten().min().unwrap_or(now)
+    }
+
+    fn route(&mut self, now: Time, connection: ConnectionId, arrival: Arrival) {
+        let Arrival::Requests(requests) = arrival else {
+            self.tell_proofs(now, ProofInput::Closed(connection));
+            return self.for_core.extend(self.known_to_core.take(&connection).map(Input::Closed));
+        };
+        let mut for_core = Vec::new();
+        for request in requests {
+            match (request, &mut self.proofs) {
+                (Request::Status(tag), _) => self.statuses.push(connection, tag),
+                (request, Some(proofs)) if needs_proof(&request) => {
+                    proofs.handle(now, ProofInput::Request(connection, request));
+                }
+                (request, _) => for_core.push(request),
+            }
+        }
+        if !for_core.is_empty() {
+            self.known_to_core.insert(connection);
+            self.for_core.push(Input::Requests(connection, for_core));
+        }
+    }
+
+    fn tell_proofs(&mut self, now: Time, input: ProofInput) {
+        if let Some(proofs) = &mut self.proofs {
+            proofs.handle(now, input);
+        }
+    }
+
+    fn metrics(&self) -> Samples {
+        let (connections, traffic) = (self.server.connections(), self.server.traffic());
+        vec![
+            ("tess_client_connections", connections.open_connections() as u64),
+            ("tess_client_evicted_connections_total", connections.evicted_connections()),
+            ("tess_client_memory_bytes", connections.memory_bytes() as u64),
+            ("tess_client_received_frames_total", traffic.received_frames),
+            ("tess_client_received_bytes_total", traffic.received_bytes),
+            ("tess_client_sent_frames_total", traffic.sent_frames),
+            ("tess_client_sent_bytes_total", traffic.sent_bytes),
+        ]
+    }
+}

@@ -1,0 +1,269 @@
+//! The connections that wait for the outcome of a call.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tess_ingress::{CallMap, call_map, fingerprint};
+use tess_protocol::api::Rejection;
+use tess_protocol::{CallId, Height, Time};
+
+use crate::ConnectionId;
+use crate::outbox::Outbox;
+use crate::outcome_index::{OutcomeIndex, Place};
+use crate::proofs::ChunkId;
+
+const CALLS_MAX: usize = 400_000;
+const CALL_CONNECTIONS_MAX: usize = 8;
+/// A client that still waits by then has sent its call again.
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a call may be taken to be on its way because some batch showed it.
+const HEARSAY_MAX: Duration = Duration::from_millis(1200);
+
+/// Remembers which connections want which calls' outcomes, and tells which outcome chunks to prove to each.
+///
+/// A chunk is named only once its height is certified, and only to a connection that is still open.
+pub(crate) struct PendingRequests {
+    index: OutcomeIndex,
+    calls: CallMap<PendingCall>,
+    /// The connections that have sent a request and are not closed.
+    open: BTreeSet<ConnectionId>,
+    /// By height, the chunks that hold an outcome which some connection wants.
+    unproven: BTreeMap<Height, BTreeSet<(ConnectionId, u32)>>,
+    expired_at: Time,
+}
+
+/// A call that has no last verdict yet.
+struct PendingCall {
+    call: CallId,
+    connections: Vec<ConnectionId>,
+    /// When it was last sent to this node.
+    since: Time,
+    hearsay_until: Time,
+}
+
+/// The waits that one block ended.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct EndedWaits {
+    pub(crate) count: u64,
+    pub(crate) total: Duration,
+}
+
+impl PendingRequests {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self {
+            index: OutcomeIndex::new(seed),
+            calls: call_map(seed),
+            open: BTreeSet::new(),
+            unproven: BTreeMap::new(),
+            expired_at: Time::default(),
+        }
+    }
+
+    /// Goes on from a state that this replica did not execute, which holds these outcomes.
+    pub(crate) fn restart_from(&mut self, outcomes: &[(CallId, Height, u32, bool)]) {
+        self.index.clear();
+        self.unproven.clear();
+        for &(call, height, chunk, last) in outcomes {
+            self.record(call, Place { height, chunk, last });
+        }
+    }
+
+    pub(crate) fn opened(&mut self, connection: ConnectionId) {
+        self.open.insert(connection);
+    }
+
+    /// Its calls still run, but nothing more is proved for it.
+    pub(crate) fn closed(&mut self, connection: ConnectionId) {
+        self.open.remove(&connection);
+    }
+
+    /// Whether the call has taken its nonce.
+    pub(crate) fn knows(&self, call: CallId) -> bool {
+        self.index.find(call).is_some()
+    }
+
+    /// Whether it is time to batch the call here. A liar can go on showing it in batches that no block will name.
+    pub(crate) fn loses_patience(&mut self, now: Time, tried_until: Time, call: CallId) -> bool {
+        let overdue = self.calls.get_mut(&fingerprint(call)).filter(|it| it.hearsay_until <= tried_until);
+        overdue.map(|pending| pending.hearsay_until = now + HEARSAY_MAX).is_some()
+    }
+
+    /// Sees to it that the connection hears the outcome that the call has, and any that it gets later.
+    pub(crate) fn watch(&mut self, now: Time, connection: ConnectionId, call: CallId, out: &mut Outbox) {
+        if let Some(place) = self.index.find(call) {
+            self.unproven.entry(place.height).or_default().insert((connection, place.chunk));
+            if place.last {
+                return;
+            }
+        }
+        if self.calls.len() >= CALLS_MAX {
+            return out.reject(connection, call, Rejection::Overloaded);
+        }
+        let new =
+            || PendingCall { call, connections: Vec::new(), since: now, hearsay_until: now + HEARSAY_MAX };
+        let pending = self.calls.entry(fingerprint(call)).or_insert_with(new);
+        pending.connections.retain(|waiting| *waiting != connection && self.open.contains(waiting));
+        // Anyone can copy a call, so the last to ask is refused and not the first, which is usually its sender.
+        if pending.connections.len() == CALL_CONNECTIONS_MAX {
+            return out.reject(connection, call, Rejection::Overloaded);
+        }
+        pending.connections.push(connection);
+        pending.since = now;
+    }
+
+    /// Takes a block's outcomes, each with its chunk and whether it is the last. Those below `kept_from` have left the state.
+    pub(crate) fn executed(
+        &mut self,
+        now: Time,
+        height: Height,
+        outcomes: &[(CallId, u32, bool)],
+        kept_from: Height,
+    ) -> EndedWaits {
+        let mut ended = EndedWaits::default();
+        for &(call, chunk, last) in outcomes {
+            if let Some(since) = self.record(call, Place { height, chunk, last }) {
+                ended.count += 1;
+                ended.total += now.since(since);
+            }
+        }
+        self.index.prune_below(kept_from);
+        ended
+    }
+
+    /// Tells those who wait for a call that a block has turned it away.
+    pub(crate) fn turned_away(&mut self, call: CallId, why: &Rejection, out: &mut Outbox) {
+        // A second copy of a call finds its nonce used, which is no news to those who wait for the first.
+        if self.calls.contains_key(&fingerprint(call)) && !self.knows(call) {
+            let pending = self.calls.remove(&fingerprint(call)).into_iter();
+            for connection in pending.flat_map(|pending| pending.connections) {
+                out.reject(connection, call, why.clone());
+            }
+        }
+    }
+
+    /// If this ends a wait, returns when that began.
+    fn record(&mut self, call: CallId, place: Place) -> Option<Time> {
+        self.index.insert(call, place);
+        let pending = self.calls.get(&fingerprint(call)).filter(|pending| pending.call == call)?;
+        let wanted = pending.connections.iter().map(|connection| (*connection, place.chunk));
+        self.unproven.entry(place.height).or_default().extend(wanted);
+        place.last.then(|| self.calls.remove(&fingerprint(call)))?.map(|pending| pending.since)
+    }
+
+    /// Takes out the chunks that can be proved at the height `certified`.
+    pub(crate) fn take_provable(&mut self, certified: Height) -> Vec<(ConnectionId, ChunkId)> {
+        let mut provable = Vec::new();
+        while let Some(entry) = self.unproven.first_entry().filter(|entry| *entry.key() <= certified) {
+            let (height, wanted) = entry.remove_entry();
+            let open = wanted.into_iter().filter(|(connection, _)| self.open.contains(connection));
+            provable.extend(open.map(|(connection, number)| (connection, ChunkId { height, number })));
+        }
+        provable
+    }
+
+    /// Forgets the calls that have waited too long.
+    pub(crate) fn expire(&mut self, now: Time) {
+        if now.since(self.expired_at) >= EXPIRY_INTERVAL {
+            self.calls.retain(|_, pending| now.since(pending.since) < WAIT_MAX);
+            self.expired_at = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::Hash;
+    use tess_protocol::api::Response;
+    use tess_protocol::{NodeId, NodeIndex, NodeSet, Nonce, SubnetId};
+
+    use super::*;
+    use crate::Effect;
+
+    const CALL: CallId = CallId(Hash([1; 32]));
+    const A: ConnectionId = ConnectionId(0);
+    const B: ConnectionId = ConnectionId(1);
+
+    /// Ten connections are open, and the first waits for the call.
+    fn waiting() -> (PendingRequests, Outbox) {
+        let me = NodeId { subnet: SubnetId(0), index: NodeIndex(0) };
+        let (mut pending, mut out) = (PendingRequests::new(0), Outbox::new(me, NodeSet::EMPTY));
+        (0..10).for_each(|number| pending.opened(ConnectionId(number)));
+        pending.watch(Time(0), A, CALL, &mut out);
+        (pending, out)
+    }
+
+    fn execute(pending: &mut PendingRequests, height: u64, last: bool) -> u64 {
+        pending.executed(Time(0), Height(height), &[(CALL, 7, last)], Height::GENESIS).count
+    }
+
+    fn chunk(height: u64) -> ChunkId {
+        ChunkId { height: Height(height), number: 7 }
+    }
+
+    fn rejected(out: &mut Outbox) -> Vec<ConnectionId> {
+        let connection = |effect| match effect {
+            Effect::Respond(connection, Response::NotAccepted(..)) => connection,
+            _ => panic!("expected a rejection"),
+        };
+        out.take().into_iter().map(connection).collect()
+    }
+
+    #[test]
+    fn each_verdict_is_proved_once_its_height_is_certified() {
+        let (mut pending, _) = waiting();
+
+        assert_eq!((execute(&mut pending, 3, false), execute(&mut pending, 5, true)), (0, 1));
+
+        assert_eq!(pending.take_provable(Height(2)), []);
+        assert_eq!(pending.take_provable(Height(4)), [(A, chunk(3))]);
+        assert_eq!(pending.take_provable(Height(9)), [(A, chunk(5))]);
+    }
+
+    #[test]
+    fn a_call_that_is_sent_again_many_times_is_proved_once_and_waits_for_nothing() {
+        let (mut pending, mut out) = waiting();
+        pending.restart_from(&[(CALL, Height(3), 7, true)]);
+
+        (0..1000).for_each(|_| pending.watch(Time(0), B, CALL, &mut out));
+
+        assert_eq!(pending.take_provable(Height(3)), [(A, chunk(3)), (B, chunk(3))]);
+        assert!(pending.calls.is_empty());
+    }
+
+    #[test]
+    fn copies_cannot_displace_the_first_connection_and_a_closed_one_frees_its_place() {
+        let (mut pending, mut out) = waiting();
+
+        (1..9).for_each(|number| pending.watch(Time(0), ConnectionId(number), CALL, &mut out));
+        assert_eq!(rejected(&mut out), [ConnectionId(8)]);
+        pending.closed(B);
+        pending.watch(Time(0), ConnectionId(9), CALL, &mut out);
+        execute(&mut pending, 1, true);
+        pending.closed(ConnectionId(2));
+
+        let told: Vec<_> =
+            pending.take_provable(Height(1)).iter().map(|(connection, _)| connection.0).collect();
+        assert_eq!(told, [0, 3, 4, 5, 6, 7, 9]);
+    }
+
+    #[test]
+    fn a_second_copy_of_an_accepted_call_is_not_reported_as_turned_away() {
+        let used = Rejection::NonceUsed { next: Nonce(1) };
+        let (mut pending, mut out) = waiting();
+        execute(&mut pending, 1, false);
+        pending.turned_away(CALL, &used, &mut out);
+        assert_eq!(rejected(&mut out), []);
+
+        let (mut pending, mut out) = waiting();
+        pending.turned_away(CALL, &used, &mut out);
+        assert_eq!(rejected(&mut out), [A]);
+    }
+
+    #[test]
+    fn a_wait_expires() {
+        let (mut pending, _) = waiting();
+        pending.expire(Time(0) + WAIT_MAX);
+        assert_eq!(execute(&mut pending, 1, true), 0);
+    }
+}

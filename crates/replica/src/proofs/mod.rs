@@ -1,0 +1,94 @@
+//! Everything that a replica proves to clients: outcomes, reads and subscriptions' updates.
+//!
+//! This is a state machine of its own, so that a shell can run it beside the clients' sockets, away from the threads
+//! that vote and execute. It hears from the rest of the replica only through [`Notice`]s.
+
+mod backlog;
+mod metrics;
+mod prover;
+mod retained;
+mod server;
+mod subscriptions;
+#[cfg(test)]
+mod tests;
+
+use std::task::Waker;
+
+use tess_protocol::api::{Request, Response};
+use tess_protocol::{Certificate, Height, Time};
+
+pub(crate) use self::metrics::ProofMetrics;
+pub(crate) use self::server::ProofServer;
+use crate::ConnectionId;
+
+/// The part of a replica that makes proofs, as a shell sees it. It takes the same `now` as the [`crate::Core`].
+pub trait Proofs: Send {
+    fn handle(&mut self, now: Time, input: ProofInput);
+
+    /// Does a bounded amount of work. If the state is in use, `waker` is woken when it may be free.
+    fn poll(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients);
+
+    /// When to poll again, if neither an input nor the waker comes sooner.
+    fn deadline(&self) -> Time;
+}
+
+/// What a shell tells [`Proofs`].
+pub enum ProofInput {
+    /// One for which [`needs_proof`] holds.
+    Request(ConnectionId, Request),
+    /// A connection that was [`Room::Full`] may have room again.
+    Drained(ConnectionId),
+    Closed(ConnectionId),
+    Notice(Notice),
+}
+
+/// What the core tells [`Proofs`].
+pub struct Notice {
+    pub(crate) progress: Progress,
+    /// Chunks to prove, all at or below the certificate's height.
+    pub(crate) outcomes: Vec<(ConnectionId, ChunkId)>,
+}
+
+/// How far the replica has come, and so what it may answer.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Progress {
+    pub(crate) certificate: Option<Certificate>,
+    /// Rule H5. Reads are served only until then, so they stop even if the core's thread does.
+    pub(crate) serving_until: Time,
+    /// Rule V5. Whether the operator's nonce may be read after that too.
+    pub(crate) serves_operator: bool,
+}
+
+/// Names an outcome chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ChunkId {
+    pub(crate) height: Height,
+    pub(crate) number: u32,
+}
+
+/// The connections that proofs are sent to.
+pub trait Clients {
+    fn room(&mut self, connection: ConnectionId) -> Room;
+
+    fn respond(&mut self, connection: ConnectionId, response: Response);
+}
+
+/// Whether a proof for a connection is worth making now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    /// Its work counts `cost_factor` times in a fair share.
+    Free {
+        cost_factor: u32,
+    },
+    /// It has not read what it was sent. [`ProofInput::Drained`] or [`ProofInput::Closed`] will follow.
+    Full,
+    Closed,
+}
+
+/// Whether a request is for [`Proofs`], and not for the core.
+pub fn needs_proof(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Read(..) | Request::Query(..) | Request::Subscribe(..) | Request::Unsubscribe(_)
+    )
+}

@@ -1,0 +1,424 @@
+//! The proof server, on a real state whose blocks the tests write by hand.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
+use std::time::Duration;
+
+use tess_crypto::SecretKey;
+use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, PAGE_BYTES_MIN};
+use tess_protocol::{Addresses, Certificate, Header, Height, Network, Proof, SubnetId, Time, decode};
+use tess_state::{State, Witness};
+
+use super::*;
+use crate::job::{StateTask, Task};
+use crate::workers::{SharedState, StateWorker};
+use crate::{Config, Job, Worker};
+
+const SUBNET: SubnetId = SubnetId(0);
+const A: ConnectionId = ConnectionId(0);
+const B: ConnectionId = ConnectionId(1);
+
+struct Fixture {
+    server: ProofServer,
+    state: SharedState,
+    clients: Recorder,
+    now: Time,
+    height: Height,
+}
+
+/// Keeps what it is sent. Connections have room unless a test says otherwise.
+#[derive(Default)]
+struct Recorder {
+    rooms: BTreeMap<ConnectionId, Room>,
+    responses: Vec<(ConnectionId, Response)>,
+}
+
+impl Clients for Recorder {
+    fn room(&mut self, connection: ConnectionId) -> Room {
+        self.rooms.get(&connection).copied().unwrap_or(Room::Free { cost_factor: 1 })
+    }
+
+    fn respond(&mut self, connection: ConnectionId, response: Response) {
+        self.responses.push((connection, response));
+    }
+}
+
+impl Fixture {
+    /// Height 1 is certified. It has 300 KB of rows under `row`, and the keys `x` and `y`.
+    fn new() -> Self {
+        let addresses = |_| Addresses { peer: "a:1".into(), api: "a:2".into() };
+        let (network, mut identities) =
+            Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
+        let config = Config {
+            network: Arc::new(network),
+            identity: identities.remove(0),
+            memory_budget_bytes: 1 << 30,
+            module_cache: None,
+            stop_at: None,
+            timing: Default::default(),
+            rigging: Default::default(),
+        };
+        let state = SharedState::new(
+            StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0,
+        );
+        let server =
+            ProofServer::new(SUBNET, config.network.operator, state.clone(), ProofMetrics::default());
+        let mut fixture =
+            Self { server, state, clients: Recorder::default(), now: Time(1), height: Height(0) };
+        fixture.block(|state| {
+            (0..3000).for_each(|row| state.put(format!("row{row:04}").as_bytes(), &[0; 100]));
+            state.put(b"x", b"0");
+            state.put(b"y", b"0");
+        });
+        fixture
+    }
+
+    /// Executes and certifies a block that does `write`.
+    fn block(&mut self, write: impl Fn(&mut State)) {
+        self.height = self.height.next();
+        let (height, mut root) = (self.height, Default::default());
+        self.state.with_state(&mut |state| {
+            write(state);
+            root = state.commit(height.0).unwrap();
+        });
+        let header = Header { subnet: SUBNET, height, time: self.now, block: Default::default(), root };
+        let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
+        self.state.run(vec![Job(Task::State(StateTask::Certified { certificate, pinned: Vec::new() }))]);
+        self.notice(Some(certificate), Vec::new());
+    }
+
+    fn notice(&mut self, certificate: Option<Certificate>, outcomes: Vec<(ConnectionId, ChunkId)>) {
+        let serving_until = self.now + Duration::from_secs(60);
+        let notice =
+            Notice { progress: Progress { certificate, serving_until, serves_operator: true }, outcomes };
+        self.server.handle(self.now, ProofInput::Notice(notice));
+    }
+
+    fn set_x(&mut self, value: &str) {
+        self.block(|state| state.put(b"x", value.as_bytes()));
+    }
+
+    fn ask(&mut self, connection: ConnectionId, request: Request) {
+        self.server.handle(self.now, ProofInput::Request(connection, request));
+    }
+
+    /// Runs the server for `ms`, at its own deadlines, and returns what it sent.
+    fn run(&mut self, ms: u64) -> Vec<(ConnectionId, Response)> {
+        let end = self.now + Duration::from_millis(ms);
+        while self.server.deadline() <= end {
+            self.now = self.now.max(self.server.deadline());
+            self.server.poll(self.now, Waker::noop(), &mut self.clients);
+        }
+        self.now = end;
+        std::mem::take(&mut self.clients.responses)
+    }
+
+    fn results(&mut self, ms: u64) -> Vec<Result<Proof, Rejection>> {
+        let result = |(_, response)| match response {
+            Response::Read(_, result) | Response::Update(_, result) => result,
+            other => panic!("{other:?}"),
+        };
+        self.run(ms).into_iter().map(result).collect()
+    }
+
+    fn query(&mut self, at: ReadAt, range: KeyRange) -> Result<Proof, Rejection> {
+        self.ask(A, Request::Query(0, Query { subnet: SUBNET, at, ranges: vec![range] }));
+        self.results(0).pop().expect("it is answered at once")
+    }
+
+    /// The values of `x` that are proved within `ms`.
+    fn xs(&mut self, ms: u64) -> Vec<String> {
+        let x = |result: Result<Proof, _>| {
+            let proof = result.unwrap();
+            String::from_utf8(shown(&proof).get(b"x").unwrap().unwrap().to_vec()).unwrap()
+        };
+        self.results(ms).into_iter().map(x).collect()
+    }
+}
+
+fn shown(proof: &Proof) -> Witness<'_> {
+    let witness = Witness::parse(&proof.witness).unwrap();
+    assert_eq!(witness.root(), proof.certificate.header.root);
+    witness
+}
+
+fn x() -> KeyRange {
+    KeyRange::only(*b"x")
+}
+
+fn rows() -> KeyRange {
+    KeyRange::under(b"row".to_vec())
+}
+
+fn read(height_min: u64, range: KeyRange) -> Request {
+    Request::Read(0, Read { height_min: Height(height_min), ranges: vec![range] })
+}
+
+fn subscribe(tag: u32, height_min: u64, interval_ms: u32) -> Request {
+    Request::Subscribe(
+        tag,
+        Subscription { subnet: SUBNET, height_min: Height(height_min), interval_ms, ranges: vec![x()] },
+    )
+}
+
+fn stale(at: u64, seen: u64) -> Result<Proof, Rejection> {
+    Err(Rejection::Stale { at: Height(at), seen: Height(seen) })
+}
+
+#[test]
+fn a_read_waits_a_moment_for_a_near_height_and_not_at_all_for_a_far_one() {
+    let mut it = Fixture::new();
+
+    [2, 3, 1 << 60].into_iter().for_each(|height| it.ask(A, read(height, x())));
+
+    assert_eq!(it.results(0), [stale(1, 1 << 60)]);
+    it.set_x("1");
+    assert_eq!(it.xs(100), ["1"]);
+    assert_eq!(it.results(100), [stale(2, 3)]);
+}
+
+#[test]
+fn reads_that_wait_for_a_height_take_no_room_from_another_connection() {
+    let mut it = Fixture::new();
+    for connection in 1..=600 {
+        (0..400).for_each(|_| it.ask(ConnectionId(connection), read(9, x())));
+    }
+    assert!(it.results(0).iter().all(|result| *result == Err(Rejection::Overloaded)));
+
+    it.ask(A, read(1, x()));
+
+    assert_eq!(it.xs(0), ["0"]);
+}
+
+#[test]
+fn nothing_is_proved_for_a_connection_that_has_closed_or_does_not_read() {
+    let mut it = Fixture::new();
+    (0..120).for_each(|_| [A, B].into_iter().for_each(|connection| it.ask(connection, read(0, rows()))));
+    it.ask(A, read(2, x()));
+    it.ask(A, subscribe(0, 0, 0));
+
+    it.server.handle(it.now, ProofInput::Closed(A));
+    it.clients.rooms.insert(B, Room::Full);
+    assert_eq!(it.run(5000), []);
+
+    it.clients.rooms.clear();
+    it.server.handle(it.now, ProofInput::Drained(B));
+    assert_eq!(it.run(0).iter().map(|(connection, _)| *connection).collect::<Vec<_>>(), [B; 120]);
+    assert_eq!(it.server.deadline(), Time::NEVER);
+}
+
+#[test]
+fn small_reads_do_not_wait_behind_another_connections_large_ones() {
+    let mut it = Fixture::new();
+    (0..200).for_each(|_| it.ask(B, read(0, rows())));
+    (0..50).for_each(|_| it.ask(A, read(0, x())));
+
+    let last = it.run(0).iter().rposition(|(connection, _)| *connection == A);
+
+    assert!(last < Some(53), "{last:?}");
+}
+
+#[test]
+fn outcomes_go_before_a_connections_reads_even_when_reads_are_not_served() {
+    let mut it = Fixture::new();
+    let key = keys::outcome_chunk(Height(2), 0);
+    it.block(|state| state.put(&key, b"chunk"));
+    let certificate = it.query(ReadAt::Newest { min: Height(2) }, x()).unwrap().certificate;
+    it.ask(A, read(0, x()));
+
+    it.notice(Some(certificate), vec![(A, ChunkId { height: Height(2), number: 0 })]);
+    it.now = it.now + Duration::from_secs(60);
+
+    let responses = it.run(0);
+    let [(A, Response::Outcomes(proof)), (A, Response::Read(_, Err(Rejection::Unavailable)))] =
+        &responses[..]
+    else {
+        panic!("{responses:?}")
+    };
+    assert_eq!(shown(proof).get(&key), Ok(Some(&b"chunk"[..])));
+}
+
+#[test]
+fn a_replica_that_lags_answers_only_the_operators_nonce() {
+    let mut it = Fixture::new();
+    let manager = tess_protocol::CellId::manager(SUBNET, tess_protocol::TenantId::OPERATOR);
+    let nonce = KeyRange::only(keys::nonce(manager, &SecretKey::from_seed([1; 32]).public()));
+
+    it.run(60_000);
+
+    assert_eq!(it.query(ReadAt::Newest { min: Height(1) }, x()), Err(Rejection::Unavailable));
+    assert!(it.query(ReadAt::Newest { min: Height(1) }, nonce).is_ok());
+}
+
+#[test]
+fn deep_paths_never_make_a_page_that_a_client_would_take_for_a_lie() {
+    let mut it = Fixture::new();
+    let deep = |first: u8| [&[first][..], &[0; 256]].concat();
+    it.block(|state| {
+        for (first, bit) in
+            [0xa0, 0xb0, 0xc0].into_iter().flat_map(|first| (8..257 * 8).map(move |bit| (first, bit)))
+        {
+            let mut key = deep(first);
+            key[bit / 8] = 0x80 >> (bit % 8);
+            state.put(&key, &[0; 300]);
+        }
+    });
+    let ranges =
+        vec![KeyRange::only(deep(0xa0)), KeyRange::only(deep(0xb0)), KeyRange::only(deep(0xc0)), x(), rows()];
+
+    it.ask(A, Request::Read(0, Read { height_min: Height(0), ranges: ranges.clone() }));
+
+    let proof = it.results(0).remove(0).unwrap();
+    let witness = shown(&proof);
+    let pages: Vec<_> = ranges.iter().map(|range| witness.range(&range.start, &range.end)).collect();
+    assert!(pages[..4].iter().all(|page| page.resume.is_none()) && pages[4].resume.is_some());
+    let entries = pages.iter().flat_map(|page| &page.entries);
+    assert!(entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() >= PAGE_BYTES_MIN);
+    assert!((200_000..FRAME_BYTES_MAX).contains(&proof.witness.len()));
+}
+
+#[test]
+fn a_range_that_changes_in_every_block_is_paged_at_one_height_for_ten_seconds() {
+    let mut it = Fixture::new();
+    let (mut at, mut rest, mut values) =
+        (ReadAt::Retained { min: Height(1) }, Some(rows().start), Vec::new());
+
+    while let Some(start) = rest {
+        let proof = it.query(at, KeyRange { start: start.clone(), end: rows().end }).unwrap();
+        let page = shown(&proof).range(&start, &rows().end);
+        values.extend(page.entries.iter().map(|(_, value)| value[0]));
+        (at, rest) = (ReadAt::Exactly(proof.certificate.header.height), page.resume);
+        it.block(|state| state.put(b"row2999", &[1]));
+        it.run(3300);
+    }
+
+    assert_eq!(values, [0; 3000]);
+    assert!(it.query(at, x()).is_ok());
+    it.run(400);
+    assert_eq!(it.query(at, x()), Err(Rejection::HeightNotRetained(Height(1))));
+    it.set_x("1");
+    it.state.with_state(&mut |state| assert_eq!(state.versions().count(), 1));
+}
+
+#[test]
+fn however_many_ask_only_four_heights_a_second_are_retained_and_none_is_too_old() {
+    let mut it = Fixture::new();
+    for _ in 0..1000 {
+        it.set_x("1");
+        let (tag, at) = (it.height.0 as u32, ReadAt::Retained { min: it.height });
+        it.ask(A, Request::Query(tag, Query { subnet: SUBNET, at, ranges: vec![x()] }));
+        for (_, response) in it.run(20) {
+            assert!(
+                matches!(response, Response::Read(min, Ok(proof)) if proof.certificate.header.height.0 >= min.into())
+            );
+        }
+    }
+    it.state.with_state(&mut |state| assert!((35..=43).contains(&state.versions().count())));
+}
+
+#[test]
+fn a_query_for_another_subnet_or_an_unretained_height_is_refused() {
+    let mut it = Fixture::new();
+    it.set_x("1");
+
+    assert!(it.query(ReadAt::Exactly(Height(2)), x()).is_ok());
+    assert_eq!(it.query(ReadAt::Exactly(Height(1)), x()), Err(Rejection::HeightNotRetained(Height(1))));
+    it.ask(
+        A,
+        Request::Query(0, Query { subnet: SubnetId(1), at: ReadAt::Exactly(Height(2)), ranges: Vec::new() }),
+    );
+    assert_eq!(it.results(0), [Err(Rejection::WrongSubnet(SUBNET))]);
+}
+
+#[test]
+fn a_subscriber_hears_at_once_then_of_each_change_and_every_two_seconds() {
+    let mut it = Fixture::new();
+    it.ask(A, subscribe(0, 0, 0));
+    assert_eq!(it.xs(0), ["0"]);
+
+    it.set_x("1");
+    assert_eq!(it.xs(0), ["1"]);
+    it.block(|state| state.put(b"y", b"in the same leaf"));
+    it.block(|state| state.put(b"row0001", b"far away"));
+    assert!(it.xs(1900).is_empty());
+    assert_eq!(it.xs(100), ["1"]);
+    assert_eq!(it.xs(4000), ["1", "1"]);
+
+    it.ask(A, Request::Unsubscribe(0));
+    it.set_x("2");
+    assert!(it.xs(5000).is_empty());
+}
+
+#[test]
+fn a_subscriber_with_an_interval_or_a_full_socket_gets_the_newest_state_and_no_backlog() {
+    let mut it = Fixture::new();
+    it.ask(A, subscribe(0, 0, 500));
+    it.run(0);
+
+    ["1", "2", "3"].into_iter().for_each(|value| it.set_x(value));
+    assert!(it.xs(490).is_empty());
+    assert_eq!(it.xs(30), ["3"]);
+
+    it.clients.rooms.insert(A, Room::Full);
+    for value in ["4", "5", "6"] {
+        it.set_x(value);
+        assert!(it.xs(3000).is_empty());
+    }
+    it.clients.rooms.clear();
+    it.server.handle(it.now, ProofInput::Drained(A));
+    assert_eq!(it.xs(0), ["6"]);
+}
+
+#[test]
+fn a_subscription_waits_for_its_height_and_ends_when_the_replica_stops_serving() {
+    let mut it = Fixture::new();
+    it.ask(A, subscribe(0, 2, 0));
+    it.ask(A, subscribe(1, 3, 0));
+    assert!(it.xs(50).is_empty());
+    it.set_x("1");
+    assert_eq!(it.xs(0), ["1"]);
+    assert_eq!(it.results(100), [stale(2, 3)]);
+
+    let results = it.results(100_000);
+
+    assert_eq!(results.iter().position(Result::is_err), Some(results.len() - 1));
+    assert_eq!(results.last(), Some(&Err(Rejection::Unavailable)));
+}
+
+#[test]
+fn a_connections_subscriptions_are_bounded_and_a_tag_replaces_its_own() {
+    let mut it = Fixture::new();
+    let most = CONNECTION_SUBSCRIPTIONS_MAX;
+    (0..=most as u32).chain([7]).for_each(|tag| it.ask(A, subscribe(tag, 0, 0)));
+    let results = it.results(0);
+    assert_eq!((results.len(), &results[0]), (most + 1, &Err(Rejection::Overloaded)));
+
+    it.set_x("1");
+
+    assert_eq!(it.xs(0), vec!["1"; most]);
+}
+
+#[test]
+fn while_the_worker_has_the_state_a_read_waits_to_be_woken() {
+    struct Flag(AtomicBool);
+    impl Wake for Flag {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let (mut it, woken) = (Fixture::new(), Arc::new(Flag(AtomicBool::new(false))));
+    it.ask(A, read(0, x()));
+
+    it.state.clone().with_state(&mut |_| {
+        it.server.poll(it.now, &woken.clone().into(), &mut it.clients);
+        assert!(it.server.deadline() == Time::NEVER && !woken.0.load(Ordering::Relaxed));
+    });
+
+    assert!(woken.0.load(Ordering::Relaxed));
+    it.server.poll(it.now, Waker::noop(), &mut it.clients);
+    assert_eq!(it.xs(0), ["0"]);
+}
