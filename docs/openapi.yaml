@@ -19,6 +19,8 @@ paths:
       operationId: call
       summary: Runs a signed call unless it has run, and waits for its last verdict
       description: The same bytes may be sent again at any time, to any node of the cell's subnet.
+      parameters:
+        - { name: pass, in: query, description: "The tenant's pass for the sender, in hex.", schema: { type: string } }
       requestBody:
         description: A call, with no length before it.
         required: true
@@ -47,10 +49,26 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "504": { $ref: "#/components/responses/Unanswered" }
 
+  /v1/query:
+    post:
+      operationId: query
+      summary: A read that names its subnet, and can be one of several pages of the same height
+      requestBody:
+        description: A `Query`.
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: One `Response`, a `Read` with tag 0, which holds a proof or a rejection.
+          content: { application/octet-stream: {} }
+        "400": { $ref: "#/components/responses/Malformed" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "504": { $ref: "#/components/responses/Unanswered" }
+
   /v1/certificate:
     get:
       operationId: certificate
-      summary: The newest certificate, or that of a recent height
+      summary: The newest certificate, or that of one of the last 1,024 heights that the node certified
       parameters:
         - { name: height, in: query, schema: { $ref: "#/components/schemas/Whole" } }
       responses:

@@ -14,8 +14,8 @@ use crate::usage::kib_field;
 
 /// What an idle node needs. Its state comes on top.
 const NODE_MIB: u64 = 40;
-/// Its own five, its keeper, and one that looks up names.
-const NODE_THREADS: u64 = 7;
+/// Its own six, its keeper, and one that looks up names.
+const NODE_THREADS: u64 = 8;
 /// Files that a process needs apart from those counted for each node or link.
 const SPARE_FILES: u64 = 512;
 

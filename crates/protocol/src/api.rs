@@ -18,7 +18,7 @@ pub enum Request {
     /// Runs the call unless it has run, and either way sends its outcomes once they are certified.
     Call(SignedCall),
     Read(Tag, Read),
-    /// The certificate of a recent height, or the newest one.
+    /// The certificate of a height, if the replica still has it, or the newest one.
     Certificate(Tag, Option<Height>),
     Status(Tag),
     /// A call, with its tenant's pass for the sender. The pass is neither signed by the sender nor put in a block.

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 use tess_crypto::SecretKey;
 use tess_interface::StoredMap;
-use tess_protocol::api::{Rejection, Response};
+use tess_protocol::api::{Evidence, Phase, Rejection, Response, RoundStatus, Status};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::*;
 use tess_state::{State, Witness};
@@ -23,6 +23,7 @@ fn the_shared_vectors_are_true() {
         "passes": passes(network.id),
         "outcomes": outcomes(&mut chain),
         "rejections": rejections(),
+        "statuses": statuses(),
         "witnesses": witnesses(),
         "malformed_witnesses": malformed_witnesses(),
         "values": values(),
@@ -60,6 +61,34 @@ fn calls(network: NetworkId) -> Vec<Value> {
     [(1, "0.1.2", 0, "tick", &[][..]), (255, "513.65535.4294967295", 1 << 40, "größe", &[0, 255, 7])]
         .map(call)
         .into()
+}
+
+fn statuses() -> Vec<Value> {
+    let [zero, one, two] = [0, 1, 2].map(NodeIndex);
+    let (block, root) = Default::default();
+    let header = Header { subnet: SubnetId(513), height: Height(6), time: Time(1 << 50), block, root };
+    let round = RoundStatus {
+        height: Height(9),
+        ranking: vec![two, zero, one],
+        proposed: vec![two],
+        winner: Some(two),
+        time: Time(1 << 50),
+    };
+    let status = Status {
+        node: NodeId { subnet: SubnetId(513), index: one },
+        phase: Phase::Serving,
+        notarized: Height(9),
+        finalized: Height(8),
+        executed: Height(7),
+        certificate: Some(Certificate { header, signature: decode(&[5; 48]).unwrap() }),
+        rounds: vec![round],
+        backlogs: vec![(SubnetId(2), 3)],
+        busiest: vec![(CELL, 4)],
+        liars: vec![zero],
+        metrics: vec![("tess_reads_total".into(), 1 << 40)],
+        evidence: vec![Evidence(vec![1, 2, 3])],
+    };
+    vec![json!({ "status": status, "bytes": hex::encode(encode(&status)) })]
 }
 
 fn passes(network: NetworkId) -> Vec<Value> {
