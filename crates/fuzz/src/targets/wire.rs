@@ -6,6 +6,7 @@ use tess_node::{Joiner, read_hello};
 use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::{Batch, CertifiedSlice, SignedCall, SubnetId, decode, encode};
 use tess_replica::{PeerMessage, StreamMessage};
 use tess_routing::{Message, layout};
@@ -120,7 +121,7 @@ pub(super) fn link_pieces() -> Box<dyn Target> {
         vec![(bulk, 20), (0, 3), (last, 4), (bulk, 2), (bulk | last, 300)],
     ];
     let join = |input: &[u8], run_bytes| {
-        let (mut joiner, mut messages) = (Joiner::default(), Vec::new());
+        let (mut joiner, mut messages) = (Joiner::new(FRAME_BYTES_MAX), Vec::new());
         let mut deliver = |message: &[u8]| {
             messages.push(message.to_vec());
             Ok(())

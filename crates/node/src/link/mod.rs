@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tess_protocol::limits::FRAME_BYTES_MAX;
+use tess_protocol::limits::{FRAME_BYTES_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{Identity, Network, NodeId, NodeSet, SubnetId, encode};
 use tess_replica::PeerMessage;
 use tess_server::{ConnectionTable, Limits};
@@ -48,6 +48,10 @@ const RACE: Duration = Duration::from_secs(1);
 /// How long a link may be quiet before the kernel probes it.
 const NEIGHBOUR_QUIET_MAX: Duration = Duration::from_secs(2);
 const FOREIGN_QUIET_MAX: Duration = Duration::from_secs(30);
+
+/// The largest thing that a node of another subnet has to send is one certified slice. There are many such nodes, and
+/// each can make this one hold two unfinished messages.
+const STREAM_MESSAGE_BYTES_MAX: usize = PARCEL_BYTES_MAX + 1024;
 
 #[derive(Clone)]
 pub(crate) struct Links(Rc<Shared>);
@@ -213,9 +217,13 @@ impl Links {
 
     async fn converse(self, peer: Rc<Peer>, stream: Stream, replaced: Rc<Notify>) {
         let shell = &*self.0.shell;
-        let quiet_max =
-            if peer.id.subnet == self.0.me.subnet { NEIGHBOUR_QUIET_MAX } else { FOREIGN_QUIET_MAX };
-        let session = Session { shell, peer: peer.id, outbox: &peer.outbox, stream: RefCell::new(stream) };
+        let (quiet_max, message_bytes_max) = if peer.id.subnet == self.0.me.subnet {
+            (NEIGHBOUR_QUIET_MAX, FRAME_BYTES_MAX)
+        } else {
+            (FOREIGN_QUIET_MAX, STREAM_MESSAGE_BYTES_MAX)
+        };
+        let (outbox, stream) = (&peer.outbox, RefCell::new(stream));
+        let session = Session { shell, peer: peer.id, message_bytes_max, outbox, stream };
         match session.run(quiet_max, &replaced).await {
             Err(error) if !error.is::<io::Error>() => {
                 shell.complain(&error.context(format!("closed the link to node {}", peer.id)));

@@ -105,25 +105,26 @@ impl Cutter {
 }
 
 /// Puts messages together again, from bytes that arrive in runs of any length.
-#[derive(Default)]
 pub struct Joiner {
+    message_bytes_max: usize,
     state: Reading,
     /// The unfinished message of each lane.
     lanes: [Vec<u8>; 2],
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 enum Reading {
-    #[default]
     Header,
     HalfHeader(u8),
-    Piece {
-        header: u16,
-        left: usize,
-    },
+    Piece { header: u16, left: usize },
 }
 
 impl Joiner {
+    /// A message that grows past `message_bytes_max` is an error.
+    pub fn new(message_bytes_max: usize) -> Self {
+        Self { message_bytes_max, state: Reading::Header, lanes: Default::default() }
+    }
+
     pub fn feed(&mut self, mut bytes: &[u8], mut deliver: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         while !bytes.is_empty() {
             self.state = match self.state {
@@ -143,10 +144,8 @@ impl Joiner {
                         deliver(run)?;
                     } else {
                         let length = message.len() + run.len();
-                        ensure!(
-                            length <= FRAME_BYTES_MAX,
-                            "it sent a message of over {FRAME_BYTES_MAX} bytes"
-                        );
+                        let length_max = self.message_bytes_max;
+                        ensure!(length <= length_max, "it sent a message of over {length_max} bytes");
                         message.extend_from_slice(run);
                         if ends_message {
                             deliver(&mem::take(message))?;

@@ -32,6 +32,7 @@ const LINGER: Duration = Duration::from_secs(2);
 pub(super) struct Session<'a> {
     pub(super) shell: &'a Shell,
     pub(super) peer: NodeId,
+    pub(super) message_bytes_max: usize,
     pub(super) outbox: &'a Outbox,
     pub(super) stream: RefCell<Stream>,
 }
@@ -69,7 +70,7 @@ impl Session<'_> {
     }
 
     async fn read(&self) -> Result<()> {
-        let (mut joiner, mut turn) = (Joiner::default(), Turn::default());
+        let (mut joiner, mut turn) = (Joiner::new(self.message_bytes_max), Turn::default());
         loop {
             let read = poll_fn(|cx| {
                 let mut stream = self.stream.borrow_mut();

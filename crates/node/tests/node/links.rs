@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 use tess_crypto::SecretKey;
 use tess_node::Conditions;
 use tess_protocol::PROTOCOL_VERSION;
+use tess_protocol::limits::PARCEL_BYTES_MAX;
 use tess_protocol::{NetworkId, NodeIndex, encode};
 use tess_replica::Effect;
 
@@ -35,6 +36,21 @@ fn another_subnet_is_dialled_only_when_there_is_something_to_say() {
     there.reach(&here);
 
     assert_eq!(here.metric("tess_peer_connections"), 1);
+}
+
+#[test]
+fn a_node_of_another_subnet_may_send_nothing_larger_than_a_certified_slice() {
+    let net = Net::new();
+    let (here, there) = (net.start(id(0, 0)), net.start(id(1, 0)));
+    there.reach(&here);
+
+    there.send(&here, [bulk(PARCEL_BYTES_MAX)]);
+    assert_eq!(encode(&here.next_message().1), encode(&bulk(PARCEL_BYTES_MAX)));
+    let delivered = here.metric("tess_peer_received_messages_total");
+    there.send(&here, [bulk(2 * PARCEL_BYTES_MAX)]);
+
+    eventually(|| here.metric("tess_peer_connections") == 0);
+    assert_eq!(here.metric("tess_peer_received_messages_total"), delivered);
 }
 
 #[test]
