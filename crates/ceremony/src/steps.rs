@@ -83,7 +83,12 @@ async fn gather(rounds: &mut Rounds<'_, impl Post>, ours: [Group; 2]) -> Result<
     let (roster, ours) = (rounds.roster, Message::Outcome(Box::new(ours)));
     let outcomes = rounds.exchange("public keys", &roster.everyone(), repeat(ours), expect!(Outcome)).await?;
 
-    let mut network = Network { id: NetworkId::default(), operator: roster.operator, subnets: Vec::new() };
+    let mut network = Network {
+        id: NetworkId::default(),
+        operator: roster.operator,
+        subnets: Vec::new(),
+        gateways: Vec::new(),
+    };
     for claims in outcomes.chunk_by(|(one, _), (other, _)| one.subnet == other.subnet) {
         let backers = |groups: &_| claims.iter().filter(|(_, claimed)| claimed == groups).count();
         let (_, usual) =

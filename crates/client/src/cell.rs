@@ -1,14 +1,18 @@
-//! Reads of one cell's store, whole however many pages they take.
+//! Reads of one cell's store: whole however many pages they take, or a limited number of entries at a time.
 
 use std::time::Instant;
 
 use borsh::BorshDeserialize;
-use bytes::{Buf, Bytes};
-use tess_protocol::api::Rejection;
+use bytes::Bytes;
+use tess_protocol::api::{ReadAt, Rejection};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
-use tess_protocol::{CellId, Certificate, Malformed, NodeId, NodeIndex};
+use tess_protocol::{CellId, Certificate, Height, Malformed, NodeId, NodeIndex};
 
-use crate::{Answer, Client, ConnectionPool, Error, Reading};
+use crate::{Answer, Client, ConnectionPool, Error, Page, Reading};
+
+/// The pool raises `min` to the newest height that the client has seen.
+const NEWEST: ReadAt = ReadAt::Newest { min: Height::GENESIS };
+const RETAINED: ReadAt = ReadAt::Retained { min: Height::GENESIS };
 
 /// Some keys of a cell's own store.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +22,8 @@ pub enum Keys<'a> {
     Prefix(&'a [u8]),
     /// From the first up to, but not including, the second.
     Between(&'a [u8], &'a [u8]),
+    /// From this key to the end of the store.
+    From(&'a [u8]),
 }
 
 /// A cell as it was at the certificate's height.
@@ -29,14 +35,83 @@ pub struct CellReading {
     pub entries: Vec<(Bytes, Bytes)>,
 }
 
+/// A place in some keys of a cell, all of which are read at one height. A replica keeps that height for ten seconds.
+#[derive(Debug)]
+pub struct Cursor {
+    pool: ConnectionPool,
+    cell: CellId,
+    /// Its entries are those that have been fetched and not yet returned.
+    fetched: CellReading,
+    unread: Vec<KeyRange>,
+}
+
+impl Cursor {
+    /// The next `limit` entries. Fewer means that there are no more.
+    ///
+    /// If the height is no longer kept the error is [`Error::HeightExpired`]. A new cursor can go on from the last key
+    /// that was returned, at a newer height.
+    pub async fn next(&mut self, limit: usize) -> Result<CellReading, Error> {
+        while self.fetched.entries.len() < limit && !self.unread.is_empty() {
+            let at = ReadAt::Exactly(self.fetched.certificate.header.height);
+            let reading = self.pool.query(None, self.cell.subnet, at, self.unread.clone()).await?;
+            self.unread = self.fetched.append(self.cell, reading.pages);
+        }
+        let count = limit.min(self.fetched.entries.len());
+        Ok(CellReading { entries: self.fetched.entries.drain(..count).collect(), ..self.fetched })
+    }
+}
+
 impl CellReading {
     pub fn get(&self, key: &[u8]) -> Option<&Bytes> {
         self.entries.iter().find(|(found, _)| found == key).map(|(_, value)| value)
     }
+
+    /// Interprets the answer to [`with_row`], and returns the ranges that did not fit in it.
+    pub fn first_page(cell: CellId, reading: Reading) -> Result<(Self, Vec<KeyRange>), Error> {
+        let (certificate, mut pages) = (reading.certificate, reading.pages.into_iter());
+        // A verified reading shows something before it breaks off, so an empty first page proves an absence.
+        let Some((_, row)) = pages.next().and_then(|page| page.entries.into_iter().next()) else {
+            return Err(Error::UnknownCell { cell, height: certificate.header.height });
+        };
+        let mut first = Self { certificate, summary: summary_of(&row)?, entries: Vec::new() };
+        let unread = first.append(cell, pages);
+        Ok((first, unread))
+    }
+
+    /// Adds pages of the same height, and returns the ranges that they leave unread.
+    pub fn append(&mut self, cell: CellId, pages: impl IntoIterator<Item = Page>) -> Vec<KeyRange> {
+        let (prefix_len, mut unread) = (keys::cell_store(cell).len(), Vec::new());
+        for page in pages {
+            if unread.is_empty() {
+                self.entries
+                    .extend(page.entries.into_iter().map(|(key, value)| (key.slice(prefix_len..), value)));
+                unread.extend(page.rest);
+            } else {
+                // Entries must stay in the order asked, so a later range waits even if it was shown.
+                unread.extend(page.into_unread());
+            }
+        }
+        unread
+    }
+}
+
+impl Page {
+    /// A range that holds all of this page's entries and all that it left out.
+    fn into_unread(self) -> Option<KeyRange> {
+        let end = match (self.rest, self.entries.last()) {
+            (Some(rest), None) => return Some(rest),
+            (Some(rest), Some(_)) => rest.end,
+            (None, last) => KeyRange::only(last?.0.clone()).end,
+        };
+        Some(KeyRange { start: self.entries.first()?.0.to_vec(), end })
+    }
 }
 
 impl ConnectionPool {
-    /// Reads up to seven sets of keys, and the cell's summary with them.
+    /// Reads up to seven sets of keys at one height, and the cell's summary with them.
+    ///
+    /// What fits in one page is no older than any height that the client has seen when it is handed over. A longer
+    /// read is no older than any that the client had seen when it was asked for.
     pub fn read_cell(&self, client: &Client, cell: CellId, keys: &[Keys]) -> Answer<CellReading> {
         let (done, answer) = Answer::pair();
         self.read_cell_then(client, cell, keys, done);
@@ -50,12 +125,24 @@ impl ConnectionPool {
         keys: &[Keys],
         done: impl FnOnce(Result<CellReading, Error>) + Send + 'static,
     ) {
-        let reader = Reader::new(self, client, cell, keys, done);
-        let ranges = reader.with_row(reader.asked.iter().cloned());
-        reader.turn_page(self, ranges);
+        let (pool, reader, ranges) = (self.clone(), client.clone(), with_row(cell, keys));
+        // Most reads fit in one page, and those should not wait for a height to be retained.
+        self.query_then(Some(client), cell.subnet, NEWEST, ranges.clone(), move |reading| {
+            match reading.and_then(|reading| CellReading::first_page(cell, reading)) {
+                Ok((_, unread)) if !unread.is_empty() => {
+                    tokio::spawn(async move { done(pool.read_pages(&reader, cell, ranges).await) });
+                }
+                whole => done(whole.map(|(reading, _)| reading)),
+            }
+        });
     }
 
-    /// The same from one replica, which is asked once for each page.
+    /// Opens a cursor on up to seven sets of keys, at a height no older than any that the client has seen.
+    pub async fn cursor(&self, client: &Client, cell: CellId, keys: &[Keys<'_>]) -> Result<Cursor, Error> {
+        self.open_cursor(client, cell, with_row(cell, keys)).await
+    }
+
+    /// Reads the keys whole from one replica, which is asked once for each page.
     pub async fn read_cell_from(
         &self,
         index: NodeIndex,
@@ -63,18 +150,47 @@ impl ConnectionPool {
         cell: CellId,
         keys: &[Keys<'_>],
     ) -> Result<CellReading, Error> {
-        let (node, mut reader) =
-            (NodeId { subnet: cell.subnet, index }, Reader::new(self, client, cell, keys, drop));
-        let mut ranges = reader.with_row(reader.asked.iter().cloned());
+        let (node, min) = (NodeId { subnet: cell.subnet, index }, client.seen(cell.subnet));
+        let first_page =
+            async |at| CellReading::first_page(cell, self.query_from(node, at, with_row(cell, keys)).await?);
+        let (mut whole, mut unread) = first_page(ReadAt::Newest { min }).await?;
+        if !unread.is_empty() {
+            (whole, unread) = first_page(ReadAt::Retained { min }).await?;
+        }
+        let at = whole.certificate.header.height;
+        if !client.see(cell.subnet, at) {
+            return Err(Error::Declined(node, Rejection::Stale { at, seen: client.seen(cell.subnet) }));
+        }
+        while !unread.is_empty() {
+            unread = whole.append(cell, self.query_from(node, ReadAt::Exactly(at), unread).await?.pages);
+        }
+        Ok(whole)
+    }
+
+    async fn open_cursor(
+        &self,
+        client: &Client,
+        cell: CellId,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Cursor, Error> {
+        let reading = self.query(Some(client), cell.subnet, RETAINED, ranges).await?;
+        let (fetched, unread) = CellReading::first_page(cell, reading)?;
+        Ok(Cursor { pool: self.clone(), cell, fetched, unread })
+    }
+
+    /// Starts again, until the timeout, whenever the replica that keeps the height fails.
+    async fn read_pages(
+        &self,
+        client: &Client,
+        cell: CellId,
+        ranges: Vec<KeyRange>,
+    ) -> Result<CellReading, Error> {
+        let started = Instant::now();
         loop {
-            let reading = self.read_from(node, client.seen(cell.subnet), ranges).await?;
-            let at = reading.certificate.header.height;
-            if !client.see(cell.subnet, at) {
-                return Err(Error::Declined(node, Rejection::Stale { at, seen: client.seen(cell.subnet) }));
-            }
-            match reader.absorb(reading)? {
-                Progress::Whole(reading) => return Ok(reading),
-                Progress::More(rest) => ranges = rest,
+            let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
+            match pool.open_cursor(client, cell, ranges.clone()).await?.next(usize::MAX).await {
+                Err(Error::HeightExpired(_)) if started.elapsed() < self.timeout() => {}
+                whole => return whole,
             }
         }
     }
@@ -87,83 +203,14 @@ impl Keys<'_> {
             Self::One(one) => KeyRange::only(key(one)),
             Self::Prefix(prefix) => KeyRange::under(key(prefix)),
             Self::Between(start, end) => KeyRange { start: key(start), end: key(end) },
+            Self::From(start) => KeyRange { start: key(start), ..KeyRange::under(key(&[])) },
         }
     }
 }
 
-/// Pages may come from different heights. They still make one picture if the cell ran no message in between, which
-/// its summary shows; if it did, the reader starts again.
-struct Reader<F> {
-    pool: ConnectionPool,
-    client: Client,
-    cell: CellId,
-    started: Instant,
-    asked: Vec<KeyRange>,
-    so_far: Option<CellReading>,
-    done: F,
-}
-
-enum Progress {
-    Whole(CellReading),
-    More(Vec<KeyRange>),
-}
-
-impl<F: FnOnce(Result<CellReading, Error>) + Send + 'static> Reader<F> {
-    fn new(pool: &ConnectionPool, client: &Client, cell: CellId, keys: &[Keys], done: F) -> Self {
-        let (pool, client) = (pool.clone(), client.clone());
-        let asked = keys.iter().map(|keys| keys.range(cell)).collect();
-        Self { pool, client, cell, started: Instant::now(), asked, so_far: None, done }
-    }
-
-    fn turn_page(mut self, pool: &ConnectionPool, ranges: Vec<KeyRange>) {
-        let client = self.client.clone();
-        pool.read_then(Some(&client), self.cell.subnet, ranges, move |reading| {
-            match reading.and_then(|reading| self.absorb(reading)) {
-                Ok(Progress::Whole(reading)) => (self.done)(Ok(reading)),
-                Ok(Progress::More(ranges)) => {
-                    let time_left = self.pool.timeout().saturating_sub(self.started.elapsed());
-                    let pool = self.pool.with_timeout(time_left);
-                    self.turn_page(&pool, ranges);
-                }
-                Err(error) => (self.done)(Err(error)),
-            }
-        });
-    }
-
-    fn absorb(&mut self, Reading { certificate, pages }: Reading) -> Result<Progress, Error> {
-        let mut pages = pages.into_iter();
-        // A verified reading shows something before it breaks off, so an empty first page proves an absence.
-        let Some((_, row)) = pages.next().and_then(|page| page.entries.into_iter().next()) else {
-            return Err(Error::UnknownCell { cell: self.cell, height: certificate.header.height });
-        };
-        let summary = summary_of(&row)?;
-        let mut entries = match self.so_far.take() {
-            None => Vec::new(),
-            Some(so_far) if so_far.summary == summary => so_far.entries,
-            Some(_) if self.started.elapsed() > self.pool.timeout() / 2 => {
-                return Err(Error::KeptChanging(self.cell));
-            }
-            Some(_) => return Ok(Progress::More(self.with_row(self.asked.iter().cloned()))),
-        };
-
-        let prefix_len = keys::cell_data(self.cell, &[]).len();
-        while let Some(page) = pages.next() {
-            entries.extend(page.entries.into_iter().map(|(mut key, value)| {
-                key.advance(prefix_len);
-                (key, value)
-            }));
-            if let Some(rest) = page.rest {
-                self.so_far = Some(CellReading { certificate, summary, entries });
-                let untouched = self.asked[self.asked.len() - pages.len()..].iter().cloned();
-                return Ok(Progress::More(self.with_row([rest].into_iter().chain(untouched))));
-            }
-        }
-        Ok(Progress::Whole(CellReading { certificate, summary, entries }))
-    }
-
-    fn with_row(&self, ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
-        [KeyRange::only(keys::cell(self.cell))].into_iter().chain(ranges).collect()
-    }
+/// The ranges of a read of these keys: the cell's row, and then each set in turn.
+pub fn with_row(cell: CellId, keys: &[Keys]) -> Vec<KeyRange> {
+    [KeyRange::only(keys::cell(cell))].into_iter().chain(keys.iter().map(|keys| keys.range(cell))).collect()
 }
 
 pub(crate) fn summary_of(mut row: &[u8]) -> Result<CellSummary, Malformed> {

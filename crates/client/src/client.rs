@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::api::Rejection;
-use tess_protocol::{Call, CellId, Height, NetworkId, Nonce, SignedCall, SubnetId};
+use tess_protocol::{Call, CellId, Height, NetworkId, Nonce, SignedCall, SubnetId, TenantId};
 
 use crate::Error;
 
@@ -18,6 +19,7 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     key: SecretKey,
     state: Mutex<ClientState>,
+    passes: Mutex<Vec<(TenantId, Bytes)>>,
 }
 
 /// All that a client must keep from one run to the next, but for its key. Store it as Borsh.
@@ -50,7 +52,7 @@ impl Client {
     }
 
     pub fn restore(key: SecretKey, state: ClientState) -> Self {
-        Self(Arc::new(Shared { key, state: Mutex::new(state) }))
+        Self(Arc::new(Shared { key, state: Mutex::new(state), passes: Mutex::default() }))
     }
 
     /// Calls that are under way are saved as given up, so the restored client sends them ahead of its own.
@@ -62,6 +64,17 @@ impl Client {
 
     pub fn public(&self) -> PublicKey {
         self.0.key.public()
+    }
+
+    /// Sends this pass with every call to the tenant from now on, in place of any earlier one. It is not saved.
+    pub fn set_pass(&self, tenant: TenantId, pass: Bytes) {
+        let mut passes = self.0.passes.lock();
+        passes.retain(|(of, _)| *of != tenant);
+        passes.push((tenant, pass));
+    }
+
+    pub(crate) fn pass(&self, tenant: TenantId) -> Option<Bytes> {
+        self.0.passes.lock().iter().find(|(of, _)| *of == tenant).map(|(_, pass)| pass.clone())
     }
 
     /// Signs a call with the cell's next nonce. Calls run in the order in which they are signed, so whoever signs

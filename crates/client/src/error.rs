@@ -26,8 +26,10 @@ pub enum Error {
     Pending { waited: Duration, accepted: Height },
     #[error("nothing was read in {waited:.1?} ({trouble}). Try again later")]
     ReadTimedOut { waited: Duration, trouble: Trouble },
-    #[error("cell {0} changed between the pages of every attempt, so nothing was read. Ask for fewer keys")]
-    KeptChanging(CellId),
+    #[error("the replica that kept height {0} no longer serves it, so this page was not read. Start again")]
+    HeightExpired(Height),
+    #[error("the keys of cell {0} that were subscribed to do not fit in one page. Subscribe to fewer")]
+    TooManyKeys(CellId),
     #[error("there is no cell {cell} at height {height}. Nothing was sent or read")]
     UnknownCell { cell: CellId, height: Height },
     #[error("this network has no subnet {0}. Nothing was sent")]

@@ -18,6 +18,7 @@
 //! What is verified ([`Verifier`]) and whom to ask ([`dispatch`]) know nothing of sockets or clocks.
 
 mod answer;
+mod cancel;
 mod cell;
 mod client;
 pub mod dispatch;
@@ -27,14 +28,17 @@ mod manager;
 mod outcome_log;
 mod pool;
 mod replica;
+mod subscription;
 mod switchboard;
 mod verifier;
 
 pub use answer::Answer;
-pub use cell::{CellReading, Keys};
+pub use cancel::{CancelOnDrop, CancelToken};
+pub use cell::{CellReading, Cursor, Keys, with_row};
 pub use client::{Client, ClientState};
 pub use error::{Error, Invalid, Trouble};
 pub use manager::Manager;
 pub use outcome_log::OutcomeLog;
-pub use pool::{ConnectionPool, Options};
+pub use pool::{ConnectionPool, Options, Upstream};
+pub use subscription::CellSubscription;
 pub use verifier::{Page, Reading, Receipt, Verifier};

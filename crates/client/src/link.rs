@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use tess_protocol::api::Response;
 use tess_protocol::limits::FRAME_BYTES_MAX;
-use tess_protocol::{Addresses, NodeIndex, decode};
+use tess_protocol::{NodeIndex, decode};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -43,14 +43,8 @@ struct Dialer {
 type Broken = Box<dyn std::error::Error + Send + Sync>;
 
 impl Link {
-    pub(crate) fn open(
-        replica: NodeIndex,
-        addresses: &Addresses,
-        events: mpsc::Sender<(NodeIndex, Event)>,
-    ) -> Self {
+    pub(crate) fn open(replica: NodeIndex, url: String, events: mpsc::Sender<(NodeIndex, Event)>) -> Self {
         let (sender, frames) = mpsc::channel(FRAMES_QUEUED_MAX);
-        let scheme = if addresses.api_uses_tls() { "wss" } else { "ws" };
-        let url = format!("{scheme}://{}/v1/socket", addresses.api_socket());
         let dialer = Dialer { replica, url, frames, events, redial: REDIAL_MIN };
         Self { frames: sender, task: tokio::spawn(dialer.run()).abort_handle() }
     }

@@ -33,7 +33,7 @@ impl OutcomeLog {
 
     /// The next outcomes, in order and without gaps, `Accepted` ones included. After an error, just ask again.
     pub async fn next(&mut self, pool: &ConnectionPool) -> Result<Vec<Receipt>, Error> {
-        let Reading { certificate, mut pages } =
+        let Reading { certificate, mut pages, .. } =
             pool.read(None, self.subnet, vec![self.unread.clone()]).await?;
         let page = pages.remove(0);
         let last = page.entries.last().and_then(|(key, _)| keys::parse_outcome_chunk(key));

@@ -1,11 +1,13 @@
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Height, Malformed, Network, Nonce, SignedCall, SubnetId, decode};
 use tokio::sync::mpsc;
 
-use crate::dispatch::{Dispatcher, Job};
+use crate::dispatch::{Dispatcher, Job, Sources};
 use crate::switchboard::{self, Order};
 use crate::{Answer, Client, Error, Reading, Receipt, Verifier};
 
@@ -21,6 +23,17 @@ impl Default for Options {
     fn default() -> Self {
         Self { timeout: Duration::from_secs(30), linger: Duration::from_millis(2) }
     }
+}
+
+/// Whom a pool sends its requests to.
+#[derive(Clone, Debug)]
+pub enum Upstream {
+    AllReplicas,
+    /// A few replicas of each subnet at a time, in rotation. It costs a busy pool and the replicas fewer frames.
+    FewReplicas,
+    /// The operator's own gateways, each as `host:port` or `https://host:port`. There are 1 to 64. Their proofs are
+    /// verified, but their rejections are believed, and a question for one replica goes to the gateway of that number.
+    Gateways(Vec<String>),
 }
 
 /// The way to a network, for any number of clients. Clones share their sockets.
@@ -51,10 +64,23 @@ impl ConnectionPool {
 
     /// A pool with sockets of its own, which shares what it has verified, and so its reads' freshness.
     pub fn sharing(verifier: Arc<Verifier>, options: Options) -> Self {
-        let network = verifier.network();
-        let subnets = network.subnet_ids().zip(&network.subnets).filter_map(|(id, subnet)| {
-            let dispatcher = Dispatcher::new(verifier.clone(), id)?;
-            Some(switchboard::spawn(dispatcher, subnet, options.linger))
+        Self::with_upstream(verifier, &Upstream::AllReplicas, options)
+    }
+
+    /// The same with a choice of whom to ask.
+    pub fn with_upstream(verifier: Arc<Verifier>, upstream: &Upstream, options: Options) -> Self {
+        let (network, random) = (verifier.network(), RandomState::new());
+        let subnets = network.subnet_ids().zip(&network.subnets).map(|(id, subnet)| {
+            let replicas = || subnet.members.iter().map(|member| socket_url(&member.addresses.api)).collect();
+            let (sources, urls) = match upstream {
+                Upstream::AllReplicas => (Sources::all_replicas(subnet), replicas()),
+                Upstream::FewReplicas => (Sources::few_replicas(subnet, random.hash_one(id)), replicas()),
+                Upstream::Gateways(addresses) => {
+                    let urls = addresses.iter().map(|address| format!("{}?subnet={id}", socket_url(address)));
+                    (Sources::gateways(addresses.len(), random.hash_one(id)), urls.collect())
+                }
+            };
+            switchboard::spawn(Dispatcher::with_sources(verifier.clone(), id, sources), urls, options.linger)
         });
         let subnets = subnets.collect();
         Self { shared: Arc::new(Shared { verifier, subnets }), timeout: options.timeout }
@@ -171,12 +197,44 @@ impl ConnectionPool {
         self.order(subnet, Job::Read { client: client.cloned(), ranges, done: Box::new(done) });
     }
 
-    pub(crate) fn order(&self, subnet: SubnetId, job: Job) {
+    /// A read with a choice of height. The pool raises any `min` as it does for [`ConnectionPool::read`].
+    pub fn query(
+        &self,
+        client: Option<&Client>,
+        subnet: SubnetId,
+        at: ReadAt,
+        ranges: Vec<KeyRange>,
+    ) -> Answer<Reading> {
+        let (done, answer) = Answer::pair();
+        self.query_then(client, subnet, at, ranges, done);
+        answer
+    }
+
+    pub fn query_then(
+        &self,
+        client: Option<&Client>,
+        subnet: SubnetId,
+        at: ReadAt,
+        ranges: Vec<KeyRange>,
+        done: impl FnOnce(Result<Reading, Error>) + Send + 'static,
+    ) {
+        self.order(subnet, Job::Query { client: client.cloned(), at, ranges, done: Box::new(done) });
+    }
+
+    /// Starts any job. The other methods are more convenient forms of this one.
+    pub fn order(&self, subnet: SubnetId, job: Job) {
         let Some(orders) = self.shared.subnets.get(usize::from(subnet.0)) else {
             return job.fail(Error::UnknownSubnet(subnet));
         };
         if let Err(mpsc::error::SendError(order)) = orders.send(Order { job, timeout: self.timeout }) {
             order.job.fail(Error::Closed);
         }
+    }
+}
+
+fn socket_url(address: &str) -> String {
+    match address.strip_prefix("https://") {
+        Some(socket) => format!("wss://{socket}/v1/socket"),
+        None => format!("ws://{address}/v1/socket"),
     }
 }

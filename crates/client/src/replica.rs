@@ -2,12 +2,12 @@
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tess_protocol::api::{Read, Response, Status};
+use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Certificate, Height, NodeId, SubnetId};
 use tokio::time::{Instant, sleep};
 
-use crate::dispatch::{Job, Question};
+use crate::dispatch::{Job, Question, admits};
 use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
 
 const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
@@ -50,9 +50,18 @@ impl ConnectionPool {
         height_min: Height,
         ranges: Vec<KeyRange>,
     ) -> Result<Reading, Error> {
-        let question = Question::Read(Read { height_min, ranges: ranges.clone() });
-        match self.ask(node, question).await? {
-            Response::Read(_, Ok(proof)) if proof.certificate.header.height < height_min => {
+        self.query_from(node, ReadAt::Newest { min: height_min }, ranges).await
+    }
+
+    /// The same with a choice of height.
+    pub async fn query_from(
+        &self,
+        node: NodeId,
+        at: ReadAt,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Reading, Error> {
+        match self.ask(node, Question::Read(at, ranges.clone())).await? {
+            Response::Read(_, Ok(proof)) if !admits(at, proof.certificate.header.height) => {
                 Err(Error::Lie(node, Invalid::Height))
             }
             Response::Read(_, Ok(proof)) => self
@@ -91,7 +100,7 @@ impl ConnectionPool {
     async fn ask(&self, node: NodeId, question: Question) -> Result<Response, Error> {
         self.network().member(node).ok_or(Error::UnknownNode(node))?;
         let (done, answer) = Answer::pair();
-        self.order(node.subnet, Job::Ask { replica: node.index, question, done: Box::new(done) });
+        self.order(node.subnet, Job::Ask { replica: Some(node.index), question, done: Box::new(done) });
         answer.await
     }
 

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use tess_protocol::api::Request;
 use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
-use tess_protocol::{Addresses, NodeIndex, Subnet, Time};
+use tess_protocol::{NodeIndex, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -27,7 +27,7 @@ pub(crate) struct Order {
 
 struct Switchboard {
     dispatcher: Dispatcher,
-    addresses: Vec<Addresses>,
+    urls: Vec<String>,
     /// Each is opened when it is first needed.
     links: Vec<Option<Link>>,
     events: mpsc::Sender<(NodeIndex, Event)>,
@@ -40,15 +40,15 @@ struct Switchboard {
 /// The task ends when every sender is gone and its work is done.
 pub(crate) fn spawn(
     dispatcher: Dispatcher,
-    subnet: &Subnet,
+    urls: Vec<String>,
     linger: Duration,
 ) -> mpsc::UnboundedSender<Order> {
     let (sender, orders) = mpsc::unbounded_channel();
     let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
     let switchboard = Switchboard {
         dispatcher,
-        addresses: subnet.members.iter().map(|member| member.addresses.clone()).collect(),
-        links: subnet.members.iter().map(|_| None).collect(),
+        links: urls.iter().map(|_| None).collect(),
+        urls,
         events,
         linger,
         epoch: Instant::now(),
@@ -123,7 +123,7 @@ impl Switchboard {
     fn flush(&mut self, now: Time) {
         for (replica, requests) in self.dispatcher.outboxes() {
             let index = usize::from(replica.0);
-            let open = || Link::open(replica, &self.addresses[index], self.events.clone());
+            let open = || Link::open(replica, self.urls[index].clone(), self.events.clone());
             let link = self.links[index].get_or_insert_with(open);
             let mut rest = requests.as_slice();
             while !rest.is_empty() {

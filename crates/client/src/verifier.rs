@@ -23,6 +23,7 @@ const HEIGHTS_REMEMBERED: usize = 256;
 pub struct Verifier {
     network: Arc<Network>,
     subnets: Vec<SubnetKey>,
+    checks_signatures: bool,
 }
 
 #[derive(Debug)]
@@ -42,6 +43,8 @@ pub struct Receipt {
     pub verdict: Verdict,
     /// The height at which the verdict was given. The certificate may be of a later one.
     pub height: Height,
+    /// Which of that height's outcome chunks holds it.
+    pub chunk: u32,
     /// The block time at `height`.
     pub time: Time,
     /// How many messages the called cell had run, the one that gave the verdict included.
@@ -56,6 +59,8 @@ pub struct Receipt {
 pub struct Reading {
     pub certificate: Certificate,
     pub pages: Vec<Page>,
+    /// With the certificate, this proves the pages to anyone else.
+    pub witness: Bytes,
 }
 
 /// Every entry of a range that lies before `rest`.
@@ -88,7 +93,13 @@ impl Verifier {
                 newest: AtomicU64::new(0),
             })
         });
-        Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network })
+        Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network, checks_signatures: true })
+    }
+
+    /// A verifier that believes every certificate, and so **proves nothing**. It is only for a gateway that stands
+    /// behind its operator's own gateway, which has checked the signature, and whose clients check it again.
+    pub fn trusting_certificates(network: Arc<Network>) -> Result<Self, Malformed> {
+        Ok(Self { checks_signatures: false, ..Self::new(network)? })
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -112,7 +123,9 @@ impl Verifier {
         }
         let _turn = subnet.checking.lock();
         if !is_known() {
-            if !subnet.key.verify(&header.message(self.network.id), &certificate.signature) {
+            if self.checks_signatures
+                && !subnet.key.verify(&header.message(self.network.id), &certificate.signature)
+            {
                 return Err(Invalid::Signature);
             }
             subnet.verified.lock()[slot] = Some(*certificate);
@@ -146,7 +159,7 @@ impl Verifier {
         if shows_nothing || breaks_off && proof.witness.len() < PAGE_BYTES_MIN {
             return Err(Invalid::Incomplete);
         }
-        Ok(Reading { certificate: proof.certificate, pages })
+        Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone() })
     }
 
     /// The outcomes that the proof shows of the calls that are wanted, oldest first.
@@ -182,12 +195,13 @@ pub(crate) fn receipts_in(
     key: &[u8],
     value: &[u8],
 ) -> Option<impl Iterator<Item = Receipt> + use<>> {
-    let (height, _) = keys::parse_outcome_chunk(key)?;
+    let (height, chunk) = keys::parse_outcome_chunk(key)?;
     let OutcomeChunk { time, outcomes } = decode(value).ok()?;
     Some(outcomes.into_iter().map(move |outcome| Receipt {
         call: outcome.call,
         verdict: outcome.verdict,
         height,
+        chunk,
         time,
         seq: outcome.seq,
         certificate,

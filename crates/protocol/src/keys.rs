@@ -14,7 +14,7 @@ const OUTCOMES: u8 = 4;
 pub const PRIVATE: u8 = 5;
 
 /// The keys from `start` up to, but not including, `end`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct KeyRange {
     pub start: Vec<u8>,
     pub end: Vec<u8>,

@@ -12,6 +12,9 @@ pub struct Network {
     /// The owner of tenant 0, who admits the others.
     pub operator: PublicKey,
     pub subnets: Vec<Subnet>,
+    /// Where clients may connect in place of the replicas, in the form of [`Addresses::api`]. None is trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,7 +67,8 @@ impl Network {
         let derive =
             |purpose: &str, subnet: u16, index: u8| Hash::of(&encode(&(seed, purpose, subnet, index))).0;
         let id = NetworkId(*derive("network", 0, 0).first_chunk().expect("a hash is longer than an id"));
-        let (mut network, mut identities) = (Self { id, operator, subnets: Vec::new() }, Vec::new());
+        let (mut network, mut identities) =
+            (Self { id, operator, subnets: Vec::new(), gateways: Vec::new() }, Vec::new());
         let (n, f) = (usize::from(nodes), faults_tolerated(nodes.into()));
 
         for subnet in 0..subnets {

@@ -17,6 +17,7 @@ mod hashing;
 mod leaf;
 mod position;
 mod prove;
+mod prune;
 mod seal;
 mod snapshot;
 mod state;
@@ -27,6 +28,7 @@ mod witness;
 
 pub use error::Error;
 pub use foresight::{FORESEEN_KEYS, Foresight};
+pub use prune::Pruner;
 pub use snapshot::{Download, Peer, SnapshotRequest, SnapshotResponse};
 pub use state::State;
 pub use store::{Checkpoint, Progress, Restored, Written};

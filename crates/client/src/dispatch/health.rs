@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tess_protocol::{NodeIndex, NodeSet, Subnet, Time};
+use tess_protocol::{NodeIndex, NodeSet, Time};
+
+use super::Sources;
 
 /// Each miss adds a strike and each timely answer halves them, so an honest replica's odd miss is forgotten.
 const STRIKES_DOUBTED: u8 = 3;
@@ -11,6 +13,8 @@ const STRIKES_MAX: u8 = 6;
 const PROBE_EVERY: u32 = 256;
 /// How long a replica is ignored after a proven lie. It bounds the pairings that a liar can waste.
 const SHUN: Duration = Duration::from_secs(5);
+/// How often one of the sources that get new requests is replaced by the next, which evens out their load.
+const ROTATION: Duration = Duration::from_secs(10);
 
 /// A replica may serve reads and swallow calls, so the two are judged apart.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,7 +24,9 @@ pub(super) enum Kind {
 }
 
 pub(super) struct Health {
-    faults: usize,
+    sources: Sources,
+    /// The first source of the ring that gets new requests now.
+    first: usize,
     everyone: NodeSet,
     unreachable: NodeSet,
     shunned: NodeSet,
@@ -36,12 +42,13 @@ struct Scores {
 }
 
 impl Health {
-    pub(super) fn new(subnet: &Subnet) -> Self {
-        let nodes = subnet.members.len();
+    pub(super) fn new(sources: Sources) -> Self {
+        let nodes = sources.count;
         let scores = Scores { strikes: vec![0; nodes], doubted: NodeSet::EMPTY, requests: 0 };
         Self {
-            faults: subnet.faults(),
-            everyone: subnet.everyone(),
+            sources,
+            first: sources.first,
+            everyone: (0..nodes as u8).map(NodeIndex).collect(),
             unreachable: NodeSet::EMPTY,
             shunned: NodeSet::EMPTY,
             shunned_until: vec![Time::default(); nodes],
@@ -72,7 +79,10 @@ impl Health {
         }
     }
 
-    pub(super) fn pardon(&mut self, now: Time) {
+    /// Rotates the active sources, and ends the shunning of those whose time is over.
+    pub(super) fn advance(&mut self, now: Time) {
+        self.first =
+            (self.sources.first + (now.0 / ROTATION.as_micros() as u64) as usize) % self.sources.count;
         let is_serving_time = |replica: &NodeIndex| self.shunned_until[usize::from(replica.0)] > now;
         self.shunned = self.shunned.iter().filter(is_serving_time).collect();
     }
@@ -94,7 +104,7 @@ impl Health {
         // Reads show up a frozen replica long before calls do.
         let doubted = self.scores[Kind::Read as usize].doubted.union(self.scores[kind as usize].doubted);
         let trusted = self.usable().minus(doubted);
-        if trusted.len() > self.faults { trusted } else { self.usable() }
+        if trusted.len() > self.sources.faults { trusted } else { self.usable() }
     }
 
     /// Now and then, a doubted replica that is due a chance to clear its name.
@@ -109,10 +119,11 @@ impl Health {
         doubted.iter().nth((scores.requests / PROBE_EVERY) as usize % doubted.len())
     }
 
-    /// Up to `count` replicas, the best first: trusted and untried, then untried, then any that is usable.
+    /// Up to `count` replicas, the best first: of those untried the active, the trusted and the rest; then any usable.
     pub(super) fn choose(&self, kind: Kind, affinity: u64, tried: NodeSet, count: usize) -> NodeSet {
         let mut chosen = NodeSet::EMPTY;
-        for tier in [self.trusted(kind).minus(tried), self.usable().minus(tried), self.usable()] {
+        let (trusted, usable) = (self.trusted(kind), self.usable());
+        for tier in [self.active(trusted).minus(tried), trusted.minus(tried), usable.minus(tried), usable] {
             while chosen.len() < count
                 && let Some(replica) = favourite(tier.minus(chosen), affinity)
             {
@@ -120,6 +131,15 @@ impl Health {
             }
         }
         chosen
+    }
+
+    /// The trusted sources that get new requests: the next few around the ring.
+    fn active(&self, trusted: NodeSet) -> NodeSet {
+        if trusted.len() <= self.sources.active {
+            return trusted;
+        }
+        let is_ahead = |source: &NodeIndex| usize::from(source.0) >= self.first;
+        trusted.iter().filter(is_ahead).chain(trusted.iter()).take(self.sources.active).collect()
     }
 
     fn score(&mut self, kind: Kind, replica: NodeIndex, change: impl Fn(u8) -> u8) {

@@ -2,26 +2,39 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tess_crypto::PublicKey;
-use tess_protocol::api::{Read, Rejection, Request, Response, Tag};
+use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Height, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
+use tess_protocol::{Height, NodeIndex, NodeSet, Proof, SignedCall, SubnetId, Time};
 
+use super::Sources;
 use super::health::{Kind, scramble};
-use crate::{Client, Error, Reading, Receipt, Trouble};
+use super::subscriptions::{Progress, Subscriber};
+use crate::{CancelToken, Client, Error, Reading, Receipt, Trouble};
 
 /// Called once, from inside the dispatcher, so it should be quick.
 pub type Done<T> = Box<dyn FnOnce(Result<T, Error>) + Send>;
 
+/// Gets each outcome of a relayed call, with the proof that showed it. The last verdict or an error is the last call.
+pub type OutcomeListener = Box<dyn FnMut(Result<(&Receipt, &Proof), Error>) + Send>;
+
+/// A request to a dispatcher.
 pub enum Job {
     /// Sends a client's call until it has its last verdict.
     Call { client: Client, call: SignedCall, done: Done<Receipt> },
     /// The same for a call that was sent before, starting with another replica.
     Resend { client: Client, call: SignedCall, done: Done<Receipt> },
+    /// Sends someone else's call, as a gateway does. A rejection soon ends it, because its sender does the retrying.
+    Relay { call: SignedCall, pass: Option<Bytes>, cancel: CancelToken, listener: OutcomeListener },
     /// Reads at a height no older than any that the client, if there is one, has seen.
     Read { client: Option<Client>, ranges: Vec<KeyRange>, done: Done<Reading> },
-    /// Puts a question to one replica, and hands back its word unverified.
-    Ask { replica: NodeIndex, question: Question, done: Done<Response> },
+    /// The same with a choice of height. [`ReadAt::Exactly`] is asked of a source that answered from that height.
+    Query { client: Option<Client>, at: ReadAt, ranges: Vec<KeyRange>, done: Done<Reading> },
+    /// Keeps a subscription at some source that works, until it is cancelled.
+    Subscribe(Subscriber),
+    /// Puts a question to one source, or to any that seems well, and hands back its word unverified.
+    Ask { replica: Option<NodeIndex>, question: Question, done: Done<Response> },
     /// Hands a call to a random replica and forgets it.
     SendOnce(SignedCall),
 }
@@ -30,35 +43,42 @@ impl Job {
     pub(crate) fn fail(self, error: Error) {
         match self {
             Self::Call { done, .. } | Self::Resend { done, .. } => done(Err(error)),
-            Self::Read { done, .. } => done(Err(error)),
+            Self::Relay { mut listener, .. } => listener(Err(error)),
+            Self::Read { done, .. } | Self::Query { done, .. } => done(Err(error)),
+            Self::Subscribe(mut subscriber) => (subscriber.listener)(Err(error)),
             Self::Ask { done, .. } => done(Err(error)),
             Self::SendOnce(_) => {}
         }
     }
 }
 
+/// What [`Job::Ask`] asks.
 #[derive(Clone, Debug)]
 pub enum Question {
-    Read(Read),
+    Read(ReadAt, Vec<KeyRange>),
     Certificate(Option<Height>),
     Status,
 }
 
+/// A job that has started.
 pub(super) enum Work {
     Call {
-        client: Client,
         call: SignedCall,
         /// A call that may have run long ago says nothing about the subnet's pace.
         is_repeat: bool,
         accepted: Option<Height>,
-        done: Done<Receipt>,
+        caller: Caller,
     },
     Read {
         client: Option<Client>,
         ranges: Vec<KeyRange>,
-        /// Every replica that was asked was asked for at least this.
-        height_min: Height,
+        /// Every source that was asked was asked for at least this height.
+        at: ReadAt,
         done: Done<Reading>,
+    },
+    Subscribe {
+        subscriber: Subscriber,
+        progress: Progress,
     },
     Ask {
         question: Question,
@@ -66,6 +86,13 @@ pub(super) enum Work {
     },
 }
 
+/// Who waits for a call.
+pub(super) enum Caller {
+    Client { client: Client, done: Done<Receipt> },
+    Relay { pass: Option<Bytes>, cancel: CancelToken, listener: OutcomeListener },
+}
+
+/// A job, and what has been tried for it.
 pub(super) struct Pending {
     pub(super) work: Work,
     /// Its place among all of the dispatcher's jobs.
@@ -82,7 +109,7 @@ pub(super) struct Pending {
     pub(super) tried: NodeSet,
     /// Those asked last that have yet to answer. Empty while it waits to be sent again.
     pub(super) waiting_on: NodeSet,
-    /// Replicas that turned it away for a reason that asking again will not change.
+    /// The latest rejection from each replica that blamed the request, and not itself.
     pub(super) refusals: Vec<(NodeIndex, Rejection)>,
     pub(super) trouble: Trouble,
 }
@@ -105,6 +132,11 @@ impl Pending {
         }
     }
 
+    /// The height of a read that only some sources can answer.
+    pub(super) fn exact_height(&self) -> Option<Height> {
+        if let Work::Read { at: ReadAt::Exactly(height), .. } = self.work { Some(height) } else { None }
+    }
+
     /// Doubles for each copy after the first f + 1: an honest replica has had it by then, so haste will not help.
     pub(super) fn backed_off(&self, wait: Duration, faults: usize) -> Duration {
         wait * (1 << self.copies.saturating_sub(faults + 1).min(3))
@@ -119,38 +151,27 @@ impl Pending {
 
     pub(super) fn time_out(self, now: Time) {
         let (waited, trouble) = (now.since(self.started), self.trouble);
-        match self.work {
-            Work::Call { accepted: Some(accepted), done, .. } => {
-                done(Err(Error::Pending { waited, accepted }));
+        let error = match &self.work {
+            Work::Call { accepted: Some(accepted), .. } => Error::Pending { waited, accepted: *accepted },
+            Work::Call { call, caller, .. } => {
+                caller.signer_of(call).inspect(|client| client.gave_up(call));
+                Error::Unknown { waited, trouble }
             }
-            Work::Call { client, call, done, .. } => {
-                client.gave_up(&call);
-                done(Err(Error::Unknown { waited, trouble }));
-            }
-            Work::Read { done, .. } => done(Err(Error::ReadTimedOut { waited, trouble })),
-            Work::Ask { done, .. } => done(Err(Error::ReadTimedOut { waited, trouble })),
-        }
+            _ => Error::ReadTimedOut { waited, trouble },
+        };
+        self.work.fail(error);
     }
 
-    /// Ends a job that more replicas than can lie have turned away.
+    /// Ends a job that enough replicas have turned away.
     pub(super) fn reject(self, now: Time, rejection: Rejection) {
-        match self.work {
-            Work::Call { client, call, done, .. } => {
-                if call.sender() == client.public() {
-                    client.rejected(&call, &rejection);
-                }
-                done(Err(if can_never_run(&rejection) {
-                    Error::Rejected(rejection)
-                } else {
-                    Error::Unknown {
-                        waited: now.since(self.started),
-                        trouble: Trouble::NotAccepted(rejection),
-                    }
-                }));
+        if let Work::Call { call, caller, .. } = &self.work {
+            caller.signer_of(call).inspect(|client| client.rejected(call, &rejection));
+            if !can_never_run(&rejection) {
+                let (waited, trouble) = (now.since(self.started), Trouble::NotAccepted(rejection));
+                return self.work.fail(Error::Unknown { waited, trouble });
             }
-            Work::Read { done, .. } => done(Err(Error::Rejected(rejection))),
-            Work::Ask { done, .. } => done(Err(Error::Rejected(rejection))),
         }
+        self.work.fail(Error::Rejected(rejection));
     }
 }
 
@@ -160,32 +181,95 @@ fn can_never_run(rejection: &Rejection) -> bool {
     matches!(rejection, Rejection::BadSignature | Rejection::WrongNetwork | Rejection::ReadTooLarge)
 }
 
+impl Caller {
+    /// The client whose nonces this call uses, if that is who waits.
+    pub(super) fn signer_of(&self, call: &SignedCall) -> Option<&Client> {
+        match self {
+            Self::Client { client, .. } if client.public() == call.sender() => Some(client),
+            _ => None,
+        }
+    }
+}
+
 impl Work {
     pub(super) fn kind(&self) -> Kind {
         if matches!(self, Self::Call { .. }) { Kind::Call } else { Kind::Read }
     }
 
-    pub(super) fn request(&self, subnet: SubnetId, tag: Tag) -> Request {
+    pub(super) fn is_cancelled(&self) -> bool {
         match self {
-            Self::Call { call, .. } => Request::Call(call.clone()),
-            Self::Read { client, ranges, height_min, .. } => {
-                let seen = client.as_ref().map_or(Height::GENESIS, |client| client.seen(subnet));
-                Request::Read(tag, Read { height_min: seen.max(*height_min), ranges: ranges.clone() })
+            Self::Call { caller: Caller::Relay { cancel, .. }, .. }
+            | Self::Subscribe { subscriber: Subscriber { cancel, .. }, .. } => cancel.is_cancelled(),
+            _ => false,
+        }
+    }
+
+    pub(super) fn fail(self, error: Error) {
+        match self {
+            Self::Call { caller: Caller::Client { done, .. }, .. } => done(Err(error)),
+            Self::Call { caller: Caller::Relay { mut listener, .. }, .. } => listener(Err(error)),
+            Self::Read { done, .. } => done(Err(error)),
+            Self::Subscribe { mut subscriber, .. } => (subscriber.listener)(Err(error)),
+            Self::Ask { done, .. } => done(Err(error)),
+        }
+    }
+
+    pub(super) fn request(&self, subnet: SubnetId, sources: &Sources, tag: Tag) -> Request {
+        let seen = |client: &Option<Client>| client.as_ref().map_or(Height::GENESIS, |it| it.seen(subnet));
+        let read = |at, ranges: &Vec<KeyRange>| match at {
+            ReadAt::Newest { min } if !sources.are_gateways => {
+                Request::Read(tag, Read { height_min: min, ranges: ranges.clone() })
+            }
+            at => Request::Query(tag, Query { subnet, at, ranges: ranges.clone() }),
+        };
+        match self {
+            Self::Call { call, caller, .. } => {
+                let pass = match caller {
+                    Caller::Client { client, .. } => client.pass(call.cell().tenant),
+                    Caller::Relay { pass, .. } => pass.clone(),
+                };
+                match pass {
+                    Some(pass) => Request::CallWithPass(call.clone(), pass),
+                    None => Request::Call(call.clone()),
+                }
+            }
+            Self::Read { client, ranges, at, .. } => read(at_least(*at, seen(client)), ranges),
+            Self::Subscribe { subscriber: Subscriber { client, ranges, interval, .. }, progress } => {
+                let (height_min, ranges) = (progress.height.max(seen(client)), ranges.clone());
+                let interval_ms = interval.as_millis().try_into().unwrap_or(u32::MAX);
+                Request::Subscribe(tag, Subscription { subnet, height_min, interval_ms, ranges })
             }
             Self::Ask { question: Question::Certificate(height), .. } => Request::Certificate(tag, *height),
-            Self::Ask { question: Question::Read(read), .. } => Request::Read(tag, read.clone()),
+            Self::Ask { question: Question::Read(at, ranges), .. } => read(*at, ranges),
             Self::Ask { question: Question::Status, .. } => Request::Status(tag),
         }
     }
 
-    /// A user's calls to one cell go one way, so their nonces arrive in order. So do its reads, so that their
-    /// heights do.
+    /// A user's calls to one cell go one way, so their nonces arrive in order. So do its reads of the newest height,
+    /// so that their heights do.
     fn affinity(&self) -> Option<u64> {
         let of = |user: PublicKey| u64::from_le_bytes(std::array::from_fn(|index| user.0[index]));
         match self {
             Self::Call { call, .. } => Some(of(call.sender()) ^ scramble(call.cell().number.into())),
-            Self::Read { client, .. } => client.as_ref().map(|client| of(client.public())),
-            Self::Ask { .. } => None,
+            Self::Read { client: Some(client), at: ReadAt::Newest { .. }, .. } => Some(of(client.public())),
+            _ => None,
         }
+    }
+}
+
+/// Raises the least height that a read accepts. A read of one exact height stays as it is.
+pub(super) fn at_least(at: ReadAt, floor: Height) -> ReadAt {
+    match at {
+        ReadAt::Newest { min } => ReadAt::Newest { min: min.max(floor) },
+        ReadAt::Retained { min } => ReadAt::Retained { min: min.max(floor) },
+        ReadAt::Exactly(_) => at,
+    }
+}
+
+/// Whether an answer at this height is one that was asked for.
+pub(crate) fn admits(at: ReadAt, height: Height) -> bool {
+    match at {
+        ReadAt::Newest { min } | ReadAt::Retained { min } => height >= min,
+        ReadAt::Exactly(exact) => height == exact,
     }
 }

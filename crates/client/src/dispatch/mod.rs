@@ -8,6 +8,8 @@ mod health;
 mod job;
 mod pace;
 mod responses;
+mod sources;
+mod subscriptions;
 mod timers;
 
 use std::cmp::Reverse;
@@ -17,30 +19,40 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tess_protocol::api::{Request, Tag};
+use tess_protocol::api::{ReadAt, Request, Tag};
+use tess_protocol::limits::RETAINED_HEIGHT_LIFETIME;
 use tess_protocol::{CallId, Height, NodeId, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
 
 use self::convoy::{Turn, turn_of};
 use self::health::{Health, Kind, favourite, scramble};
-pub use self::job::{Done, Job, Question};
-use self::job::{Pending, Work};
+pub(crate) use self::job::admits;
+use self::job::{Caller, Pending, Work, at_least};
+pub use self::job::{Done, Job, OutcomeListener, Question};
 use self::pace::{Budget, Lagged, Pace};
-use crate::{Client, Trouble, Verifier};
+pub use self::sources::Sources;
+use self::subscriptions::Progress;
+pub use self::subscriptions::Subscriber;
+use crate::{Client, Error, Trouble, Verifier};
 
 /// Reads are no older than what the process had verified this long ago. Asking for the very newest height would
 /// make every read wait for the slower replicas.
 const FRESHNESS_LAG: Duration = Duration::from_millis(400);
 
+/// One subnet's requests that are under way, and what is known of the sources that can answer them.
 pub struct Dispatcher {
     verifier: Arc<Verifier>,
     subnet: SubnetId,
-    faults: usize,
+    sources: Sources,
 
     pending: FxHashMap<Tag, Pending>,
     /// Outcomes name calls, not tags. A resend waits beside its original.
     calls: FxHashMap<CallId, SmallVec<[Tag; 2]>>,
     /// The calls that have been told to wait, and have not got through since.
     paused: BTreeMap<Turn, Tag>,
+    /// How many of the pending jobs are subscriptions.
+    subscriptions: usize,
+    /// The sources that have promised to keep each height, and until when.
+    retained: BTreeMap<Height, (NodeSet, Time)>,
     timers: BinaryHeap<Reverse<(Time, Tag)>>,
     jobs: u64,
     outboxes: Vec<Vec<Request>>,
@@ -57,25 +69,31 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// `None` if the verifier's network has no such subnet.
     pub fn new(verifier: Arc<Verifier>, subnet: SubnetId) -> Option<Self> {
-        let members = verifier.network().subnet(subnet)?;
+        let sources = Sources::all_replicas(verifier.network().subnet(subnet)?);
+        Some(Self::with_sources(verifier, subnet, sources))
+    }
+
+    pub fn with_sources(verifier: Arc<Verifier>, subnet: SubnetId, sources: Sources) -> Self {
         let millis = Duration::from_millis;
-        Some(Self {
+        Self {
             subnet,
-            faults: members.faults(),
+            sources,
             pending: FxHashMap::default(),
             calls: FxHashMap::default(),
             paused: BTreeMap::new(),
+            subscriptions: 0,
+            retained: BTreeMap::new(),
             timers: BinaryHeap::new(),
             jobs: 0,
-            outboxes: vec![Vec::new(); members.members.len()],
-            health: Health::new(members),
+            outboxes: vec![Vec::new(); sources.count],
+            health: Health::new(sources),
             paces: [Pace::new(millis(250), millis(100)), Pace::new(millis(50), millis(50))],
             budgets: Default::default(),
             floor: Lagged::new(FRESHNESS_LAG),
             floor_sampled: Time::default(),
             freshest: Default::default(),
             verifier,
-        })
+        }
     }
 
     pub fn submit(&mut self, now: Time, job: Job, deadline: Time) {
@@ -85,27 +103,41 @@ impl Dispatcher {
                     client.sending(&call);
                 }
                 self.revive_before(now, &client, &call, deadline);
-                self.start(
-                    now,
-                    deadline,
-                    Work::Call { client, call, is_repeat: false, accepted: None, done },
-                );
+                let caller = Caller::Client { client, done };
+                self.start(now, deadline, Work::Call { call, is_repeat: false, accepted: None, caller });
+            }
+            Job::Relay { call, pass, cancel, listener } => {
+                let caller = Caller::Relay { pass, cancel, listener };
+                self.start(now, deadline, Work::Call { call, is_repeat: false, accepted: None, caller });
             }
             Job::Resend { client, call, done } => {
                 self.revive_before(now, &client, &call, deadline);
-                let work = Work::Call { client, call, is_repeat: true, accepted: None, done };
+                let caller = Caller::Client { client, done };
+                let work = Work::Call { call, is_repeat: true, accepted: None, caller };
                 let (tag, mut pending) = self.admit(now, deadline, work);
                 pending.tried = self.health.choose(Kind::Call, pending.affinity, NodeSet::EMPTY, 1);
                 self.send_to_next(now, tag, pending, 1);
             }
             Job::Read { client, ranges, done } => {
+                let at = ReadAt::Newest { min: Height::GENESIS };
+                self.submit(now, Job::Query { client, at, ranges, done }, deadline);
+            }
+            Job::Query { client, at, ranges, done } => {
                 let seen = client.as_ref().map_or(Height::GENESIS, |client| client.seen(self.subnet));
-                let height_min = seen.max(self.floor(now));
-                self.start(now, deadline, Work::Read { client, ranges, height_min, done });
+                let at = at_least(at, seen.max(self.floor(now)));
+                self.start(now, deadline, Work::Read { client, ranges, at, done });
+            }
+            Job::Subscribe(subscriber) => {
+                let progress = Progress::above(self.floor(now));
+                let (tag, pending) = self.admit(now, Time::NEVER, Work::Subscribe { subscriber, progress });
+                self.send_to_next(now, tag, pending, 1);
             }
             Job::Ask { replica, question, done } => {
                 let (tag, pending) = self.admit(now, deadline, Work::Ask { question, done });
-                self.send(now, tag, pending, NodeSet::only(replica));
+                match replica {
+                    Some(replica) => self.send(now, tag, pending, NodeSet::only(replica)),
+                    None => self.send_to_next(now, tag, pending, 1),
+                }
             }
             Job::SendOnce(call) => {
                 self.jobs += 1;
@@ -140,7 +172,7 @@ impl Dispatcher {
         let kind = work.kind();
         self.budgets[kind as usize].earn(now);
         let (tag, pending) = self.admit(now, deadline, work);
-        match self.health.probe(kind) {
+        match self.health.probe(kind).filter(|_| pending.exact_height().is_none()) {
             Some(doubted) => self.send(now, tag, pending, NodeSet::only(doubted)),
             None => self.send_to_next(now, tag, pending, 1),
         }
@@ -149,8 +181,8 @@ impl Dispatcher {
     /// Nonces have no gaps, so the calls that were given up go out again for as long as a later one needs them.
     fn revive_before(&mut self, now: Time, client: &Client, later: &SignedCall, deadline: Time) {
         for call in client.revive_before(later) {
-            let (client, done) = (client.clone(), Box::new(drop));
-            self.start(now, deadline, Work::Call { client, call, is_repeat: true, accepted: None, done });
+            let caller = Caller::Client { client: client.clone(), done: Box::new(drop) };
+            self.start(now, deadline, Work::Call { call, is_repeat: true, accepted: None, caller });
         }
     }
 
@@ -160,11 +192,13 @@ impl Dispatcher {
         if let Work::Call { call, .. } = &work {
             self.calls.entry(call.id()).or_default().push(tag);
         }
+        self.subscriptions += usize::from(matches!(work, Work::Subscribe { .. }));
         (tag, Pending::new(now, deadline, self.jobs, work))
     }
 
     /// To be called before a job that has left `pending` is finished.
     fn retire(&mut self, tag: Tag, pending: &Pending) {
+        self.subscriptions -= usize::from(matches!(pending.work, Work::Subscribe { .. }));
         if let Work::Call { call, .. } = &pending.work
             && let Some(mut tags) = self.calls.remove(&call.id())
         {
@@ -177,6 +211,9 @@ impl Dispatcher {
     }
 
     fn send_to_next(&mut self, now: Time, tag: Tag, mut pending: Pending, count: usize) {
+        if let Some(height) = pending.exact_height() {
+            return self.send_to_retainer(now, tag, pending, height);
+        }
         if self.health.usable().minus(pending.tried).is_empty() {
             pending.tried = pending.waiting_on;
         }
@@ -187,10 +224,31 @@ impl Dispatcher {
         self.send(now, tag, pending, replicas);
     }
 
+    /// Only a source that has promised to keep a height is likely to have it. If none has, any one gets a try.
+    fn send_to_retainer(&mut self, now: Time, tag: Tag, pending: Pending, height: Height) {
+        let candidates = match self.retained.get(&height) {
+            Some((retainers, _)) => retainers.minus(pending.tried),
+            None if pending.tried.is_empty() => self.health.trusted(Kind::Read),
+            None => NodeSet::EMPTY,
+        };
+        let usable = candidates.iter().filter(|source| self.health.usable().contains(*source)).collect();
+        match favourite(usable, pending.affinity) {
+            Some(source) => self.send(now, tag, pending, NodeSet::only(source)),
+            None => pending.work.fail(Error::HeightExpired(height)),
+        }
+    }
+
+    fn note_retained(&mut self, now: Time, by: NodeIndex, height: Height) {
+        self.retained.retain(|_, (_, until)| *until > now);
+        let (retainers, until) = self.retained.entry(height).or_default();
+        retainers.insert(by);
+        *until = now + RETAINED_HEIGHT_LIFETIME;
+    }
+
     fn send(&mut self, now: Time, tag: Tag, mut pending: Pending, replicas: NodeSet) {
         for replica in replicas.iter() {
             if let Some(outbox) = self.outboxes.get_mut(usize::from(replica.0)) {
-                outbox.push(pending.work.request(self.subnet, tag));
+                outbox.push(pending.work.request(self.subnet, &self.sources, tag));
             }
         }
         pending.sent = now;

@@ -2,18 +2,20 @@
 
 use std::time::Duration;
 
-use tess_protocol::api::{Rejection, Response, Tag};
+use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::{Height, NodeIndex, NodeSet, Proof, Time, Verdict};
 
 use super::Dispatcher;
 use super::convoy::turn_of;
 use super::health::scramble;
-use super::job::{Pending, Work};
+use super::job::{Caller, Pending, Work, admits};
 use crate::{Invalid, Receipt, Trouble};
 
 /// The first pause after a replica asks for time. It doubles with each copy sent.
 const PAUSE_MIN: Duration = Duration::from_millis(25);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// How often a page is asked of an overloaded source that alone has its height.
+const PAGE_TRIES_MAX: usize = 4;
 
 impl Dispatcher {
     pub fn receive(&mut self, now: Time, from: NodeIndex, response: Response) {
@@ -22,10 +24,21 @@ impl Dispatcher {
                 return self.told(from, tag, response);
             }
             Response::Read(tag, _) if self.was_asked(from, tag) => return self.told(from, tag, response),
-            Response::Update(..) => return,
+            Response::Update(tag, Ok(_)) if self.end_stray_subscription(from, tag) => return,
             _ if self.health.is_shunned(from) => return,
             Response::Outcomes(proof) => self.outcomes(now, from, &proof),
             Response::Read(tag, Ok(proof)) => self.read(now, from, tag, &proof),
+            Response::Update(tag, Ok(proof)) => self.update(now, from, tag, &proof),
+            Response::Update(tag, Err(rejection)) => {
+                if self
+                    .pending
+                    .get(&tag)
+                    .is_some_and(|pending| matches!(pending.work, Work::Subscribe { .. }))
+                {
+                    self.rejected(now, from, tag, rejection);
+                }
+                Ok(())
+            }
             Response::Read(tag, Err(rejection)) => {
                 if self.pending.get(&tag).is_some_and(|pending| matches!(pending.work, Work::Read { .. })) {
                     self.rejected(now, from, tag, rejection);
@@ -68,19 +81,17 @@ impl Dispatcher {
             let mut tags = self.calls.get(&receipt.call).cloned().unwrap_or_default();
             let Some(last) = tags.pop() else { continue };
             for tag in tags {
-                self.outcome(now, from, tag, receipt.clone());
+                self.outcome(now, from, tag, receipt.clone(), proof);
             }
-            self.outcome(now, from, last, receipt);
+            self.outcome(now, from, last, receipt, proof);
         }
         Ok(())
     }
 
-    fn outcome(&mut self, now: Time, from: NodeIndex, tag: Tag, receipt: Receipt) {
+    fn outcome(&mut self, now: Time, from: NodeIndex, tag: Tag, receipt: Receipt, proof: &Proof) {
         let Some(mut pending) = self.pending.remove(&tag) else { return };
-        if let Work::Call { client, call, is_repeat, accepted: None, .. } = &pending.work {
-            if call.sender() == client.public() {
-                client.settled(call);
-            }
+        if let Work::Call { call, is_repeat, accepted: None, caller } = &pending.work {
+            caller.signer_of(call).inspect(|client| client.settled(call));
             if !self.paused.is_empty() {
                 self.paused.remove(&turn_of(call));
                 self.send_followers(now, turn_of(call));
@@ -90,28 +101,35 @@ impl Dispatcher {
             }
         }
         if receipt.verdict == Verdict::Accepted {
-            if let Work::Call { accepted, .. } = &mut pending.work {
-                *accepted = Some(receipt.height);
+            if let Work::Call { accepted, caller, .. } = &mut pending.work
+                && accepted.replace(receipt.height).is_none()
+                && let Caller::Relay { listener, .. } = caller
+            {
+                listener(Ok((&receipt, proof)));
             }
             self.pending.insert(tag, pending);
             return;
         }
         self.retire(tag, &pending);
-        if let Work::Call { client, done, .. } = pending.work {
-            client.see(self.subnet, receipt.certificate.header.height);
-            done(Ok(receipt));
+        match pending.work {
+            Work::Call { caller: Caller::Client { client, done }, .. } => {
+                client.see(self.subnet, receipt.certificate.header.height);
+                done(Ok(receipt));
+            }
+            Work::Call { caller: Caller::Relay { mut listener, .. }, .. } => listener(Ok((&receipt, proof))),
+            _ => {}
         }
     }
 
     fn read(&mut self, now: Time, from: NodeIndex, tag: Tag, proof: &Proof) -> Result<(), Invalid> {
         // The slower copies of a hedged read are dropped here, unverified.
-        let Some(Pending { work: Work::Read { client, ranges, height_min, .. }, waiting_on, .. }) =
+        let Some(Pending { work: Work::Read { client, ranges, at, .. }, waiting_on, .. }) =
             self.pending.get(&tag)
         else {
             return Ok(());
         };
-        let height = proof.certificate.header.height;
-        if height < *height_min {
+        let (at, height) = (*at, proof.certificate.header.height);
+        if !admits(at, height) {
             return Err(Invalid::Height);
         }
         let reading = self.verifier.reading(self.subnet, proof, ranges)?;
@@ -119,9 +137,13 @@ impl Dispatcher {
         let is_newest = client.as_ref().is_none_or(|client| client.see(self.subnet, height));
         let was_last_hope = *waiting_on == NodeSet::only(from);
         self.proved(from, height);
+        if matches!(at, ReadAt::Retained { .. }) {
+            self.note_retained(now, from, height);
+        }
 
         let Some(mut pending) = self.pending.remove(&tag) else { return Ok(()) };
-        if is_newest {
+        // A read of many pages cannot keep up with a busy user, so it is judged by when it was asked for.
+        if is_newest || !matches!(at, ReadAt::Newest { .. }) {
             // A liar can pad a witness to make every page short, so short pages move the reader on.
             if reading.breaks_off_early() {
                 self.health.missed(pending.work.kind(), from);
@@ -151,21 +173,26 @@ impl Dispatcher {
         let Some(mut pending) = self.pending.remove(&tag) else { return };
         pending.waiting_on = pending.waiting_on.without(from);
 
-        let is_accepted = matches!(pending.work, Work::Call { accepted: Some(_), .. });
-        if is_lasting(&rejection) && !is_accepted && pending.refused(from, &rejection) > self.faults {
+        // A replica that blames the request may be right, so that counts against it only if another one answers.
+        if matches!(rejection, Rejection::Unavailable | Rejection::Stale { .. }) {
+            self.health.missed(pending.work.kind(), from);
+        } else if pending.refused(from, &rejection) >= self.rejections_to_end(&pending.work, &rejection) {
             self.retire(tag, &pending);
             return pending.reject(now, rejection);
         }
-        if !matches!(rejection, Rejection::NonceEarly { .. }) {
-            self.health.missed(pending.work.kind(), from);
-        }
         let asks_for_time = matches!(rejection, Rejection::Overloaded | Rejection::NonceEarly { .. });
+        let asks_for_time =
+            asks_for_time && !matches!(pending.work, Work::Call { caller: Caller::Relay { .. }, .. });
         pending.trouble = Trouble::Rejected(self.node(from), rejection);
 
         if !pending.waiting_on.is_empty() {
             self.pending.insert(tag, pending);
-        } else if asks_for_time || pending.copies > 2 * self.faults {
-            let pause = pause(&pending, asks_for_time, self.faults, tag);
+        } else if asks_for_time || pending.copies > 2 * self.sources.faults {
+            let pause = pause(&pending, asks_for_time, self.sources.faults, tag);
+            // It may be asked again, even if it is the only source that has the height.
+            if pending.exact_height().is_some() && asks_for_time && pending.copies < PAGE_TRIES_MAX {
+                pending.tried = pending.tried.without(from);
+            }
             if let Work::Call { call, accepted: None, .. } = &pending.work {
                 self.paused.insert(turn_of(call), tag);
             }
@@ -175,8 +202,23 @@ impl Dispatcher {
         }
     }
 
+    /// How many sources must give this very rejection for the job to end.
+    fn rejections_to_end(&self, work: &Work, rejection: &Rejection) -> usize {
+        match work {
+            Work::Call { accepted: Some(_), .. } => usize::MAX,
+            Work::Call { caller: Caller::Relay { .. }, .. } => self.sources.rejections_to_relay(),
+            _ if is_lasting(rejection) => self.sources.faults + 1,
+            _ => usize::MAX,
+        }
+    }
+
     fn answered(&mut self, now: Time, from: NodeIndex, pending: &Pending) {
         let kind = pending.work.kind();
+        for (refuser, rejection) in &pending.refusals {
+            if !matches!(rejection, Rejection::NonceEarly { .. }) {
+                self.health.missed(kind, *refuser);
+            }
+        }
         // Another replica's proof may bring the news first, but only the one that was asked can have passed it on.
         let by = if pending.copies == 1 { pending.tried.iter().next().unwrap_or(from) } else { from };
         if pending.waiting_on.contains(by) {

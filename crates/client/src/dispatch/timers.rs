@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tess_protocol::api::Tag;
+use tess_protocol::api::{ReadAt, Tag};
 use tess_protocol::{NodeIndex, Time};
 
 use super::Dispatcher;
 use super::health::Kind;
-use super::job::{Pending, Work};
+use super::job::{Caller, Pending, Work};
 use crate::Trouble;
 
 /// With no more requests than this there is little to compare a wait with, and too few to overload anyone.
@@ -20,19 +20,24 @@ const VERDICT_PATIENCE: Duration = Duration::from_millis(1500);
 /// An outage teaches long waits, and each copy doubles them. A call that a replica has lost must not sit them out,
 /// with all its client's later calls behind it.
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
+/// A replica may wait this long for a height that it can retain.
+const RETAINING_WAIT: Duration = Duration::from_millis(250);
+/// A page of an exact height can seldom be had elsewhere, and giving up on it loses all the pages before.
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
 const RECHECK_MIN: Duration = Duration::from_millis(20);
 
 impl Dispatcher {
     /// Runs the timers that are due.
     pub fn tick(&mut self, now: Time) {
-        self.health.pardon(now);
-        while let Some(&Reverse((wake, tag))) = self.timers.peek()
-            && wake <= now
-        {
+        self.health.advance(now);
+        while let Some(&Reverse((wake, tag))) = self.timers.peek() {
+            // Void timers are dropped early, so that nobody wakes up for them.
+            let is_live = self.pending.get(&tag).is_some_and(|pending| pending.wake == wake);
+            if is_live && wake > now {
+                break;
+            }
             self.timers.pop();
-            if self.pending.get(&tag).is_some_and(|pending| pending.wake == wake)
-                && let Some(pending) = self.pending.remove(&tag)
-            {
+            if is_live && let Some(pending) = self.pending.remove(&tag) {
                 self.wake(now, tag, pending);
             }
         }
@@ -50,11 +55,15 @@ impl Dispatcher {
     }
 
     pub(super) fn patience(&self, pending: &Pending) -> Duration {
+        let usual = self.paces[pending.work.kind() as usize].patience();
+        let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(PATIENCE_MAX);
         match pending.work {
             Work::Ask { .. } => Duration::MAX,
-            _ => pending
-                .backed_off(self.paces[pending.work.kind() as usize].patience(), self.faults)
-                .min(PATIENCE_MAX),
+            Work::Read { at: ReadAt::Exactly(_), .. } => PAGE_PATIENCE,
+            Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
+            // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
+            Work::Subscribe { .. } => pending.backed_off(usual * 2, 0).min(PATIENCE_MAX),
+            _ => backed_off(usual),
         }
     }
 
@@ -83,16 +92,20 @@ impl Dispatcher {
     }
 
     fn wake(&mut self, now: Time, tag: Tag, pending: Pending) {
-        if now >= pending.deadline {
+        if now >= pending.deadline || pending.work.is_cancelled() {
             self.retire(tag, &pending);
             return pending.time_out(now);
         }
-        if let Work::Call { client, call, .. } = &pending.work {
+        if let Work::Call { call, caller: Caller::Client { client, .. }, .. } = &pending.work {
             self.revive_before(now, client, call, pending.deadline);
         }
         let copies = match pending.work {
             _ if pending.waiting_on.is_empty() => 1,
             Work::Call { accepted: Some(_), .. } => self.verdict_is_overdue(now, &pending).into(),
+            Work::Subscribe { .. } | Work::Read { at: ReadAt::Exactly(_), .. } => {
+                pending.waiting_on.iter().for_each(|source| self.health.missed(Kind::Read, source));
+                1
+            }
             _ => self.hedge(now, &pending),
         };
         if copies > 0 {
@@ -118,11 +131,11 @@ impl Dispatcher {
             return 0;
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
-        if !is_overtaken && self.pending.len() > FEW_REQUESTS {
+        if !is_overtaken && self.pending.len() > self.subscriptions + FEW_REQUESTS {
             return (waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into();
         }
         pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
-        let wanted = (self.faults + 1).saturating_sub(pending.copies);
+        let wanted = (self.sources.faults + 1).saturating_sub(pending.copies);
         if wanted > 1 && self.budgets[kind as usize].try_spend(wanted) { wanted } else { 1 }
     }
 }

@@ -130,3 +130,24 @@ fn the_format_is_the_documented_one() {
         assert!(document.contains(&expected), "{expected} is not in the document");
     }
 }
+
+#[test]
+fn a_witness_cut_down_to_some_keys_shows_them_under_the_same_root_and_is_no_larger_than_the_states_own() {
+    let rng = &mut Rng::with_seed(9);
+    let (mut state, model, root) = world(rng, 3000);
+    let whole = state.witness(1, &[(&[], END)], usize::MAX).unwrap();
+    let pruner = tess_state::Pruner::new(&whole).unwrap();
+    for _ in 0..100 {
+        let first = model.keys().nth(rng.usize(..model.len()));
+        let keys = model.keys().filter(|key| Some(*key) == first || rng.usize(..model.len()) < 2);
+        let keys: Vec<_> = keys.map(Vec::as_slice).collect();
+        let bytes = pruner.keep(&keys);
+        let witness = Witness::parse(&bytes).unwrap();
+
+        assert_eq!(witness.root(), root);
+        assert!(keys.iter().all(|key| witness.get(key) == Ok(Some(&model[*key]))));
+        let ends: Vec<_> = keys.iter().map(|key| [key, &[0][..]].concat()).collect();
+        let ranges: Vec<_> = keys.iter().zip(&ends).map(|(key, end)| (*key, &end[..])).collect();
+        assert!(bytes.len() <= state.witness(1, &ranges, usize::MAX).unwrap().len());
+    }
+}

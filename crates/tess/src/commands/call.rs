@@ -65,7 +65,7 @@ pub(crate) fn report(
         session.output.remark(format!("warning: {error:#}"));
     }
 
-    let Receipt { call: CallId(id), verdict, height, time, seq, certificate } = receipt;
+    let Receipt { call: CallId(id), verdict, height, time, seq, certificate, .. } = receipt;
     let handler = interface.and_then(|interface| interface.call(call.method()));
     let (word, value, exit) = match &verdict {
         Verdict::Replied(bytes) => ("replied", values::show(handler.map(|it| &it.reply), bytes), Exit::Done),

@@ -1,0 +1,42 @@
+//! The servers that a dispatcher can ask.
+
+use tess_protocol::Subnet;
+
+/// A subnet's replicas, or some gateways. Either way they are numbered from 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Sources {
+    pub(super) count: usize,
+    /// How many of them a request must be able to get past.
+    pub(super) faults: usize,
+    /// How many of them get new requests at any one time.
+    pub(super) active: usize,
+    /// Which of them is the first of those, until they rotate.
+    pub(super) first: usize,
+    pub(super) are_gateways: bool,
+}
+
+impl Sources {
+    pub fn all_replicas(subnet: &Subnet) -> Self {
+        let count = subnet.members.len();
+        Self { count, faults: subnet.faults(), active: count, first: 0, are_gateways: false }
+    }
+
+    /// New requests go to f + 1 replicas at a time, which makes frames fewer and fuller. One of those is honest, and
+    /// its answers are the evidence on which the others' requests are hedged.
+    pub fn few_replicas(subnet: &Subnet, seed: u64) -> Self {
+        let all = Self::all_replicas(subnet);
+        Self { active: all.faults + 1, first: (seed % all.count as u64) as usize, ..all }
+    }
+
+    /// Gateways that get past faulty replicas themselves. One of them may be down, if there is another.
+    pub fn gateways(count: usize, seed: u64) -> Self {
+        let faults = usize::from(count > 1);
+        Self { count, faults, active: faults + 1, first: (seed % count as u64) as usize, are_gateways: true }
+    }
+
+    /// How many must give the same rejection of a relayed call before it is passed on. The caller does not take it
+    /// as final, so this only has to keep one faulty replica from costing every caller a retry.
+    pub(super) fn rejections_to_relay(&self) -> usize {
+        if self.are_gateways { 1 } else { 2.min(self.faults + 1) }
+    }
+}

@@ -1,0 +1,107 @@
+//! Subscriptions: each stays with one source for as long as that sends fresh proofs.
+
+use std::time::Duration;
+
+use tess_protocol::api::{Request, Tag};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
+use tess_protocol::{Header, Height, NodeIndex, NodeSet, Proof, Time};
+
+use super::Dispatcher;
+use super::health::Kind;
+use super::job::{Pending, Work};
+use crate::{CancelToken, Client, Error, Invalid, Reading};
+
+/// A source that has sent nothing fresh for this long loses the subscription.
+const SILENCE_MAX: Duration = SUBSCRIPTION_HEARTBEAT.saturating_add(Duration::from_millis(500));
+/// How much older a proof may be on arrival than the youngest so far. An idle subnet certifies every 1.5 s.
+const AGE_MAX: Duration = Duration::from_secs(2);
+
+/// What to subscribe to, and whom to tell.
+pub struct Subscriber {
+    pub client: Option<Client>,
+    pub ranges: Vec<KeyRange>,
+    /// The least time between two updates.
+    pub interval: Duration,
+    pub cancel: CancelToken,
+    /// Gets readings whose heights never go down. An error is the last call.
+    pub listener: Box<dyn FnMut(Result<Reading, Error>) + Send>,
+}
+
+/// How far a subscription has come.
+pub(super) struct Progress {
+    /// No update below this is passed on.
+    pub(super) height: Height,
+    /// The local time and the block time of the update that was youngest when it arrived.
+    youngest: Option<(Time, Time)>,
+}
+
+impl Progress {
+    pub(super) fn above(height: Height) -> Self {
+        Self { height, youngest: None }
+    }
+
+    /// Notes an update, and returns whether its block time has kept up with the local clock. A source that replays
+    /// old proofs, or lets new ones out slowly, falls behind.
+    fn advance(&mut self, now: Time, header: &Header) -> bool {
+        self.height = header.height;
+        let expected = self.youngest.map_or(header.time, |(then, block_time)| block_time + now.since(then));
+        if header.time >= expected {
+            self.youngest = Some((now, header.time));
+        }
+        expected.since(header.time) <= AGE_MAX
+    }
+}
+
+impl Dispatcher {
+    /// Ends a subscription that has moved or was cancelled. That waits for its next update, because a source that
+    /// sends none costs nothing.
+    pub(super) fn end_stray_subscription(&mut self, from: NodeIndex, tag: Tag) -> bool {
+        let is_wanted = |pending: &Pending| {
+            matches!(pending.work, Work::Subscribe { .. })
+                && pending.waiting_on.contains(from)
+                && !pending.work.is_cancelled()
+        };
+        let is_stray = !self.pending.get(&tag).is_some_and(is_wanted);
+        if is_stray {
+            self.outboxes[usize::from(from.0)].push(Request::Unsubscribe(tag));
+        }
+        is_stray
+    }
+
+    pub(super) fn update(
+        &mut self,
+        now: Time,
+        from: NodeIndex,
+        tag: Tag,
+        proof: &Proof,
+    ) -> Result<(), Invalid> {
+        let (header, floor) = (proof.certificate.header, self.floor(now));
+        let Some(Pending { work: Work::Subscribe { subscriber, progress }, .. }) = self.pending.get_mut(&tag)
+        else {
+            return Ok(());
+        };
+        if header.height < progress.height {
+            return Err(Invalid::Height);
+        }
+        let reading = self.verifier.reading(self.subnet, proof, &subscriber.ranges)?;
+        let is_fresh = progress.advance(now, &header) && header.height >= floor;
+        let is_overtaken = subscriber.client.as_ref().is_some_and(|it| !it.see(self.subnet, header.height));
+        if !is_overtaken {
+            (subscriber.listener)(Ok(reading));
+        }
+
+        let Some(mut pending) = self.pending.remove(&tag) else { return Ok(()) };
+        if is_overtaken {
+            // The change that it showed must still reach the user, and no other may come to bring it.
+            self.send(now, tag, pending, NodeSet::only(from));
+        } else if is_fresh {
+            self.health.answered(Kind::Read, from);
+            (pending.tried, pending.copies) = (NodeSet::only(from), 1);
+            self.park(tag, pending, now + SILENCE_MAX);
+        } else {
+            self.pending.insert(tag, pending);
+        }
+        Ok(())
+    }
+}
