@@ -5,6 +5,7 @@
 //! operator.key    the seed of the operator's key, in hex
 //! modules/        compiled cells, shared by the nodes
 //! nodes/0.3/      node.toml, identity.json, log, data/, and saved/ once its disk has been copied
+//! gateways/0/     gateway.toml and log
 //! ```
 
 use std::fs::{self, OpenOptions};
@@ -29,6 +30,7 @@ const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
 const PORTS_PER_NODE: usize = 3;
+const PORTS_PER_GATEWAY: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -46,7 +48,8 @@ impl Folder {
         let (path, (subnets, nodes)) = (path::absolute(path)?, options.shape()?);
         ensure!(!Self::exists(&path), "{} holds a network already; resume it, or delete it", path.display());
         let hosts = if options.hosts.is_empty() { vec![private_host()?] } else { options.hosts.clone() };
-        let ports = PORTS_PER_NODE * (subnets * nodes).div_ceil(hosts.len());
+        let node_ports = PORTS_PER_NODE * (subnets * nodes).div_ceil(hosts.len());
+        let ports = node_ports + PORTS_PER_GATEWAY * usize::from(options.gateways);
         let base_port = usize::from(options.base_port);
         ensure!(
             base_port + ports <= 1 << 16,
@@ -70,8 +73,10 @@ impl Folder {
             return Self::open(path);
         }
         let operator = SecretKey::from_seed(random()?);
-        let (network, identities) =
+        let (mut network, identities) =
             Network::deal(random()?, operator.public(), options.subnets, options.nodes, addresses);
+        let gateway_ports = (base_port + node_ports..base_port + ports).step_by(PORTS_PER_GATEWAY);
+        network.gateways = gateway_ports.map(|port| format!("{}:{port}", hosts[0])).collect();
 
         let folder = Self { path, network: Arc::new(network) };
         for identity in identities {
@@ -204,8 +209,8 @@ pub(crate) fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
-/// One of 16 million, clear of 127.0.x.y, which systems use, and of the broadcast address.
-fn private_host() -> Result<String> {
+/// A random loopback address: one of 16 million, clear of 127.0.x.y, which systems use, and of the broadcast address.
+pub fn private_host() -> Result<String> {
     let [x, y, z] = random()?;
     Ok(Ipv4Addr::new(127, 1 + x % 254, y, 1 + z % 254).to_string())
 }

@@ -10,7 +10,7 @@ pub struct Options {
     /// Run as `BINARY node --config FILE --supervised`. See [`crate::Binary`].
     pub binary: PathBuf,
 
-    /// This and the next four shape a new network. One that exists keeps its own.
+    /// This and the next five shape a new network. One that exists keeps its own.
     pub subnets: u16,
     /// In each subnet.
     pub nodes: u8,
@@ -19,6 +19,9 @@ pub struct Options {
     pub hosts: Vec<String>,
     /// Each node takes three ports from here up: peer, API and admin.
     pub base_port: u16,
+    /// How many gateways the network file lists, if its keys are dealt. They are on the first host, and take two
+    /// ports each after its nodes'. [`crate::Gateway::start_listed`] starts them.
+    pub gateways: u8,
     /// Whether a new network's keys come from a ceremony between processes. If not, they are dealt.
     pub ceremony: bool,
 
@@ -45,6 +48,7 @@ impl Options {
             nodes: 4,
             hosts: Vec::new(),
             base_port: 7100,
+            gateways: 0,
             ceremony: false,
             rtt: Duration::ZERO,
             bandwidth_mbit_s: None,

@@ -26,4 +26,6 @@ pub use link::{Greeter, Stream};
 #[doc(hidden)]
 pub use link::{handshake::read_hello, pieces::Joiner};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
-pub use process::{Args, Build, Opened, raise_open_files, run, run_build, serve};
+pub use process::{
+    Args, Build, Opened, exit_on_panic, raise_open_files, run, run_build, serve, start_logging,
+};

@@ -197,7 +197,7 @@ impl OrderPipe {
 }
 
 /// A node with one dead task or worker would look alive. Stopping is always safe.
-fn exit_on_panic() {
+pub fn exit_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -205,7 +205,8 @@ fn exit_on_panic() {
     }));
 }
 
-fn start_logging(log: &Log) -> Result<()> {
+/// Sends this process's log to standard error.
+pub fn start_logging(log: &Log) -> Result<()> {
     let levels = env::var("TESS_LOG").unwrap_or_else(|_| log.level.clone());
     let targets: Targets =
         levels.parse().with_context(|| format!("`{levels}` is not a log level; try `info`"))?;

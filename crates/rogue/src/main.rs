@@ -1,5 +1,5 @@
 use clap::Parser;
-use tess_rogue::Rogue;
+use tess_rogue::{Rogue, RogueGateway};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -9,9 +9,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run one node, as `tess node` does
     Node(tess_node::Args),
+    /// Run one gateway, as `tess gateway` does
+    Gateway(tess_gateway::Args),
 }
 
 fn main() -> anyhow::Result<()> {
-    let Command::Node(args) = Command::parse();
-    tess_node::run_build(&args, &Rogue::default())
+    match Command::parse() {
+        Command::Node(args) => tess_node::run_build(&args, &Rogue::default()),
+        Command::Gateway(args) => tess_gateway::run_intercepted(&args, RogueGateway::default()),
+    }
 }

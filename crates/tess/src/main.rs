@@ -116,6 +116,8 @@ enum Command {
     Restore(backup::Restore),
     /// Run one node
     Node(tess_node::Args),
+    /// Run one gateway, which serves many clients' connections for the whole network
+    Gateway(tess_gateway::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -147,6 +149,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Verify(args) => backup::verify(args, globals),
         Command::Restore(args) => backup::restore(&args, globals),
         Command::Node(args) => tess_node::run(&args).map(|()| Exit::Done),
+        Command::Gateway(args) => tess_gateway::run(&args).map(|()| Exit::Done),
         Command::Completions(args) => completions::run(args),
     }
 }

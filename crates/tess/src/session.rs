@@ -52,6 +52,14 @@ impl Session {
         Ok(())
     }
 
+    /// Sends a pass, given in hex, with every call to the cell's tenant.
+    pub(crate) fn use_pass(&self, cell: CellId, pass: Option<&str>) -> Result<()> {
+        if let Some(pass) = pass {
+            self.client.set_pass(cell.tenant, hex::decode(pass).context("--pass takes hex digits")?.into());
+        }
+        Ok(())
+    }
+
     pub(crate) fn manager(&self, subnet: SubnetId) -> Manager {
         self.pool.manager(&self.client, subnet, self.tenant)
     }

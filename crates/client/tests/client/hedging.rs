@@ -177,3 +177,20 @@ fn the_last_verdict_comes_from_another_replica_when_the_first_fails() {
         assert_eq!(call.answer().verdict, Verdict::Replied(Vec::new()));
     }
 }
+
+#[test]
+fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
+    for fault in faults() {
+        let mut model = Model::with_few_replicas();
+        let mut crowd = Crowd::warm(&mut model);
+        crowd.press(&mut model, ms(100));
+        assert!(model.sent.iter().all(|(to, _)| to.0 < 5));
+
+        model.make(0..4, fault.clone());
+        crowd.press(&mut model, ms(2000));
+        model.run(ms(4000));
+
+        let (calls, reads) = (p99(&crowd.calls), p99(&crowd.reads));
+        assert!(calls < ms(1000) && reads < ms(500), "{fault:?}: calls {calls:?}, reads {reads:?}");
+    }
+}

@@ -6,4 +6,5 @@ mod model;
 mod nonces;
 mod proofs;
 mod reads;
+mod subscriptions;
 mod vectors;

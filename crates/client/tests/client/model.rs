@@ -3,14 +3,14 @@
 //! A block comes every 100 ms and holds the calls that arrived at least 140 ms before. Each way takes 15 ms.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use tess_client::dispatch::{Dispatcher, Done, Job};
-use tess_client::{Client, Error, Reading, Receipt, Verifier};
+use tess_client::dispatch::{Dispatcher, Done, Job, Sources, Subscriber};
+use tess_client::{CancelOnDrop, Client, Error, Reading, Receipt, Verifier};
 use tess_crypto::threshold::{self, SecretShare};
 use tess_crypto::{Hash, PublicKey, SecretKey};
-use tess_protocol::api::{Read, Rejection, Request, Response};
+use tess_protocol::api::{Read, Rejection, Request, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::READ_BYTES_MAX;
 use tess_protocol::*;
@@ -131,7 +131,7 @@ pub(crate) struct Model {
 
     dispatcher: Dispatcher,
     now: Time,
-    clock: Arc<std::sync::Mutex<Time>>,
+    clock: Arc<Mutex<Time>>,
     manners: Vec<Manner>,
     events: BTreeMap<(Time, usize), Event>,
     scheduled: usize,
@@ -141,6 +141,8 @@ pub(crate) struct Model {
     due: Vec<(CallId, Verdict)>,
     chunks: BTreeMap<CallId, Vec<u8>>,
     listeners: BTreeMap<CallId, BTreeSet<NodeIndex>>,
+    /// Each gets an update with every block.
+    subscriptions: BTreeMap<(NodeIndex, Tag), Vec<KeyRange>>,
 }
 
 impl Model {
@@ -164,7 +166,32 @@ impl Model {
             due: Vec::new(),
             chunks: BTreeMap::new(),
             listeners: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
         }
+    }
+
+    /// The client uses replicas 0 to 4 at first, as a gateway might.
+    pub(crate) fn with_few_replicas() -> Self {
+        let model = Self::new();
+        let sources = Sources::few_replicas(&model.chain.verifier.network().subnets[0], 0);
+        Self { dispatcher: Dispatcher::with_sources(model.chain.verifier.clone(), SUBNET, sources), ..model }
+    }
+
+    /// Returns the heights of the updates, as they come.
+    pub(crate) fn subscribe(&mut self, client: &Client) -> (CancelOnDrop, Arc<Mutex<Vec<Height>>>) {
+        let (cancel, heights) = (CancelOnDrop::default(), Arc::<Mutex<Vec<_>>>::default());
+        let list = heights.clone();
+        let subscriber = Subscriber {
+            client: Some(client.clone()),
+            ranges: vec![KeyRange::only(keys::cell(CELL))],
+            interval: Duration::ZERO,
+            cancel: cancel.token(),
+            listener: Box::new(move |update| {
+                list.lock().unwrap().push(update.unwrap().certificate.header.height)
+            }),
+        };
+        self.dispatcher.submit(self.now, Job::Subscribe(subscriber), Time::NEVER);
+        (cancel, heights)
     }
 
     pub(crate) fn make(&mut self, replicas: impl IntoIterator<Item = u8>, manner: Manner) {
@@ -280,6 +307,11 @@ impl Model {
                 let proof = self.chain.prove(height, &ranges);
                 self.reply(replica, Response::Read(tag, Ok(proof)));
             }
+            (_, Request::Subscribe(tag, subscription)) => {
+                self.subscriptions.insert((replica, tag), subscription.ranges.clone());
+                self.update(replica, tag, &subscription.ranges);
+            }
+            (_, Request::Unsubscribe(tag)) => drop(self.subscriptions.remove(&(replica, tag))),
             (_, other) => unreachable!("no test sends {other:?}"),
         }
     }
@@ -309,9 +341,21 @@ impl Model {
             self.chunks.insert(call, key);
         }
         self.chain.certify(self.now);
+        for ((replica, tag), ranges) in self.subscriptions.clone() {
+            self.update(replica, tag, &ranges);
+        }
         for (replica, ranges) in news {
             ranges.chunks(64).for_each(|ranges| self.reply_with_outcomes(replica, ranges));
         }
+    }
+
+    fn update(&mut self, replica: NodeIndex, tag: Tag, ranges: &[KeyRange]) {
+        let update = match self.manner(replica) {
+            Manner::Rejects(why) => Err(why),
+            Manner::StuckAt(height) => Ok(self.chain.prove(height, ranges)),
+            _ => Ok(self.chain.prove(self.chain.height(), ranges)),
+        };
+        self.reply(replica, Response::Update(tag, update));
     }
 
     fn reply_with_outcomes(&mut self, replica: NodeIndex, ranges: &[KeyRange]) {
@@ -324,7 +368,10 @@ impl Model {
         match (self.manner(replica), &mut response) {
             (Manner::Dead | Manner::Paused, _) => return,
             (Manner::Slow, _) => delay += ms(200),
-            (Manner::Corrupts, Response::Outcomes(proof) | Response::Read(_, Ok(proof))) => {
+            (
+                Manner::Corrupts,
+                Response::Outcomes(proof) | Response::Read(_, Ok(proof)) | Response::Update(_, Ok(proof)),
+            ) => {
                 proof.certificate.header.time.0 += 1;
             }
             _ => {}

@@ -21,6 +21,9 @@ pub(crate) struct Args {
     /// Give the arguments as bytes, and get bytes back, whatever the cell's interface says
     #[arg(long, conflicts_with = "args", requires = "method", value_name = "BYTES")]
     hex: Option<String>,
+    /// The tenant's pass for your key, from `tess passes issue`
+    #[arg(long, env = "TESS_PASS", value_name = "HEX")]
+    pass: Option<String>,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -30,6 +33,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let _turn = session.home.take_turn(client.public())?;
     let cell = session.cell(&args.cell).await?;
 
+    session.use_pass(cell, args.pass.as_deref())?;
     let (method, bytes, interface) = match (args.method, args.hex) {
         (Some(method), Some(bytes)) => (method, hex::decode(bytes).context("--hex takes hex digits")?, None),
         (Some(method), None) => {

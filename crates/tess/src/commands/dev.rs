@@ -20,7 +20,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let cluster = up::start(&args.network, globals).await?;
+    let network = up::start(&args.network, globals).await?;
     let redeploy = async {
         loop {
             let deployed = last_change(&args.cell.source);
@@ -35,7 +35,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         }
     };
     tokio::select! {
-        exit = up::supervise(&cluster, globals.output()) => exit,
+        exit = up::supervise(network, globals.output()) => exit,
         never = redeploy => never,
     }
 }

@@ -9,11 +9,15 @@ use crate::session::Session;
 pub(crate) struct Args {
     /// The name that `tess call` gave when it ended as pending or unknown
     call: String,
+    /// The tenant's pass for your key, from `tess passes issue`
+    #[arg(long, env = "TESS_PASS", value_name = "HEX")]
+    pass: Option<String>,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals)?;
     let call = session.home.kept_call(&args.call)?;
+    session.use_pass(call.cell(), args.pass.as_deref())?;
     let outcome = session.pool.resend(&session.client, call.clone()).await;
     // The outcome is worth showing as bytes, if that is all that can be had.
     let interface = if outcome.is_ok() { session.interface(call.cell()).await.ok() } else { None };

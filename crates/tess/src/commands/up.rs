@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tess_client::Client;
-use tess_cluster::{Cluster, Folder, Options};
+use tess_cluster::{Cluster, Folder, Gateway, Options};
 use tess_protocol::TenantId;
 use tess_protocol::manager::{Quotas, Tenant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -30,18 +30,26 @@ pub(crate) struct Args {
     /// How many nodes each has; it takes 3f + 1 to survive f faults [default: 4]
     #[arg(long)]
     nodes: Option<u8>,
+    /// How many gateways a new network has [default: 1]
+    #[arg(long)]
+    gateways: Option<u8>,
     /// A round trip to add between any two nodes, and between a client and a node
     #[arg(long, default_value_t = 0, value_name = "MS")]
     rtt: u16,
 }
 
-pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let cluster = start(&args, globals).await?;
-    supervise(&cluster, globals.output()).await
+/// A network's processes. Dropping it stops them.
+pub(crate) struct LocalNetwork {
+    gateways: Vec<Gateway>,
+    cluster: Cluster,
 }
 
-/// Returns once every node serves and the user can deploy.
-pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<Cluster> {
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    supervise(start(&args, globals).await?, globals.output()).await
+}
+
+/// Returns once every node and gateway serves and the user can deploy.
+pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork> {
     let (dir, output) = (globals.dir(), globals.output());
     let mut options = Options::new(env::current_exe()?);
     options.rtt = Duration::from_millis(args.rtt.into());
@@ -58,11 +66,18 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<Cluster> {
             count(subnets, "subnet"),
             count(nodes, "node"),
         );
+        ensure!(
+            args.gateways.is_none_or(|it| usize::from(it) == network.gateways.len()),
+            "{} lists {}. Leave out --gateways, or change the list in its network.json",
+            dir.display(),
+            count(network.gateways.len(), "gateway"),
+        );
         output.remark(format!("Resuming the network in {}.", dir.display()));
         Cluster::open(&dir, options)?
     } else {
         options.subnets = args.subnets.unwrap_or(options.subnets);
         options.nodes = args.nodes.unwrap_or(options.nodes);
+        options.gateways = args.gateways.unwrap_or(1);
         let cluster = Cluster::create(&dir, options)?;
         output.remark(format!(
             "Dealt a new network's keys, all on this machine. Whoever can read {} can sign for every subnet.",
@@ -79,15 +94,21 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<Cluster> {
     });
     bar.finish_and_clear();
     ready?;
+    let gateways = Gateway::start_listed(&env::current_exe()?, cluster.folder(), READY_TIMEOUT)?;
 
     admit_user(&cluster, &Session::open(globals)?).await?;
     let network = cluster.network();
     let (subnets, nodes) = (network.subnets.len(), network.nodes().count());
     output.result(
-        json!({ "ready": true, "network": network.id, "dir": dir, "subnets": subnets, "nodes": nodes }),
+        json!({ "ready": true, "network": network.id, "dir": dir, "subnets": subnets, "nodes": nodes,
+ "gateways": network.gateways }),
         format!("Ready: {} in {}. Ctrl-C stops them.", count(nodes, "node"), count(subnets, "subnet")),
     );
-    Ok(cluster)
+    network
+        .gateways
+        .iter()
+        .for_each(|address| output.remark(format!("A gateway serves all subnets at {address}.")));
+    Ok(LocalNetwork { gateways, cluster })
 }
 
 async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
@@ -108,8 +129,9 @@ async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
     Ok(())
 }
 
-/// Reports nodes that die, until the user asks to stop. Were this process killed instead, they would die with it.
-pub(crate) async fn supervise(cluster: &Cluster, output: Output) -> Result<Exit> {
+/// Reports processes that die, until the user asks to stop. Were this process killed instead, they would die with it.
+pub(crate) async fn supervise(network: LocalNetwork, output: Output) -> Result<Exit> {
+    let LocalNetwork { mut gateways, cluster } = network;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut reported = Vec::new();
     loop {
@@ -124,8 +146,13 @@ pub(crate) async fn supervise(cluster: &Cluster, output: Output) -> Result<Exit>
                 output.result(json!({ "exited": exit.node.to_string(), "reason": exit.reason }), &exit);
             }
         }
+        gateways.retain_mut(|gateway| {
+            let exit = gateway.exit();
+            exit.inspect(|exit| output.result(json!({ "exited": "gateway", "reason": exit }), exit)).is_none()
+        });
         ensure!(!cluster.running().is_empty(), "no node is left running");
     }
+    drop(gateways);
     cluster.stop();
     output.remark("Stopped. The same command resumes the network.");
     Ok(Exit::Done)

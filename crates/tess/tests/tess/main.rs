@@ -7,6 +7,7 @@ mod desk;
 mod disagreements;
 mod disks;
 mod founding;
+mod gateway;
 mod hosts;
 mod limits;
 mod net;

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use crowd::Crowd;
 use site::Site;
 use tess_client::ConnectionPool;
-use tess_cluster::{Binary, Cluster};
+use tess_cluster::{Binary, Cluster, Gateway};
 use tokio::net::TcpListener;
 
 use crate::progress::Progress;
@@ -23,6 +23,8 @@ use crate::trace::World;
 
 /// Users with no account yet, set aside for people who come to the storefront.
 const GUESTS: u32 = 10_000;
+/// As many as a browser compares when it doubts one.
+const GATEWAYS: u8 = 3;
 const USUAL_PORT: u16 = 8140;
 const UNATTENDED_SECONDS: u64 = 15;
 const READY_WITHIN: Duration = Duration::from_secs(240);
@@ -52,16 +54,19 @@ impl OpenShop {
             std::fs::remove_dir_all(&dir).with_context(|| format!("could not clear {}", dir.display()))?;
         }
         progress.show("opening the shop");
-        let mut options = tess_cluster::Options::new(Binary::Tess.build()?);
+        let binary = Binary::Tess.build()?;
+        let mut options = tess_cluster::Options { gateways: GATEWAYS, ..tess_cluster::Options::new(&binary) };
         (options.subnets, options.nodes) = (world.subnets, world.nodes);
         options.rtt = Duration::from_millis(world.rtt_ms);
         let cluster = Cluster::create(&dir, options)?;
         cluster.wait_ready(READY_WITHIN, |_, _| {})?;
+        let gateways = Gateway::start_listed(&binary, cluster.folder(), READY_WITHIN)?;
         let shop = Shop::new(cluster.folder(), world)?.with_room_for(GUESTS);
         shop.lay_out(progress)?;
         progress.clear();
 
         crate::runtime()?.block_on(self.trade(Arc::new(shop), &cluster))?;
+        drop(gateways);
         cluster.stop();
         Ok(std::fs::remove_dir_all(&dir)?)
     }

@@ -1,0 +1,140 @@
+//! The configuration file. `gateway.toml`, beside this crate's manifest, explains each setting.
+
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tess_node::{ApiTls, Log};
+use tess_protocol::limits::SUBNET_NODES_MAX;
+
+/// A gateway's settings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub network: PathBuf,
+    #[serde(default = "default_linger_ms")]
+    pub linger_ms: u16,
+    #[serde(default = "default_drain_s")]
+    pub drain_s: u16,
+    pub listen: Listen,
+    pub api_tls: Option<ApiTls>,
+    #[serde(default)]
+    pub upstream: UpstreamConfig,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub log: Log,
+}
+
+/// Where a gateway listens, and for whom it keeps places.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub api: String,
+    pub admin: Option<String>,
+    #[serde(default)]
+    pub reserved: Vec<IpAddr>,
+}
+
+/// The gateways that this one asks. With none, it asks the replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpstreamConfig {
+    pub gateways: Vec<String>,
+    pub trusted: bool,
+}
+
+/// The bounds on what clients can make a gateway hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub connections: usize,
+    pub buffers_mib: usize,
+    pub requests_a_subnet: usize,
+    pub requests_a_connection: usize,
+    pub feeds: usize,
+    pub subscriptions_a_connection: usize,
+}
+
+fn default_linger_ms() -> u16 {
+    5
+}
+
+fn default_drain_s() -> u16 {
+    10
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 19_000,
+            buffers_mib: 256,
+            requests_a_subnet: 65_536,
+            requests_a_connection: 256,
+            feeds: 8_192,
+            subscriptions_a_connection: 64,
+        }
+    }
+}
+
+impl Config {
+    /// The defaults, with the two settings that have none.
+    pub fn new(network: impl Into<PathBuf>, api: impl Into<String>) -> Self {
+        Self {
+            network: network.into(),
+            linger_ms: default_linger_ms(),
+            drain_s: default_drain_s(),
+            listen: Listen { api: api.into(), admin: None, reserved: Vec::new() },
+            api_tls: None,
+            upstream: UpstreamConfig::default(),
+            limits: Limits::default(),
+            log: Log::default(),
+        }
+    }
+
+    pub fn read(file: &Path) -> Result<Self> {
+        let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let mut config =
+            Self::parse(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
+        let tls = config.api_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in tls.chain([&mut config.network]) {
+            *path = file.with_file_name("").join(&path);
+        }
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        let UpstreamConfig { gateways, trusted } = &config.upstream;
+        ensure!(
+            gateways.len() <= SUBNET_NODES_MAX,
+            "there can be {SUBNET_NODES_MAX} upstream gateways at most"
+        );
+        ensure!(
+            !trusted || !gateways.is_empty(),
+            "`trusted` is for upstream gateways, and never for replicas"
+        );
+        Ok(config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_example_file_shows_the_defaults() {
+        let example = Config::parse(include_str!("../gateway.toml")).unwrap();
+        assert_eq!(example, Config::new("network.json", "0.0.0.0:7200"));
+    }
+
+    #[test]
+    fn replicas_cannot_be_trusted() {
+        assert!(
+            Config::parse(&include_str!("../gateway.toml").replace("trusted = false", "trusted = true"))
+                .is_err()
+        );
+    }
+}

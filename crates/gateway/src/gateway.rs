@@ -1,0 +1,401 @@
+//! The service behind the server. It admits each request as it comes, and does the rest in turns.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hyper::Uri;
+use tess_client::dispatch::Question;
+use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
+use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
+use tess_protocol::{Height, SignedCall, SubnetId};
+use tess_server::{Server, Service, SessionId};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{sleep, sleep_until};
+
+use crate::budget::{Budget, Permit};
+use crate::calls::{Calls, Unchecked};
+use crate::clients::{Clients, Session};
+use crate::metrics::{Counters, exposition};
+use crate::reads::{Purpose, Reader, Reads};
+use crate::subscriptions::Subscriptions;
+use crate::upstream::{Event, Selection, Upstream};
+use crate::{Interceptor, Limits};
+
+/// A call counts as one more request for each this many bytes.
+const CALL_BYTES_A_REQUEST: usize = 4 << 10;
+/// A status is large, and a replica makes it on the thread that votes.
+const STATUS_COST: usize = 64;
+/// How often a subnet is asked for its height if no client's traffic has shown a new one.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A subnet counts as up for this long after it has shown a new height.
+const UP_FOR: Duration = Duration::from_secs(5);
+
+/// One gateway, on one thread.
+pub(crate) struct Gateway {
+    state: RefCell<State>,
+    /// Wakes [`Gateway::run`] when a request has been admitted.
+    has_requests: Notify,
+}
+
+struct State {
+    clients: Clients,
+    upstream: Upstream,
+    budget: Budget,
+    calls: Calls,
+    reads: Reads,
+    subscriptions: Subscriptions,
+    /// Requests other than calls that have been admitted since the last turn.
+    admitted: Vec<Admitted>,
+    /// Requests that have gone upstream by themselves, by number.
+    unshared: HashMap<u64, (SessionId, Permit)>,
+    unshared_count: u64,
+    /// For each subnet, its newest height at the last probe, and when that last rose.
+    progress: Vec<(Height, Option<Instant>)>,
+    is_draining: bool,
+}
+
+/// A request that has its permit.
+struct Admitted {
+    session: SessionId,
+    tag: Tag,
+    selection: Selection,
+    kind: Kind,
+    permit: Permit,
+}
+
+enum Kind {
+    /// A read of the newest state that is at least at this height.
+    Shared(Purpose, Height),
+    /// A page of a retained height.
+    Page(ReadAt),
+    Ask(Question),
+}
+
+impl Gateway {
+    pub(crate) fn new(
+        server: Rc<Server>,
+        upstream: Upstream,
+        limits: Limits,
+        interceptor: Rc<dyn Interceptor>,
+    ) -> Rc<Self> {
+        let subnets = upstream.network().subnets.len();
+        let state = State {
+            clients: Clients { server, interceptor, sessions: HashMap::new(), counters: Counters::default() },
+            upstream,
+            budget: Budget::new(subnets, limits.requests_a_subnet, limits.requests_a_connection),
+            calls: Calls::default(),
+            reads: Reads::default(),
+            subscriptions: Subscriptions::new(limits),
+            admitted: Vec::new(),
+            unshared: HashMap::new(),
+            unshared_count: 0,
+            progress: vec![(Height::GENESIS, None); subnets],
+            is_draining: false,
+        };
+        Rc::new(Self { state: RefCell::new(state), has_requests: Notify::new() })
+    }
+
+    /// Takes a turn whenever there is something to do, but at most once in `linger`. It never returns.
+    pub(crate) async fn run(&self, mut events: mpsc::UnboundedReceiver<Event>, linger: Duration) {
+        let (mut gathered, mut next_probe) = (Vec::new(), Instant::now());
+        loop {
+            let deadline = self.state.borrow().deadline().map_or(next_probe, |due| due.min(next_probe));
+            tokio::select! {
+                Some(event) = events.recv() => gathered.push(event),
+                () = self.has_requests.notified() => {}
+                () = sleep_until(deadline.into()) => {}
+            }
+            gathered.extend(std::iter::from_fn(|| events.try_recv().ok()));
+            let now = Instant::now();
+            self.state.borrow_mut().turn(now, gathered.drain(..));
+            if now >= next_probe {
+                self.state.borrow_mut().probe(now);
+                next_probe = now + PROBE_INTERVAL;
+            }
+            sleep(linger).await;
+        }
+    }
+
+    /// Refuses new requests from now on, closes the sessions that wait for nothing, and returns whether any are left.
+    pub(crate) fn drain(&self, reason: &str) -> bool {
+        let state = &mut *self.state.borrow_mut();
+        state.is_draining = true;
+        let Clients { sessions, server, .. } = &state.clients;
+        sessions
+            .iter()
+            .filter(|(_, session)| session.account.used() == 0)
+            .for_each(|(id, _)| server.close(*id, reason));
+        !sessions.is_empty()
+    }
+
+    /// One subnet is enough, or a subnet's outage would take every gateway away from the others' users.
+    pub(crate) fn is_ready(&self) -> bool {
+        let state = self.state.borrow();
+        !state.is_draining && state.subnets_up().any(|is_up| is_up)
+    }
+
+    pub(crate) fn metrics(&self) -> String {
+        let state = self.state.borrow();
+        let Clients { server, counters, .. } = &state.clients;
+        let (traffic, (feeds, subscribers)) = (server.traffic(), state.subscriptions.counts());
+        let plain = [
+            ("ready", u64::from(self.is_ready())),
+            ("connections", server.connections().open_connections() as u64),
+            ("evicted_connections_total", server.connections().evicted_connections()),
+            ("buffer_bytes", server.connections().memory_bytes() as u64),
+            ("received_bytes_total", traffic.received_bytes),
+            ("sent_bytes_total", traffic.sent_bytes),
+            ("requests_under_way", state.budget.used() as u64),
+            ("overloaded_total", counters.overloaded),
+            ("calls_total", counters.calls),
+            ("forged_calls_total", counters.forged_calls),
+            ("reads_total", counters.reads),
+            ("fetches_total", counters.fetches),
+            ("feeds", feeds as u64),
+            ("subscribers", subscribers as u64),
+            ("updates_total", counters.updates),
+        ];
+        let of_subnet =
+            |name: &'static str| move |(subnet, value)| (format!("{name}{{subnet=\"{subnet}\"}}"), value);
+        let heights = state.progress.iter().map(|(height, _)| height.0).enumerate().map(of_subnet("height"));
+        let up = state.subnets_up().map(u64::from).enumerate().map(of_subnet("subnet_up"));
+        exposition(plain.map(|(name, value)| (name.into(), value)).into_iter().chain(heights).chain(up))
+    }
+}
+
+impl Service for Gateway {
+    fn opened(&self, session: SessionId, uri: &Uri) {
+        let named =
+            uri.query().and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("subnet=")));
+        // A number that does not parse names no subnet, so that its requests are rejected and not misrouted.
+        let subnet = SubnetId(named.map_or(0, |number| number.parse().unwrap_or(u16::MAX)));
+        self.state.borrow_mut().clients.sessions.insert(session, Session { subnet, ..Session::default() });
+    }
+
+    fn requests(&self, session: SessionId, requests: Vec<Request>) {
+        let state = &mut *self.state.borrow_mut();
+        for request in requests {
+            let Clients { interceptor, server, .. } = &state.clients;
+            if let Some(request) = interceptor.request(session, request, &|it| server.respond(session, it)) {
+                state.admit(session, request);
+            }
+        }
+        self.has_requests.notify_one();
+    }
+
+    fn drained(&self, session: SessionId) {
+        let state = &mut *self.state.borrow_mut();
+        state.subscriptions.drained(Instant::now(), session, &mut state.clients);
+    }
+
+    fn closed(&self, session: SessionId) {
+        let state = &mut *self.state.borrow_mut();
+        state.clients.sessions.remove(&session);
+        state.subscriptions.closed(session);
+    }
+}
+
+impl State {
+    fn admit(&mut self, session: SessionId, request: Request) {
+        let Some(&Session { subnet, .. }) = self.clients.sessions.get(&session) else { return };
+        let nothing = || Selection { subnet, ranges: Vec::new() };
+        let refusal = match request {
+            Request::Call(call) => self.admit_call(session, call, None),
+            Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass)),
+            Request::Read(tag, Read { height_min, ranges }) => self.admit_query(
+                session,
+                tag,
+                Query { subnet, at: ReadAt::Newest { min: height_min }, ranges },
+            ),
+            Request::Query(tag, query) => self.admit_query(session, tag, query),
+            Request::Certificate(tag, height) => {
+                let newest = Kind::Shared(Purpose::NewestCertificate, Height::GENESIS);
+                let kind = height.map_or(newest, |_| Kind::Ask(Question::Certificate(height)));
+                self.enqueue(session, tag, nothing(), kind).err().map(|_| Response::Certificate(tag, None))
+            }
+            Request::Status(tag) => {
+                // The protocol has no way to refuse a status, so the client's own timeout must do.
+                _ = self.enqueue(session, tag, nothing(), Kind::Ask(Question::Status));
+                None
+            }
+            Request::Subscribe(tag, subscription) => {
+                let refused = self.admit_subscription(session, tag, subscription).err();
+                refused
+                    .inspect(|_| self.subscriptions.unsubscribe((session, tag)))
+                    .map(|why| Response::Update(tag, Err(why)))
+            }
+            Request::Unsubscribe(tag) => return self.subscriptions.unsubscribe((session, tag)),
+        };
+        refusal.inspect(|refusal| self.clients.respond(session, refusal));
+    }
+
+    /// Returns the refusal, if there is one.
+    fn admit_call(&mut self, session: SessionId, call: SignedCall, pass: Option<Bytes>) -> Option<Response> {
+        self.clients.counters.calls += 1;
+        let permit = if call.network() == self.upstream.network().id {
+            self.permit(session, call.cell().subnet, 1 + call.bytes().len() / CALL_BYTES_A_REQUEST)
+        } else {
+            Err(Rejection::WrongNetwork)
+        };
+        match permit {
+            Ok(permit) => {
+                let is_suspect = self.clients.sessions[&session].has_forged;
+                self.calls.push(Unchecked { session, call, pass, permit }, is_suspect);
+                None
+            }
+            Err(Rejection::WrongSubnet(_)) => {
+                Some(Response::NotAccepted(call.id(), Rejection::UnknownCell(call.cell())))
+            }
+            Err(why) => Some(Response::NotAccepted(call.id(), why)),
+        }
+    }
+
+    /// Returns the refusal, if there is one.
+    fn admit_query(
+        &mut self,
+        session: SessionId,
+        tag: Tag,
+        Query { subnet, at, ranges }: Query,
+    ) -> Option<Response> {
+        self.clients.counters.reads += 1;
+        let kind =
+            if let ReadAt::Newest { min } = at { Kind::Shared(Purpose::Read, min) } else { Kind::Page(at) };
+        self.enqueue(session, tag, Selection { subnet, ranges }, kind)
+            .err()
+            .map(|why| Response::Read(tag, Err(why)))
+    }
+
+    fn admit_subscription(
+        &mut self,
+        session: SessionId,
+        tag: Tag,
+        subscription: Subscription,
+    ) -> Result<(), Rejection> {
+        let Subscription { subnet, height_min, interval_ms, ranges } = subscription;
+        let (permit, selection) = (self.permit(session, subnet, 1)?, Selection { subnet, ranges });
+        let terms = (height_min, Duration::from_millis(interval_ms.into()).min(SUBSCRIPTION_HEARTBEAT));
+        self.subscriptions.subscribe(Instant::now(), (session, tag), &selection, terms, &self.upstream)?;
+        let kind = Kind::Shared(Purpose::FirstUpdate, height_min);
+        self.admitted.push(Admitted { session, tag, selection, kind, permit });
+        Ok(())
+    }
+
+    fn enqueue(
+        &mut self,
+        session: SessionId,
+        tag: Tag,
+        selection: Selection,
+        kind: Kind,
+    ) -> Result<(), Rejection> {
+        let cost = if matches!(kind, Kind::Ask(Question::Status)) { STATUS_COST } else { 1 };
+        let permit = self.permit(session, selection.subnet, cost)?;
+        self.admitted.push(Admitted { session, tag, selection, kind, permit });
+        Ok(())
+    }
+
+    fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
+        if self.upstream.network().subnet(subnet).is_none() {
+            return Err(Rejection::WrongSubnet(SubnetId(0)));
+        } else if self.is_draining {
+            return Err(Rejection::Unavailable);
+        }
+        let permit = self.budget.take(&self.clients.sessions[&session].account, subnet, cost);
+        self.clients.counters.overloaded += u64::from(permit.is_none());
+        permit.ok_or(Rejection::Overloaded)
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.calls.deadline(Instant::now()).into_iter().chain(self.subscriptions.deadline()).min()
+    }
+
+    /// Handles all that has gathered. Answers come first, so that new reads find them in the cache.
+    fn turn(&mut self, now: Instant, events: impl Iterator<Item = Event>) {
+        self.reads.expire(now);
+        events.for_each(|event| self.handle(now, event));
+        self.calls.deliver(&mut self.clients);
+        for admitted in std::mem::take(&mut self.admitted) {
+            self.start(admitted);
+        }
+        for (Reader { session, tag, purpose, .. }, selection, answer) in self.reads.drain_served() {
+            match purpose {
+                Purpose::Read => self.clients.respond(session, &Response::Read(tag, answer)),
+                Purpose::NewestCertificate => {
+                    let certificate = answer.ok().map(|proof| proof.certificate);
+                    self.clients.respond(session, &Response::Certificate(tag, certificate));
+                }
+                Purpose::FirstUpdate => {
+                    self.subscriptions.first_update(
+                        now,
+                        (session, tag),
+                        &selection,
+                        answer,
+                        &mut self.clients,
+                    );
+                }
+            }
+        }
+        self.subscriptions.run_timers(now, &mut self.clients);
+        self.calls.forward(now, &mut self.clients, &self.upstream);
+    }
+
+    fn handle(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::Outcome(outcome) => self.calls.push_outcome(outcome),
+            Event::CallEnded(session, call, rejection) => {
+                Calls::end(&mut self.clients, session, call, rejection)
+            }
+            Event::Fetched(selection, result) => {
+                self.reads.fetched(now, selection, result, &self.upstream, &mut self.clients.counters);
+            }
+            Event::Update(selection, update) => {
+                self.subscriptions.update(now, &selection, update, &mut self.clients)
+            }
+            Event::Answered(number, response) => {
+                if let (Some((session, _)), Some(response)) = (self.unshared.remove(&number), response) {
+                    self.clients.respond(session, &response);
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, Admitted { session, tag, selection, kind, permit }: Admitted) {
+        let number = self.unshared_count;
+        match kind {
+            _ if !self.clients.sessions.contains_key(&session) => return,
+            Kind::Shared(purpose, height_min) => {
+                let reader = Reader { session, tag, purpose, height_min, _permit: permit };
+                return self.reads.read(
+                    Arc::new(selection),
+                    reader,
+                    &self.upstream,
+                    &mut self.clients.counters,
+                );
+            }
+            Kind::Page(at) => self.upstream.query(number, tag, selection, at),
+            Kind::Ask(question) => self.upstream.ask(number, tag, selection.subnet, question),
+        }
+        self.unshared.insert(number, (session, permit));
+        self.unshared_count += 1;
+    }
+
+    /// Notes which subnets have shown a new height, and asks the others for one.
+    fn probe(&mut self, now: Instant) {
+        for (subnet, progress) in self.upstream.network().subnet_ids().zip(&mut self.progress) {
+            match self.upstream.newest(subnet) {
+                newest if newest > progress.0 => *progress = (newest, Some(now)),
+                _ => self.upstream.probe(subnet),
+            }
+        }
+    }
+
+    fn subnets_up(&self) -> impl Iterator<Item = bool> {
+        let subnets = self.upstream.network().subnet_ids().zip(&self.progress);
+        subnets.map(|(subnet, (height, rose))| {
+            self.upstream.newest(subnet) > *height || rose.is_some_and(|rose| rose.elapsed() < UP_FOR)
+        })
+    }
+}

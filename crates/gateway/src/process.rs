@@ -1,0 +1,143 @@
+//! A gateway from its command line to its exit.
+
+use std::io::{self, BufRead};
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hyper::StatusCode;
+use tess_server::{Reply, Server, reply, serve_admin, tls_acceptor};
+use tokio::net::{self, TcpListener, TcpSocket};
+use tokio::runtime::{self, LocalOptions};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task;
+use tokio::time::{sleep, timeout};
+
+use crate::gateway::Gateway;
+use crate::upstream::Upstream;
+use crate::{Config, Interceptor};
+
+/// The kernel lowers this to `net.core.somaxconn`. A sale's buyers arrive all at once.
+const BACKLOG: u32 = 4096;
+/// Files for the admin port, for connections that are being refused, and for the process itself.
+const SPARE_FILES: usize = 512;
+/// A buyer who is reading a seat map is not to lose its connection to a newcomer.
+const IDLE_BEFORE_EVICTION: Duration = Duration::from_secs(300);
+const DRAIN_POLL: Duration = Duration::from_millis(50);
+const STOPPING: &str = "this gateway is stopping; use another";
+
+/// The options of `tess gateway`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The gateway's configuration file
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Stop when standard input ends, as it does when the launcher dies (for local networks)
+    #[arg(long)]
+    pub supervised: bool,
+}
+
+struct Honest;
+
+impl Interceptor for Honest {}
+
+/// Makes this process a gateway, until it is told to stop. Call it outside any async runtime.
+pub fn run(args: &Args) -> Result<()> {
+    run_intercepted(args, Honest)
+}
+
+/// The same, with something between the gateway and its clients.
+pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()> {
+    let config = Config::read(&args.config)?;
+    tess_node::start_logging(&config.log)?;
+    tess_node::exit_on_panic();
+    let runtime = runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    runtime.block_on(operate(&config, args.supervised, Rc::new(interceptor)))
+}
+
+async fn operate(config: &Config, is_supervised: bool, interceptor: Rc<dyn Interceptor>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let network = Arc::new(tess_node::read_network(&config.network)?);
+    let tls = config.api_tls.as_ref().map(|files| tls_acceptor(&files.certificate, &files.key));
+    let tls = tls.transpose().context("cannot use the files under [api_tls]")?;
+
+    let upstream_sockets =
+        network.nodes().count().max(network.subnets.len() * config.upstream.gateways.len());
+    let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
+    let connections_max = config.limits.connections.min(files.saturating_sub(SPARE_FILES + upstream_sockets));
+    let server = Server::new(tess_server::Limits {
+        connections_max,
+        memory_bytes_max: config.limits.buffers_mib.saturating_mul(1 << 20),
+        idle_before_eviction: IDLE_BEFORE_EVICTION,
+        reserved: config.listen.reserved.clone(),
+    });
+    let (upstream, events) = Upstream::new(network, &config.upstream)?;
+    let gateway = Gateway::new(server.clone(), upstream, config.limits, interceptor.clone());
+
+    let listener = bind(&config.listen.api, "api").await?;
+    if let Some(address) = &config.listen.admin {
+        let gateway = gateway.clone();
+        let answer = async move |request: hyper::Request<_>| admin_page(&gateway, request.uri().path());
+        task::spawn_local(serve_admin(bind(address, "admin").await?, answer));
+    }
+    let (turns, linger) = (gateway.clone(), Duration::from_millis(config.linger_ms.into()));
+    task::spawn_local(async move { turns.run(events, linger).await });
+    tracing::info!(address = config.listen.api, connections_max, "serving");
+
+    tokio::select! {
+        () = server.clone().serve(listener, tls, gateway.clone()) => {}
+        () = follow_orders(&*interceptor), if is_supervised => return Ok(()),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("draining");
+    let drained = async {
+        while gateway.drain(STOPPING) {
+            sleep(DRAIN_POLL).await;
+        }
+    };
+    _ = timeout(Duration::from_secs(config.drain_s.into()), drained).await;
+    server.close_all(STOPPING);
+    sleep(DRAIN_POLL).await;
+    Ok(())
+}
+
+fn admin_page(gateway: &Gateway, path: &str) -> Reply {
+    let text = |status, text: &'static str| reply(status, "text/plain", text);
+    match path {
+        "/metrics" => reply(StatusCode::OK, "text/plain; version=0.0.4", gateway.metrics()),
+        "/livez" => text(StatusCode::OK, "alive\n"),
+        "/readyz" if gateway.is_ready() => text(StatusCode::OK, "serving\n"),
+        "/readyz" => text(StatusCode::SERVICE_UNAVAILABLE, "stopping, or no subnet shows new heights\n"),
+        _ => text(StatusCode::NOT_FOUND, "this port has /metrics, /livez and /readyz\n"),
+    }
+}
+
+/// Returns when standard input ends.
+async fn follow_orders(interceptor: &dyn Interceptor) {
+    let (sender, mut lines) = mpsc::channel(1);
+    thread::spawn(move || {
+        io::stdin().lock().lines().map_while(Result::ok).try_for_each(|line| sender.blocking_send(line))
+    });
+    while let Some(line) = lines.recv().await {
+        interceptor.order(&line);
+    }
+}
+
+/// `setting` is the name under `[listen]` that would choose another address.
+async fn bind(address: &str, setting: &str) -> Result<TcpListener> {
+    let listen = async {
+        let address = net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        // Accepted sockets inherit this.
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen.await.with_context(|| format!("cannot listen on {address}; change `{setting}` under [listen]"))
+}

@@ -1,0 +1,128 @@
+//! Reads of the newest state. Equal ones share a fetch, and its proof serves others until a newer height is known.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tess_protocol::api::{Rejection, Tag};
+use tess_protocol::{Height, Proof};
+use tess_server::SessionId;
+
+use crate::budget::Permit;
+use crate::metrics::Counters;
+use crate::upstream::{Selection, Upstream};
+
+/// Without other traffic the gateway would not learn of a newer height, so a proof is not kept for longer.
+const CACHE_LIFETIME: Duration = Duration::from_millis(100);
+/// A reader who has seen a height that the gateway has not gets this many fetches, and then `Stale`.
+const FETCHES_MAX: u8 = 4;
+
+/// Someone who waits for a proof.
+pub(crate) struct Reader {
+    pub(crate) session: SessionId,
+    pub(crate) tag: Tag,
+    pub(crate) purpose: Purpose,
+    pub(crate) height_min: Height,
+    pub(crate) _permit: Permit,
+}
+
+/// Which request a reader made.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Read,
+    NewestCertificate,
+    FirstUpdate,
+}
+
+/// A reader, what it asked for, and what to tell it.
+pub(crate) type Served = (Reader, Arc<Selection>, Result<Proof, Rejection>);
+
+/// The fetches that are under way, and the proofs that recent ones brought.
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// Each reader has the number of fetches that were too old for it.
+    fetching: HashMap<Arc<Selection>, Vec<(Reader, u8)>>,
+    cache: HashMap<Arc<Selection>, (Instant, Proof)>,
+    expiries: VecDeque<(Instant, Arc<Selection>)>,
+    served: Vec<Served>,
+}
+
+impl Reads {
+    pub(crate) fn read(
+        &mut self,
+        selection: Arc<Selection>,
+        reader: Reader,
+        upstream: &Upstream,
+        counters: &mut Counters,
+    ) {
+        let height_min = reader.height_min.max(upstream.newest(selection.subnet));
+        if let Some((_, proof)) = self.cache.get(&selection)
+            && proof.certificate.header.height >= height_min
+        {
+            self.served.push((reader, selection, Ok(proof.clone())));
+        } else if let Some(readers) = self.fetching.get_mut(&selection) {
+            readers.push((reader, 0));
+        } else {
+            self.fetch(selection, vec![(reader, 0)], upstream, counters);
+        }
+    }
+
+    pub(crate) fn fetched(
+        &mut self,
+        now: Instant,
+        selection: Arc<Selection>,
+        result: Result<Proof, Rejection>,
+        upstream: &Upstream,
+        counters: &mut Counters,
+    ) {
+        let mut unserved = Vec::new();
+        for (reader, fetches) in self.fetching.remove(&selection).unwrap_or_default() {
+            match result.as_ref().map(|proof| proof.certificate.header.height) {
+                Ok(at) if at < reader.height_min && fetches + 1 < FETCHES_MAX => {
+                    unserved.push((reader, fetches + 1))
+                }
+                Ok(at) if at < reader.height_min => {
+                    let stale = Rejection::Stale { at, seen: reader.height_min };
+                    self.served.push((reader, selection.clone(), Err(stale)));
+                }
+                _ => self.served.push((reader, selection.clone(), result.clone())),
+            }
+        }
+        if let Ok(proof) = result {
+            self.expiries.push_back((now + CACHE_LIFETIME, selection.clone()));
+            self.cache.insert(selection.clone(), (now + CACHE_LIFETIME, proof));
+        }
+        if !unserved.is_empty() {
+            self.fetch(selection, unserved, upstream, counters);
+        }
+    }
+
+    /// Must be called before [`Reads::read`] whenever time has passed.
+    pub(crate) fn expire(&mut self, now: Instant) {
+        while let Some((_, selection)) = self.expiries.pop_front_if(|(until, _)| *until <= now) {
+            if self.cache.get(&selection).is_some_and(|(until, _)| *until <= now) {
+                self.cache.remove(&selection);
+            }
+        }
+    }
+
+    /// The readers whose answers have come.
+    pub(crate) fn drain_served(&mut self) -> impl Iterator<Item = Served> {
+        self.served.drain(..)
+    }
+
+    /// It never asks for a height that the gateway has not seen. A reader can name any, and replicas that had not
+    /// reached it would be taken for stale.
+    fn fetch(
+        &mut self,
+        selection: Arc<Selection>,
+        readers: Vec<(Reader, u8)>,
+        upstream: &Upstream,
+        counters: &mut Counters,
+    ) {
+        let wanted = readers.iter().map(|(reader, _)| reader.height_min).max().unwrap_or_default();
+        counters.fetches += 1;
+        upstream.fetch(selection.clone(), wanted.min(upstream.newest(selection.subnet)));
+        self.fetching.insert(selection, readers);
+    }
+}

@@ -1,0 +1,185 @@
+//! The gateway's side that faces replicas or other gateways. Requests go to the pool, and come back as [`Event`]s.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tess_client::dispatch::{Job, Question, Subscriber};
+use tess_client::{CancelToken, ConnectionPool, Error, Options, Reading, Receipt, Verifier};
+use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CallId, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
+use tess_server::SessionId;
+use tokio::sync::mpsc;
+
+use crate::UpstreamConfig;
+
+/// As long as a replica waits on a call's behalf.
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time between two updates of a feed. Each subscriber may ask for more.
+const FEED_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a read or a subscription asks for. Requests with equal selections can share their answers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Selection {
+    pub(crate) subnet: SubnetId,
+    pub(crate) ranges: Vec<KeyRange>,
+}
+
+/// Something that the pool has to report. Every proof in it has been verified.
+pub(crate) enum Event {
+    Outcome(Outcome),
+    /// A call has ended without a last verdict. With no rejection, its time ran out.
+    CallEnded(SessionId, CallId, Option<Rejection>),
+    /// The answer to [`Upstream::fetch`].
+    Fetched(Arc<Selection>, Result<Proof, Rejection>),
+    /// A feed's new state, or its end.
+    Update(Arc<Selection>, Result<Proof, Rejection>),
+    /// The answer to a request that is shared with no other, by the number that it was given.
+    Answered(u64, Option<Response>),
+}
+
+/// One outcome of a session's call.
+pub(crate) struct Outcome {
+    pub(crate) session: SessionId,
+    pub(crate) call: CallId,
+    pub(crate) is_last: bool,
+    /// It may show many other chunks.
+    pub(crate) proof: Proof,
+    pub(crate) chunk_key: Vec<u8>,
+}
+
+/// A connection pool, and the channel on which its callbacks report.
+pub(crate) struct Upstream {
+    calls: ConnectionPool,
+    /// The same pool, with a shorter timeout.
+    reads: ConnectionPool,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl Upstream {
+    /// The channel is bounded by the budgets, since each event answers a request that holds a permit, or a feed.
+    pub(crate) fn new(
+        network: Arc<Network>,
+        config: &UpstreamConfig,
+    ) -> Result<(Self, mpsc::UnboundedReceiver<Event>), Malformed> {
+        let verifier =
+            if config.trusted { Verifier::trusting_certificates(network) } else { Verifier::new(network) };
+        let sources = match &config.gateways[..] {
+            [] => tess_client::Upstream::FewReplicas,
+            gateways => tess_client::Upstream::Gateways(gateways.to_vec()),
+        };
+        // The gateway gathers requests itself, before it checks their signatures.
+        let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
+        let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
+        let (events, receiver) = mpsc::unbounded_channel();
+        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events }, receiver))
+    }
+
+    pub(crate) fn network(&self) -> &Network {
+        self.calls.network()
+    }
+
+    /// The newest height of the subnet that this gateway has seen.
+    pub(crate) fn newest(&self, subnet: SubnetId) -> Height {
+        self.calls.verifier().newest(subnet)
+    }
+
+    pub(crate) fn relay(
+        &self,
+        session: SessionId,
+        call: SignedCall,
+        pass: Option<Bytes>,
+        cancel: CancelToken,
+    ) {
+        let (events, id, subnet) = (self.events.clone(), call.id(), call.cell().subnet);
+        let listener = move |outcome: Result<(&Receipt, &Proof), Error>| {
+            _ = events.send(match outcome {
+                Ok((receipt, proof)) => Event::Outcome(Outcome {
+                    session,
+                    call: id,
+                    is_last: receipt.verdict != Verdict::Accepted,
+                    proof: proof.clone(),
+                    chunk_key: keys::outcome_chunk(receipt.height, receipt.chunk),
+                }),
+                Err(error) => Event::CallEnded(session, id, error.rejection().cloned()),
+            });
+        };
+        self.calls.order(subnet, Job::Relay { call, pass, cancel, listener: Box::new(listener) });
+    }
+
+    /// Reads the newest state for whoever waits for this selection.
+    pub(crate) fn fetch(&self, selection: Arc<Selection>, min: Height) {
+        self.read(selection.subnet, ReadAt::Newest { min }, selection.ranges.clone(), |proof| {
+            Event::Fetched(selection, proof)
+        });
+    }
+
+    /// Reads nothing, so as to learn the subnet's newest height.
+    pub(crate) fn probe(&self, subnet: SubnetId) {
+        self.reads.read_then(None, subnet, Vec::new(), drop);
+    }
+
+    /// Reads a page of a retained height.
+    pub(crate) fn query(&self, number: u64, tag: Tag, Selection { subnet, ranges }: Selection, at: ReadAt) {
+        // As for any read, no source is asked for a height that the gateway has not seen.
+        let (at, seen) = match at {
+            ReadAt::Retained { min } => (ReadAt::Retained { min: min.min(self.newest(subnet)) }, min),
+            at => (at, Height::GENESIS),
+        };
+        let new_enough = move |proof: Proof| match proof.certificate.header.height {
+            at if at < seen => Err(Rejection::Stale { at, seen }),
+            _ => Ok(proof),
+        };
+        self.read(subnet, at, ranges, move |proof| {
+            Event::Answered(number, Some(Response::Read(tag, proof.and_then(new_enough))))
+        });
+    }
+
+    /// Puts a question to any one source, whose answer is passed on as its word.
+    pub(crate) fn ask(&self, number: u64, tag: Tag, subnet: SubnetId, question: Question) {
+        let (events, is_for_certificate) =
+            (self.events.clone(), matches!(question, Question::Certificate(_)));
+        let done = move |answer| {
+            let response = match answer {
+                Ok(Response::Certificate(_, found)) if is_for_certificate => {
+                    Some(Response::Certificate(tag, found))
+                }
+                _ if is_for_certificate => Some(Response::Certificate(tag, None)),
+                Ok(Response::Status(_, status)) => Some(Response::Status(tag, status)),
+                _ => None,
+            };
+            _ = events.send(Event::Answered(number, response));
+        };
+        self.reads.order(subnet, Job::Ask { replica: None, question, done: Box::new(done) });
+    }
+
+    pub(crate) fn subscribe(&self, selection: Arc<Selection>, cancel: CancelToken) {
+        let (events, subnet, ranges) = (self.events.clone(), selection.subnet, selection.ranges.clone());
+        let listener =
+            Box::new(move |update| _ = events.send(Event::Update(selection.clone(), proof_of(update))));
+        let subscriber = Subscriber { client: None, ranges, interval: FEED_INTERVAL, cancel, listener };
+        self.reads.order(subnet, Job::Subscribe(subscriber));
+    }
+
+    fn read(
+        &self,
+        subnet: SubnetId,
+        at: ReadAt,
+        ranges: Vec<KeyRange>,
+        report: impl FnOnce(Result<Proof, Rejection>) -> Event + Send + 'static,
+    ) {
+        let events = self.events.clone();
+        self.reads
+            .query_then(None, subnet, at, ranges, move |reading| _ = events.send(report(proof_of(reading))));
+    }
+}
+
+fn proof_of(reading: Result<Reading, Error>) -> Result<Proof, Rejection> {
+    match reading {
+        Ok(Reading { certificate, witness, .. }) => Ok(Proof { certificate, witness }),
+        Err(Error::HeightExpired(height)) => Err(Rejection::HeightNotRetained(height)),
+        Err(error) => Err(error.rejection().cloned().unwrap_or(Rejection::Unavailable)),
+    }
+}

@@ -1,0 +1,214 @@
+//! `tess gateway` processes in front of a subnet.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{SinkExt, StreamExt};
+use probe::{Op, script};
+use tess_client::{ConnectionPool, Keys, Options, Upstream};
+use tess_cluster::{Fault, Gateway, GatewayConfig, private_host};
+use tess_protocol::api::{Query, ReadAt, Rejection, Request, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::*;
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::{Error, Message};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
+
+use crate::net::*;
+
+/// A running gateway, and a client's pool that uses nothing else.
+struct Front {
+    process: Gateway,
+    address: String,
+    pool: ConnectionPool,
+}
+
+struct Socket(WebSocketStream<MaybeTlsStream<TcpStream>>);
+
+impl Front {
+    fn start(net: &Net, adjust: impl FnOnce(&mut GatewayConfig)) -> Self {
+        let (folder, address) = (net.cluster.folder(), format!("{}:7200", private_host().unwrap()));
+        let mut config = Gateway::config(folder, &address).unwrap();
+        adjust(&mut config);
+        let mut process = Gateway::start(TESS.as_ref(), folder, &address, &config).unwrap();
+        process.wait_ready(PATIENCE).unwrap();
+        let (upstream, options) =
+            (Upstream::Gateways(vec![address.clone()]), Options { timeout: PATIENCE, ..Options::default() });
+        Self {
+            process,
+            address,
+            pool: ConnectionPool::with_upstream(net.pool.verifier().clone(), &upstream, options),
+        }
+    }
+
+    /// One that asks only this gateway.
+    fn another_in_front(&self, net: &Net) -> Self {
+        Self::start(net, |config| config.upstream.gateways = vec![self.address.clone()])
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        self.process.metrics().unwrap()[&format!("tess_gateway_{name}")]
+    }
+
+    async fn connect(&self) -> Result<Socket, Error> {
+        Ok(Socket(connect_async(format!("ws://{}/v1/socket", self.address)).await?.0))
+    }
+}
+
+impl Socket {
+    async fn send(&mut self, requests: &[Request]) {
+        self.0.send(Message::Binary(encode(requests).into())).await.unwrap();
+    }
+
+    /// At least this many responses.
+    async fn receive(&mut self, count: usize) -> Vec<Response> {
+        let mut responses = Vec::new();
+        while responses.len() < count {
+            let message = tokio::time::timeout(PATIENCE, self.0.next()).await.unwrap().unwrap().unwrap();
+            responses.extend(decode::<Vec<Response>>(&message.into_data()).unwrap());
+        }
+        responses
+    }
+}
+
+fn read_row(net: &Net, tag: u32, min: Height) -> Request {
+    let ranges = vec![KeyRange::only(keys::cell(net.counter))];
+    Request::Query(tag, Query { subnet: SUBNET, at: ReadAt::Newest { min }, ranges })
+}
+
+#[tokio::test]
+async fn calls_and_reads_pass_through_two_gateways_and_around_replicas_that_fail() {
+    let net = Net::of_13().await;
+    let inner = Front::start(&net, |_| {});
+    let outer = inner.another_in_front(&net);
+    let add = async |number| {
+        let client = user(number);
+        outer.pool.send(&client, net.sign_add(&client, 1)).await
+    };
+    try_join_all((0..50).map(add)).await.unwrap();
+
+    net.kill(0..2);
+    net.suffer(2..4, Fault::Pause);
+    try_join_all((50..100).map(add)).await.unwrap();
+
+    let reading =
+        outer.pool.read_cell(&user(0), net.counter, &[Keys::One(probe::COUNT.key())]).await.unwrap();
+    assert_eq!(decode(&reading.entries[0].1), Ok(100u64));
+    assert!(outer.pool.status(node(0)).await.is_ok() && inner.metric("calls_total") >= 100);
+}
+
+#[tokio::test]
+async fn a_forgery_stops_at_the_gateway_and_a_reply_shows_only_its_own_chunk() {
+    let net = Net::of_13().await;
+    let inner = Front::start(&net, |_| {});
+    let outer = inner.another_in_front(&net);
+    let (mut socket, real) = (outer.connect().await.unwrap(), net.sign_add(&user(0), 1));
+    let forged = [&net.sign_add(&user(1), 1).bytes()[..64], &real.bytes()[64..]].concat();
+    let forged = Request::Call(SignedCall::parse(forged.into()).unwrap());
+
+    socket.send(&[forged]).await;
+    assert_eq!(socket.receive(1).await, [Response::NotAccepted(real.id(), Rejection::BadSignature)]);
+    assert_eq!((outer.metric("forged_calls_total"), inner.metric("calls_total")), (1, 0));
+
+    // The crowd's calls fill many chunks of the same block.
+    let crowd: Vec<_> = (2..200).map(|number| Request::Call(net.sign_add(&user(number), 1))).collect();
+    let mut other = outer.connect().await.unwrap();
+    tokio::join!(other.send(&crowd), async { socket.send(&[Request::Call(real.clone())]).await });
+    let [Response::Outcomes(proof)] = &socket.receive(1).await[..] else { panic!() };
+    let verifier = net.pool.verifier();
+    assert_eq!(verifier.receipts(SUBNET, proof, |call| call == real.id()).unwrap().len(), 1);
+    let shown: usize = verifier.witness(SUBNET, proof).unwrap().entries().map(|(_, value)| value.len()).sum();
+    assert!(shown < 2 * limits::OUTCOME_CHUNK_BYTES, "{shown} bytes");
+}
+
+#[tokio::test]
+async fn equal_reads_are_fetched_once_but_never_served_below_the_readers_height_nor_past_its_budget() {
+    let net = Net::of_13().await;
+    let front = Front::start(&net, |config| config.limits.requests_a_connection = 100);
+    let mut socket = front.connect().await.unwrap();
+
+    socket.send(&Vec::from_iter((0..101).map(|tag| read_row(&net, tag, Height::GENESIS)))).await;
+    let answers = socket.receive(101).await;
+    assert_eq!(answers[0], Response::Read(100, Err(Rejection::Overloaded)));
+    assert!(answers[1..].iter().all(|answer| matches!(answer, Response::Read(_, Ok(_)))));
+    assert_eq!(front.metric("fetches_total"), 1);
+
+    socket.send(&[read_row(&net, 0, Height::GENESIS), read_row(&net, 1, Height(u64::MAX))]).await;
+    let answers = socket.receive(2).await;
+    assert!(matches!(
+        answers[..],
+        [Response::Read(0, Ok(_)), Response::Read(1, Err(Rejection::Stale { .. }))]
+    ));
+}
+
+#[tokio::test]
+async fn subscribers_share_one_feed_which_outlives_its_replica_and_ends_with_them() {
+    let net = Net::of_13().await;
+    let inner = Front::start(&net, |_| {});
+    let outer = inner.another_in_front(&net);
+    let (watcher, keys) = (user(0), [Keys::One(probe::COUNT.key())]);
+    let subscribe = |_| outer.pool.subscribe_cell(&watcher, net.counter, &keys, Duration::ZERO);
+    let mut subscriptions = try_join_all((0..20).map(subscribe)).await.unwrap();
+
+    // Every replica is killed in turn, so the feed has to move.
+    for (count, victims) in (1..).zip([0..4, 4..8, 8..12, 12..13]) {
+        net.kill(victims.clone());
+        let height = net.add(&user(count), 1).await.height;
+        for subscription in &mut subscriptions {
+            let seen = async { while subscription.next().await.unwrap().summary.seq < count.into() {} };
+            tokio::time::timeout(PATIENCE, seen).await.unwrap();
+        }
+        net.start(victims.clone());
+        for index in victims {
+            net.reaches(index, height).await;
+        }
+    }
+    assert_eq!([outer.metric("subscribers"), outer.metric("feeds"), inner.metric("subscribers")], [20, 1, 1]);
+
+    drop(subscriptions);
+    eventually("the feed to end", async || (inner.metric("feeds") == 0).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_large_busy_cell_is_read_at_one_height_through_a_gateway() {
+    let (net, alice) = (Net::of_13().await, user(1));
+    let front = Front::start(&net, |_| {});
+    for _ in 0..5 {
+        let fill = script(&[Op::Fill { values: 50, bytes: 2000 }]);
+        net.pool.call(&alice, net.counter, "run", &fill).await.unwrap();
+    }
+
+    let mut cursor = front.pool.cursor(&alice, net.counter, &[Keys::Prefix(b"fill/")]).await.unwrap();
+    let first = cursor.next(100).await.unwrap();
+    net.pool
+        .call(&alice, net.counter, "run", &script(&[Op::Fill { values: 50, bytes: 2000 }]))
+        .await
+        .unwrap();
+    let rest = cursor.next(1000).await.unwrap();
+
+    assert_eq!((first.entries.len(), rest.entries.len(), rest.certificate), (100, 150, first.certificate));
+    let whole = front.pool.read_cell(&alice, net.counter, &[Keys::From(b"fill/")]).await.unwrap();
+    assert_eq!(whole.entries.iter().filter(|(key, _)| key.starts_with(b"fill/")).count(), 300);
+}
+
+#[tokio::test]
+async fn a_full_gateway_refuses_and_a_stopping_one_finishes_what_it_has_begun() {
+    let net = Net::of_13().await;
+    let mut front = Front::start(&net, |config| (config.limits.connections, config.drain_s) = (2, 90));
+    let (mut busy, mut idle) = (front.connect().await.unwrap(), front.connect().await.unwrap());
+    assert!(matches!(front.connect().await, Err(Error::Http(refusal)) if refusal.status() == 503));
+
+    net.suffer(ALL, Fault::Pause);
+    busy.send(&[Request::Call(net.sign_add(&user(1), 1))]).await;
+    eventually("the call to arrive", async || (front.metric("calls_total") == 1).then_some(())).await;
+    front.process.terminate().unwrap();
+    assert!(
+        matches!(idle.0.next().await, Some(Ok(Message::Close(Some(close)))) if close.reason.contains("stopping"))
+    );
+    assert!(front.metric("ready") == 0 && front.connect().await.is_err());
+
+    net.suffer(ALL, Fault::Resume);
+    assert!(matches!(busy.receive(1).await[..], [Response::Outcomes(_)]));
+    let exit = eventually("the gateway to stop", async || front.process.exit()).await;
+    assert!(exit.contains("exit status: 0"), "{exit}");
+}
