@@ -11,7 +11,7 @@ COPY --from=build /source/target/release/tess /usr/local/bin/tess
 RUN install --directory --owner=10001 --group=10001 --mode=700 /var/lib/tess
 USER 10001:10001
 VOLUME /var/lib/tess
-# Peers and clients. The admin port is for the operator to publish, or not.
-EXPOSE 7100 7101
+# A node's peers and clients, and a gateway's clients. The admin ports are for the operator to publish, or not.
+EXPOSE 7100 7101 7200
 ENTRYPOINT ["tess"]
 CMD ["node", "--config", "/etc/tess/node.toml"]

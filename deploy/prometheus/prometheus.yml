@@ -10,3 +10,6 @@ scrape_configs:
     static_configs:
       - labels: { subnet: "0" }
         targets: ["127.0.0.1:7102", "127.0.0.1:7105", "127.0.0.1:7108", "127.0.0.1:7111"]
+  - job_name: tess-gateway
+    static_configs:
+      - targets: ["127.0.0.1:7201"]

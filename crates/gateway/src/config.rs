@@ -131,6 +131,13 @@ mod tests {
     }
 
     #[test]
+    fn the_configuration_in_the_kubernetes_manifest_parses() {
+        let (_, rest) =
+            include_str!("../../../deploy/kubernetes/gateway.yaml").split_once("gateway.toml: |").unwrap();
+        assert!(Config::parse(rest.split_once("---").unwrap().0).unwrap().api_tls.is_some());
+    }
+
+    #[test]
     fn replicas_cannot_be_trusted() {
         assert!(
             Config::parse(&include_str!("../gateway.toml").replace("trusted = false", "trusted = true"))

@@ -82,6 +82,8 @@ pub(super) enum Work {
     },
     Ask {
         question: Question,
+        /// Whether it is for one source in particular, and so is never sent to another.
+        is_pinned: bool,
         done: Done<Response>,
     },
 }

@@ -133,7 +133,8 @@ impl Dispatcher {
                 self.send_to_next(now, tag, pending, 1);
             }
             Job::Ask { replica, question, done } => {
-                let (tag, pending) = self.admit(now, deadline, Work::Ask { question, done });
+                let (tag, pending) =
+                    self.admit(now, deadline, Work::Ask { question, is_pinned: replica.is_some(), done });
                 match replica {
                     Some(replica) => self.send(now, tag, pending, NodeSet::only(replica)),
                     None => self.send_to_next(now, tag, pending, 1),

@@ -58,7 +58,7 @@ impl Dispatcher {
         let usual = self.paces[pending.work.kind() as usize].patience();
         let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(PATIENCE_MAX);
         match pending.work {
-            Work::Ask { .. } => Duration::MAX,
+            Work::Ask { is_pinned: true, .. } => Duration::MAX,
             Work::Read { at: ReadAt::Exactly(_), .. } => PAGE_PATIENCE,
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
@@ -72,7 +72,8 @@ impl Dispatcher {
         // A liar is still free to speak for itself.
         let is_lie = matches!(trouble, Trouble::Invalid(..));
         let is_affected = |_: &Tag, pending: &mut Pending| {
-            pending.waiting_on.contains(replica) && !(is_lie && matches!(pending.work, Work::Ask { .. }))
+            pending.waiting_on.contains(replica)
+                && !(is_lie && matches!(pending.work, Work::Ask { is_pinned: true, .. }))
         };
         let mut affected: Vec<_> = self.pending.extract_if(is_affected).collect();
         // Oldest first, which keeps each user's nonces in order.
@@ -81,7 +82,7 @@ impl Dispatcher {
         for (tag, mut pending) in affected {
             pending.waiting_on = pending.waiting_on.without(replica);
             pending.trouble = trouble.clone();
-            if matches!(pending.work, Work::Ask { .. }) {
+            if matches!(pending.work, Work::Ask { is_pinned: true, .. }) {
                 pending.time_out(now);
             } else if pending.waiting_on.is_empty() {
                 self.send_to_next(now, tag, pending, 1);
@@ -92,7 +93,9 @@ impl Dispatcher {
     }
 
     fn wake(&mut self, now: Time, tag: Tag, pending: Pending) {
-        if now >= pending.deadline || pending.work.is_cancelled() {
+        if pending.work.is_cancelled() {
+            return self.retire(tag, &pending);
+        } else if now >= pending.deadline {
             self.retire(tag, &pending);
             return pending.time_out(now);
         }
