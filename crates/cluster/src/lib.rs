@@ -23,5 +23,5 @@ pub use gateway::{Gateway, GatewayLie, GatewayUsage};
 pub use keeper::Exit;
 pub use options::Options;
 pub use tess_gateway::Config as GatewayConfig;
-pub use tess_node::{Lie, Pace};
+pub use tess_node::{ApiTls, Lie, Pace, raise_open_files};
 pub use usage::{Sent, Usage, process_cpu};

@@ -17,6 +17,7 @@
 //! ```
 
 pub mod apart;
+pub mod buyers;
 mod cost;
 mod open;
 mod progress;

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use clap::Parser;
 use gatehouse_onsale::apart::{self, Machines, Plan};
+use gatehouse_onsale::buyers::{self, Buyers, Setup};
 use gatehouse_onsale::report::plot::{self, Plot};
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
@@ -73,6 +74,9 @@ enum Task {
         #[command(flatten)]
         shop: OpenShop,
     },
+    /// Play some buyers, as a driver says on standard input
+    #[command(hide = true)]
+    Player,
 }
 
 #[derive(clap::Args)]
@@ -97,6 +101,12 @@ struct Load {
     /// The time from one block to the next under load.
     #[arg(long)]
     pace_ms: Option<u64>,
+    /// Plays every user as a separate client, with a TLS connection of its own to a gateway.
+    #[arg(long)]
+    buyers: bool,
+    /// How many gateways serve each driver's buyers [default: one for 12,500 users, and at least 3]
+    #[arg(long, requires = "buyers", value_parser = clap::value_parser!(u16).range(1..))]
+    gateways: Option<u16>,
     #[command(flatten, next_help_heading = "The standard trace")]
     standard: Standard,
 }
@@ -131,6 +141,7 @@ fn main() -> ExitCode {
         Task::Drive { role, out, tuning } => role.drive(tuning.sale_options(progress), &out),
         Task::Demo { out } => demo(&out, progress),
         Task::Shop { out, shop } => shop.run(&out, progress).map(|()| ExitCode::SUCCESS),
+        Task::Player => buyers::run_player().map(|()| ExitCode::SUCCESS),
     };
     passed.unwrap_or_else(|error| {
         progress.clear();
@@ -147,7 +158,7 @@ impl Onsale {
             trace::write(trace, BufWriter::new(File::create(self.out.join("trace.jsonl"))?))?;
             return Ok(ExitCode::SUCCESS);
         }
-        local(trace, self.load.pace(), &self.tuning, &self.out, progress)
+        local(trace, self.load.pace(), self.load.buyers(), &self.tuning, &self.out, progress)
     }
 }
 
@@ -156,9 +167,14 @@ impl Load {
         Pace { busy_ms: self.pace_ms, ..Pace::default() }
     }
 
+    fn buyers(&self) -> Option<Setup> {
+        let (gateways, faults_us) = (self.gateways.map(usize::from), self.standard.faults_us());
+        self.buyers.then(|| Setup { gateways, faults_us, ..Setup::default() })
+    }
+
     fn plan(self, machines: Machines, out: &Path) -> Result<ExitCode> {
-        let pace = self.pace();
-        let plan = Plan::write(out, machines, self.standard, self.trace.as_deref(), pace)?;
+        let (pace, buyers) = (self.pace(), self.buyers());
+        let plan = Plan::write(out, machines, self.standard, self.trace.as_deref(), pace, buyers)?;
         let (fewest, most) = plan.nodes_a_host();
         println!("Each host gets {fewest} to {most} nodes. Copy {} to every machine.", out.display());
         Ok(ExitCode::SUCCESS)
@@ -190,12 +206,26 @@ impl Tuning {
     }
 }
 
-fn local(trace: Trace, pace: Pace, tuning: &Tuning, out: &Path, progress: Progress) -> Result<ExitCode> {
+fn local(
+    trace: Trace,
+    pace: Pace,
+    buyers: Option<Setup>,
+    tuning: &Tuning,
+    out: &Path,
+    progress: Progress,
+) -> Result<ExitCode> {
     progress.show("preparing the trace");
     let script = Script::prepare(trace, out)?;
     progress.show("building the node");
     let options = tess_cluster::Options { pace, ..Stage::cluster_options(&script)? };
-    Stage::set(&script, options, out, progress)?.play(&script, &tuning.sale_options(progress), |_| Ok(()))?;
+    let (stage, options) = (Stage::set(&script, options, out, progress)?, tuning.sale_options(progress));
+    let start_buyers = |setup| {
+        progress.show("starting the gateways and the buyers");
+        Buyers::start(&setup, &std::env::current_exe()?, stage.cluster.folder(), &script, options.part, out)
+    };
+    let buyers = buyers.map(start_buyers).transpose()?;
+    stage.play_with(buyers.as_ref(), &script, &options, |_| Ok(()))?;
+    drop((buyers, stage, script));
     check(out, progress)
 }
 
@@ -221,7 +251,7 @@ fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {
         world.users,
         world.faults_tolerated()
     );
-    let passed = local(standard.trace()?, Pace::default(), &Tuning::default(), out, progress)?;
+    let passed = local(standard.trace()?, Pace::default(), None, &Tuning::default(), out, progress)?;
     OpenShop::default().run(out, progress)?;
     Ok(passed)
 }

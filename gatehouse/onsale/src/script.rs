@@ -12,7 +12,8 @@ use tess_protocol::SubnetId;
 use crate::tape;
 use crate::trace::{Action, Cell, Event, Line, Op, Sender, Trace, World};
 
-/// Its files go when it does.
+/// Its files go when it does, unless it is borrowed from another process.
+#[derive(Serialize, Deserialize)]
 pub struct Script {
     pub world: World,
     pub faults: Vec<Scheduled>,
@@ -23,11 +24,15 @@ pub struct Script {
     pub(crate) has_unheard_calls: bool,
     /// For each subnet, the most events due in any one second.
     pub(crate) peak_per_s: Vec<u64>,
+    #[serde(skip)]
     pub(crate) named_sections: Vec<bool>,
+    #[serde(skip)]
     pub(crate) named_users: Vec<bool>,
     /// The calls that are sent again later, in order.
     resent: Vec<u64>,
     dir: PathBuf,
+    #[serde(skip)]
+    owns_files: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +69,7 @@ impl Script {
             named_users: vec![false; world.users as usize],
             resent: Vec::new(),
             dir: out.join("onsale-script"),
+            owns_files: true,
         };
         let tapes = (0..world.subnets).map(|subnet| tape::Writer::create(script.path(SubnetId(subnet))));
         let mut tapes = tapes.collect::<Result<Vec<_>>>()?;
@@ -138,6 +144,8 @@ impl Script {
 
 impl Drop for Script {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.dir);
+        if self.owns_files {
+            let _ = fs::remove_dir_all(&self.dir);
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::{fs, thread};
 use anyhow::{Result, ensure};
 use tess_cluster::{Binary, Cluster, Scheduled};
 
+use crate::buyers::Buyers;
 use crate::progress::Progress;
 use crate::record::{Measured, Record, Run};
 use crate::sale::{Clock, Options, Sale};
@@ -87,11 +88,22 @@ impl Stage {
         options: &Options,
         beside: impl FnOnce(Clock) -> Result<()> + Send,
     ) -> Result<()> {
+        self.play_with(None, script, options, beside)
+    }
+
+    /// The same, with each user as a separate client if there are `buyers`.
+    pub fn play_with(
+        &self,
+        buyers: Option<&Buyers>,
+        script: &Script,
+        options: &Options,
+        beside: impl FnOnce(Clock) -> Result<()> + Send,
+    ) -> Result<()> {
         options.progress.show("waiting for the nodes to go quiet");
         self.wait_for_quiet();
         let record = Record::within(&self.nodes.out);
         let sale = Sale { shop: &self.shop, script, cluster: Some(self.cluster.clone()), options };
-        let run = sale.play(&record, beside)?;
+        let run = sale.play_with(buyers, &record, beside)?;
         record.finish(&Run {
             measured: Measured { layout_s: self.layout.as_secs_f64(), ..run.measured },
             ..run

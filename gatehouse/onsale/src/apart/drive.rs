@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::handover::{Handover, Sender};
 use super::{Plan, RECORDS_WITHIN, time_until};
+use crate::buyers::Buyers;
 use crate::record::{Measured, Record, Run};
 use crate::sale::{Options, Part, Sale};
 use crate::{Script, Shop};
@@ -33,19 +34,22 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
         shop.lay_out(progress)?;
     }
     let layout_s = began.elapsed().as_secs_f64();
+    let start_buyers =
+        |setup| Buyers::start(setup, &std::env::current_exe()?, &plan.folder, &script, part, out);
+    let buyers = plan.terms.buyers.as_ref().map(start_buyers).transpose()?;
     progress.clear();
     eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
 
     let options = Options { part, start: Some(start), ..options };
     let sale = Sale { shop: &shop, script: &script, cluster: None, options: &options };
     if !part.leads() {
-        let bill = sale.play(&record, |_| Ok(()))?.measured;
+        let bill = sale.play_with(buyers.as_ref(), &record, |_| Ok(()))?.measured;
         handover.send((Sender::Driver, name), || bill.clone(), &record.tapes()?, deadline)?;
         return Ok(part);
     }
 
     let mut parts = BTreeMap::new();
-    let run = sale.play(&record, |_| {
+    let run = sale.play_with(buyers.as_ref(), &record, |_| {
         parts = handover.gather((Sender::Driver, &drivers[1..]), &record, deadline)?;
         Ok(())
     })?;
@@ -55,8 +59,11 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
     let missing: Vec<_> = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver)).collect();
     ensure!(missing.is_empty(), "the record cannot be checked without the parts of {missing:?}");
 
-    let driver_cpu_s = parts.values().chain([&run.measured]).map(|bill| bill.driver_cpu_s).sum();
-    record.finish(&Run { measured: Measured { driver_cpu_s, layout_s, ..total(hosts, &bills) }, ..run })?;
+    let (drivers, mut total) = (parts.values().chain([&run.measured]), total(hosts, &bills));
+    total.driver_cpu_s = drivers.clone().map(|bill| bill.driver_cpu_s).sum();
+    total.buyers = drivers.clone().filter_map(|bill| bill.buyers).reduce(std::ops::Add::add);
+    total.crashes.extend(drivers.flat_map(|bill| bill.crashes.clone()));
+    record.finish(&Run { measured: Measured { layout_s, ..total }, ..run })?;
     Ok(part)
 }
 

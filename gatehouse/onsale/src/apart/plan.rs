@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tess_cluster::{Fault, Folder, Options, Pace, Scheduled};
 
 use crate::Standard;
+use crate::buyers::Setup;
 use crate::trace::{Line, Trace, World};
 
 const PLAN_FILE: &str = "plan.json";
@@ -51,6 +52,8 @@ pub(super) struct Terms {
     pub(super) machines: Machines,
     pub(super) world: World,
     pub(super) pace: Pace,
+    /// If there is one, each driver plays its users as separate buyers, through gateways on its own machine.
+    pub(super) buyers: Option<Setup>,
     /// What to draw the trace from, unless the folder holds one.
     standard: Standard,
     /// The trace's own, so that a host need not read it. A declared power cut is not among them.
@@ -66,6 +69,7 @@ impl Plan {
         standard: Standard,
         trace_file: Option<&Path>,
         pace: Pace,
+        buyers: Option<Setup>,
     ) -> Result<Self> {
         machines.validate()?;
         let Trace { world, lines } = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
@@ -89,7 +93,7 @@ impl Plan {
         if let Some(file) = trace_file {
             fs::copy(file, dir.join(TRACE_FILE))?;
         }
-        let terms = Terms { machines, world, pace, standard, faults, end_us };
+        let terms = Terms { machines, world, pace, buyers, standard, faults, end_us };
         fs::write(dir.join(PLAN_FILE), serde_json::to_vec(&terms)?)?;
         let plan = Self { folder, terms };
         ensure!(plan.nodes_a_host().0 > 0, "there are more hosts than nodes");

@@ -51,8 +51,39 @@ pub struct Measured {
     /// From node to node. Counted only on one machine, and too low if nodes were restarted.
     #[serde(default)]
     pub sent: Sent,
-    /// Nodes that stopped without being told to.
+    /// Nodes and gateways that stopped without being told to.
     pub crashes: Vec<String>,
+    /// Present if each user had a connection of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buyers: Option<BuyersUsage>,
+}
+
+/// What separate buyers and their gateways used.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct BuyersUsage {
+    /// How many users opened a connection.
+    pub connections: u64,
+    /// How many connections they opened in all, for hedges, resends and failing over too.
+    pub handshakes: u64,
+    /// These three count the upstream gateways too.
+    pub gateways: u64,
+    pub gateway_cpu_s: f64,
+    /// The sum of each one's peak.
+    pub gateway_peak_rss_mib: f64,
+}
+
+impl std::ops::Add for BuyersUsage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            connections: self.connections + other.connections,
+            handshakes: self.handshakes + other.handshakes,
+            gateways: self.gateways + other.gateways,
+            gateway_cpu_s: self.gateway_cpu_s + other.gateway_cpu_s,
+            gateway_peak_rss_mib: self.gateway_peak_rss_mib + other.gateway_peak_rss_mib,
+        }
+    }
 }
 
 impl Measured {

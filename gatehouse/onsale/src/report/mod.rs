@@ -249,6 +249,20 @@ impl fmt::Display for Report {
         write!(f, "replicas used {replica_cores:.1} cores and at most {node_peak_rss_mib:.0} MiB each; ")?;
         let late = self.driver_lateness.worst_window_p99_ms;
         writeln!(f, "the driver used {driver_cores:.1} cores and ran {late} ms late (worst p99)")?;
+        if let Some(buyers) = self.measured.buyers {
+            let events =
+                self.ops.values().map(|op| op.count).sum::<u64>() + self.bot_events + self.forged_calls;
+            writeln!(
+                f,
+                "{} buyers opened {} connections; {} gateways used {:.1} cores, {:.2} yardsticks an event and {:.1} KiB a buyer",
+                buyers.connections,
+                buyers.handshakes,
+                buyers.gateways,
+                buyers.gateway_cpu_s / self.seconds as f64,
+                buyers.gateway_cpu_s * 1e6 / events as f64 / self.measured.yardstick_us,
+                buyers.gateway_peak_rss_mib * 1024.0 / buyers.connections as f64,
+            )?;
+        }
         if let Some(slowest) = self.catch_ups.iter().filter_map(|catch_up| catch_up.seconds).reduce(f64::max)
         {
             let late = self.catch_ups.iter().filter(|catch_up| catch_up.late).count();

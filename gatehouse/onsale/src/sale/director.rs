@@ -13,7 +13,7 @@ use super::audit::audit;
 use super::ledger::{Counts, Ledger};
 use super::unheard::{Position, Unheard};
 use super::watch::Watch;
-use super::{Clock, Sale};
+use super::{Clock, Role, Sale};
 use crate::cost;
 use crate::record::{Applied, GRACE_US, Measured};
 
@@ -24,6 +24,8 @@ const QUIET: Duration = Duration::from_secs(4);
 
 pub(super) struct Director<'a> {
     sale: &'a Sale<'a>,
+    /// Whether it also watches the nodes, and makes the final reads.
+    leads: bool,
     clock: Clock,
     pool: ConnectionPool,
     watch: Watch,
@@ -36,23 +38,26 @@ pub(super) struct Director<'a> {
 impl<'a> Director<'a> {
     pub(super) fn new(
         sale: &'a Sale<'a>,
+        role: Role,
         notes: &'a Arc<Ledger>,
         lanes: &'a [Arc<Ledger>],
         unheard: &'a [Unheard],
     ) -> Self {
         let pool = sale.pool();
         let watch = Watch::new(&pool, notes.clone(), sale.cluster.clone());
-        let logs = if sale.script.has_unheard_calls { unheard } else { &[] };
-        Self { sale, clock: notes.clock, pool, watch, notes, lanes, logs }
+        let sends_calls = !matches!(role, Role::Supervisor(_));
+        let logs = if sale.script.has_unheard_calls && sends_calls { unheard } else { &[] };
+        let leads = sale.options.part.leads() && !matches!(role, Role::Player(_));
+        Self { sale, leads, clock: notes.clock, pool, watch, notes, lanes, logs }
     }
 
     pub(super) async fn direct(
         &self,
-        sent: Vec<oneshot::Receiver<Result<()>>>,
+        sent: Vec<oneshot::Receiver<()>>,
         others_are_done: impl Fn() -> bool,
     ) -> Result<(Vec<Applied>, Measured)> {
         let subnets = || self.pool.network().subnet_ids();
-        let leads = self.sale.options.part.leads();
+        let leads = self.leads;
         let background = async {
             let polls = join_all(subnets().filter(|_| leads).map(|subnet| self.watch.poll(subnet)));
             let logs = subnets().zip(self.logs).map(async |(subnet, log)| {
@@ -75,8 +80,8 @@ impl<'a> Director<'a> {
     }
 
     /// The trace itself, and the wait for its last answers.
-    async fn trade(&self, sent: Vec<oneshot::Receiver<Result<()>>>) -> Result<Measured> {
-        let lanes = try_join_all(sent.into_iter().map(async |sent| sent.await.context("a lane has died")?));
+    async fn trade(&self, sent: Vec<oneshot::Receiver<()>>) -> Result<Measured> {
+        let lanes = try_join_all(sent.into_iter().map(async |sent| sent.await.context("a lane has died")));
         let (_, measured) = tokio::try_join!(lanes, async { Ok(self.measure().await) })?;
         self.wait(self.sale.script.end_us + GRACE_US, || self.counts().waiting == 0).await;
         Ok(measured)
@@ -104,7 +109,7 @@ impl<'a> Director<'a> {
         self.wait_a_stage(|| self.counts().waiting == 0).await;
         self.wait_a_stage(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
 
-        if !self.sale.options.part.leads() {
+        if !self.leads {
             return Ok(());
         }
         self.wait(u64::MAX, others_are_done).await;

@@ -4,18 +4,16 @@
 //! threads, not from all of them, so it gets fewer and fuller frames.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
 use rustc_hash::FxHashMap;
-use tess_client::{CellReading, Client, ConnectionPool, Error, Receipt};
+use tess_client::{CellReading, Client, Error, Receipt};
 use tess_crypto::{PublicKey, SecretKey};
-use tess_protocol::{Height, NodeId, NodeIndex, SignedCall, SubnetId};
+use tess_protocol::{Height, SignedCall, SubnetId};
 
 use super::ledger::{Ledger, Open};
 use super::unheard::Unheard;
-use super::{Part, Sale};
+use super::{Part, Sale, Transport};
 use crate::record::{Answer, Call, Outcome, Read, Resend};
 use crate::script::{Cue, Deed};
 use crate::shop::{self, Request};
@@ -23,16 +21,14 @@ use crate::trace::{Op, Sender};
 
 /// Waking for each event would cost more than sending it. What this adds to the waits is reported as lateness.
 const TICK_US: u64 = 1_000;
-/// A lane that has fallen behind stops this often to let its pool send and receive.
+/// A lane that has fallen behind stops this often to let its transport send and receive.
 const EVENTS_A_TURN: usize = 128;
-/// A bot's read is asked once, and forgotten after this.
-const BOT_PATIENCE: Duration = Duration::from_secs(10);
 
-pub(super) struct Lane<'a> {
+pub(crate) struct Lane<'a> {
     sale: &'a Sale<'a>,
     subnet: SubnetId,
     users: Part,
-    pool: ConnectionPool,
+    transport: &'a dyn Transport,
     ledger: Arc<Ledger>,
     unheard: &'a Unheard,
     /// The calls that a later event sends again, by their own event.
@@ -41,20 +37,19 @@ pub(super) struct Lane<'a> {
 }
 
 impl<'a> Lane<'a> {
-    /// Must be called inside the runtime that will play it.
-    pub(super) fn new(
+    pub(crate) fn new(
         sale: &'a Sale<'a>,
         (subnet, users): (SubnetId, Part),
+        transport: &'a dyn Transport,
         ledger: Arc<Ledger>,
         unheard: &'a Unheard,
     ) -> Self {
-        let (pool, forger) = (sale.pool(), SecretKey::from_seed([0xf0; 32]));
-        Self { sale, subnet, users, pool, ledger, unheard, kept: FxHashMap::default(), forger }
+        let forger = SecretKey::from_seed([0xf0; 32]);
+        Self { sale, subnet, users, transport, ledger, unheard, kept: FxHashMap::default(), forger }
     }
 
-    /// Returns when the last event has been sent. The pool works on while its runtime does.
-    pub(super) async fn play(&mut self) -> Result<()> {
-        self.connect().await;
+    /// Returns when the last event has been sent. The transport works on while its runtime does.
+    pub(crate) async fn play(&mut self) -> Result<()> {
         let (clock, mut in_turn) = (self.ledger.clock, 0);
         clock.until(0).await;
         for cue in self.sale.script.cues(self.subnet)? {
@@ -79,32 +74,22 @@ impl<'a> Lane<'a> {
         Ok(())
     }
 
-    /// Opens the sockets, as a buyer's browser would have before the sale.
-    async fn connect(&self) {
-        let pool = self.pool.with_timeout(super::WARM_UP / 2);
-        join_all((0..self.ledger.world.nodes).map(|index| pool.certificate(self.node(index), None))).await;
-    }
-
     fn read(&self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, section: Option<u32>) {
-        let (client, shelf) = (self.sale.shop.user(user), self.sale.shop.shelf(user, section));
+        let (client, shelf) = (self.transport.client(user), self.sale.shop.shelf(user, section));
         // In this order, so that all it had seen had been verified by the time it was sent.
         let (seen_height, sent_us) = (client.seen(self.subnet).0, self.ledger.clock.now_us());
         let read = Read { event, user, sender, section, due_us, sent_us, seen_height, answer: None };
         let open = self.ledger.open(sender, due_us, read);
+        let done = Box::new(|reading| note_reading(open, reading));
         if sender == Sender::Person {
-            self.pool
-                .read_cell_then(client, shelf.cell, &shelf.keys(), |reading| note_reading(open, reading));
+            self.transport.read(user, shelf, done);
         } else {
-            let node = self.node(fastrand::u8(..self.ledger.world.nodes));
-            let (pool, client) = (self.pool.with_timeout(BOT_PATIENCE), client.clone());
-            tokio::spawn(async move {
-                note_reading(open, pool.read_cell_from(node.index, &client, shelf.cell, &shelf.keys()).await);
-            });
+            self.transport.read_once(user, shelf, done);
         }
     }
 
     fn call(&mut self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, op: Op) -> Result<()> {
-        let (client, network) = (self.sale.shop.user(user), self.pool.network().id);
+        let (client, network) = (self.transport.client(user), self.sale.shop.network().id);
         let Request { cell, method, args } = self.sale.shop.request(user, &op);
         let signed = if sender == Sender::Forger {
             let nonce = client.next_nonce(cell).context("every user is a newcomer")?;
@@ -130,10 +115,15 @@ impl<'a> Lane<'a> {
                 self.unheard.supersede(signed.id());
             }
             let sender = client.clone();
-            self.pool.send_then(client, signed, move |receipt| note_receipt(open, &sender, receipt));
+            self.transport.send(
+                user,
+                signed,
+                false,
+                Box::new(move |receipt| note_receipt(open, &sender, receipt)),
+            );
         } else {
             self.unheard.expect(signed.id(), open);
-            self.pool.send_once(signed);
+            self.transport.send_once(user, signed);
         }
         Ok(())
     }
@@ -144,19 +134,16 @@ impl<'a> Lane<'a> {
         let resend = Resend { event, user, sender, of, kind: op.kind(), due_us, sent_us, outcome: None };
         let mut open = self.ledger.open(sender, due_us, resend);
         if sender == Sender::Person {
-            let client = self.sale.shop.user(user).clone();
-            self.pool.resend_then(self.sale.shop.user(user), signed, move |receipt| {
+            let client = self.transport.client(user).clone();
+            let done = move |receipt: Result<Receipt, Error>| {
                 let (resend, ledger) = open.parts();
                 resend.outcome = receipt.ok().map(|receipt| learn(&client, ledger, user, &op, &receipt));
-            });
+            };
+            self.transport.send(user, signed, true, Box::new(done));
         } else {
-            self.pool.send_once(signed);
+            self.transport.send_once(user, signed);
         }
         Ok(())
-    }
-
-    fn node(&self, index: u8) -> NodeId {
-        NodeId { subnet: self.subnet, index: NodeIndex(index) }
     }
 }
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::Clock;
 use crate::record::{Call, Entry, Read, Resend};
 use crate::tape;
 use crate::trace::{Sender, World};
 
-pub(super) struct Ledger {
+pub(crate) struct Ledger {
     pub(super) clock: Clock,
     pub(super) world: World,
     book: Mutex<Book>,
@@ -23,8 +24,8 @@ struct Book {
 }
 
 /// Of timed events only.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Counts {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Counts {
     pub(super) waiting: u64,
     pub(super) calls: u64,
     pub(super) reads: u64,
@@ -60,7 +61,12 @@ impl Ledger {
         self.book.lock().tape = Err(error);
     }
 
-    pub(super) fn counts(&self) -> Counts {
+    /// For a ledger that stands for another process's.
+    pub(crate) fn set_counts(&self, counts: Counts) {
+        self.book.lock().counts = counts;
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
         self.book.lock().counts
     }
 

@@ -6,6 +6,7 @@ mod director;
 mod lane;
 mod ledger;
 mod part;
+mod transport;
 mod unheard;
 mod watch;
 
@@ -16,15 +17,19 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 pub use clock::Clock;
 use director::Director;
-use lane::Lane;
-use ledger::Ledger;
+pub(crate) use lane::Lane;
+pub(crate) use ledger::{Counts, Ledger};
 pub use part::Part;
 use tess_client::ConnectionPool;
 use tess_cluster::Cluster;
 use tess_protocol::SubnetId;
+use tokio::runtime::{self, LocalOptions};
 use tokio::sync::{oneshot, watch as signal};
-use unheard::Unheard;
+use transport::Pooled;
+pub(crate) use transport::Transport;
+pub(crate) use unheard::Unheard;
 
+use crate::buyers::{Buyers, Player};
 use crate::cost;
 use crate::progress::Progress;
 use crate::record::{Measured, Record, Run};
@@ -58,6 +63,17 @@ pub struct Options {
     pub progress: Progress,
 }
 
+/// What this process does about its part's users.
+#[derive(Clone, Copy)]
+pub(crate) enum Role<'a> {
+    /// It plays them, on a few shared sockets.
+    Pool,
+    /// It has other processes play them as separate buyers.
+    Supervisor(&'a Buyers),
+    /// It is one of those processes.
+    Player(&'a Player),
+}
+
 impl Default for Options {
     fn default() -> Self {
         let (part, start, progress) = Default::default();
@@ -70,6 +86,27 @@ impl Sale<'_> {
     /// thread and the sale's clock, for whatever else should happen meanwhile. If there are other parts, the final
     /// reads wait for it, so it should last until those are done.
     pub fn play(&self, record: &Record, beside: impl FnOnce(Clock) -> Result<()> + Send) -> Result<Run> {
+        self.play_with(None, record, beside)
+    }
+
+    /// The same, with each user as a separate client if there are `buyers`.
+    pub fn play_with(
+        &self,
+        buyers: Option<&Buyers>,
+        record: &Record,
+        beside: impl FnOnce(Clock) -> Result<()> + Send,
+    ) -> Result<Run> {
+        let mut run = self.play_as(buyers.map_or(Role::Pool, Role::Supervisor), record, beside)?;
+        buyers.inspect(|buyers| buyers.add_to(&mut run.measured, record));
+        Ok(run)
+    }
+
+    pub(crate) fn play_as(
+        &self,
+        role: Role,
+        record: &Record,
+        beside: impl FnOnce(Clock) -> Result<()> + Send,
+    ) -> Result<Run> {
         let (world, part) = (self.script.world, self.options.part);
         let yardstick = cost::yardstick();
         let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
@@ -78,9 +115,16 @@ impl Sale<'_> {
         // Until shortly before, another part may still be laying out the world.
         thread::sleep(clock.instant(0).saturating_duration_since(Instant::now()).saturating_sub(WARM_UP));
 
-        let ledger = |name: String| record.writer(&name).map(|tape| Ledger::new(tape, clock, world));
-        let shares = self.lanes();
-        let ledgers = (0..shares.len()).map(|lane| ledger(format!("events-{}-{lane}", part.index)));
+        let prefix = if matches!(role, Role::Player(_)) { "buyers-" } else { "" };
+        let ledger = |name: String| {
+            record.writer(&format!("{prefix}{name}")).map(|tape| Ledger::new(tape, clock, world))
+        };
+        let lanes = match role {
+            Role::Pool => self.lanes().len(),
+            Role::Supervisor(buyers) => buyers.players(),
+            Role::Player(_) => 1,
+        };
+        let ledgers = (0..lanes).map(|lane| ledger(format!("events-{}-{lane}", part.index)));
         let (ledgers, notes) =
             (ledgers.collect::<Result<Vec<_>>>()?, ledger(format!("nodes-{}", part.index))?);
         let unheard: Vec<_> = (0..world.subnets).map(|_| Unheard::default()).collect();
@@ -89,20 +133,35 @@ impl Sale<'_> {
             let beside = scope.spawn(move || beside(clock));
             // The lanes work until this is dropped, whether the director ends well or badly.
             let (playing, _) = signal::channel(());
-            let mut sent = Vec::new();
-            for (share, ledger) in shares.into_iter().zip(&ledgers) {
-                let (tell, told) = oneshot::channel();
-                let (unheard, playing) = (&unheard[usize::from(share.0.0)], playing.subscribe());
-                let lane = move || self.run_lane(share, ledger.clone(), unheard, tell, playing);
-                thread::Builder::new().name(format!("lane-{}", share.0)).spawn_scoped(scope, lane)?;
+            let (mut sent, mut threads) = (Vec::new(), Vec::new());
+            for (lane, ledger) in ledgers.iter().enumerate() {
+                let ((tell, told), unheard, playing) = (oneshot::channel(), &unheard, playing.subscribe());
+                let tell = move || _ = tell.send(());
+                let run = move || match role {
+                    Role::Pool => {
+                        run_lane(playing, self.play_pooled(self.lanes()[lane], ledger.clone(), unheard, tell))
+                    }
+                    Role::Supervisor(buyers) => buyers.supervise(lane, start, ledger, tell),
+                    Role::Player(player) => {
+                        run_lane(playing, player.play(self, ledger.clone(), unheard, tell))
+                    }
+                };
+                threads.push(thread::Builder::new().name(format!("lane-{lane}")).spawn_scoped(scope, run)?);
                 sent.push(told);
             }
+            if let Role::Supervisor(buyers) = role {
+                threads.push(scope.spawn(move || buyers.run_gateways(clock, self.script.end_us)));
+            }
             let directed = crate::runtime()?.block_on(async {
-                let others_are_done = || part.count == 1 || beside.is_finished();
-                Director::new(self, &notes, &ledgers, &unheard).direct(sent, others_are_done).await
+                let players_are_done =
+                    || !matches!(role, Role::Supervisor(_)) || threads.iter().all(|it| it.is_finished());
+                let others_are_done = || players_are_done() && (part.count == 1 || beside.is_finished());
+                Director::new(self, role, &notes, &ledgers, &unheard).direct(sent, others_are_done).await
             });
             drop(playing);
-            beside.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            for thread in threads.into_iter().chain([beside]) {
+                thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            }
             directed
         })?;
         drop(unheard);
@@ -133,28 +192,19 @@ impl Sale<'_> {
             .collect()
     }
 
-    /// Tells `sent` when its last event has gone, and listens for answers until `playing` closes.
-    fn run_lane(
+    /// Calls `sent` when its last event has gone, and returns only if something fails.
+    async fn play_pooled(
         &self,
         share: (SubnetId, Part),
         ledger: Arc<Ledger>,
-        unheard: &Unheard,
-        sent: oneshot::Sender<Result<()>>,
-        mut playing: signal::Receiver<()>,
-    ) {
-        // Most users may not do this. The report shows how late the lanes were either way.
-        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LANE_NICENESS);
-        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Err(error) => _ = sent.send(Err(error.into())),
-            Ok(runtime) => runtime.block_on(async {
-                let mut lane = Lane::new(self, share, ledger, unheard);
-                tokio::select! {
-                    played = lane.play() => drop(sent.send(played)),
-                    _ = playing.changed() => {}
-                }
-                _ = playing.changed().await;
-            }),
-        }
+        unheard: &[Unheard],
+        sent: impl FnOnce(),
+    ) -> Result<()> {
+        let transport = Pooled { shop: self.shop, pool: self.pool() };
+        transport.connect(share.0, WARM_UP / 2).await;
+        Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.0.0)]).play().await?;
+        sent();
+        std::future::pending().await
     }
 
     /// It never gives up on a request: the director decides when the sale is over.
@@ -165,4 +215,18 @@ impl Sale<'_> {
             tess_client::Options { linger: self.options.linger, timeout },
         )
     }
+}
+
+/// Gives this thread to `play`, which goes on listening for answers until `playing` closes.
+fn run_lane(mut playing: signal::Receiver<()>, play: impl Future<Output = Result<()>>) -> Result<()> {
+    // Most users may not do this. The report shows how late the lanes were either way.
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LANE_NICENESS);
+    runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?.block_on(
+        async {
+            tokio::select! {
+                failed = play => failed,
+                _ = playing.changed() => Ok(()),
+            }
+        },
+    )
 }

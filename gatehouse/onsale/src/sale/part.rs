@@ -1,5 +1,5 @@
 /// One of `count` even shares of the users.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Part {
     pub index: u32,
     pub count: u32,
@@ -7,11 +7,11 @@ pub struct Part {
 
 impl Part {
     /// A user's number decides its wallet, and so its subnet. Scrambled, it decides nothing.
-    pub(super) fn has(self, user: u32) -> bool {
+    pub(crate) fn has(self, user: u32) -> bool {
         (user.wrapping_mul(0x9e37_79b9) >> 8) % self.count == self.index
     }
 
-    pub(super) fn split(self, ways: u32) -> impl Iterator<Item = Self> {
+    pub(crate) fn split(self, ways: u32) -> impl Iterator<Item = Self> {
         (0..ways).map(move |way| Self { index: self.index + way * self.count, count: self.count * ways })
     }
 

@@ -15,7 +15,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 /// One subnet's. Calls that never ran are written down when this is dropped.
 #[derive(Default)]
-pub(super) struct Unheard {
+pub(crate) struct Unheard {
     /// In pieces, so that no growing table stalls a lane for long.
     calls: [Mutex<FxHashMap<CallId, Box<Open<Call>>>>; 32],
     position: Mutex<Position>,

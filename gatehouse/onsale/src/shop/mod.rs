@@ -29,6 +29,7 @@ pub struct Shop {
     operator: Client,
     owner: Client,
     users: Vec<Client>,
+    seed: [u8; 32],
 }
 
 /// A call, but for its signature and nonce.
@@ -42,6 +43,12 @@ impl Shop {
     /// Every key follows from the operator's, so any machine with the network's folder can play any user.
     /// Deriving one costs as much as a signature, which is why all are derived now.
     pub fn new(folder: &Folder, world: World) -> Result<Self> {
+        let shop = Self::without_users(folder, world)?;
+        Ok(Self { users: (0..world.users).into_par_iter().map(|user| shop.new_user(user)).collect(), ..shop })
+    }
+
+    /// For a process that plays only a few users, and makes those with [`Shop::new_user`].
+    pub(crate) fn without_users(folder: &Folder, world: World) -> Result<Self> {
         let (network, operator) = (folder.network(), folder.operator()?);
         let fits = |subnet: &tess_protocol::Subnet| subnet.members.len() == usize::from(world.nodes);
         ensure!(
@@ -51,14 +58,15 @@ impl Shop {
             world.nodes
         );
         let seed = operator.seed();
-        let key = |role: &str, number: u32| SecretKey::from_seed(Hash::of(&encode(&(seed, role, number))).0);
+        let key = |role: &str, number: u32| derive_key(seed, role, number);
         Ok(Self {
             world,
             verifier: Arc::new(Verifier::new(network.clone())?),
             terms: world.terms(),
             operator: Client::new(operator),
             owner: Client::newcomer(key("owner", 0)),
-            users: (0..world.users).into_par_iter().map(|user| Client::newcomer(key("user", user))).collect(),
+            users: Vec::new(),
+            seed,
         })
     }
 
@@ -78,6 +86,11 @@ impl Shop {
 
     pub fn user(&self, user: u32) -> &Client {
         &self.users[user as usize]
+    }
+
+    /// This user, with no memory of anything.
+    pub(crate) fn new_user(&self, user: u32) -> Client {
+        Client::newcomer(derive_key(self.seed, "user", user))
     }
 
     pub fn cell(&self, cell: Cell) -> CellId {
@@ -116,6 +129,10 @@ impl Shelf {
     pub fn keys(&self) -> [Keys<'_>; 1] {
         [Keys::Prefix(&self.prefix)]
     }
+}
+
+fn derive_key(seed: [u8; 32], role: &str, number: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(&encode(&(seed, role, number))).0)
 }
 
 /// How the record names a key.

@@ -30,13 +30,18 @@ pub enum Schedule {
 }
 
 impl Schedule {
-    pub(super) fn draw(self, world: &World, end_us: u64, rng: &mut Rng) -> Vec<Scheduled> {
+    /// When the faults of a trace that ends at `end_us` happen.
+    pub(super) fn span(end_us: u64) -> Range<u64> {
         // A run too short for the usual margins keeps their proportions.
-        let during = if end_us > 25 * SECOND_US {
+        if end_us > 25 * SECOND_US {
             10 * SECOND_US..end_us - 15 * SECOND_US
         } else {
             end_us / 6..end_us / 4 * 3
-        };
+        }
+    }
+
+    pub(super) fn draw(self, world: &World, end_us: u64, rng: &mut Rng) -> Vec<Scheduled> {
+        let during = Self::span(end_us);
         let mut faults = Vec::new();
         for subnet in (0..world.subnets).map(SubnetId) {
             let mut victims: Vec<u8> = (0..world.nodes).collect();

@@ -69,6 +69,11 @@ impl Standard {
         }
     }
 
+    /// When its faults happen, in microseconds of the trace, if it has any.
+    pub fn faults_us(&self) -> Option<std::ops::Range<u64>> {
+        self.faults.map(|_| Schedule::span(self.seconds * 1_000_000))
+    }
+
     pub fn trace(&self) -> anyhow::Result<Trace> {
         self.trace_in(self.world())
     }

@@ -1,4 +1,5 @@
 mod apart;
+mod buyers;
 mod reports;
 mod sales;
 mod standard;

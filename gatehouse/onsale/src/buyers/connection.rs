@@ -1,0 +1,120 @@
+//! One buyer's WebSocket to one source, with every handshake at the world's distance.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::{SinkExt, StreamExt};
+use rustls::client::Resumption;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use tess_protocol::api::{Request, Response};
+use tess_protocol::{Network, decode, encode};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio_rustls::TlsConnector;
+use tokio_tungstenite::client_async_with_config;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use super::delay::Delayed;
+use super::sources::Source;
+
+/// The library clears this much before every read, and a process has ten thousand of them.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+
+/// What a connection reports, until it ends.
+pub(super) enum Event {
+    Opened,
+    Responses(Vec<Response>),
+}
+
+/// Opens connections. They share its settings and nothing else.
+pub(super) struct Dialer {
+    gateways: Vec<SocketAddr>,
+    network: Arc<Network>,
+    tls: TlsConnector,
+    round_trip: Duration,
+}
+
+impl Dialer {
+    /// `certificate` is the gateways' own, in a PEM file.
+    pub(super) fn new(
+        gateways: Vec<SocketAddr>,
+        certificate: &Path,
+        network: Arc<Network>,
+        round_trip: Duration,
+    ) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(certificate)?)?;
+        // Browsers offer this hybrid first, and it costs a server more than X25519 alone.
+        let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
+        let provider = rustls::crypto::CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
+        let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        // One buyer must not resume another's session.
+        config.resumption = Resumption::disabled();
+        config.alpn_protocols = vec![b"http/1.1".into()];
+        Ok(Self { gateways, network, tls: Arc::new(config).into(), round_trip })
+    }
+
+    pub(super) fn gateways(&self) -> usize {
+        self.gateways.len()
+    }
+
+    /// Returns when the connection fails or ends.
+    pub(super) async fn converse(
+        &self,
+        source: Source,
+        requests: mpsc::UnboundedReceiver<Request>,
+        report: impl Fn(Event),
+    ) -> Result<()> {
+        match source {
+            Source::Gateway(index) => {
+                let address = self.gateways[usize::from(index)];
+                let socket = Delayed::connect(address, self.round_trip).await?;
+                let socket = Box::pin(self.tls.connect(address.ip().into(), socket)).await?;
+                exchange(Box::new(socket), &address.to_string(), requests, report).await
+            }
+            Source::Replica(node) => {
+                // A node delays its own messages, but not its handshakes. These are TCP's, TLS's and the WebSocket's.
+                tokio::time::sleep(3 * self.round_trip).await;
+                let address = &self.network.member(node).expect("it came from this network").addresses.api;
+                let socket = Box::pin(TcpStream::connect(address)).await?;
+                socket.set_nodelay(true)?;
+                Box::pin(exchange(socket, address, requests, report)).await
+            }
+        }
+    }
+}
+
+/// Rule C1 of `docs/client-policy.md`: each request is sent at once, in a message of its own.
+async fn exchange(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    host: &str,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+    report: impl Fn(Event),
+) -> Result<()> {
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+    let (mut socket, _) =
+        Box::pin(client_async_with_config(format!("ws://{host}/v1/socket"), socket, Some(config))).await?;
+    report(Event::Opened);
+    loop {
+        tokio::select! {
+            biased;
+            Some(request) = requests.recv() => socket.send(Message::Binary(encode(&[request][..]).into())).await?,
+            message = socket.next() => match message.transpose()? {
+                Some(Message::Binary(bytes)) => report(Event::Responses(decode(&bytes)?)),
+                Some(Message::Close(_)) | None => return Ok(()),
+                Some(_) => {}
+            },
+        }
+    }
+}

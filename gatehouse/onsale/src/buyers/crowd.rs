@@ -1,0 +1,206 @@
+//! One process's buyers, on one thread: it gives each its own connections and its own timer.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tess_client::dispatch::Done;
+use tess_client::{CellReading, Client, Receipt, Verifier, with_row};
+use tess_protocol::api::{self, Query, ReadAt};
+use tess_protocol::{SignedCall, Time};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::{self, AbortHandle};
+
+use super::buyer::{Action, Buyer, Context};
+use super::connection::{Dialer, Event};
+use super::request::{Kind, Read, Stage};
+use super::sources::Source;
+use crate::sale::Transport;
+use crate::shop::Shelf;
+
+/// Some of a sale's users, each as a separate client.
+pub(super) struct Crowd {
+    users: FxHashMap<u32, Rc<User>>,
+    shared: Rc<Shared>,
+}
+
+/// How many connections a crowd has made.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Connections {
+    /// Users who have had one.
+    pub(super) users: u64,
+    pub(super) opened: u64,
+}
+
+/// Settings, counters, and the results of pairings. Nothing in it tells one buyer what another has seen.
+struct Shared {
+    dialer: Dialer,
+    verifier: Arc<Verifier>,
+    checks_freshness: bool,
+    connections: Cell<Connections>,
+}
+
+struct User {
+    client: Client,
+    buyer: RefCell<Buyer>,
+    links: RefCell<Vec<Link>>,
+    has_connected: Cell<bool>,
+    /// When the task that runs its timers will next wake, if there is such a task.
+    alarm: Cell<Option<Instant>>,
+    alarm_moved: Notify,
+    shared: Rc<Shared>,
+}
+
+struct Link {
+    source: Source,
+    requests: mpsc::UnboundedSender<api::Request>,
+    task: AbortHandle,
+}
+
+impl Crowd {
+    pub(super) fn new(
+        clients: impl Iterator<Item = (u32, Client)>,
+        dialer: Dialer,
+        verifier: Arc<Verifier>,
+        checks_freshness: bool,
+    ) -> Self {
+        let shared = Rc::new(Shared { dialer, verifier, checks_freshness, connections: Cell::default() });
+        // The storefront gets the time from the shop, with the page.
+        let (time, now) = (
+            Time::default() + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
+            Instant::now(),
+        );
+        let user = |client: Client| User {
+            buyer: RefCell::new(Buyer::new(client.clone(), shared.dialer.gateways(), time, now)),
+            client,
+            links: RefCell::default(),
+            has_connected: Cell::new(false),
+            alarm: Cell::new(None),
+            alarm_moved: Notify::new(),
+            shared: shared.clone(),
+        };
+        Self { users: clients.map(|(number, client)| (number, Rc::new(user(client)))).collect(), shared }
+    }
+
+    pub(super) fn connections(&self) -> Connections {
+        self.shared.connections.get()
+    }
+}
+
+impl Transport for Crowd {
+    fn client(&self, user: u32) -> &Client {
+        &self.users[&user].client
+    }
+
+    fn read(&self, user: u32, shelf: Shelf, done: Done<CellReading>) {
+        let ranges = with_row(shelf.cell, &shelf.keys());
+        self.users[&user].act(|buyer, cx| {
+            let read = Read { ranges, stage: Stage::Whole, made: cx.now, comparison: None, done };
+            buyer.submit(cx, shelf.cell, Kind::Read(Box::new(read)), false);
+        });
+    }
+
+    /// The answer is not awaited: a bot's read is not timed, and need not be answered.
+    fn read_once(&self, user: u32, shelf: Shelf, _: Done<CellReading>) {
+        let (subnet, ranges) = (shelf.cell.subnet, with_row(shelf.cell, &shelf.keys()));
+        let query = Query { subnet, at: ReadAt::Newest { min: self.client(user).seen(subnet) }, ranges };
+        self.users[&user].act(|buyer, cx| buyer.send_once(cx, subnet, api::Request::Query(0, query)));
+    }
+
+    fn send(&self, user: u32, call: SignedCall, is_resend: bool, done: Done<Receipt>) {
+        let (cell, kind) = (call.cell(), Kind::Call { call, is_accepted: false, done });
+        self.users[&user].act(|buyer, cx| buyer.submit(cx, cell, kind, is_resend));
+    }
+
+    fn send_once(&self, user: u32, call: SignedCall) {
+        self.users[&user].act(|buyer, cx| buyer.send_once(cx, call.cell().subnet, api::Request::Call(call)));
+    }
+}
+
+impl User {
+    /// Gives the buyer an event, and does what it then asks for.
+    fn act(self: &Rc<Self>, event: impl FnOnce(&mut Buyer, &mut Context)) {
+        let (Shared { verifier, checks_freshness, .. }, mut actions) = (&*self.shared, Vec::new());
+        let mut cx = Context {
+            now: Instant::now(),
+            verifier,
+            checks_freshness: *checks_freshness,
+            actions: &mut actions,
+        };
+        let mut buyer = self.buyer.borrow_mut();
+        event(&mut buyer, &mut cx);
+        buyer.close_idle(&mut cx);
+        let deadline = buyer.deadline();
+        drop(buyer);
+
+        actions.into_iter().for_each(|action| self.perform(action));
+        match (deadline, self.alarm.get()) {
+            (Some(_), None) => {
+                self.alarm.set(deadline);
+                task::spawn_local(self.clone().run_timers());
+            }
+            (Some(deadline), Some(alarm)) if deadline < alarm => self.alarm_moved.notify_one(),
+            _ => {}
+        }
+    }
+
+    fn perform(self: &Rc<Self>, action: Action) {
+        let mut links = self.links.borrow_mut();
+        match action {
+            Action::Connect(source) => {
+                let (requests, receiver) = mpsc::unbounded_channel();
+                let task = task::spawn_local(self.clone().run_link(source, receiver)).abort_handle();
+                links.push(Link { source, requests, task });
+            }
+            Action::Send(source, request) => {
+                if let Some(link) = links.iter().find(|link| link.source == source) {
+                    _ = link.requests.send(request);
+                }
+            }
+            Action::Close(source) => {
+                links.extract_if(.., |link| link.source == source).for_each(|link| link.task.abort())
+            }
+        }
+    }
+
+    async fn run_timers(self: Rc<Self>) {
+        while let Some(deadline) = { self.buyer.borrow().deadline() } {
+            self.alarm.set(Some(deadline));
+            tokio::select! {
+                () = tokio::time::sleep_until(deadline.into()) => self.act(Buyer::tick),
+                () = self.alarm_moved.notified() => {}
+            }
+        }
+        self.alarm.set(None);
+    }
+
+    async fn run_link(self: Rc<Self>, source: Source, requests: mpsc::UnboundedReceiver<api::Request>) {
+        // A task that has been aborted runs on until it next waits, and must not be taken for its successor.
+        let own = task::id();
+        let act = |event: &mut dyn FnMut(&mut Buyer, &mut Context)| {
+            if self.links.borrow().iter().any(|link| link.task.id() == own) {
+                self.act(event);
+            }
+        };
+        let report = |event| match event {
+            Event::Opened => {
+                let is_first = !self.has_connected.replace(true);
+                self.shared.connections.update(|it| Connections {
+                    users: it.users + u64::from(is_first),
+                    opened: it.opened + 1,
+                });
+                act(&mut |buyer, cx| buyer.opened(cx, source));
+            }
+            Event::Responses(responses) => {
+                responses
+                    .iter()
+                    .for_each(|response| act(&mut |buyer, cx| buyer.receive(cx, source, response.clone())));
+            }
+        };
+        _ = self.shared.dialer.converse(source, requests, report).await;
+        act(&mut |buyer, cx| buyer.disconnected(cx, source));
+    }
+}

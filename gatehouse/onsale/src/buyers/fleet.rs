@@ -1,0 +1,126 @@
+//! The gateways of one machine, with TLS, and the faults that they suffer.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tess_cluster::{ApiTls, Folder, Gateway, GatewayLie, GatewayUsage, private_host};
+
+const FIRST_PORT: u16 = 7200;
+/// With more gateways than this, they ask two upstream ones, which alone ask the replicas.
+const DIRECT_GATEWAYS_MAX: usize = 3;
+const UPSTREAM_GATEWAYS: usize = 2;
+const READY_WITHIN: Duration = Duration::from_secs(240);
+
+/// Dropping it stops the gateways, and deletes their folders.
+pub struct Fleet {
+    /// The upstream ones come last.
+    gateways: Vec<Gateway>,
+    addresses: Vec<SocketAddr>,
+    certificate_file: PathBuf,
+}
+
+/// What befalls a faulty gateway, in turn.
+#[derive(Clone, Copy)]
+enum Fault {
+    Crash,
+    Lie(GatewayLie),
+}
+
+const FAULTS: [Fault; 3] = [Fault::Lie(GatewayLie::Replay), Fault::Lie(GatewayLie::Swallow), Fault::Crash];
+
+impl Fleet {
+    /// Starts `count` gateways for clients, and any upstream ones. `binary` must be the test build if they are to lie.
+    pub fn start(folder: &Folder, binary: &Path, count: usize) -> Result<Self> {
+        let host = private_host()?;
+        let dir = folder.path().join("gateways").join(&host);
+        let tls = ApiTls { certificate: dir.join("certificate.pem"), key: dir.join("key.pem") };
+        let certified = rcgen::generate_simple_self_signed([host.clone()])?;
+        fs::create_dir_all(&dir)?;
+        fs::write(&tls.certificate, certified.cert.pem())?;
+        fs::write(&tls.key, certified.signing_key.serialize_pem())?;
+
+        let total = count + if count > DIRECT_GATEWAYS_MAX { UPSTREAM_GATEWAYS } else { 0 };
+        let addresses: Vec<_> =
+            (FIRST_PORT..).step_by(2).take(total).map(|port| format!("{host}:{port}")).collect();
+        let start = |(index, address): (usize, &String)| {
+            let mut config = Gateway::config(folder, address)?;
+            if index < count {
+                config.api_tls = Some(tls.clone());
+                config.upstream.gateways = addresses[count..].to_vec();
+                config.upstream.trusted = total > count;
+            } else {
+                // As `docs/operations.md` advises.
+                config.listen.reserved = vec![[127, 0, 0, 1].into()];
+                (config.limits.requests_a_connection, config.limits.subscriptions_a_connection) =
+                    (16_384, 1_024);
+            }
+            Gateway::start(binary, folder, &format!("{host}/{index}"), &config)
+        };
+        let mut gateways = addresses.iter().enumerate().rev().map(start).collect::<Result<Vec<_>>>()?;
+        gateways.iter_mut().try_for_each(|gateway| gateway.wait_ready(READY_WITHIN))?;
+        gateways.reverse();
+        let addresses = addresses[..count].iter().map(|address| address.parse()).collect::<Result<_, _>>()?;
+        Ok(Self { gateways, addresses, certificate_file: tls.certificate })
+    }
+
+    /// Of those that serve clients.
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
+    /// The certificate that they all present, in PEM. It is its own root.
+    pub fn certificate_file(&self) -> &Path {
+        &self.certificate_file
+    }
+
+    /// The upstream ones included.
+    pub fn gateways(&mut self) -> &mut [Gateway] {
+        &mut self.gateways
+    }
+
+    /// Summed over all of them.
+    pub fn usage(&self) -> GatewayUsage {
+        self.gateways.iter().map(Gateway::usage).fold(GatewayUsage::default(), |sum, usage| GatewayUsage {
+            cpu: sum.cpu + usage.cpu,
+            peak_rss_bytes: sum.peak_rss_bytes + usage.peak_rss_bytes,
+        })
+    }
+
+    /// A sixth of those that serve clients, and one of the upstream ones, each replay old proofs, swallow calls and
+    /// crash, for a third of the time each. They begin at different places in that cycle. Blocks until all are well.
+    pub fn suffer_faults(&mut self, during: Range<Instant>) -> Result<()> {
+        let upstream = (self.addresses.len()..self.gateways.len()).take(1);
+        let victims: Vec<_> = (0..self.addresses.len().div_ceil(6)).chain(upstream).collect();
+        let turn = (during.end - during.start) / FAULTS.len() as u32;
+        for step in 0..=FAULTS.len() {
+            thread::sleep((during.start + turn * step as u32).saturating_duration_since(Instant::now()));
+            for (place, &victim) in victims.iter().enumerate() {
+                let (gateway, fault) =
+                    (&mut self.gateways[victim], |step| FAULTS[(place + step) % FAULTS.len()]);
+                match step.checked_sub(1).map(fault) {
+                    Some(Fault::Crash) => gateway.restart()?,
+                    Some(Fault::Lie(_)) => gateway.lie(None)?,
+                    None => {}
+                }
+                match (step < FAULTS.len()).then(|| fault(step)) {
+                    Some(Fault::Crash) => gateway.kill(),
+                    Some(Fault::Lie(lie)) => gateway.lie(Some(lie))?,
+                    None => {}
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.gateways.clear();
+        _ = self.certificate_file.parent().map(fs::remove_dir_all);
+    }
+}

@@ -1,0 +1,225 @@
+//! `--buyers`: every user is a separate client with a TLS connection of its own, through gateways.
+//!
+//! ```text
+//! driver --starts--> players (processes) --a connection for each user--> gateways --> replicas
+//! ```
+//!
+//! The driver starts a [`Fleet`] of gateways and some players, and itself only watches the nodes. Each player has a
+//! share of the users, and writes its own part of the record. `docs/onsale.md` says what is and is not shared.
+
+mod buyer;
+mod connection;
+mod crowd;
+mod delay;
+mod fleet;
+mod freshness;
+mod player;
+mod request;
+mod sources;
+
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::time::{Instant, SystemTime};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail};
+use crowd::Connections;
+pub use fleet::Fleet;
+use parking_lot::Mutex;
+pub(crate) use player::Player;
+pub use player::run_player;
+use player::{Assignment, Update};
+use serde::{Deserialize, Serialize};
+use tess_cluster::{Binary, Folder};
+
+use crate::record::{BuyersUsage, Measured};
+use crate::sale::{Clock, Ledger, Part};
+use crate::{Record, Script};
+
+/// Above this, more open files would not help, since a gateway and a player each have one thread.
+const FILES_USED_MAX: u64 = 20_000;
+/// So that a buyer who doubts one gateway has two others to ask.
+const GATEWAYS_MIN: usize = 3;
+
+/// How a sale's buyers are played.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    /// How many gateways serve each machine's buyers, if not as many as the limit on open files calls for.
+    pub gateways: Option<usize>,
+    /// When a sixth of the gateways are faulty, in microseconds of the trace.
+    pub faults_us: Option<Range<u64>>,
+    /// Whether the gateways are of the test build even without `faults_us`.
+    pub can_lie: bool,
+    /// Turning this off shows that the report's freshness can fail.
+    pub checks_freshness: bool,
+}
+
+/// One machine's gateways and players, ready for a sale. Dropping it stops them.
+pub struct Buyers {
+    players: Vec<Mutex<PlayerProcess>>,
+    fleet: Mutex<Fleet>,
+    faults_us: Option<Range<u64>>,
+    usage: Mutex<BuyersUsage>,
+}
+
+/// The driver's end of a player.
+struct PlayerProcess {
+    child: Child,
+    stdin: ChildStdin,
+    stdout: Lines<BufReader<ChildStdout>>,
+    connections: Connections,
+    cpu_s: f64,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self { gateways: None, faults_us: None, can_lie: false, checks_freshness: true }
+    }
+}
+
+impl Buyers {
+    /// Blocks until all are ready. `program` is this crate's own, and `out` the run's folder.
+    pub fn start(
+        setup: &Setup,
+        program: &Path,
+        folder: &Folder,
+        script: &Script,
+        part: Part,
+        out: &Path,
+    ) -> Result<Self> {
+        let users = u64::from(script.world.users.div_ceil(part.count));
+        let files = tess_cluster::raise_open_files().min(FILES_USED_MAX);
+        // Gateways need room for the users of those that fail, and players for their buyers' hedges.
+        let gateways = setup.gateways.unwrap_or(GATEWAYS_MIN.max(users.div_ceil(files * 5 / 8) as usize));
+        let players = users.div_ceil(files / 2) as u32;
+        let binary =
+            if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
+        let fleet = Fleet::start(folder, &binary, gateways)?;
+
+        let spawn = |part| {
+            let assignment = Assignment {
+                part,
+                folder: folder.path().into(),
+                record: out.into(),
+                gateways: fleet.addresses().to_vec(),
+                certificate: fleet.certificate_file().into(),
+                checks_freshness: setup.checks_freshness,
+            };
+            PlayerProcess::spawn(program, &assignment, script).map(Mutex::new)
+        };
+        let players = part.split(players).map(spawn).collect::<Result<Vec<_>>>()?;
+        players.iter().try_for_each(|player| player.lock().receive().map(drop))?;
+        Ok(Self {
+            players,
+            fleet: Mutex::new(fleet),
+            faults_us: setup.faults_us.clone(),
+            usage: Mutex::default(),
+        })
+    }
+
+    /// The gateways, for a drill or a test to meddle with before the sale.
+    pub fn fleet(&mut self) -> &mut Fleet {
+        self.fleet.get_mut()
+    }
+
+    pub(crate) fn players(&self) -> usize {
+        self.players.len()
+    }
+
+    /// Starts one player, and copies its counts to `ledger` until it has finished. It calls `sent` when the player
+    /// has sent its last event.
+    pub(crate) fn supervise(
+        &self,
+        player: usize,
+        start: SystemTime,
+        ledger: &Ledger,
+        sent: impl FnOnce(),
+    ) -> Result<()> {
+        let (mut player, mut sent) = (self.players[player].lock(), Some(sent));
+        player.send(&start)?;
+        loop {
+            match player.receive()? {
+                Update::Ready => {}
+                Update::Playing { counts, connections, has_sent_all } => {
+                    ledger.set_counts(counts);
+                    player.connections = connections;
+                    sent.take_if(|_| has_sent_all).into_iter().for_each(|sent| sent());
+                }
+                Update::Finished { cpu_s } => {
+                    ledger.set_counts(Default::default());
+                    player.cpu_s = cpu_s;
+                    sent.into_iter().for_each(|sent| sent());
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Measures the gateways over the trace, and gives them their faults. Blocks until the trace ends.
+    pub(crate) fn run_gateways(&self, clock: Clock, end_us: u64) -> Result<()> {
+        let sleep_until =
+            |at_us| thread::sleep(clock.instant(at_us).saturating_duration_since(Instant::now()));
+        let mut fleet = self.fleet.lock();
+        sleep_until(0);
+        let before = fleet.usage();
+        if let Some(Range { start, end }) = self.faults_us {
+            fleet.suffer_faults(clock.instant(start)..clock.instant(end))?;
+        }
+        sleep_until(end_us);
+        let after = fleet.usage();
+        let mut usage = self.usage.lock();
+        usage.gateways = fleet.gateways().len() as u64;
+        usage.gateway_cpu_s = (after.cpu - before.cpu).as_secs_f64();
+        usage.gateway_peak_rss_mib = after.peak_rss_bytes as f64 / f64::from(1 << 20);
+        Ok(())
+    }
+
+    /// Adds what the gateways and players used, once every player has finished, and keeps the gateways' logs.
+    pub(crate) fn add_to(&self, measured: &mut Measured, record: &Record) {
+        let mut usage = *self.usage.lock();
+        for player in self.players.iter().map(Mutex::lock) {
+            usage.connections += player.connections.users;
+            usage.handshakes += player.connections.opened;
+            measured.driver_cpu_s += player.cpu_s;
+        }
+        measured.buyers = Some(usage);
+        let logs: PathBuf = record.dir().with_file_name("logs");
+        _ = fs::create_dir_all(&logs);
+        for (index, gateway) in self.fleet.lock().gateways().iter_mut().enumerate() {
+            measured.crashes.extend(gateway.exit());
+            _ = fs::copy(gateway.log(), logs.join(format!("gateway-{index}.log")));
+        }
+    }
+}
+
+impl PlayerProcess {
+    fn spawn(program: &Path, assignment: &Assignment, script: &Script) -> Result<Self> {
+        let mut command = Command::new(program);
+        let spawned = command.arg("player").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut child = spawned.with_context(|| format!("cannot start {}", program.display()))?;
+        let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both were piped above");
+        let stdout = BufReader::new(stdout).lines();
+        let mut player = Self { child, stdin, stdout, connections: Connections::default(), cpu_s: 0.0 };
+        player.send(assignment)?;
+        player.send(script)?;
+        Ok(player)
+    }
+
+    fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        Ok(self.stdin.write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+    }
+
+    fn receive(&mut self) -> Result<Update> {
+        let Some(line) = self.stdout.next() else { bail!("a player has stopped ({})", self.child.wait()?) };
+        Ok(serde_json::from_str(&line?)?)
+    }
+}
+
+impl Drop for PlayerProcess {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}

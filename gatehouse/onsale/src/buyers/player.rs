@@ -1,0 +1,117 @@
+//! A process that plays some of the buyers. A process may have only so many open files, so a sale needs many.
+//!
+//! The driver talks to it in lines of JSON: an [`Assignment`], the [`Script`], and later the time to start. It answers with [`Update`]s.
+
+use std::io::{self, BufRead};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use std::{process, thread};
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tess_client::Client;
+use tess_cluster::Folder;
+
+use super::connection::Dialer;
+use super::crowd::{Connections, Crowd};
+use crate::sale::{Counts, Lane, Ledger, Options, Part, Role, Sale, Unheard};
+use crate::{Progress, Record, Script, Shop};
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Which buyers a player has, and where it finds all else.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Assignment {
+    pub(super) part: Part,
+    pub(super) folder: PathBuf,
+    pub(super) record: PathBuf,
+    pub(super) gateways: Vec<SocketAddr>,
+    pub(super) certificate: PathBuf,
+    pub(super) checks_freshness: bool,
+}
+
+/// What a player tells the driver.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Update {
+    Ready,
+    Playing { counts: Counts, connections: Connections, has_sent_all: bool },
+    Finished { cpu_s: f64 },
+}
+
+/// A player's users, ready to be played.
+pub(crate) struct Player {
+    assignment: Assignment,
+    clients: Vec<(u32, Client)>,
+}
+
+/// The whole life of a player's process.
+pub fn run_player() -> Result<()> {
+    tess_cluster::raise_open_files();
+    let assignment: Assignment = receive()?;
+    let script: Script = receive()?;
+    let (folder, part) = (Folder::open(&assignment.folder)?, assignment.part);
+    let (shop, record) = (Shop::without_users(&folder, script.world)?, Record::within(&assignment.record));
+    let users = (0..script.world.users).filter(|user| part.has(*user));
+    let player = Player { clients: users.map(|user| (user, shop.new_user(user))).collect(), assignment };
+    send(&Update::Ready);
+
+    let start: SystemTime = receive()?;
+    // Standard input ends when the driver does, however that happens.
+    thread::spawn(|| {
+        io::stdin().lock().lines().for_each(drop);
+        process::exit(1)
+    });
+    let options = Options { part, start: Some(start), progress: Progress::Hidden, ..Options::default() };
+    let sale = Sale { shop: &shop, script: &script, cluster: None, options: &options };
+    let run = sale.play_as(Role::Player(&player), &record, |_| Ok(()))?;
+    send(&Update::Finished { cpu_s: run.measured.driver_cpu_s });
+    Ok(())
+}
+
+impl Player {
+    /// Plays every subnet's events on this thread, since a user has one connection for all of them. It calls `sent`
+    /// when the last has gone, and returns only if something fails.
+    pub(crate) async fn play(
+        &self,
+        sale: &Sale<'_>,
+        ledger: Arc<Ledger>,
+        unheard: &[Unheard],
+        sent: impl FnOnce(),
+    ) -> Result<()> {
+        let (Assignment { gateways, certificate, checks_freshness, part, .. }, shop) =
+            (&self.assignment, sale.shop);
+        let round_trip = Duration::from_millis(shop.world.rtt_ms);
+        let dialer = Dialer::new(gateways.clone(), certificate, shop.network().clone(), round_trip)?;
+        let crowd =
+            Crowd::new(self.clients.iter().cloned(), dialer, shop.verifier.clone(), *checks_freshness);
+        let report = async |has_sent_all| loop {
+            send(&Update::Playing {
+                counts: ledger.counts(),
+                connections: crowd.connections(),
+                has_sent_all,
+            });
+            tokio::time::sleep(UPDATE_INTERVAL).await;
+        };
+        let lanes = shop.network().subnet_ids().zip(unheard).map(async |(subnet, unheard)| {
+            Lane::new(sale, (subnet, *part), &crowd, ledger.clone(), unheard).play().await
+        });
+        tokio::select! {
+            played = try_join_all(lanes) => played?,
+            never = report(false) => never,
+        };
+        sent();
+        report(true).await;
+        Ok(())
+    }
+}
+
+fn receive<T: serde::de::DeserializeOwned>() -> Result<T> {
+    Ok(serde_json::from_str(&io::stdin().lock().lines().next().context("the driver has gone")??)?)
+}
+
+fn send(update: &Update) {
+    println!("{}", serde_json::to_string(update).expect("an update has only string keys"));
+}
