@@ -38,6 +38,8 @@ enum Task {
     Sim(Words),
     /// Feed damaged bytes to all that reads from a peer, a client or a disk
     Fuzz(Words),
+    /// Search for the modules and handlers that take most time for their gas
+    GasSearch(Words),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -46,6 +48,7 @@ fn main() -> anyhow::Result<()> {
         Task::TestWeb => web::test(),
         Task::Sim(words) => programs::become_search("tess-sim", words),
         Task::Fuzz(words) => programs::become_search("tess-fuzz", words),
+        Task::GasSearch(words) => programs::become_search("tess-gas-search", words),
         Task::Drill(words) => programs::become_program("gatehouse-drills", words),
         Task::Peers(words) => programs::become_program("gatehouse-peers", words),
         Task::Gauntlet(words) => programs::become_beside("gatehouse-gauntlet", &["gatehouse-onsale"], words),

@@ -7,7 +7,8 @@ use tess_crypto::Hash;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Create, DEPLOY, SET_PASS_POLICY, Tenant, UPGRADE, Upgrade,
+    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RESUME, SET_PASS_POLICY,
+    SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
 };
 use tess_protocol::{CellId, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 
@@ -35,6 +36,21 @@ impl Manager {
     /// For the operator's manager alone.
     pub async fn admit(&self, id: TenantId, tenant: Tenant) -> Result<Receipt, Error> {
         self.call(ADMIT, &encode(&Admit { id, tenant })).await
+    }
+
+    /// For the operator's manager alone. [`Suspend::GRACE_GAS`] suits most tenants.
+    pub async fn suspend(&self, id: TenantId, grace_gas: u64) -> Result<Receipt, Error> {
+        self.call(SUSPEND, &encode(&Suspend { id, grace_gas })).await
+    }
+
+    /// For the operator's manager alone.
+    pub async fn resume(&self, id: TenantId) -> Result<Receipt, Error> {
+        self.call(RESUME, &encode(&id)).await
+    }
+
+    /// For the operator's manager alone.
+    pub async fn limit_modules(&self, id: TenantId, modules: u32) -> Result<Receipt, Error> {
+        self.call(LIMIT_MODULES, &encode(&LimitModules { id, modules })).await
     }
 
     /// Returns the hash by which cells name the module.
@@ -83,6 +99,12 @@ impl Manager {
     /// `None` if the tenant has not been admitted to this subnet.
     pub async fn tenant(&self) -> Result<Option<Tenant>, Error> {
         Ok(self.get(keys::tenant(self.cell.tenant)).await?.map(|row| decode(&row)).transpose()?)
+    }
+
+    /// The tenant's quota of modules, and whether it is suspended.
+    pub async fn controls(&self) -> Result<Controls, Error> {
+        let row = self.get(keys::tenant_controls(self.cell.tenant)).await?;
+        Ok(row.map(|row| decode(&row)).transpose()?.unwrap_or_default())
     }
 
     pub async fn find(&self, name: &str) -> Result<Option<CellId>, Error> {

@@ -16,8 +16,9 @@ use tess_routing::layout::Rows;
 use tess_routing::{Routed, Router, StreamHead, Traffic};
 use tess_state::State;
 
+use crate::resident::ResidentModules;
 use crate::runner::Runner;
-use crate::sandbox::Sandbox;
+use crate::sandbox::{CodeCache, Sandbox};
 use crate::world::World;
 use crate::{draws, scheduler, timers};
 
@@ -26,9 +27,8 @@ pub struct Executor {
     network: Arc<Network>,
     subnet: SubnetId,
     sandbox: Sandbox<Box<World>>,
-    /// Absent until it has been read from the state, and after a block that failed.
-    router: Option<Router>,
-    managers_rest: bool,
+    /// Absent until they have been read from the state, and after a block that failed.
+    indexes: Option<(Router, ResidentModules)>,
 }
 
 /// What the rest of a replica needs to know about a state.
@@ -70,64 +70,49 @@ pub struct Executed {
     pub messages: u64,
     /// The few cells that ran most messages in this block, and how many.
     pub busiest: Vec<(CellId, u64)>,
-    /// New modules, which a replica should start to compile.
-    pub deployed: Vec<Vec<u8>>,
 }
 
 impl Executor {
     pub fn new(network: Arc<Network>, subnet: SubnetId, module_cache: Option<PathBuf>) -> Self {
-        Self { network, subnet, sandbox: Sandbox::new(module_cache), router: None, managers_rest: true }
+        Self { network, subnet, sandbox: Sandbox::new(module_cache.map(CodeCache::new)), indexes: None }
     }
 
-    /// Waives rule G6, for a test kit whose clock stands still. No replica may.
-    pub fn without_rests(self) -> Self {
-        Self { managers_rest: false, ..self }
-    }
-
-    /// Forgets all that was remembered of the state. Call it after opening or replacing one.
+    /// Forgets all that was remembered of the state, and loads its resident modules. Call it after opening or
+    /// replacing a state.
     pub fn summary(&mut self, state: &mut State) -> Summary {
-        let router = self.load_router(state);
+        let (router, resident) = self.load(state);
         let block = state.read(&keys::last_block()).unwrap_or_default();
         let summary = self.summarize(&router, state, block);
-        self.router = Some(router);
+        self.indexes = Some((router, resident));
         summary
     }
 
     /// Applies the next block, and commits the state with the block's height as its version.
     ///
     /// Signatures, certificates and parcels' roots must have been checked. Only a failed state is an error.
+    ///
+    /// # Panics
+    /// If this machine cannot compile or run a cell. That must not become an outcome, since others may be able to.
     pub fn execute(
         &mut self,
         state: &mut State,
         finalized: &FinalizedBlock,
     ) -> Result<Executed, tess_state::Error> {
         let block = &finalized.block;
-        let router = self.router.take().unwrap_or_else(|| self.load_router(state));
+        let (router, mut resident) = self.indexes.take().unwrap_or_else(|| self.load(state));
         let mut traffic = Traffic::open(router, std::mem::replace(state, State::in_memory()), block);
         self.take_input(&mut traffic, finalized);
-        let mut runner = Runner::new(&mut self.sandbox, traffic, self.managers_rest);
+        let mut runner = Runner::new(&mut self.sandbox, &mut resident, traffic);
         scheduler::spend(&mut runner, block.payload.gas.min(BLOCK_GAS_MAX));
 
-        let deployed = std::mem::take(&mut runner.deployed);
         let (router, returned, routed) = runner.into_traffic().close();
         *state = returned;
         state.write(&keys::last_block(), block);
         let summary = self.summarize(&router, state, block.clone());
         let root = state.commit(block.height.0)?;
-        self.router = Some(router);
+        self.indexes = Some((router, resident));
         let Routed { outcomes, turned_away, undecodable, gas_used, loads, messages, busiest } = routed;
-        Ok(Executed {
-            root,
-            summary,
-            outcomes,
-            turned_away,
-            undecodable,
-            gas_used,
-            loads,
-            messages,
-            busiest,
-            deployed,
-        })
+        Ok(Executed { root, summary, outcomes, turned_away, undecodable, gas_used, loads, messages, busiest })
     }
 
     /// Work that is under way goes into the inboxes ahead of new work.
@@ -148,8 +133,9 @@ impl Executor {
         }
     }
 
-    fn load_router(&self, state: &mut State) -> Router {
-        Router::load(state, self.subnet, self.network.subnets.len())
+    fn load(&mut self, state: &mut State) -> (Router, ResidentModules) {
+        let router = Router::load(state, self.subnet, self.network.subnets.len());
+        (router, ResidentModules::load(state, &mut self.sandbox))
     }
 
     fn summarize(&self, router: &Router, state: &mut State, block: Block) -> Summary {

@@ -1,12 +1,12 @@
 //! The built-in cell through which a tenant deploys modules, and creates and upgrades cells.
 
-use std::time::Duration;
-
 use borsh::BorshDeserialize;
 use tess_crypto::Hash;
+use tess_protocol::keys::CellSummary;
 use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Create, DEPLOY, RANDOM, SET_PASS_POLICY, UPGRADE, Upgrade,
+    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, RESUME,
+    SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, Upgrade,
 };
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, keys};
 use tess_routing::layout::row_bytes;
@@ -14,15 +14,14 @@ use tess_routing::{Answer, Body, Slot, WayBack};
 
 use crate::draws;
 use crate::runner::{Runner, Task};
-use crate::sandbox::{self, Ending, Entry};
+use crate::sandbox::{self, Ending, Entry, gas};
 use crate::world::storage_is_full;
 
 const MANAGER_GAS: u64 = 20_000;
-const VALIDATED_BYTE_GAS: u64 = 20;
-/// Paid at deployment, because when a replica really compiles a module depends on its caches.
-const COMPILED_BYTE_GAS: u64 = 1_000;
-/// Rule G6. How long a manager rests after a deployment: a few times what compiling it takes.
-const COMPILED_BYTE_TIME: Duration = Duration::from_micros(10);
+/// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
+const DEPLOYED_BYTE_GAS: u64 = 40;
+/// Decoding a manager's arguments.
+const ARGUMENT_BYTE_GAS: u64 = 1;
 /// What a cell's own row counts for in its tenant's storage.
 const CELL_ROW_BYTES: u64 = 128;
 
@@ -42,10 +41,20 @@ impl Runner<'_> {
     }
 
     fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
+        let tenant = call.cell().tenant;
+        self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
-            ADMIT if call.cell().tenant == TenantId::OPERATOR => self.admit(arguments(call)?),
-            ADMIT => Err(invalid("only the operator admits tenants")),
-            DEPLOY => self.deploy(call.cell().tenant, call.args()),
+            ADMIT | SUSPEND | RESUME | LIMIT_MODULES if tenant != TenantId::OPERATOR => {
+                Err(invalid(format!("only the operator may call `{}`", call.method())))
+            }
+            ADMIT => self.admit(arguments(call)?),
+            SUSPEND => self.suspend(arguments(call)?),
+            RESUME => self.control(arguments(call)?, |controls| controls.is_suspended = false),
+            LIMIT_MODULES => {
+                let LimitModules { id, modules } = arguments(call)?;
+                self.control(id, |controls| controls.modules = modules)
+            }
+            DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
             UPGRADE => self.upgrade(call, arguments(call)?),
             SET_PASS_POLICY => {
@@ -62,26 +71,43 @@ impl Runner<'_> {
         Ok(Answer::Replied(Vec::new()))
     }
 
+    /// Rule G9.
+    fn suspend(&mut self, Suspend { id, grace_gas }: Suspend) -> Result<Answer, Failure> {
+        if id == TenantId::OPERATOR {
+            return Err(invalid("the operator cannot be suspended"));
+        }
+        let answer = self.control(id, |controls| controls.is_suspended = true)?;
+        self.traffic().usage_mut(id).grace_gas = grace_gas;
+        Ok(answer)
+    }
+
+    fn control(&mut self, id: TenantId, change: impl FnOnce(&mut Controls)) -> Result<Answer, Failure> {
+        let traffic = self.traffic();
+        let account = traffic.router().account(id);
+        let mut controls = account.ok_or_else(|| invalid(format!("there is no tenant {id}")))?.controls;
+        change(&mut controls);
+        traffic.set_controls(id, controls);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
     fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
         let traffic = self.traffic();
-        traffic.charge(tenant, wasm.len() as u64 * VALIDATED_BYTE_GAS);
+        traffic.charge(tenant, wasm.len() as u64 * DEPLOYED_BYTE_GAS);
         let module = Hash::of(wasm);
         let key = keys::module(tenant, &module);
         if traffic.state.get(&key).is_none() {
-            sandbox::validate(wasm).map_err(|error| Failure::Invalid(error.to_string()))?;
+            sandbox::validate(wasm).map_err(|error| invalid(error.certified_text()))?;
             let account = traffic.account(tenant);
+            if account.usage.modules >= account.controls.modules {
+                let modules = account.controls.modules;
+                return Err(Failure::OverQuota(format!("the tenant may have {modules} modules")));
+            }
             if !account.can_store(row_bytes(&key, wasm)) {
                 return Err(storage_is_full());
             }
             account.usage.storage_bytes += row_bytes(&key, wasm);
-            traffic.charge(tenant, wasm.len() as u64 * COMPILED_BYTE_GAS);
+            account.usage.modules += 1;
             traffic.state.put(&key, wasm);
-            if self.managers_rest {
-                let traffic = self.traffic();
-                traffic.usage_mut(tenant).manager_wakes_at =
-                    traffic.time() + COMPILED_BYTE_TIME * wasm.len() as u32;
-            }
-            self.deployed.push(wasm.to_vec());
         }
         Ok(Answer::Replied(module.0.to_vec()))
     }
@@ -95,7 +121,10 @@ impl Runner<'_> {
         }
         let name_key =
             name.map(|name| check_name(&name).map(|()| keys::cell_name(cell.tenant, &name))).transpose()?;
-        if name_key.as_ref().is_some_and(|key| traffic.state.get(key).is_some()) {
+        let levels_before = traffic.state.levels_descended();
+        let is_taken = name_key.as_ref().is_some_and(|key| traffic.state.get(key).is_some());
+        traffic.charge(cell.tenant, gas::of_write_depth(traffic.state.levels_descended() - levels_before));
+        if is_taken {
             return Err(invalid("the tenant has a cell of that name already"));
         }
         let number_bytes = number.to_le_bytes();
@@ -128,7 +157,9 @@ impl Runner<'_> {
         Ok(answer)
     }
 
-    /// Only the module's hash changes, so the cell's store, inbox, timers and calls in flight are untouched.
+    /// The cell's inbox, timers and calls in flight are untouched, and so is its store unless the module has an
+    /// `upgrade` handler. One that succeeds counts in `seq`, because a client that reads a cell page by page relies
+    /// on the store not changing while `seq` stands still.
     fn upgrade(&mut self, call: &SignedCall, upgrade: Upgrade) -> Result<Answer, Failure> {
         let Upgrade { number, module, args } = upgrade;
         let cell = CellId { number, ..call.cell() };
@@ -137,9 +168,12 @@ impl Runner<'_> {
         }
         let slot = self.traffic().open_cell(cell).ok_or(Failure::UnknownCell)?;
         let task = self.preparation(call, module, Entry::Upgrade, &args)?;
+        let before = self.traffic().row(slot).summary;
+        self.traffic().row_mut(slot).summary =
+            CellSummary { seq: before.seq + u64::from(task.is_some()), module };
         let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));
-        if matches!(answer, Answer::Replied(_)) {
-            self.traffic().row_mut(slot).summary.module = module;
+        if !matches!(answer, Answer::Replied(_)) {
+            self.traffic().row_mut(slot).summary = before;
         }
         Ok(answer)
     }

@@ -2,19 +2,21 @@
 
 use tess_crypto::Hash;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, TenantId, keys};
+use tess_protocol::{Caller, Failure, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
 
+use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox};
+use crate::suspension;
 use crate::world::World;
 
+/// Runs the messages of one block.
 pub(crate) struct Runner<'a> {
     sandbox: &'a mut Sandbox<Box<World>>,
     /// Absent only while the sandbox has it.
     world: Option<Box<World>>,
-    pub(crate) managers_rest: bool,
-    pub(crate) deployed: Vec<Vec<u8>>,
+    resident: &'a mut ResidentModules,
 }
 
 /// What is asked of a cell's code.
@@ -26,8 +28,13 @@ pub(crate) struct Task<'a> {
 }
 
 impl<'a> Runner<'a> {
-    pub(crate) fn new(sandbox: &'a mut Sandbox<Box<World>>, traffic: Traffic, managers_rest: bool) -> Self {
-        Self { sandbox, world: Some(Box::new(World::new(traffic))), managers_rest, deployed: Vec::new() }
+    pub(crate) fn new(
+        sandbox: &'a mut Sandbox<Box<World>>,
+        resident: &'a mut ResidentModules,
+        traffic: Traffic,
+    ) -> Self {
+        sandbox.begin_block();
+        Self { sandbox, world: Some(Box::new(World::new(traffic))), resident }
     }
 
     pub(crate) fn world(&mut self) -> &mut World {
@@ -45,7 +52,9 @@ impl<'a> Runner<'a> {
     pub(crate) fn run(&mut self, slot: Slot, Message { to, body, way_back }: Message) {
         let gas_before = self.traffic().gas_used();
         self.traffic().charge(to.tenant, LOOKUP_GAS);
-        if to.is_manager() {
+        if !suspension::may_run(self.traffic(), slot, &body) {
+            suspension::refuse(self.traffic(), slot, body, way_back);
+        } else if to.is_manager() {
             self.manage(slot, &body, way_back);
         } else {
             self.handle(slot, &body, way_back);
@@ -146,13 +155,10 @@ impl<'a> Runner<'a> {
         self.load(tenant, module).map(|()| self.sandbox.has_entry(module, entry))
     }
 
-    /// The tenant must have deployed the module: whether it is loaded already differs between replicas.
+    /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.
     fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
-        if self.sandbox.is_loaded(module) {
-            return Ok(());
-        }
-        let wasm = self.traffic().state.get(&keys::module(tenant, &module)).unwrap_or_default().to_vec();
-        self.sandbox.load(module, &wasm).map_err(|_| Failure::Invalid("the module cannot be compiled".into()))
+        let world = self.world.as_mut().expect("no handler is running");
+        self.resident.prepare(&mut world.traffic, self.sandbox, tenant, module)
     }
 }
 

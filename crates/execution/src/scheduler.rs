@@ -15,6 +15,9 @@ const TURN_GAS: u64 = 250_000;
 pub(crate) fn spend(runner: &mut Runner, gas: u64) {
     // Rule G1. Routing has been paid first, but a flood of calls must not keep the cells from running them.
     let gas_max = gas.max(runner.traffic().gas_used() + gas.div_ceil(2));
+    if gas > 0 {
+        serve_operator(runner, gas_max);
+    }
     let mut scheduler = Scheduler::with_backlogs(runner.traffic());
 
     while runner.traffic().gas_used() < gas_max
@@ -27,6 +30,17 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
             runner.run(slot, message);
         }
         scheduler.end_turn(runner.traffic(), slot);
+    }
+}
+
+/// Rule G9. The operator's manager runs before all else, so that no load can keep the operator from ending it.
+fn serve_operator(runner: &mut Runner, gas_max: u64) {
+    let manager = CellId::manager(runner.traffic().router().here(), TenantId::OPERATOR);
+    let Some(slot) = runner.traffic().open_cell(manager) else { return };
+    while runner.traffic().gas_used() < gas_max
+        && let Some(message) = runner.traffic().take(slot)
+    {
+        runner.run(slot, message);
     }
 }
 
@@ -77,7 +91,9 @@ impl Scheduler {
             let Reverse((strain, tenant)) = self.ready.pop()?;
             let line = self.lines.get_mut(&tenant)?;
             // Rule G3. What routing charged it must not by itself cost a tenant its turn.
-            let is_owed_a_turn = !line.has_had_a_turn && traffic.account(tenant).began_rested;
+            // One whose messages are only being refused is not held back, since others may be waiting for that.
+            let account = traffic.account(tenant);
+            let is_owed_a_turn = (!line.has_had_a_turn && account.began_rested) || account.runs_nothing();
             if self.someone_is_waiting && strain >= Account::FULL_STRAIN && !is_owed_a_turn {
                 continue;
             }

@@ -9,7 +9,7 @@ use tess_routing::layout::row_bytes;
 use tess_routing::{Request, Slot, Traffic, WayBack};
 
 use crate::habits::Habits;
-use crate::sandbox::{Continuation, Host, Outgoing, Timer};
+use crate::sandbox::{Access, Continuation, Host, Outgoing, Timer};
 use crate::{logs, timers};
 
 /// Lasts for a whole block, so that its buffers do.
@@ -28,6 +28,9 @@ pub(crate) struct World {
     sends: Vec<Request>,
     timers: Vec<Timer>,
     lines: VecDeque<String>,
+    /// [`tess_state::State::levels_descended`], as it was before the last descent of the last read or write.
+    levels_before: u64,
+    replaced_bytes: usize,
 }
 
 struct Running {
@@ -49,6 +52,8 @@ impl World {
             sends: Vec::new(),
             timers: Vec::new(),
             lines: VecDeque::new(),
+            levels_before: 0,
+            replaced_bytes: 0,
         }
     }
 
@@ -111,6 +116,7 @@ impl World {
         let prefix_len = self.running().prefix_len;
         self.key.truncate(prefix_len);
         self.key.extend_from_slice(key);
+        self.levels_before = self.traffic.state.levels_descended();
     }
 
     /// Notes what is under the key pointed at, and returns the storage that it takes.
@@ -121,6 +127,7 @@ impl World {
         };
         let old = self.traffic.state.get(&self.key);
         self.journal.push((note(&self.key), old.map(note)));
+        self.replaced_bytes = old.map_or(0, <[u8]>::len);
         old.map_or(0, |old| row_bytes(&self.key, old))
     }
 
@@ -161,6 +168,7 @@ impl Host for Box<World> {
         self.point_at(key);
         let before = self.journal_old_value();
         self.resize(before, row_bytes(&self.key, value))?;
+        self.levels_before = self.traffic.state.levels_descended();
         self.traffic.state.put(&self.key, value);
         Ok(())
     }
@@ -169,6 +177,7 @@ impl Host for Box<World> {
         self.point_at(key);
         let before = self.journal_old_value();
         self.running().added_bytes -= before as i64;
+        self.levels_before = self.traffic.state.levels_descended();
         self.traffic.state.delete(&self.key);
     }
 
@@ -198,6 +207,11 @@ impl Host for Box<World> {
             self.lines.pop_front();
         }
         self.lines.push_back(text.into());
+    }
+
+    fn last_access(&self) -> Access {
+        let levels = self.traffic.state.levels_descended() - self.levels_before;
+        Access { levels, replaced_bytes: self.replaced_bytes }
     }
 }
 

@@ -26,6 +26,12 @@ pub enum Failpoint {
     NoSyncBeforeVoting,
     /// A stream's slices run as often as they arrive.
     NoDeduplication,
+    /// Compiling a module and making an instance cost no gas.
+    FreeLoading,
+    /// A read or a write costs the same at any depth of the trie.
+    FreeDepth,
+    /// A write does not pay for the value that it replaces.
+    FreeOldValues,
 }
 
 thread_local! {

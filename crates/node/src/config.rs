@@ -134,7 +134,7 @@ impl Config {
             network: Arc::new(network),
             identity,
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
-            module_cache: self.module_cache.clone(),
+            module_cache: Some(self.module_cache.clone().unwrap_or_else(|| self.data.join("modules"))),
             timing: self.pace.timing(),
             stop_at: self.stop_at.map(|seconds| Time::default() + Duration::from_secs(seconds)),
         })

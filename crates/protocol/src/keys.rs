@@ -63,6 +63,11 @@ pub fn cell_name(tenant: TenantId, name: &str) -> Vec<u8> {
     [&[TENANTS, 2][..], &tenant.0.to_be_bytes(), name.as_bytes()].concat()
 }
 
+/// A [`crate::manager::Controls`].
+pub fn tenant_controls(tenant: TenantId) -> Vec<u8> {
+    [&[TENANTS, 4][..], &tenant.0.to_be_bytes()].concat()
+}
+
 /// The tenant's [`crate::PassPolicy`], if it has one.
 pub fn pass_policy(tenant: TenantId) -> Vec<u8> {
     [&[TENANTS, 3][..], &tenant.0.to_be_bytes()].concat()
@@ -139,7 +144,8 @@ pub fn parse_outcome_chunk(key: &[u8]) -> Option<(Height, u32)> {
 /// The public start of a cell's row. What follows it is the replicas' own business.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CellSummary {
-    /// How many messages the cell has run, whatever came of them. Its `init` is not counted.
+    /// How many messages the cell has run, whatever came of them. An `upgrade` handler that succeeded is
+    /// counted, and its `init` is not.
     pub seq: u64,
     pub module: Hash,
 }

@@ -1,7 +1,7 @@
 //! The methods of the built-in manager cells, and their arguments.
 //!
 //! Each tenant has one manager on each subnet ([`crate::CellId::manager`]), which takes calls from the tenant's
-//! owner alone. The operator's manager admits the other tenants.
+//! owner alone. The operator's manager admits the other tenants, and can suspend them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,12 @@ use crate::limits::BLOCK_GAS_MAX;
 
 /// Takes an [`Admit`]. Admitting a tenant again changes its owner and quotas.
 pub const ADMIT: &str = "admit";
+/// Takes a [`Suspend`].
+pub const SUSPEND: &str = "suspend";
+/// Takes a [`TenantId`], and ends that tenant's suspension.
+pub const RESUME: &str = "resume";
+/// Takes a [`LimitModules`].
+pub const LIMIT_MODULES: &str = "limit_modules";
 /// Takes a module's bytes as they are, and replies with their hash.
 pub const DEPLOY: &str = "deploy";
 /// Takes a [`Create`].
@@ -40,7 +46,7 @@ pub struct Tenant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Quotas {
     pub cells: u32,
-    /// Everything stored for the tenant: modules, its cells' entries, nonces and timers.
+    /// Everything stored for the tenant: modules, its cells' entries and logs, nonces and timers.
     pub storage_bytes: u64,
     /// Unanswered calls from one of its cells to one subnet.
     pub cell_calls_in_flight: u32,
@@ -60,6 +66,41 @@ impl Default for Quotas {
             assured_gas: BLOCK_GAS_MAX / 4,
         }
     }
+}
+
+/// What the operator has set for a tenant beyond its [`Quotas`]: the value under [`crate::keys::tenant_controls`].
+/// A tenant without that row has the default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Controls {
+    /// How many modules it may deploy on one subnet.
+    pub modules: u32,
+    pub is_suspended: bool,
+}
+
+impl Default for Controls {
+    fn default() -> Self {
+        Self { modules: 4_096, is_suspended: false }
+    }
+}
+
+/// Stops a tenant's cells from starting anything new. Suspending it again replaces its `grace_gas`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Suspend {
+    pub id: TenantId,
+    /// The gas that it may still use to finish the calls that it has begun. Those left after that fail.
+    pub grace_gas: u64,
+}
+
+impl Suspend {
+    /// Enough to finish as many ordinary calls as the default quota lets be in flight.
+    pub const GRACE_GAS: u64 = 1_000_000_000;
+}
+
+/// Sets [`Controls::modules`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LimitModules {
+    pub id: TenantId,
+    pub modules: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -44,7 +44,7 @@ pub enum Failure {
     Trapped(String),
     #[error("the handler passed a quota, and was undone: {0}")]
     OverQuota(String),
-    /// A manager would not do what it was asked.
+    /// A manager would not do what it was asked, or the tenant is suspended.
     #[error("{0}")]
     Invalid(String),
 }

@@ -36,7 +36,7 @@ impl Job {
             Task::Log(_) => Lane::Log,
             Task::Verifier(_) => Lane::Verifier,
             Task::State(_) => Lane::State,
-            Task::Checkpoint(_) | Task::Compile(_) => Lane::Checkpoint,
+            Task::Checkpoint(_) => Lane::Checkpoint,
         }
     }
 }
@@ -56,8 +56,6 @@ pub(crate) enum Task {
     Verifier(VerifierTask),
     State(StateTask),
     Checkpoint(Checkpoint),
-    /// A module that has been deployed, and will be wanted soon.
-    Compile(Vec<u8>),
 }
 
 /// One record of the log.

@@ -123,7 +123,7 @@ pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<(Replica, 
         (Lane::Log, Box::new(LogWorker::new(log, disk))),
         (Lane::Verifier, Box::new(VerifierWorker::new(network.clone(), identity.node.subnet, certifying))),
         (Lane::State, Box::new(state.clone())),
-        (Lane::Checkpoint, Box::new(CheckpointWorker { module_cache: config.module_cache.clone() })),
+        (Lane::Checkpoint, Box::new(CheckpointWorker)),
     ];
     Ok((Replica::new(config, state, restored, entries, now)?, workers))
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::Tenant;
+use tess_protocol::manager::{Controls, Tenant};
 use tess_protocol::{Height, PassPolicy, Time};
 
 use crate::backlogs::GasEstimate;
@@ -15,6 +15,7 @@ use crate::quotas::Unanswered;
 pub struct Account {
     pub terms: Tenant,
     pub pass_policy: Option<PassPolicy>,
+    pub controls: Controls,
     pub usage: Usage,
     /// Whether it began this block under [`Account::FULL_STRAIN`].
     pub began_rested: bool,
@@ -26,12 +27,13 @@ pub struct Account {
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     pub cells: u32,
+    pub modules: u32,
     pub storage_bytes: u64,
     pub next_timer: Option<Time>,
     /// The cell whose backlog was last given a turn.
     pub last_served: u32,
-    /// Until then its manager runs nothing (rule G6).
-    pub manager_wakes_at: Time,
+    /// While it is suspended, the gas that is left for the later steps of its chains (rule G9).
+    pub grace_gas: u64,
     /// In all of the tenant's inboxes.
     pub(crate) waiting: u64,
     pub(crate) unanswered: Unanswered,
@@ -49,8 +51,13 @@ impl Account {
     /// [`Account::strain`] of a tenant that has used exactly its assured gas in every block.
     pub const FULL_STRAIN: u64 = 1 << 20;
 
-    pub(crate) fn new(terms: Tenant, usage: Usage) -> Self {
-        Self { terms, pass_policy: None, usage, began_rested: true, streamed_bytes: 0 }
+    pub(crate) fn new(terms: Tenant, controls: Controls, usage: Usage) -> Self {
+        Self { terms, pass_policy: None, controls, usage, began_rested: true, streamed_bytes: 0 }
+    }
+
+    /// Rule G9. Whether it is suspended, and has no gas left to finish its chains.
+    pub fn runs_nothing(&self) -> bool {
+        self.controls.is_suspended && self.usage.grace_gas == 0
     }
 
     /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.

@@ -12,7 +12,7 @@ use crate::bounds::{
     CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
 use crate::layout::{self, Rows, decode_row};
-use crate::{CellRow, Message, Router};
+use crate::{Account, CellRow, Message, Router};
 
 /// A moving average of what a message costs.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -80,8 +80,11 @@ impl Router {
         self.backlogs.congested.iter().copied()
     }
 
+    /// A suspended tenant counts as congested, so that ingress refuses its calls and its timers wait.
     pub fn is_congested(&self, tenant: TenantId) -> bool {
-        self.account(tenant).is_some_and(|account| account.usage.waiting >= TENANT_CONGESTED_MESSAGES)
+        let is_full =
+            |it: &Account| it.controls.is_suspended || it.usage.waiting >= TENANT_CONGESTED_MESSAGES;
+        self.account(tenant).is_some_and(is_full)
             || self.backlogs.tenant_gas.get(&tenant).is_some_and(|gas| *gas >= TENANT_CONGESTED_GAS)
     }
 }

@@ -158,9 +158,6 @@ impl Traffic {
 
     /// Takes the cell's next message, which must now be run, and counts it in the cell's `seq`.
     pub fn take(&mut self, slot: Slot) -> Option<Message> {
-        if self.is_resting(slot) {
-            return None;
-        }
         let cell = &mut self.cells[slot.0];
         let message: Message = if cell.row.stored() == 0 {
             self.arrivals.pop(&mut cell.arrivals)?
@@ -189,6 +186,7 @@ impl Traffic {
         let usage = self.usage_mut(self.id(slot).tenant);
         usage.message_gas.note(gas);
         usage.peak_gas = usage.peak_gas.max(gas);
+        usage.grace_gas = usage.grace_gas.saturating_sub(gas);
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
@@ -196,18 +194,11 @@ impl Traffic {
         let cell = &mut self.cells[slot.0];
         cell.is_awake = cell.waiting() > 0;
         if cell.is_awake {
-            return !self.is_resting(slot);
+            return true;
         }
         // Most likely it has finished for this block, and the way to its row is still in the cache.
         self.save(slot);
         false
-    }
-
-    /// Rule G6.
-    fn is_resting(&self, slot: Slot) -> bool {
-        let id = self.id(slot);
-        id.is_manager()
-            && self.router.account(id.tenant).is_some_and(|it| self.time() < it.usage.manager_wakes_at)
     }
 
     /// What the cell has had in this block.

@@ -16,6 +16,7 @@ const DRAW_REQUESTS: u8 = 4;
 const INBOXES: u8 = 5;
 const EARLY_CALLS: u8 = 6;
 const TIMERS: u8 = 7;
+const RESIDENT_MODULES: u8 = 8;
 const GUEST_NONCE_BYTES: u8 = 16;
 
 pub(crate) fn ledger() -> Vec<u8> {
@@ -41,6 +42,10 @@ pub fn draw_wanted() -> Vec<u8> {
 
 pub fn draw_requests() -> Vec<u8> {
     vec![PRIVATE, DRAW_REQUESTS]
+}
+
+pub fn resident_modules() -> Vec<u8> {
+    vec![PRIVATE, RESIDENT_MODULES]
 }
 
 pub(crate) fn inboxes() -> Vec<u8> {

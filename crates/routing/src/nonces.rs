@@ -54,6 +54,10 @@ impl Traffic {
         if cell.is_manager() && client != account.terms.owner {
             return Err(Rejection::NotOwner);
         }
+        // Rule G9. Its manager still answers, so that its owner is told why.
+        if account.controls.is_suspended && !cell.is_manager() {
+            return Err(Rejection::Overloaded);
+        }
         // The owner of a full tenant must still be able to reach its manager.
         if added_bytes > 0 && !cell.is_manager() && !account.can_store(added_bytes) {
             return Err(Rejection::TenantFull);

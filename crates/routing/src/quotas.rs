@@ -44,7 +44,8 @@ impl Traffic {
         let (cell, subnet) = (&self.cells[slot.0], self.router.destination(subnet));
         self.router.account(cell.id.tenant).is_some_and(|account| {
             let quotas = &account.terms.quotas;
-            cell.row.unanswered.has_room(subnet, quotas.cell_calls_in_flight)
+            !account.controls.is_suspended
+                && cell.row.unanswered.has_room(subnet, quotas.cell_calls_in_flight)
                 && account.usage.unanswered.has_room(subnet, quotas.calls_in_flight)
                 && account.can_store_for_new_chain()
         })

@@ -45,7 +45,9 @@ impl Router {
         });
         let (mut accounts, mut early) = (BTreeMap::new(), BTreeMap::new());
         for (id, terms) in tenants {
-            let mut account = Account::new(terms, state.read(&layout::usage(id)).unwrap_or_default());
+            let controls = state.read(&keys::tenant_controls(id)).unwrap_or_default();
+            let mut account =
+                Account::new(terms, controls, state.read(&layout::usage(id)).unwrap_or_default());
             account.pass_policy = state.read(&keys::pass_policy(id));
             accounts.insert(id, account);
             early.insert(id, EarlyCalls::load(state, id));
@@ -56,6 +58,11 @@ impl Router {
         let ledger = state.read(&layout::ledger()).unwrap_or_default();
         let backlogs = Backlogs::load(state);
         Self { here, subnets, ledger, accounts, early, backlogs, streams, spare: Spare::default() }
+    }
+
+    /// The subnet whose state this is.
+    pub fn here(&self) -> SubnetId {
+        self.here
     }
 
     pub fn account(&self, tenant: TenantId) -> Option<&Account> {

@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
-use tess_protocol::manager::Tenant;
+use tess_protocol::manager::{Controls, Tenant};
 use tess_protocol::{
     Block, BlockHash, CallId, CellId, Failure, Height, SubnetId, TenantId, TenantLoad, Time, keys,
 };
@@ -121,9 +121,15 @@ impl Traffic {
         if let Some(account) = self.router.accounts.get_mut(&id) {
             account.terms = terms;
         } else {
-            self.router.accounts.insert(id, Account::new(terms, Usage::default()));
+            self.router.accounts.insert(id, Account::new(terms, Controls::default(), Usage::default()));
             self.create_cell(CellId::manager(self.router.here, id), Hash::default());
         }
+    }
+
+    /// The tenant must have been admitted.
+    pub fn set_controls(&mut self, id: TenantId, controls: Controls) {
+        self.state.write(&keys::tenant_controls(id), &controls);
+        self.account(id).controls = controls;
     }
 
     /// The tenant must have been admitted, as that of every [`Slot`] has.
@@ -183,9 +189,13 @@ impl Traffic {
         if let Some(step) = way_back.steps.pop() {
             self.send(from.tenant, step.answered(from, answer, way_back));
         } else if let Some(receipt) = way_back.client {
-            if let Answer::Replied(bytes) | Answer::Refused(bytes) = &answer {
-                self.charge(from.tenant, bytes.len() as u64 * CERTIFIED_BYTE_GAS);
-            }
+            // A panic's text is the cell's own choice, like a reply.
+            let bytes = match &answer {
+                Answer::Replied(bytes) | Answer::Refused(bytes) => bytes.len(),
+                Answer::Failed(Failure::Trapped(text)) => text.len(),
+                Answer::Failed(_) => 0,
+            };
+            self.charge(from.tenant, bytes as u64 * CERTIFIED_BYTE_GAS);
             self.outcomes.conclude(receipt, self.row(slot).summary.seq, answer.into());
         }
     }
@@ -227,14 +237,20 @@ impl Traffic {
 
     /// Puts a message for this subnet in its cell's inbox, however long that is (rule S4).
     pub fn deliver(&mut self, message: Message) {
-        if let Some(slot) = self.open_cell(message.to) {
-            return self.enqueue(slot, message);
-        }
+        // A manager has nothing for another tenant's cells. If their calls waited in its inbox, they could hold up
+        // its owner's, and the operator's among them.
+        let is_intrusion = message.to.is_manager()
+            && matches!(message.body, Body::Call { from, .. } if from.tenant != message.to.tenant);
+        let failure = match self.open_cell(message.to) {
+            Some(_) if is_intrusion => Failure::UnknownMethod,
+            Some(slot) => return self.enqueue(slot, message),
+            None => Failure::UnknownCell,
+        };
         // Cells are never removed, so only a call can find nobody there.
         if let Message { to, body: Body::Call { .. }, mut way_back } = message
             && let Some(step) = way_back.steps.pop()
         {
-            let bytes = self.route(step.answered(to, Answer::Failed(Failure::UnknownCell), way_back));
+            let bytes = self.route(step.answered(to, Answer::Failed(failure), way_back));
             self.gas_used += bytes * CERTIFIED_BYTE_GAS;
         }
     }

@@ -191,6 +191,12 @@ impl State {
         self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes / 4 * 3
     }
 
+    /// A running count of the levels of the trie that reads and writes have gone down. What one of them adds depends
+    /// only on its key and the state's contents, never on what is in memory, so it can be charged for.
+    pub fn levels_descended(&self) -> u64 {
+        self.trie.levels_descended
+    }
+
     /// The first failure of a read or write, if there has been one.
     pub fn health(&self) -> Result<(), Error> {
         self.failure.clone().map_or(Ok(()), Err)

@@ -22,6 +22,8 @@ pub(crate) struct Trie {
     pub(crate) path: Vec<Step>,
     /// The key that it was for.
     path_key: Vec<u8>,
+    /// The sum of the lengths of all descents.
+    pub(crate) levels_descended: u64,
     /// Kept only for their memory.
     pub(crate) unwritten: Vec<NodeId>,
     sealing: Sealing,
@@ -78,6 +80,7 @@ impl Trie {
             id = branch.children[side];
         }
         self.nodes.leaf(id).prefetch();
+        self.levels_descended += self.path.len() as u64;
         Ok(id)
     }
 

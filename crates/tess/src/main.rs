@@ -15,7 +15,7 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, deploy, dev, keygen, logs, manifests, new, passes,
-    read, resend, status, up, whoami,
+    read, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -108,6 +108,10 @@ enum Command {
     Manifests(manifests::Args),
     /// Let a tenant deploy, or change its owner or quotas
     Admit(admit::Args),
+    /// Stop a tenant's cells from taking calls and running timers
+    Suspend(suspend::Suspend),
+    /// End a tenant's suspension
+    Resume(suspend::Target),
     /// Copy a certified snapshot out of a running node
     Backup(backup::Backup),
     /// Check a backup against the network file, or that file's own signatures, without the network
@@ -145,6 +149,8 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Ceremony(args) => block_on(ceremony::run(args, globals)),
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
+        Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
+        Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => backup::backup(&args, globals),
         Command::Verify(args) => backup::verify(args, globals),
         Command::Restore(args) => backup::restore(&args, globals),

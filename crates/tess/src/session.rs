@@ -1,5 +1,6 @@
 //! A user connected to a network: what every command that talks to one starts from.
 
+use std::fs::File;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -38,6 +39,17 @@ impl Session {
         let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
         let pool = ConnectionPool::new(network, options)?;
         Ok(Self { pool, client, tenant: TenantId(globals.tenant), home, output: globals.output() })
+    }
+
+    /// The operator's key, and a lock that keeps other commands from signing with it meanwhile.
+    pub(crate) fn operator(&self, globals: &Globals) -> Result<(Client, File)> {
+        let key = Folder::open(globals.dir())?
+            .operator()
+            .context("only the operator admits and suspends tenants")?;
+        let is_operator = key.public() == self.pool.network().operator;
+        ensure!(is_operator, "operator.key is not the key that the network file names");
+        let lock = self.home.take_turn(key.public())?;
+        Ok((Client::new(key), lock))
     }
 
     /// To be called before a result is shown, so that no later run can show an older one.

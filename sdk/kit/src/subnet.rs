@@ -21,8 +21,7 @@ pub(crate) struct Subnet {
 
 impl Subnet {
     pub(crate) fn new(network: Arc<Network>, id: SubnetId) -> Self {
-        let (mut executor, mut state) =
-            (Executor::new(network, id, None).without_rests(), State::in_memory());
+        let (mut executor, mut state) = (Executor::new(network, id, None), State::in_memory());
         let summary = executor.summary(&mut state);
         Self { id, state, summary, calls: Vec::new(), is_cut_off: false, executor }
     }

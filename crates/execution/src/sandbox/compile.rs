@@ -1,19 +1,18 @@
-//! From a module to machine code, as rarely as possible: once a process, or once a machine.
+//! From a module to machine code.
 
-use std::io::Write;
-use std::path::Path;
-use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError};
-use std::{fs, io};
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
 
 use tess_crypto::Hash;
-use wasmtime::{Config, Engine, Module};
+use wasmtime::{Config, Engine, Module, Strategy};
 
-use super::instrument::{STACK_BYTES, instrument};
-use super::recent::Recent;
+use super::code_cache::CodeCache;
+use super::instrument::instrument;
+use super::local_failure;
+use super::rewrite::STACK_BYTES;
 use super::validate::{InvalidModule, Outline, validate};
 
-const COMPILED_MAX: usize = 512;
-
+/// A valid module's machine code.
 pub(super) struct Compiled {
     pub(super) code: Module,
     pub(super) outline: Outline,
@@ -22,67 +21,55 @@ pub(super) struct Compiled {
 pub(super) fn engine() -> &'static Engine {
     static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
         let mut config = Config::new();
+        // Winch makes one pass and does not optimise. So its time and its frames both follow from the module, and
+        // can be counted. An optimiser took 54 s on one module of 39 KB, and made frames that differed by processor.
+        config.strategy(Strategy::Winch);
         // Processors disagree about the bits of a NaN.
         config.cranelift_nan_canonicalization(true);
-        // Far enough beyond our own count that it is never what stops a handler, and within a thread's 2 MiB.
+        // Twice what our own count can come to in real frames, and within a thread's 2 MiB.
         config.max_wasm_stack(4 * STACK_BYTES as usize);
         // Nobody reads a trap's frames, and walking a deep stack is work that no gas has paid for.
         config.wasm_backtrace_max_frames(None).generate_address_map(false).native_unwind_info(false);
-        // Copy-on-write images would cost a file descriptor for each module, and instances are rare.
+        // Copy-on-write images would cost a file descriptor for each module.
         config.memory_init_cow(false);
         Engine::new(&config).expect("wasmtime supports this machine")
     });
     &ENGINE
 }
 
+/// Validates and compiles the module with that hash, unless another sandbox of this process has it loaded.
 pub(super) fn compiled(
     hash: Hash,
     wasm: &[u8],
-    cache_dir: Option<&Path>,
+    cache: Option<&CodeCache>,
 ) -> Result<Arc<Compiled>, InvalidModule> {
-    /// Whoever wants a module that is being compiled waits for it, and for no other.
-    type Place = Arc<OnceLock<Result<Arc<Compiled>, InvalidModule>>>;
-    static COMPILED: Mutex<Recent<Place>> = Mutex::new(Recent::new(COMPILED_MAX));
+    static LOADED: Mutex<BTreeMap<Hash, Weak<Compiled>>> = Mutex::new(BTreeMap::new());
+    let loaded = || LOADED.lock().unwrap_or_else(PoisonError::into_inner);
 
-    let mut known = COMPILED.lock().unwrap_or_else(PoisonError::into_inner);
-    let place = known.get(hash).cloned().unwrap_or_else(|| {
-        let place = Place::default();
-        known.insert(hash, place.clone());
-        place
-    });
-    drop(known);
-    let compile = || {
-        let outline = validate(wasm)?;
-        let metered = instrument(wasm, &outline).map_err(|error| InvalidModule(error.to_string()))?;
-        Ok(Arc::new(Compiled { code: machine_code(&metered, cache_dir)?, outline }))
-    };
-    place.get_or_init(compile).clone()
+    if let Some(compiled) = loaded().get(&hash).and_then(Weak::upgrade) {
+        return Ok(compiled);
+    }
+    let valid = validate(wasm)?;
+    let metered = instrument(&valid).unwrap_or_else(|error| local_failure("rewrite a module", error));
+    let code = machine_code(&metered, cache).unwrap_or_else(|error| local_failure("compile a module", error));
+    let compiled = Arc::new(Compiled { code, outline: valid.outline });
+    let mut loaded = loaded();
+    loaded.retain(|_, compiled| compiled.strong_count() > 0);
+    loaded.insert(hash, Arc::downgrade(&compiled));
+    Ok(compiled)
 }
 
-/// The folder is only ever a shortcut. There is no lock on it, which a paused process could hold for ever.
-#[allow(unsafe_code, reason = "mapping one file, not compiling in each, saves most of a small node's memory")]
-fn machine_code(metered: &[u8], cache_dir: Option<&Path>) -> Result<Module, InvalidModule> {
-    // Named after the rewritten module, so that a change of prices cannot find old code.
-    let path = cache_dir.map(|folder| folder.join(format!("{}.cwasm", Hash::of(metered))));
-    // SAFETY: files there come from `save`, whole, and are replaced but never changed. Wasmtime refuses those
-    // of another version, configuration or processor.
-    let map = || unsafe { Module::deserialize_file(engine(), path.as_ref()?) }.ok();
-    if let Some(code) = map() {
+#[allow(unsafe_code, reason = "the code is compiled to bytes first, so that it can be saved")]
+fn machine_code(metered: &[u8], cache: Option<&CodeCache>) -> wasmtime::Result<Module> {
+    // The name is that of the rewritten module, so that a change of prices cannot find old code.
+    let name = Hash::of(metered);
+    if let Some(code) = cache.and_then(|cache| cache.get(name)) {
         return Ok(code);
     }
-    let bytes = engine().precompile_module(metered).map_err(|error| InvalidModule(format!("{error:#}")))?;
-    let shared = path.as_deref().and_then(|path| save(path, &bytes).ok()).and_then(|()| map());
-    // SAFETY: this engine has just made these bytes.
-    Ok(shared.unwrap_or_else(|| unsafe { Module::deserialize(engine(), bytes) }.expect("memory for code")))
-}
-
-fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().ok_or(io::ErrorKind::NotFound)?;
-    fs::create_dir_all(folder)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(bytes)?;
-    // Or a power cut could leave the name on half a file, which we would then run.
-    file.as_file().sync_data()?;
-    file.persist(path)?;
-    Ok(())
+    let bytes = engine().precompile_module(metered)?;
+    match cache.and_then(|cache| cache.put(name, &bytes)) {
+        Some(code) => Ok(code),
+        // SAFETY: this engine has just made these bytes.
+        None => unsafe { Module::deserialize(engine(), bytes) },
+    }
 }

@@ -6,9 +6,13 @@
 
 use std::ops::Range;
 
-/// A store marks only the chunk of its first byte, and may run this far into the next.
-const OVERHANG_BYTES: usize = 7;
+/// A store whose constant offset is at most this marks the chunk of its address without the offset. So all
+/// the stores to one structure share one mark.
+pub(super) const NEAR_OFFSET_MAX: u64 = 248;
+/// A store marks one chunk, and may run this far into the next.
+const OVERHANG_BYTES: usize = NEAR_OFFSET_MAX as usize + 7;
 
+/// The chunks of one memory that have been written to.
 #[derive(Clone, Copy)]
 pub(super) struct Dirty {
     pub(super) chunk_bytes_log2: u32,
@@ -25,15 +29,19 @@ impl Dirty {
         self.bits |= (u64::MAX >> 63usize.saturating_sub(last - first)).rotate_left(first as u32);
     }
 
-    /// Copies the marked chunks back from `clean`, and returns how many bytes that was.
-    pub(super) fn restore(&mut self, memory: &mut [u8], clean: &[u8]) -> usize {
+    /// Resets the marked chunks, and returns how many bytes that was. Clean memory is `image` and then zeros.
+    pub(super) fn restore(&mut self, memory: &mut [u8], image: &[u8]) -> usize {
         let mut restored = 0;
         while self.bits != 0 {
-            let chunk = self.bits.trailing_zeros() as usize;
-            self.bits &= self.bits - 1;
-            let end = (((chunk + 1) << self.chunk_bytes_log2) + OVERHANG_BYTES).min(clean.len());
-            let start = (chunk << self.chunk_bytes_log2).min(end);
-            memory[start..end].copy_from_slice(&clean[start..end]);
+            let first = self.bits.trailing_zeros();
+            let after = first + (self.bits >> first).trailing_ones();
+            self.bits &= u64::MAX.unbounded_shl(after);
+            let end = (((after as usize) << self.chunk_bytes_log2) + OVERHANG_BYTES).min(memory.len());
+            let start = ((first as usize) << self.chunk_bytes_log2).min(end);
+            let stored = image.get(start..end.min(image.len())).unwrap_or_default();
+            let (data, zeros) = memory[start..end].split_at_mut(stored.len());
+            data.copy_from_slice(stored);
+            zeros.fill(0);
             restored += end - start;
         }
         restored

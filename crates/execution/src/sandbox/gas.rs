@@ -1,16 +1,19 @@
 //! The price of everything a handler can do. A unit stands for a nanosecond of a program chosen to be slow,
 //! so ordinary code runs several times faster than its gas. Replicas must agree on every number here.
 
-use wasmparser::Operator;
+use tess_failpoints::Failpoint;
+use wasmparser::{BlockType, Operator};
 
 /// Finding the handler, entering it and cleaning up.
 pub(super) const MESSAGE: u64 = 1_000;
 /// A trap is a signal, and a failed host call unwinds.
 pub(super) const ABORT: u64 = 15_000;
-/// Memory that has grown cannot shrink, so the instance is replaced.
-pub(super) const NEW_INSTANCE: u64 = 100_000;
-/// Each page of that instance, and of the one that replaces it, is faulted in and given back.
-pub(super) const PAGE: u64 = 40_000;
+/// Making an instance, and later freeing it.
+pub(super) const INSTANCE: u64 = 60_000;
+/// Each 64 KiB of an instance is faulted in and given back.
+pub(super) const PAGE: u64 = 30_000;
+/// Each slot of an instance's table is filled in when it is first called.
+pub(super) const TABLE_SLOT: u64 = 30;
 
 /// Cleaning memory, or filling or copying it.
 pub(super) const BULK_BYTES_PER_GAS: u64 = 8;
@@ -25,10 +28,36 @@ pub(super) const WRITTEN_BYTE: u64 = 3;
 pub(super) const SEND: u64 = 5_000;
 pub(super) const LOG: u64 = 1_000;
 
-/// For each straight run of instructions, so that no loop is free.
+/// The price of a read or a write covers this many levels of the state's trie. A cell chooses its keys, and so
+/// can make a path two thousand levels deep.
+const LEVELS_INCLUDED: u64 = 24;
+/// Each further level can be a cache miss.
+const READ_LEVEL: u64 = 60;
+/// A write also copies it, hashes it and saves it.
+const WRITE_LEVEL: u64 = 200;
+
+/// What a read that went down so many levels costs beyond [`READ`].
+pub(super) fn of_read_depth(levels: u64) -> u64 {
+    extra_levels(levels) * READ_LEVEL
+}
+
+/// What a write that went down so many levels costs beyond [`WRITE`].
+pub(crate) fn of_write_depth(levels: u64) -> u64 {
+    extra_levels(levels) * WRITE_LEVEL
+}
+
+fn extra_levels(levels: u64) -> u64 {
+    if Failpoint::FreeDepth.is_set() { 0 } else { levels.saturating_sub(LEVELS_INCLUDED) }
+}
+
+/// For each straight run of instructions that becomes any machine code, so that no loop is free.
 pub(super) const RUN: u64 = 1;
 
-pub(super) fn of(operator: &Operator) -> u64 {
+/// The first few operands are folded into the instruction that uses them. The others are pushed on the stack.
+const OPERANDS_INCLUDED: u16 = 4;
+
+/// The price of an instruction that leaves `height` values on the operand stack.
+pub(super) fn of(operator: &Operator, height: u16) -> u64 {
     use Operator::*;
     match operator {
         MemoryGrow { .. } => 5_000,
@@ -68,15 +97,8 @@ pub(super) fn of(operator: &Operator) -> u64 {
         | F64Store { .. } => 4,
         I32Mul | I32Popcnt | I32Clz | I32Ctz | I64Mul | I64Popcnt | I64Clz | I64Ctz => 2,
         // These name values or places, and become no machine code of their own.
-        Nop
-        | Block { .. }
-        | Loop { .. }
-        | Else
-        | End
-        | Drop
-        | LocalGet { .. }
-        | I32Const { .. }
-        | I64Const { .. } => 0,
+        LocalGet { .. } | I32Const { .. } | I64Const { .. } if height <= OPERANDS_INCLUDED => 0,
+        Nop | End | Block { blockty: BlockType::Empty } => 0,
         _ => 1,
     }
 }

@@ -1,11 +1,11 @@
 //! What a handler can ask of the platform.
 
+use tess_failpoints::Failpoint;
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX};
 use tess_protocol::{Failure, SubnetId};
 use wasmparser::ValType::{self, I32, I64};
-use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter};
+use wasmtime::{Caller, Engine, Global, Linker, Memory, ResourceLimiter, Val};
 
-use super::counters::Counter;
 use super::dirty::Dirty;
 use super::gas;
 use super::message::{Outgoing, Timer, at_most, trapped};
@@ -27,6 +27,17 @@ pub trait Host: 'static {
     fn has_room(&mut self, subnet: SubnetId) -> bool;
     fn set_timer(&mut self, timer: Timer) -> Result<(), Failure>;
     fn log(&mut self, text: &str);
+    /// What the last `get`, `next`, `put` or `delete` met. It must be the same on every replica.
+    fn last_access(&self) -> Access;
+}
+
+/// The part of the work of a read or a write that depends on what was in the store.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Access {
+    /// How many levels of the trie were passed on the way to the key.
+    pub levels: u64,
+    /// The size of the value that a write replaced. If the handler fails, that value is written again.
+    pub replaced_bytes: usize,
 }
 
 /// Logs and panics are cut to this.
@@ -73,8 +84,8 @@ pub(super) fn linker<H: Host>(engine: &Engine) -> Linker<State<H>> {
 pub(super) struct State<H> {
     /// Present while a handler runs.
     pub(super) host: Option<H>,
-    /// The instance's memory and counters, once it exists.
-    pub(super) exports: Option<(Memory, Memory)>,
+    /// The instance's memory and gas counter, once it exists.
+    pub(super) exports: Option<(Memory, Global)>,
     /// What the host has written to. The module keeps its own record.
     pub(super) dirty: Dirty,
     pub(super) limiter: Limiter,
@@ -119,8 +130,8 @@ impl<H: Host> Crossing<'_, H> {
         mut caller: Caller<State<H>>,
         call: impl FnOnce(&mut Crossing<H>) -> Result<R, Failure>,
     ) -> wasmtime::Result<R> {
-        let (memory, counters) = caller.data().exports.expect("there are no start functions");
-        let gas_left = Gas(Counter::Gas.get(counters.data(&caller)));
+        let (memory, counter) = caller.data().exports.expect("there are no start functions");
+        let gas_left = Gas(counter.get(&mut caller).unwrap_i64());
         let (memory, state) = memory.data_and_store_mut(&mut caller);
         let mut crossing = Crossing {
             memory,
@@ -130,7 +141,7 @@ impl<H: Host> Crossing<'_, H> {
         };
         let result = crossing.gas_left.take(gas::HOST_CALL, 0, 0).and_then(|()| call(&mut crossing));
         let Gas(gas_left) = crossing.gas_left;
-        Counter::Gas.set(counters.data_mut(&mut caller), gas_left);
+        counter.set(&mut caller, Val::I64(gas_left))?;
         Ok(result?)
     }
 
@@ -138,10 +149,13 @@ impl<H: Host> Crossing<'_, H> {
     fn get(&mut self, key: u32, key_len: u32, out: u32, room: u32) -> Result<i32, Failure> {
         let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
         self.gas_left.take(gas::READ, gas::BYTE, key.len())?;
-        let Some(value) = self.host.get(key) else { return Ok(-1) };
-        self.gas_left.take(0, gas::BYTE, value.len())?;
-        write_if_it_fits(self.memory, self.dirty, out, room, [value, &[]])?;
-        Ok(value.len() as i32)
+        let mut len = -1;
+        if let Some(value) = self.host.get(key) {
+            self.gas_left.take(0, gas::BYTE, value.len())?;
+            write_if_it_fits(self.memory, self.dirty, out, room, [value, &[]])?;
+            len = value.len() as i32;
+        }
+        self.charge_for_read().map(|()| len)
     }
 
     /// The key's length above the value's, or -1. The value and then the key are written only if both fit.
@@ -149,10 +163,13 @@ impl<H: Host> Crossing<'_, H> {
         // One byte more than a key, so that a range can go on after the longest.
         let from = read_key(self.memory, from, from_len, CELL_KEY_BYTES_MAX + 1)?;
         self.gas_left.take(gas::READ, gas::BYTE, from.len())?;
-        let Some((key, value)) = self.host.next(from) else { return Ok(-1) };
-        self.gas_left.take(0, gas::BYTE, key.len() + value.len())?;
-        write_if_it_fits(self.memory, self.dirty, out, room, [value, key])?;
-        Ok((key.len() as i64) << 32 | value.len() as i64)
+        let mut lens = -1;
+        if let Some((key, value)) = self.host.next(from) {
+            self.gas_left.take(0, gas::BYTE, key.len() + value.len())?;
+            write_if_it_fits(self.memory, self.dirty, out, room, [value, key])?;
+            lens = (key.len() as i64) << 32 | value.len() as i64;
+        }
+        self.charge_for_read().map(|()| lens)
     }
 
     fn put(&mut self, key: u32, key_len: u32, value: u32, value_len: u32) -> Result<(), Failure> {
@@ -160,14 +177,27 @@ impl<H: Host> Crossing<'_, H> {
         let value = read(self.memory, value, value_len)?;
         at_most(CELL_VALUE_BYTES_MAX, "a value", value)?;
         self.gas_left.take(gas::WRITE, gas::WRITTEN_BYTE, key.len() + value.len())?;
-        self.host.put(key, value)
+        let result = self.host.put(key, value);
+        self.charge_for_write(value.len()).and(result)
     }
 
     fn delete(&mut self, key: u32, key_len: u32) -> Result<(), Failure> {
         let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
         self.gas_left.take(gas::WRITE, gas::BYTE, key.len())?;
         self.host.delete(key);
-        Ok(())
+        self.charge_for_write(0)
+    }
+
+    fn charge_for_read(&mut self) -> Result<(), Failure> {
+        self.gas_left.take(gas::of_read_depth(self.host.last_access().levels), 0, 0)
+    }
+
+    /// A write pays for the larger of the old value and the new, since one of them is hashed and saved.
+    fn charge_for_write(&mut self, paid_bytes: usize) -> Result<(), Failure> {
+        let Access { levels, replaced_bytes } = self.host.last_access();
+        let unpaid_bytes =
+            if Failpoint::FreeOldValues.is_set() { 0 } else { replaced_bytes.saturating_sub(paid_bytes) };
+        self.gas_left.take(gas::of_write_depth(levels), gas::WRITTEN_BYTE, unpaid_bytes)
     }
 
     fn send(&mut self, call: u32, len: u32) -> Result<u32, Failure> {

@@ -3,82 +3,204 @@
 //! The sandbox knows modules and messages. What a handler reads, writes and sends goes to a [`Host`], which
 //! decides what to keep. `docs/cells.md` describes the ABI.
 
+mod code_cache;
 mod compile;
+mod compile_gas;
 mod counters;
 mod dirty;
-mod gas;
+pub(crate) mod gas;
 mod host;
 mod instance;
 mod instrument;
 mod message;
-mod recent;
+mod rewrite;
 mod validate;
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::thread;
 
 use tess_crypto::Hash;
 use wasmtime::Linker;
 
-pub use self::host::Host;
+pub use self::code_cache::CodeCache;
+use self::compile::Compiled;
 use self::host::State;
-use self::instance::Loaded;
+pub use self::host::{Access, Host};
+use self::instance::Instance;
 pub use self::message::{Answer, Continuation, Ending, Entry, Invocation, Outgoing, Run, Timer};
-use self::recent::Recent;
 pub use self::validate::InvalidModule;
 
-/// Each holds one instance, and with it a memory of at most [`validate::PAGES_MAX`].
-const LOADED_MAX: usize = 128;
+/// What all instances together may hold. It decides gas, so replicas must agree on it.
+const INSTANCE_BYTES_MAX: usize = 192 << 20;
 
-/// Which modules are loaded differs between replicas, and never shows in a [`Run`].
+/// The modules that are loaded, and instances of those that were used last.
+///
+/// Which instances are left from earlier blocks differs between replicas. So a module's first use in each block
+/// pays for an instance, whether or not one has to be made (rule G8). Instances are freed in the order in which
+/// they were paid for, so those of this block go last, and at the same point on every replica.
 pub struct Sandbox<H: Host> {
-    cache_dir: Option<PathBuf>,
+    cache: Option<CodeCache>,
     linker: Linker<State<H>>,
-    loaded: Recent<Loaded<H>>,
+    loaded: BTreeMap<Hash, Loaded<H>>,
+    /// The modules that have an instance, by the number of the last payment for it.
+    instances: BTreeMap<u64, Hash>,
+    instance_bytes: usize,
+    /// How many times an instance has been paid for.
+    payments: u64,
+    /// The same, when this block began.
+    earlier_payments: u64,
 }
 
-/// Whether these bytes may be deployed. The answer is the same on every machine, and takes linear time.
-pub fn validate(wasm: &[u8]) -> Result<(), InvalidModule> {
-    validate::validate(wasm).map(drop)
+/// A module's code, and its instance with that instance's key in [`Sandbox::instances`].
+struct Loaded<H: Host> {
+    module: Arc<Compiled>,
+    instance: Option<(u64, Box<Instance<H>>)>,
 }
 
-/// Does the slow part of [`Sandbox::load`] ahead of time, on any thread, for every sandbox of this process.
-pub fn precompile(wasm: &[u8], cache_dir: Option<&Path>) {
-    // A failure is for `load` to report.
-    let _ = compile::compiled(Hash::of(wasm), wasm, cache_dir);
+/// Whether these bytes may be deployed, and if so the price of loading them. The answer is the same on every
+/// machine, and takes linear time.
+pub fn validate(wasm: &[u8]) -> Result<u64, InvalidModule> {
+    validate::validate(wasm).map(|valid| valid.outline.compile_gas)
+}
+
+/// Stops the node. Other replicas may not have met this failure, so to make it a handler's ending would be to
+/// disagree with them.
+#[cold]
+fn local_failure(what: &str, error: impl Display) -> ! {
+    panic!("this machine could not {what}: {error:#}")
 }
 
 impl<H: Host> Sandbox<H> {
-    /// Processes that share `cache_dir` share machine code through it, so only the node's own user may be
-    /// able to write there. Sandboxes in one process always share theirs.
-    pub fn new(cache_dir: Option<PathBuf>) -> Self {
-        Self { cache_dir, linker: host::linker(compile::engine()), loaded: Recent::new(LOADED_MAX) }
+    pub fn new(cache: Option<CodeCache>) -> Self {
+        Self {
+            cache,
+            linker: host::linker(compile::engine()),
+            loaded: BTreeMap::new(),
+            instances: BTreeMap::new(),
+            instance_bytes: 0,
+            payments: 0,
+            earlier_payments: 0,
+        }
     }
 
     pub fn is_loaded(&self, module: Hash) -> bool {
-        self.loaded.peek(module).is_some()
+        self.loaded.contains_key(&module)
     }
 
-    /// Validates and compiles the module with that hash, unless that has been done. May unload another.
-    pub fn load(&mut self, module: Hash, wasm: &[u8]) -> Result<(), InvalidModule> {
-        if !self.is_loaded(module) {
-            let compiled = compile::compiled(module, wasm, self.cache_dir.as_deref())?;
-            self.loaded.insert(module, Loaded::new(compiled));
+    /// Validates and compiles the module with that hash, and returns the price of that.
+    ///
+    /// # Panics
+    /// If this machine cannot compile a valid module.
+    pub fn load(&mut self, module: Hash, wasm: &[u8]) -> Result<u64, InvalidModule> {
+        let compiled = compile::compiled(module, wasm, self.cache.as_ref())?;
+        let gas = compiled.outline.compile_gas;
+        self.loaded.entry(module).or_insert(Loaded { module: compiled, instance: None });
+        Ok(gas)
+    }
+
+    /// Loads those of the modules that are valid, on all of the machine's cores.
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "no result depends on the threads, which end before it returns"
+    )]
+    pub fn load_all(&mut self, modules: &[(Hash, Vec<u8>)]) {
+        let cache = self.cache.as_ref();
+        let compile = |modules: &[(Hash, Vec<u8>)]| -> Vec<_> {
+            let compile =
+                |(hash, wasm): &(_, Vec<_>)| Some((*hash, compile::compiled(*hash, wasm, cache).ok()?));
+            modules.iter().filter_map(compile).collect()
+        };
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let mut shares = modules.chunks(modules.len().div_ceil(cores).max(1));
+        let compiled = thread::scope(|scope| {
+            let own_share = shares.next().unwrap_or_default();
+            let others: Vec<_> = shares.map(|share| scope.spawn(|| compile(share))).collect();
+            let mut compiled = compile(own_share);
+            for other in others {
+                compiled.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            }
+            compiled
+        });
+        for (hash, module) in compiled {
+            self.loaded.entry(hash).or_insert(Loaded { module, instance: None });
         }
-        Ok(())
+    }
+
+    pub fn unload(&mut self, module: Hash) {
+        self.free_instance(module);
+        self.loaded.remove(&module);
+    }
+
+    /// The loaded modules.
+    pub fn modules(&self) -> impl Iterator<Item = Hash> {
+        self.loaded.keys().copied()
     }
 
     /// # Panics
     /// If the module is not loaded.
     pub fn has_entry(&self, module: Hash, entry: Entry) -> bool {
-        self.loaded.peek(module).expect("the module is loaded first").has_entry(entry)
+        self.loaded[&module].module.outline.handler(entry).is_some()
+    }
+
+    /// From now on, each instance must be paid for again.
+    pub fn begin_block(&mut self) {
+        self.earlier_payments = self.payments;
+    }
+
+    /// Whether the module has an instance that was paid for in this block. That is the same on every replica.
+    pub fn is_ready(&self, module: Hash) -> bool {
+        let instance = self.loaded.get(&module).and_then(|loaded| loaded.instance.as_ref());
+        instance.is_some_and(|(payment, _)| *payment > self.earlier_payments)
+    }
+
+    /// Makes the module [ready](Self::is_ready), and returns the price of that.
+    ///
+    /// # Panics
+    /// If the module is not loaded, or this machine has no memory for an instance.
+    pub fn instantiate(&mut self, module: Hash) -> u64 {
+        let loaded = self.loaded.get_mut(&module).expect("the module is loaded first");
+        let instance = if let Some((payment, instance)) = loaded.instance.take() {
+            self.instances.remove(&payment);
+            instance
+        } else {
+            self.instance_bytes += loaded.module.outline.instance_bytes();
+            let instance = Instance::new(&self.linker, loaded.module.clone());
+            Box::new(instance.unwrap_or_else(|error| local_failure("instantiate a module", error)))
+        };
+        self.payments += 1;
+        loaded.instance = Some((self.payments, instance));
+        self.instances.insert(self.payments, module);
+        let gas = loaded.module.outline.instance_gas();
+        while self.instance_bytes > INSTANCE_BYTES_MAX
+            && let Some((_, &oldest)) = self.instances.first_key_value()
+        {
+            self.free_instance(oldest);
+        }
+        gas
+    }
+
+    fn free_instance(&mut self, module: Hash) {
+        if let Some(loaded) = self.loaded.get_mut(&module)
+            && let Some((payment, _)) = loaded.instance.take()
+        {
+            self.instances.remove(&payment);
+            self.instance_bytes -= loaded.module.outline.instance_bytes();
+        }
     }
 
     /// Runs a handler on clean memory. The host is moved in and out, so keep it small, or box it.
     ///
     /// # Panics
-    /// If the module is not loaded, or this machine has no memory for it. To report that as the handler's
-    /// failure would be to disagree with the other replicas.
+    /// If the module is not [ready](Self::is_ready), or the handler fails for a reason that is this machine's own.
     pub fn run(&mut self, module: Hash, invocation: &Invocation, host: H) -> (H, Run) {
-        self.loaded.get(module).expect("the module is loaded first").run(&self.linker, invocation, host)
+        let instance = self.loaded.get_mut(&module).and_then(|loaded| loaded.instance.as_mut());
+        let (_, instance) = instance.expect("the module is instantiated first");
+        let result = instance.run(invocation, host);
+        if instance.has_grown() {
+            self.free_instance(module);
+        }
+        result
     }
 }

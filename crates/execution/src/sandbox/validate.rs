@@ -1,25 +1,28 @@
-//! Which modules may be deployed. One that passes can be compiled in bounded time, instantiated without
-//! running any of its code, and returned to its first state by resetting its memory and globals.
+//! Which modules may be deployed. One that passes has a known price for compiling, is instantiated without
+//! running any of its code, and is returned to its first state by resetting its memory and globals.
+
+use std::collections::BTreeSet;
 
 use tess_protocol::limits::{MODULE_BYTES_MAX, NAME_BYTES_MAX};
-use wasmparser::ValType::{I32, I64};
-use wasmparser::types::{EntityType, TypesRef};
+use wasmparser::ValType::I64;
+use wasmparser::types::{EntityType, Types, TypesRef};
 use wasmparser::{
-    BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, Export, ExternalKind, FuncType,
-    FunctionBody, Import, Operator, Parser, Payload, TypeRef, ValType, Validator, WasmFeatures,
+    BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, Export, ExternalKind, FuncToValidate,
+    FuncType, FunctionBody, Import, Operator, Parser, Payload, TypeRef, ValType, ValidPayload, Validator,
+    ValidatorResources, WasmFeatures,
 };
 
-use super::gas;
+use super::compile_gas;
 use super::host::IMPORTS;
+use super::message::Entry;
 
 pub(super) const PAGE_BYTES: usize = 1 << 16;
 pub(super) const PAGES_MAX: usize = 32;
 
-// These keep the slowest module we could write to about a second in the compiler.
 const CODE_BYTES_MAX: usize = 256 << 10;
 const FUNCTION_BYTES_MAX: usize = 64 << 10;
 const LOCALS_MAX: usize = 512;
-const TANGLE_MAX: usize = 1 << 25;
+const OPERANDS_MAX: usize = 256;
 const FUNCTIONS_MAX: usize = 2_048;
 const TYPES_MAX: usize = 256;
 const PARAMETERS_MAX: usize = 32;
@@ -36,31 +39,81 @@ const FEATURES: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::BULK_MEMORY_OPT)
     .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
 
+/// Why a module may not be deployed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the module is not valid: {0}")]
-pub struct InvalidModule(pub String);
+pub enum InvalidModule {
+    /// The parser refused it. The text is the parser's, and may change with its version.
+    #[error("the module is not valid: {0}")]
+    Malformed(String),
+    /// It is WebAssembly, but breaks a rule of the platform.
+    #[error("the module is not valid: {0}")]
+    BreaksRule(String),
+}
+
+impl InvalidModule {
+    /// The text for an outcome. All replicas must give the same, so it has none of a library's words.
+    pub fn certified_text(&self) -> String {
+        match self {
+            Self::Malformed(_) => {
+                "the module is not valid: it is malformed, or uses a feature that cells may not".into()
+            }
+            Self::BreaksRule(_) => self.to_string(),
+        }
+    }
+}
 
 impl From<BinaryReaderError> for InvalidModule {
     fn from(error: BinaryReaderError) -> Self {
-        Self(error.to_string())
+        Self::Malformed(error.to_string())
     }
 }
 
 type Checked = Result<(), InvalidModule>;
 
-/// What validation has learnt about a module.
+/// A module that has passed validation.
+pub(super) struct Valid<'a> {
+    pub(super) wasm: &'a [u8],
+    pub(super) outline: Outline,
+    /// The functions that have bodies, in order.
+    pub(super) functions: Vec<Function<'a>>,
+    /// How many functions it has, imported ones included.
+    pub(super) function_count: u32,
+}
+
+/// One function of a [`Valid`] module.
+pub(super) struct Function<'a> {
+    pub(super) body: FunctionBody<'a>,
+    pub(super) signature: FuncType,
+    /// The height of the operand stack after each instruction.
+    pub(super) heights: Vec<u16>,
+}
+
+/// What must be known about a module to run it.
 #[derive(Default)]
 pub(super) struct Outline {
     /// In order of [`Handler::key`].
     pub(super) handlers: Vec<Handler>,
-    /// The types of the functions that have bodies, in order.
-    pub(super) functions: Vec<FuncType>,
-    pub(super) mutable_globals: Vec<u32>,
     pub(super) memory_bytes: usize,
+    /// A new memory is all zeros from this address on.
+    pub(super) data_end: usize,
+    /// The sum of its data segments, which may overlap.
+    pub(super) data_bytes: usize,
+    pub(super) table_slots: usize,
     /// Where invocations are written.
     pub(super) heap_base: usize,
+    /// The price of validating, rewriting and compiling it.
+    pub(super) compile_gas: u64,
 }
 
+impl Outline {
+    /// The index of the handler for this way in.
+    pub(super) fn handler(&self, entry: Entry) -> Option<usize> {
+        let (kind, name) = entry.export();
+        self.handlers.binary_search_by_key(&(name.len(), kind.len(), name, kind), Handler::key).ok()
+    }
+}
+
+/// An exported function that a message can name.
 pub(super) struct Handler {
     pub(super) kind: String,
     pub(super) name: String,
@@ -69,20 +122,19 @@ pub(super) struct Handler {
 
 impl Handler {
     /// The lengths come first, because they mostly decide.
-    pub(super) fn key(&self) -> (usize, usize, &str, &str) {
+    fn key(&self) -> (usize, usize, &str, &str) {
         (self.name.len(), self.kind.len(), &self.name, &self.kind)
     }
 }
 
-pub(super) fn validate(wasm: &[u8]) -> Result<Outline, InvalidModule> {
+pub(super) fn validate(wasm: &[u8]) -> Result<Valid<'_>, InvalidModule> {
     at_most(MODULE_BYTES_MAX, "bytes", wasm.len())?;
     require(wasm.starts_with(b"\0asm"), "it is not WebAssembly")?;
-    // Sizes first: checking types is itself slow on a module of absurd proportions.
-    let mut tangle = 0;
+    // Sizes are checked first, because checking types is slow on a module of absurd proportions.
     for payload in Parser::new(0).parse_all(wasm) {
-        check_size(&payload?, &mut tangle)?;
+        check_size(&payload?)?;
     }
-    let types = Validator::new_with_features(FEATURES).validate_all(wasm)?;
+    let (types, bodies) = check_sections(wasm)?;
     let types = types.as_ref();
 
     require(types.memory_count() == 1, "it needs a memory")?;
@@ -91,15 +143,36 @@ pub(super) fn validate(wasm: &[u8]) -> Result<Outline, InvalidModule> {
     let table_slots = if types.table_count() > 0 { types.table_at(0).initial as usize } else { 0 };
     at_most(TABLE_SLOTS_MAX, "slots in its table", table_slots)?;
 
-    let outline = Outline { memory_bytes: pages * PAGE_BYTES, ..Outline::default() };
-    let mut survey = Survey { types, table_slots, constants: Vec::new(), heap_base: None, outline };
+    let compile_gas = compile_gas::of_module(wasm.len());
+    let outline =
+        Outline { memory_bytes: pages * PAGE_BYTES, table_slots, compile_gas, ..Outline::default() };
+    let mut survey = Survey { types, constants: Vec::new(), heap_base: None, outline };
+    let functions = bodies.into_iter().map(|body| survey.function(body)).collect::<Result<_, _>>()?;
     for payload in Parser::new(0).parse_all(wasm) {
         survey.section(payload?)?;
     }
-    survey.finish()
+    Ok(Valid { wasm, outline: survey.finish()?, functions, function_count: types.function_count() })
 }
 
-fn check_size(payload: &Payload, tangle: &mut usize) -> Checked {
+/// A function's body whose instructions have yet to be checked.
+type UncheckedBody<'a> = (FuncToValidate<ValidatorResources>, FunctionBody<'a>);
+
+/// Checks all but the functions' bodies, which it returns.
+fn check_sections(wasm: &[u8]) -> Result<(Types, Vec<UncheckedBody<'_>>), InvalidModule> {
+    let (mut validator, mut parser) = (Validator::new_with_features(FEATURES), Parser::new(0));
+    parser.set_features(FEATURES);
+    let mut bodies = Vec::new();
+    for payload in parser.parse_all(wasm) {
+        match validator.payload(&payload?)? {
+            ValidPayload::Func(function, body) => bodies.push((function, body)),
+            ValidPayload::End(types) => return Ok((types, bodies)),
+            _ => {}
+        }
+    }
+    Err(InvalidModule::Malformed("it has no end".into()))
+}
+
+fn check_size(payload: &Payload) -> Checked {
     match payload {
         Payload::TypeSection(types) => {
             at_most(TYPES_MAX, "types", types.count() as usize)?;
@@ -112,7 +185,11 @@ fn check_size(payload: &Payload, tangle: &mut usize) -> Checked {
         Payload::ImportSection(imports) => at_most(IMPORTS_MAX, "imports", imports.count() as usize),
         Payload::GlobalSection(globals) => at_most(GLOBALS_MAX, "globals", globals.count() as usize),
         Payload::ExportSection(exports) => at_most(EXPORTS_MAX, "exports", exports.count() as usize),
-        Payload::ElementSection(elements) => at_most(1, "element segments", elements.count() as usize),
+        Payload::ElementSection(elements) => {
+            at_most(1, "element segments", elements.count() as usize)?;
+            // An element takes one to five bytes.
+            at_most(8 * TABLE_SLOTS_MAX, "bytes of elements", elements.range().len())
+        }
         Payload::DataSection(data) => at_most(SEGMENTS_MAX, "data segments", data.count() as usize),
         Payload::StartSection { .. } => require(false, "it has a start function; use an `init` handler"),
         Payload::CodeSectionStart { count, size, .. } => {
@@ -121,15 +198,7 @@ fn check_size(payload: &Payload, tangle: &mut usize) -> Checked {
         }
         Payload::CodeSectionEntry(body) => {
             at_most(FUNCTION_BYTES_MAX, "bytes in one function", body.as_bytes().len())?;
-            let locals = count_locals(body)?;
-            at_most(LOCALS_MAX, "locals in one function", locals)?;
-            // Compiling is quadratic in a function's branches, and each local may need a move at each.
-            let branches = count_branches(body)?;
-            *tangle += branches * (1_024 + branches + 16 * locals);
-            require(
-                *tangle <= TANGLE_MAX,
-                "it has too many branches to compile quickly; split its largest functions",
-            )
+            at_most(LOCALS_MAX, "locals in one function", count_locals(body)?)
         }
         _ => Ok(()),
     }
@@ -139,24 +208,9 @@ fn count_locals(body: &FunctionBody) -> Result<usize, InvalidModule> {
     body.get_locals_reader()?.into_iter().map(|group| Ok(group?.0 as usize)).sum()
 }
 
-fn count_branches(body: &FunctionBody) -> Result<usize, InvalidModule> {
-    let branches = |operator| match operator {
-        Operator::BrTable { targets } => targets.len() as usize + 1,
-        Operator::If { .. } | Operator::Loop { .. } | Operator::Block { .. } | Operator::BrIf { .. } => 1,
-        // The rest are given branches, by us or by the compiler.
-        Operator::MemoryCopy { .. }
-        | Operator::MemoryFill { .. }
-        | Operator::MemoryGrow { .. }
-        | Operator::CallIndirect { .. } => 2,
-        _ => gas::converts_float(&operator).into(),
-    };
-    body.get_operators_reader()?.into_iter().map(|operator| Ok(branches(operator?))).sum()
-}
-
 /// One pass over a module whose types are sound.
 struct Survey<'a> {
     types: TypesRef<'a>,
-    table_slots: usize,
     /// For each global, its value if it is a constant address.
     constants: Vec<Option<usize>>,
     heap_base: Option<usize>,
@@ -164,23 +218,38 @@ struct Survey<'a> {
 }
 
 impl Survey<'_> {
+    /// Checks a function's instructions, and adds up what compiling them costs.
+    fn function<'a>(&mut self, (function, body): UncheckedBody<'a>) -> Result<Function<'a>, InvalidModule> {
+        let signature = self.signature(function.index).clone();
+        let mut validator = function.into_validator(Default::default());
+        validator.read_locals(&mut body.get_binary_reader())?;
+        self.outline.compile_gas += compile_gas::of_function(validator.len_locals());
+        let (mut operators, mut heights) = (body.get_operators_reader()?, Vec::new());
+        while !operators.eof() {
+            let (operator, offset) = operators.read_with_offset()?;
+            validator.op(offset, &operator)?;
+            let height = validator.operand_stack_height();
+            at_most(OPERANDS_MAX, "values on the operand stack", height as usize)?;
+            self.outline.compile_gas += compile_gas::of_instruction(&operator, height);
+            heights.push(height as u16);
+        }
+        operators.finish()?;
+        Ok(Function { body, signature, heights })
+    }
+
     fn section(&mut self, payload: Payload) -> Checked {
         match payload {
+            Payload::TypeSection(types) => {
+                for signature in types.into_iter_err_on_gc_types() {
+                    self.outline.compile_gas += compile_gas::of_adapter(&signature?);
+                }
+            }
             Payload::ImportSection(imports) => {
                 imports.into_imports().try_for_each(|import| self.import(&import?))?;
-            }
-            Payload::FunctionSection(functions) => {
-                for index in functions {
-                    let signature = self.types[self.types.core_type_at_in_module(index?)].unwrap_func();
-                    self.outline.functions.push(signature.clone());
-                }
             }
             Payload::GlobalSection(globals) => {
                 for global in globals {
                     let global = global?;
-                    self.outline
-                        .mutable_globals
-                        .extend(global.ty.mutable.then_some(self.constants.len() as u32));
                     self.constants.push(address(&global.init_expr).filter(|_| !global.ty.mutable));
                 }
             }
@@ -192,7 +261,10 @@ impl Survey<'_> {
                     let element = element?;
                     let fits = match (element.kind, element.items) {
                         (ElementKind::Active { offset_expr, .. }, ElementItems::Functions(items)) => {
-                            fits(&offset_expr, items.count() as usize, self.table_slots)
+                            for function in items.clone().into_iter().collect::<Result<BTreeSet<_>, _>>()? {
+                                self.outline.compile_gas += compile_gas::of_adapter(self.signature(function));
+                            }
+                            end_of(&offset_expr, items.count() as usize, self.outline.table_slots).is_some()
                         }
                         _ => false,
                     };
@@ -202,14 +274,25 @@ impl Survey<'_> {
             Payload::DataSection(segments) => {
                 for segment in segments {
                     let segment = segment?;
-                    let fits = matches!(segment.kind, DataKind::Active { offset_expr, .. }
-                        if fits(&offset_expr, segment.data.len(), self.outline.memory_bytes));
-                    require(fits, "a data segment does not lie at a fixed place in memory")?;
+                    let end = match &segment.kind {
+                        DataKind::Active { offset_expr, .. } => {
+                            end_of(offset_expr, segment.data.len(), self.outline.memory_bytes)
+                        }
+                        DataKind::Passive => None,
+                    };
+                    require(end.is_some(), "a data segment does not lie at a fixed place in memory")?;
+                    self.outline.data_end = self.outline.data_end.max(end.unwrap_or(0));
+                    self.outline.data_bytes += segment.data.len();
+                    self.outline.compile_gas += compile_gas::DATA_SEGMENT;
                 }
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn signature(&self, function: u32) -> &FuncType {
+        self.types[self.types.core_function_at(function)].unwrap_func()
     }
 
     fn import(&self, import: &Import) -> Checked {
@@ -247,8 +330,12 @@ impl Survey<'_> {
     fn finish(self) -> Result<Outline, InvalidModule> {
         let mut outline = self.outline;
         outline.heap_base = self.heap_base.filter(|base| *base <= outline.memory_bytes).ok_or_else(|| {
-            InvalidModule(format!("it must export `__heap_base`, a constant {I32} address within its memory"))
+            InvalidModule::BreaksRule(
+                "it must export `__heap_base`, a constant i32 address within its memory".into(),
+            )
         })?;
+        outline.compile_gas += compile_gas::HANDLER * outline.handlers.len() as u64;
+        at_most(compile_gas::MODULE_MAX as usize, "gas of compiling", outline.compile_gas as usize)?;
         outline.handlers.sort_by(|a, b| a.key().cmp(&b.key()));
         Ok(outline)
     }
@@ -261,18 +348,19 @@ fn address(expression: &ConstExpr) -> Option<usize> {
     }
 }
 
-fn fits(offset: &ConstExpr, len: usize, room: usize) -> bool {
-    address(offset).is_some_and(|offset| offset + len <= room)
+/// Where a segment ends, if it has a fixed place within `room`.
+fn end_of(offset: &ConstExpr, len: usize, room: usize) -> Option<usize> {
+    address(offset).map(|offset| offset + len).filter(|end| *end <= room)
 }
 
 fn at_most(max: usize, what: &str, count: usize) -> Checked {
     if count <= max {
         Ok(())
     } else {
-        Err(InvalidModule(format!("it has {count} {what}; {max} is the most")))
+        Err(InvalidModule::BreaksRule(format!("it has {count} {what}; {max} is the most")))
     }
 }
 
 fn require(condition: bool, otherwise: &str) -> Checked {
-    if condition { Ok(()) } else { Err(InvalidModule(otherwise.into())) }
+    if condition { Ok(()) } else { Err(InvalidModule::BreaksRule(otherwise.into())) }
 }

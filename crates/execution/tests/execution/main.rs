@@ -1,12 +1,15 @@
 mod hostile;
+mod loading;
 mod managers;
 mod messages;
 mod net;
 mod nonces;
 mod outcomes;
 mod passes;
+mod prices;
 mod quotas;
 mod sandbox;
 mod scheduling;
 mod streams;
+mod suspension;
 mod timers;

@@ -42,7 +42,7 @@ fn an_empty_state_knows_only_the_operator() {
 }
 
 #[test]
-fn a_manager_rests_while_a_new_module_is_compiled_and_its_cells_do_not() {
+fn a_module_can_be_used_in_the_block_that_deploys_it() {
     let mut net = Net::of(1);
     let [cell] = net.probes([0]);
     let wasm = [&PROBE[..], &[0, 1, 0]].concat();
@@ -51,12 +51,9 @@ fn a_manager_rests_while_a_new_module_is_compiled_and_its_cells_do_not() {
     let creation = net.call(OWNER, manager(0, SHOP), CREATE, &create);
     let addition = net.send(ALICE, cell, &[Add(1)]);
 
-    assert_eq!(net.block(0).deployed, [wasm]);
-    assert_eq!(net.verdict(addition), replied(&1u64));
-    assert_eq!(net.outcomes(creation).last().unwrap().verdict, Verdict::Accepted);
+    net.block(0);
 
-    net.settle();
-    assert_eq!(net.verdict(creation), replied(&()));
+    assert_eq!((net.verdict(addition), net.verdict(creation)), (replied(&1u64), replied(&())));
 }
 
 #[test]
@@ -146,7 +143,21 @@ fn state_timers_and_calls_in_flight_survive_an_upgrade() {
     net.wait(6);
 
     assert_eq!((verdict, net.verdict(call)), (replied(&1_001u64), replied(&1_101u64)));
-    assert_eq!((net.count(cell), net.summary_of(cell)), (1_111, Some(CellSummary { seq: 3, module })));
+    assert_eq!((net.count(cell), net.summary_of(cell)), (1_111, Some(CellSummary { seq: 4, module })));
+}
+
+/// A client that reads a cell page by page knows by its summary whether the store has changed.
+#[test]
+fn an_upgrade_to_the_same_module_changes_the_cells_summary() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    upgrade(&mut net, cell, &[Add(1)]);
+    let before = net.summary_of(cell);
+
+    upgrade(&mut net, cell, &[Add(1), Trap]);
+    assert_eq!((net.count(cell), net.summary_of(cell)), (1, before));
+    upgrade(&mut net, cell, &[Add(1)]);
+    assert_ne!(net.summary_of(cell), before);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use probe::{Message, Op, Record, script};
 use tess_crypto::{Hash, SecretKey};
 use tess_execution::{Executed, Executor, Summary};
+use tess_hostile::Attack;
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::BLOCK_GAS_MAX;
@@ -35,7 +36,7 @@ pub(crate) const BOB: Client = 1_000_002;
 pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Net {
-    network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
     pub(crate) subnets: Vec<Host>,
     pub(crate) now: Time,
     /// What makers put in their blocks.
@@ -116,13 +117,10 @@ impl Net {
         }
     }
 
-    /// Calls a manager as its owner, makes one block, and lets it rest if that was a deployment.
+    /// Calls a manager as its owner, and makes one block.
     pub(crate) fn manage(&mut self, manager: CellId, method: &str, args: &[u8]) -> Verdict {
         let call = self.call(OWNER, manager, method, args);
         self.block(manager.subnet.0);
-        if method == DEPLOY {
-            self.now = self.now + Duration::from_micros(10) * args.len() as u32;
-        }
         self.verdict(call)
     }
 
@@ -130,6 +128,25 @@ impl Net {
         let create = Create { number, name: None, module: Hash::of(&PROBE), args: Vec::new() };
         assert_eq!(self.manage(manager(subnet, tenant), CREATE, &encode(&create)), replied(&()));
         CellId { number, ..manager(subnet, tenant) }
+    }
+
+    /// Deploys an attack's modules on subnet 0, creates its cells and sets them up. Returns the cells, and the gas.
+    pub(crate) fn install(&mut self, tenant: TenantId, attack: &Attack) -> (Vec<CellId>, u64) {
+        let (manager, mut gas) = (manager(0, tenant), 0);
+        let mut run = |net: &mut Self, cell, method, args: &[u8]| {
+            let call = net.call(OWNER, cell, method, args);
+            gas += net.block(0).gas_used;
+            assert!(matches!(net.verdict(call), Verdict::Replied(_)), "{method}: {:?}", net.verdict(call));
+        };
+        for (wasm, number) in attack.modules.iter().zip(1..) {
+            run(self, manager, DEPLOY, wasm);
+            let create = Create { number, name: None, module: Hash::of(wasm), args: Vec::new() };
+            run(self, manager, CREATE, &encode(&create));
+        }
+        for call in &attack.setup {
+            run(self, CellId { number: call.cell, ..manager }, call.method, &call.args);
+        }
+        ((1..=attack.modules.len() as u32).map(|number| CellId { number, ..manager }).collect(), gas)
     }
 
     /// One of the shop's probes on each of these subnets, numbered from 1.

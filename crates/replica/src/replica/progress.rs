@@ -8,7 +8,7 @@ use tess_protocol::{Certificate, Header, Height, Time};
 use super::Replica;
 use crate::PeerMessage;
 use crate::certifier::CertifierEvent;
-use crate::job::{Entry, LogTask, Task};
+use crate::job::{Entry, LogTask};
 use crate::ledger::keep_batches;
 use crate::supply::Supply;
 
@@ -63,7 +63,6 @@ impl Replica {
         self.tallies.add("tess_call_wait_microseconds_count", waits.count);
         self.tallies.add("tess_call_wait_microseconds_sum", waits.total.as_micros() as u64);
         executed.turned_away.iter().for_each(|(call, _)| self.intake.recent.remove(*call));
-        executed.deployed.iter().for_each(|wasm| self.out.work(Task::Compile(wasm.clone())));
         self.follow(now, &executed.summary);
     }
 

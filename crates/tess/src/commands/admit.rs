@@ -1,7 +1,5 @@
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
-use tess_client::Client;
-use tess_cluster::Folder;
 use tess_crypto::PublicKey;
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{SubnetId, TenantId};
@@ -28,6 +26,9 @@ pub(crate) struct Args {
     /// How many cells it may have on a subnet
     #[arg(long)]
     cells: Option<u32>,
+    /// How many modules it may deploy on a subnet
+    #[arg(long)]
+    modules: Option<u32>,
     /// How much it may store on a subnet
     #[arg(long, value_name = "MIB")]
     storage_mib: Option<u32>,
@@ -45,18 +46,20 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let (session, id) = (Session::open(globals)?, TenantId(args.id));
     let (pool, network) = (&session.pool, session.pool.network());
-    let operator = Folder::open(globals.dir())?.operator().context("only the operator admits tenants")?;
-    ensure!(operator.public() == network.operator, "operator.key is not the key that the network file names");
-    let _turn = session.home.take_turn(operator.public())?;
-    let operator = Client::new(operator);
+    let (operator, _turn) = session.operator(globals)?;
 
     let subnets = args.subnet.map_or_else(|| network.subnet_ids().collect(), |only| vec![SubnetId(only)]);
     for subnet in subnets {
         operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
         let tenant = args.change(pool.manager(&operator, subnet, id).tenant().await?)?;
-        let receipt = pool.manager(&operator, subnet, TenantId::OPERATOR).admit(id, tenant.clone()).await?;
+        let manager = pool.manager(&operator, subnet, TenantId::OPERATOR);
+        let mut receipt = manager.admit(id, tenant.clone()).await?;
+        if let Some(modules) = args.modules {
+            receipt = manager.limit_modules(id, modules).await?;
+        }
+        let controls = pool.manager(&operator, subnet, id).controls().await?;
         session.output.result(
-            json!({ "subnet": subnet, "id": id, "tenant": tenant, "height": receipt.height }),
+            json!({ "subnet": subnet, "id": id, "tenant": tenant, "controls": controls, "height": receipt.height }),
             format!(
                 "Tenant {id}, {}, belongs to {}: {}.",
                 tenant.name,

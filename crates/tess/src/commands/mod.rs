@@ -14,5 +14,6 @@ pub(crate) mod passes;
 pub(crate) mod read;
 pub(crate) mod resend;
 pub(crate) mod status;
+pub(crate) mod suspend;
 pub(crate) mod up;
 pub(crate) mod whoami;

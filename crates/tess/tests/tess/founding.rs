@@ -66,6 +66,24 @@ async fn the_operator_decides_who_may_deploy_and_how_much() {
     site.json("deploy probe.wasm --name two");
 }
 
+#[tokio::test]
+async fn the_operator_suspends_and_resumes_a_tenant_and_limits_its_modules() {
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    let admitted = site.json(&format!("admit 1 --name test --owner {} --modules 0", site.whoami()));
+    assert_eq!(admitted["controls"]["modules"], 0);
+    assert_ne!(site.run("deploy probe.wasm --name one").0, 0);
+    site.json("admit 1 --modules 1");
+    site.json("deploy probe.wasm --name one");
+
+    assert_eq!(site.json("suspend 1")["state"], "suspended");
+    assert_ne!(site.run("call one add 5 --timeout 1").0, 0);
+    site.expect("deploy probe.wasm --name two", 3, "suspended the tenant");
+    site.expect("suspend 2", 3, "there is no tenant 2");
+
+    site.json("resume 1");
+    site.json("call one add 5");
+}
+
 #[test]
 fn manifests_lead_each_address_of_the_network_file_to_a_pod() {
     let desk = Desk::new();

@@ -141,8 +141,7 @@ fn check_trail(call: &Call, trail: &[Entry], found: &mut Violations) {
 /// Each message that a cell has run is a line, or is known to have been undone.
 fn check_seqs(record: &Record, found: &mut Violations) {
     for (cell, diary) in &record.diaries {
-        let lines = diary.lines.iter().filter(|line| line.note != Note::Upgraded);
-        let mut seqs: Vec<u64> = lines.map(|line| line.seq).collect();
+        let mut seqs: Vec<u64> = diary.lines.iter().map(|line| line.seq).collect();
         let is_in_order = seqs.is_sorted() && diary.lines.is_sorted_by_key(|line| line.height);
 
         let errands = || record.calls.iter().filter(|call| matches!(call.order.act, Act::Errand(_)));

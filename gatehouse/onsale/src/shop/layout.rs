@@ -10,6 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use gatehouse_house::{Ballast, Holder};
 use gatehouse_wallet::Newcomers;
 use tess_client::ConnectionPool;
+use tess_crypto::Hash;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::{SubnetId, TenantId, Verdict, encode};
@@ -105,15 +106,7 @@ impl Shop {
         let manager = pool.manager(&self.owner, subnet, TENANT);
         let (section, wallet) =
             tokio::try_join!(manager.deploy(&modules.section), manager.deploy(&modules.wallet))?;
-        let create = |cell| {
-            let (module, args) = match cell {
-                Cell::Section(_) => (section, encode(&(self.terms, self.ballast(0)))),
-                Cell::Wallet(number) => {
-                    (wallet, encode(&(self.terms, self.ballast(0), self.newcomers(number, 0))))
-                }
-            };
-            Create { number: self.cell(cell).number, name: None, module, args }
-        };
+        let create = |cell| self.creation(cell, section, wallet);
         manager.create_all(cells().map(create), |_| _ = created.fetch_add(1, Ordering::Relaxed)).await?;
 
         let instalments = stream::iter(cells().flat_map(|cell| self.later_instalments(cell)));
@@ -126,6 +119,17 @@ impl Shop {
             Ok(())
         });
         calls.buffered(INSTALMENTS_UNDER_WAY).try_collect().await
+    }
+
+    /// How the cell is created, given the hashes of the two modules.
+    pub fn creation(&self, cell: Cell, section: Hash, wallet: Hash) -> Create {
+        let (module, args) = match cell {
+            Cell::Section(_) => (section, encode(&(self.terms, self.ballast(0)))),
+            Cell::Wallet(number) => {
+                (wallet, encode(&(self.terms, self.ballast(0), self.newcomers(number, 0))))
+            }
+        };
+        Create { number: self.cell(cell).number, name: None, module, args }
     }
 
     /// The first instalment of each kind goes with the cell's creation.

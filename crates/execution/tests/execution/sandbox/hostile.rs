@@ -1,7 +1,7 @@
 //! Modules written to get away with something.
 
 use tess_crypto::Hash;
-use tess_execution::sandbox::{Ending, Run, Sandbox};
+use tess_execution::sandbox::{CodeCache, Ending, Run, Sandbox};
 use tess_protocol::Failure;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 
@@ -44,10 +44,10 @@ fn a_tree_of_calls_without_a_loop_runs_out_of_gas() {
 fn gas_and_depth_are_the_same_on_every_machine() {
     let count_to_1000 = "(loop (br_if 0 (i32.ne (i32.const 1000)
         (local.tee $a (i32.add (local.get $a) (i32.const 1))))))";
-    assert_eq!(go("", count_to_1000).gas, 9_238);
+    assert_eq!(go("", count_to_1000).gas, 9_268);
 
     let dive = go("(func $dive (call $dive))", "(call $dive)");
-    assert_eq!(dive, Run { ending: trapped("it called too deep"), gas: 33_575 });
+    assert_eq!(dive, Run { ending: trapped("it called too deep"), gas: 34_686 });
 }
 
 #[test]
@@ -72,18 +72,37 @@ fn every_way_out_of_a_function_gives_its_stack_back() {
     }
 }
 
-/// The same sums before and after a call, which an optimiser keeps in the frame rather than work out twice.
+/// If the machine's stack ended first, the sandbox would panic.
 #[test]
 fn our_count_of_the_stack_runs_out_before_the_machines() {
-    let sums: String = (0..1000)
-        .map(|n| {
-            format!("(f64.store (i32.const 8) (f64.convert_i32_s (i32.xor (local.get 0) (i32.const {n}))))")
-        })
-        .collect();
-    let hoard = format!("(func $hoard (param i32) {sums} (call $hoard (local.get 0)) {sums})");
-    let run = go(&hoard, "(call $hoard (local.get $a))");
-    // Five frames of 48 KB fit in our count, at 26,000 gas each. The machine's stack would give another figure.
-    assert_eq!(run, Run { ending: trapped("it called too deep"), gas: 146_415 });
+    // The same sums before and after a call, which an optimiser would keep in the frame.
+    let sum =
+        |n| format!("(f64.store (i32.const 8) (f64.convert_i32_s (i32.xor (local.get 0) (i32.const {n}))))");
+    let sums: String = (0..100).map(sum).collect();
+    let hoard = format!("(param i32) {sums} (call $deep (local.get 0)) {sums}");
+    // Values that only `local.get` and `local.set` make, by going round a loop.
+    let get: String = (1..=60).map(|local| format!("local.get {local} ")).collect();
+    let set: String = (1..=60).map(|local| format!("local.set {local} ")).collect();
+    let rotate = format!("loop {get} {set} local.get 0 br_if 0 end ");
+    let (make, spend) = (format!("{rotate} {get}").repeat(3), format!("{set} {rotate}").repeat(3));
+    let rotations =
+        format!("(param i32) (local {}) {make} (call $deep (local.get 0)) {spend}", "f64 ".repeat(60));
+    // The smallest frame, the most arguments, and the largest frame.
+    let arguments = format!("(param i32) (call $wide {})", "(i64.const 0)".repeat(32));
+    let (pushes, drops) = ("local.get 1 ".repeat(255), "drop ".repeat(255));
+    let largest =
+        format!("(param i32) (local {}) {pushes} (call $deep (local.get 0)) {drops}", "f64 ".repeat(512));
+
+    let gas =
+        [&hoard, &rotations, "(param i32) (call $deep (local.get 0))", &arguments, &largest].map(|deep| {
+            let wide = format!("(func $wide (param {}) (call $deep (i32.const 0)))", "i64 ".repeat(32));
+            let run = go(&format!("(func $deep {deep}) {wide}"), "(call $deep (local.get $a))");
+            assert_eq!(run.ending, trapped("it called too deep"));
+            run.gas
+        });
+
+    // The gas shows how deep each got. It is the same on every machine.
+    assert_eq!(gas, [4_287_333, 97_038, 32_643, 34_308, 42_676]);
 }
 
 #[test]
@@ -96,6 +115,17 @@ fn nothing_is_left_for_the_next_message() {
         "(drop (call $get (i32.const 0) (i32.const 0) (i32.const 50000) (i32.const 9000)))",
         "(memory.fill (i32.const 0) (i32.const 7) (i32.const 65536))",
         "(f32.store offset=20479 (i32.const 0) (f32.const -1.1))",
+        "(local.set $a (i32.const 4095)) (i32.store8 (local.get $a) (i32.const 1))
+         (i64.store offset=248 (local.get $a) (i64.const -1)) (i64.store offset=3000 (local.get $a) (i64.const -1))",
+        "(i32.store8 (local.get $a) (i32.const 0)) (i32.store (local.tee $a (i32.const 9000)) (i32.const 1))",
+        "(i32.store8 (local.get $a) (i32.const 0))
+         (local.set $a (i32.const 9000)) (i32.store (local.get $a) (local.tee $a (i32.const 20000)))",
+        "(local.set $a (i32.const 9000)) (if (i32.const 0) (then (i32.store (local.get $a) (i32.const 1))))
+         (i32.store (local.get $a) (i32.const 1))",
+        "(local.set $a (i32.const 9000)) (if (i32.const 0) (then (i32.store (local.get $a) (i32.const 1)))
+         (else (i32.store (local.get $a) (i32.const 1))))",
+        "(i32.store8 (local.get $a) (i32.const 0)) (loop (i32.store8 offset=1 (local.get $a) (local.get $a))
+         (br_if 0 (i32.lt_u (local.tee $a (i32.add (local.get $a) (i32.const 5001))) (i32.const 60000))))",
         "(global.set $secret (i64.const 1))",
         "(drop (memory.grow (i32.const 1)))",
     ];
@@ -161,27 +191,39 @@ fn every_nan_has_the_same_bits() {
     assert_eq!(go("", nan).ending, Ending::Reply(0x7ff8_0000_0000_0000_u64.to_le_bytes().into()));
 }
 
-#[test]
-fn a_flood_of_modules_pushes_out_the_stalest() {
-    let mut sandbox = Sandbox::<World>::new(None);
-    let modules: Vec<_> = (0..200).map(|n| module("", &format!("(drop (i32.const {n}))"))).collect();
-    modules.iter().for_each(|wasm| sandbox.load(Hash::of(wasm), wasm).unwrap());
-    assert!(!sandbox.is_loaded(Hash::of(&modules[0])) && sandbox.is_loaded(Hash::of(&modules[199])));
-}
-
-/// Two hashes for one module get past the cache in this process, as a second process would.
+/// Each sandbox is dropped before the next is made, so they share nothing but the folder, like two processes.
 #[test]
 fn machine_code_is_shared_through_a_folder_and_a_spoilt_file_is_replaced() {
     let folder = tempfile::tempdir().unwrap();
     let wasm = module("", "(drop (i64.const 2027))");
-    let load = |name: &[u8]| Sandbox::<World>::new(Some(folder.path().into())).load(Hash::of(name), &wasm);
-    load(b"first").unwrap();
+    let load =
+        || Sandbox::<World>::new(Some(CodeCache::new(folder.path().into()))).load(Hash::of(&wasm), &wasm);
+    load().unwrap();
     let file = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
-    let code = std::fs::read(&file).unwrap();
+    let (code, written) = (std::fs::read(&file).unwrap(), file.metadata().unwrap().modified().unwrap());
 
-    std::fs::remove_file(&file).unwrap();
-    std::fs::write(&file, b"of another version").unwrap();
-    load(b"second").unwrap();
+    load().unwrap();
+    assert_eq!(file.metadata().unwrap().modified().unwrap(), written);
 
-    assert_eq!(std::fs::read(&file).unwrap(), code);
+    let mut torn = code.clone();
+    torn[4096..4200].fill(0);
+    for spoilt in [&b"of another version"[..], &torn] {
+        std::fs::write(&file, spoilt).unwrap();
+        load().unwrap();
+        assert_eq!(std::fs::read(&file).unwrap(), code);
+    }
+}
+
+#[test]
+fn the_folder_of_machine_code_is_kept_to_its_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("notes"), "not ours").unwrap();
+    let mut sandbox = Sandbox::<World>::new(Some(CodeCache::with_limit(folder.path().into(), 100_000)));
+
+    for wasm in (0..50).map(|n| module("", &format!("(drop (i32.const {n}))"))) {
+        sandbox.load(Hash::of(&wasm), &wasm).unwrap();
+    }
+
+    let sizes = std::fs::read_dir(&folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+    assert!((50_000..120_000).contains(&sizes.sum::<u64>()) && folder.path().join("notes").exists());
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use tess_crypto::{Hash, PublicKey};
-use tess_execution::sandbox::{Entry, Host, Invocation, Outgoing, Run, Sandbox, Timer};
+use tess_execution::sandbox::{Access, Entry, Host, Invocation, Outgoing, Run, Sandbox, Timer};
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::{Caller, CellId, Failure, Height, SubnetId, TenantId, Time};
 
@@ -64,6 +64,10 @@ impl Host for World {
     fn log(&mut self, text: &str) {
         self.log.push(text.into());
     }
+
+    fn last_access(&self) -> Access {
+        Access::default()
+    }
 }
 
 pub(crate) struct Rig {
@@ -96,6 +100,9 @@ impl Rig {
             seq: 8,
             gas_max: self.gas_max,
         };
+        if !self.sandbox.is_ready(self.module) {
+            self.sandbox.instantiate(self.module);
+        }
         let (world, run) = self.sandbox.run(self.module, &invocation, std::mem::take(&mut self.world));
         self.world = world;
         run

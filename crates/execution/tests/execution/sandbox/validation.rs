@@ -1,8 +1,9 @@
 //! What cannot be deployed, and what its author is told.
 
-use tess_execution::sandbox::validate;
+use tess_execution::sandbox::{Ending, validate};
+use tess_protocol::Failure;
 
-use super::rig::module;
+use super::rig::{Rig, module};
 
 #[track_caller]
 fn check(wasm: &[u8], words: &str) {
@@ -51,7 +52,19 @@ fn what_could_stall_the_compiler_is_refused() {
     check(&module("", &"(nop)".repeat(70_000)), "bytes in one function");
     check(&module(&"(func)".repeat(3_000), ""), "functions");
     check(&module(&format!("(func (local {}))", "i32 ".repeat(600)), ""), "locals");
-    let tangle = format!("(func (local {}) {})", "i32 ".repeat(500), "(loop)".repeat(3_000));
-    check(&module(&tangle, ""), "too many branches");
-    check(&module("", &"(loop)".repeat(6_000)), "too many branches");
+    check(&module("", &["(local.get $a)".repeat(3_000), "(drop)".repeat(3_000)].concat()), "operand stack");
+    check(&module(&format!("(func {})", "(loop)".repeat(20_000)).repeat(4), ""), "gas of compiling");
+}
+
+/// The rewritten module must be valid too, or every replica would stop when it compiled it.
+#[test]
+fn a_store_in_unreachable_code_compiles() {
+    let wasm = module("", "(local.get $f) (block unreachable i32.const 1 i32.store) (drop)");
+    assert!(!Rig::new(&wasm).call("go", &[]).ending.commits());
+}
+
+#[test]
+fn a_module_without_functions_compiles() {
+    let wasm = wat::parse_str(r#"(module (memory 0) (global (export "__heap_base") i32 (i32.const 0)))"#);
+    assert_eq!(Rig::new(&wasm.unwrap()).call("go", &[]).ending, Ending::Failed(Failure::UnknownMethod));
 }

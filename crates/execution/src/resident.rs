@@ -1,0 +1,118 @@
+//! Which modules every replica keeps compiled (rule G6).
+//!
+//! The set is part of the state. So all replicas compile a module in the same block, that block charges for it,
+//! and a replica that starts from a checkpoint or a snapshot knows what to load before it executes anything.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+use tess_failpoints::Failpoint;
+use tess_protocol::{Failure, TenantId, keys};
+use tess_routing::Traffic;
+use tess_routing::layout::{self, Rows};
+use tess_state::State;
+
+use crate::sandbox::Sandbox;
+use crate::world::World;
+
+/// What compiling all resident modules may cost. It bounds their machine code, and a replica's time to start.
+const RESIDENT_GAS_MAX: u64 = 16_000_000_000;
+/// Each has a file open and a few mappings.
+const RESIDENT_MODULES_MAX: usize = 2_048;
+/// How many modules are read from the state at a time, to be compiled side by side.
+const LOADED_AT_ONCE: usize = 128;
+
+/// An index of the rows of the resident modules. The least recently used is evicted first.
+#[derive(Default)]
+pub(crate) struct ResidentModules {
+    rows: BTreeMap<Hash, Row>,
+    by_last_use: BTreeMap<u64, Hash>,
+    compile_gas: u64,
+}
+
+/// The row of one resident module.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Row {
+    module: Hash,
+    /// A tenant that has deployed it.
+    tenant: TenantId,
+    compile_gas: u64,
+    /// A ticket that was drawn when it was last used.
+    last_use: u64,
+}
+
+impl ResidentModules {
+    /// Reads the set from the state, and has the sandbox load those modules and no others.
+    pub(crate) fn load(state: &mut State, sandbox: &mut Sandbox<Box<World>>) -> Self {
+        let mut resident = Self::default();
+        state.read_all(layout::resident_modules(), |_, row| resident.insert(row));
+        let evicted: Vec<_> =
+            sandbox.modules().filter(|module| !resident.rows.contains_key(module)).collect();
+        evicted.into_iter().for_each(|module| sandbox.unload(module));
+        let missing: Vec<_> = resident.rows.values().filter(|row| !sandbox.is_loaded(row.module)).collect();
+        for rows in missing.chunks(LOADED_AT_ONCE) {
+            let read = |row: &&Row| (row.module, wasm_of(state, row.tenant, row.module).to_vec());
+            sandbox.load_all(&rows.iter().map(read).collect::<Vec<_>>());
+        }
+        resident
+    }
+
+    /// Makes a module that the tenant has deployed ready to run, and charges the tenant for that.
+    ///
+    /// It fails only if the state has failed, and then the block is not committed.
+    pub(crate) fn prepare(
+        &mut self,
+        traffic: &mut Traffic,
+        sandbox: &mut Sandbox<Box<World>>,
+        tenant: TenantId,
+        module: Hash,
+    ) -> Result<(), Failure> {
+        if sandbox.is_ready(module) {
+            return Ok(());
+        }
+        let (compile_gas, mut gas) = match self.rows.get(&module) {
+            Some(row) if sandbox.is_loaded(module) => (row.compile_gas, 0),
+            _ => {
+                let loaded = sandbox.load(module, wasm_of(&mut traffic.state, tenant, module));
+                loaded.map(|gas| (gas, gas)).map_err(|error| Failure::Invalid(error.certified_text()))?
+            }
+        };
+        let row = Row { module, tenant, compile_gas, last_use: traffic.ticket() };
+        traffic.state.write(&key_of(module), &row);
+        self.remove(module);
+        self.insert(row);
+        while (self.compile_gas > RESIDENT_GAS_MAX || self.rows.len() > RESIDENT_MODULES_MAX)
+            && let Some((_, &evicted)) = self.by_last_use.first_key_value()
+        {
+            self.remove(evicted);
+            traffic.state.delete(&key_of(evicted));
+            sandbox.unload(evicted);
+        }
+        gas += sandbox.instantiate(module);
+        traffic.charge(tenant, if Failpoint::FreeLoading.is_set() { 0 } else { gas });
+        Ok(())
+    }
+
+    fn insert(&mut self, row: Row) {
+        self.compile_gas += row.compile_gas;
+        self.by_last_use.insert(row.last_use, row.module);
+        self.rows.insert(row.module, row);
+    }
+
+    fn remove(&mut self, module: Hash) {
+        if let Some(row) = self.rows.remove(&module) {
+            self.by_last_use.remove(&row.last_use);
+            self.compile_gas -= row.compile_gas;
+        }
+    }
+}
+
+fn key_of(module: Hash) -> Vec<u8> {
+    [&layout::resident_modules()[..], &module.0].concat()
+}
+
+/// Empty if the state has failed.
+fn wasm_of(state: &mut State, tenant: TenantId, module: Hash) -> &[u8] {
+    state.get(&keys::module(tenant, &module)).unwrap_or_default()
+}

@@ -1,0 +1,102 @@
+//! Machine code in files, which outlive the process and are mapped rather than held in memory.
+
+use std::cmp::Reverse;
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fs, io};
+
+use tess_crypto::Hash;
+use wasmtime::Module;
+
+use super::compile::engine;
+
+const SUFFIX: &str = ".cwasm";
+/// More than the code of all the modules that a subnet keeps resident.
+const BYTES_MAX: u64 = 2 << 30;
+/// The folder is pruned each time that this part of its limit has been written.
+const PRUNING_DIVISOR: u64 = 32;
+
+/// A folder of machine code, of bounded size. It is only ever a shortcut, so its errors are ignored.
+///
+/// Each file ends with the hash of its code. So no file needs a sync, which would hold up execution: one that a
+/// power cut has torn is found out, and compiled again. There is no lock, which a paused process could hold for ever.
+pub struct CodeCache {
+    folder: PathBuf,
+    bytes_max: u64,
+    unpruned_bytes: AtomicU64,
+}
+
+impl CodeCache {
+    /// Processes may share a folder. What it holds is run, so only the node's own user may be able to write there.
+    pub fn new(folder: PathBuf) -> Self {
+        Self::with_limit(folder, BYTES_MAX)
+    }
+
+    /// Past `bytes_max`, the oldest files are deleted.
+    pub fn with_limit(folder: PathBuf, bytes_max: u64) -> Self {
+        // An earlier process may have left the folder over its limit, so the first write prunes it.
+        Self { folder, bytes_max, unpruned_bytes: AtomicU64::new(bytes_max) }
+    }
+
+    #[allow(
+        unsafe_code,
+        reason = "mapping one file, not compiling in each, saves most of a small node's memory"
+    )]
+    pub(super) fn get(&self, name: Hash) -> Option<Module> {
+        let path = self.path(name);
+        let bytes = fs::read(&path).ok()?;
+        let is_whole = bytes.split_last_chunk().is_some_and(|(code, hash)| Hash::of(code).0 == *hash);
+        // SAFETY: the file is one that `save` wrote, whole, and files are deleted but never changed. Wasmtime
+        // refuses those of another version, configuration or processor.
+        let code = is_whole.then(|| unsafe { Module::deserialize_file(engine(), &path) }.ok()).flatten();
+        if code.is_none() {
+            _ = fs::remove_file(path);
+        }
+        code
+    }
+
+    /// Saves the code, and returns it as mapped from its file.
+    pub(super) fn put(&self, name: Hash, code: &[u8]) -> Option<Module> {
+        // If another process was first, its file is used, so that both share its pages.
+        _ = self.save(name, code);
+        let mapped = self.get(name);
+        let written = code.len() as u64;
+        if self.unpruned_bytes.fetch_add(written, Ordering::Relaxed) >= self.bytes_max / PRUNING_DIVISOR {
+            self.unpruned_bytes.store(0, Ordering::Relaxed);
+            _ = self.prune();
+        }
+        mapped
+    }
+
+    fn path(&self, name: Hash) -> PathBuf {
+        self.folder.join(format!("{name}{SUFFIX}"))
+    }
+
+    fn save(&self, name: Hash, code: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        let mut file = tempfile::Builder::new().suffix(SUFFIX).tempfile_in(&self.folder)?;
+        file.write_all(code)?;
+        file.write_all(&Hash::of(code).0)?;
+        file.persist_noclobber(self.path(name))?;
+        Ok(())
+    }
+
+    /// Code that is mapped stays usable after its file is deleted.
+    fn prune(&self) -> io::Result<()> {
+        let entries = fs::read_dir(&self.folder)?.flatten();
+        let ours = entries.filter(|entry| entry.file_name().to_string_lossy().ends_with(SUFFIX));
+        let mut files: Vec<_> =
+            ours.filter_map(|entry| Some((entry.metadata().ok()?, entry.path()))).collect();
+        files.sort_by_key(|(file, _)| Reverse((file.mtime(), file.mtime_nsec())));
+        let mut bytes = 0;
+        for (file, path) in files {
+            bytes += file.len();
+            if bytes > self.bytes_max {
+                _ = fs::remove_file(path);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! The operator suspends a tenant, and resumes it (rule G9).
+
+use probe::Op::*;
+use probe::{Event, script};
+use tess_protocol::api::Rejection;
+use tess_protocol::manager::{DEPLOY, Quotas, RESUME, SUSPEND, Suspend};
+use tess_protocol::{Failure, TenantId, Verdict, encode};
+
+use crate::net::*;
+
+fn suspend(net: &mut Net, subnet: u16, id: TenantId, grace_gas: u64) -> Verdict {
+    net.manage(manager(subnet, TenantId::OPERATOR), SUSPEND, &encode(&Suspend { id, grace_gas }))
+}
+
+fn resume(net: &mut Net, subnet: u16) {
+    assert_eq!(net.manage(manager(subnet, TenantId::OPERATOR), RESUME, &encode(&SHOP)), replied(&()));
+}
+
+fn suspended() -> Verdict {
+    Verdict::Failed(Failure::Invalid("the operator has suspended the tenant".into()))
+}
+
+#[test]
+fn a_suspended_tenant_takes_no_calls_until_it_is_resumed() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    assert_eq!(suspend(&mut net, 0, SHOP, Suspend::GRACE_GAS), replied(&()));
+
+    let call = net.sign(ALICE, cell, 0, &[Add(1)]);
+    net.submit(&call);
+    assert_eq!(net.block(0).summary.congested_tenants, [SHOP]);
+    assert_eq!(net.rejection(call.id()), Some(Rejection::Overloaded));
+    assert_eq!(net.manage(manager(0, SHOP), DEPLOY, &PROBE), suspended());
+
+    resume(&mut net, 0);
+    net.submit(&call);
+    net.settle();
+    assert_eq!(net.verdict(call.id()), replied(&1u64));
+}
+
+#[test]
+fn only_the_operator_suspends_and_never_itself() {
+    let mut net = Net::of(1);
+    let own = net.manage(manager(0, SHOP), SUSPEND, &encode(&Suspend { id: SHOP, grace_gas: 0 }));
+    let verdicts = [own, suspend(&mut net, 0, TenantId::OPERATOR, 0), suspend(&mut net, 0, RIVAL, 0)];
+
+    assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Failed(Failure::Invalid(_)))));
+    assert_eq!(net.block(0).summary.congested_tenants, []);
+}
+
+#[test]
+fn calls_under_way_finish_within_the_grace_and_fail_without_it() {
+    for (grace_gas, verdict) in [(Suspend::GRACE_GAS, replied(&11u64)), (0, suspended())] {
+        let mut net = Net::of(2);
+        let [near, far] = net.probes([0, 1]);
+        let call = net.send(ALICE, near, &[Add(1), Forward(ask(far, &[Add(1)], 0).then(&[Add(10)]))]);
+        net.block(0);
+
+        net.cut_off.insert(1);
+        [0, 1].into_iter().for_each(|subnet| _ = suspend(&mut net, subnet, SHOP, grace_gas));
+        net.cut_off.clear();
+        net.settle();
+
+        assert_eq!(net.verdict(call), verdict);
+    }
+}
+
+#[test]
+fn another_tenants_calls_are_answered() {
+    let mut net = Net::of(1);
+    net.admit(RIVAL, Quotas::default());
+    let (shop, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
+    suspend(&mut net, 0, SHOP, Suspend::GRACE_GAS);
+
+    net.run(rival, &[Send(ask(shop, &[Add(1)], 7))]);
+
+    assert!(matches!(net.records(rival)[0].event, Event::Failed(_)));
+    assert_eq!(net.count(shop), 0);
+}
+
+#[test]
+fn the_operator_ends_a_chain_that_fills_every_block() {
+    let mut net = Net::of(1);
+    net.admit(SHOP, Quotas { assured_gas: u64::MAX, ..Quotas::default() });
+    let [a, b, spinner] = net.probes([0, 0, 0]);
+    net.call(BOB, a, "ping", &encode(&(b, u64::MAX)));
+    let spins: Vec<_> = (0..100).map(|_| net.send(BOB, spinner, &[Spin])).collect();
+    net.block(0);
+
+    net.gas = 1;
+    assert_eq!(suspend(&mut net, 0, SHOP, 5_000_000), replied(&()));
+
+    net.gas = u64::MAX;
+    net.settle();
+    assert_eq!((net.verdict(spins[99]), net.block(0).messages), (suspended(), 0));
+    assert!(spins.iter().all(|call| net.verdict(*call) != Verdict::Accepted));
+}
+
+#[test]
+fn another_tenants_cells_cannot_fill_a_managers_inbox() {
+    let mut net = Net::of(1);
+    let ([cell], operator) = (net.probes([0]), manager(0, TenantId::OPERATOR));
+    let seq = net.summary_of(operator).unwrap().seq;
+
+    net.run(cell, &[Flood(ask(operator, &[], 0), 50)]);
+
+    assert_eq!((net.records(cell).len(), net.summary_of(operator).unwrap().seq), (50, seq));
+}
+
+#[test]
+fn timers_wait_for_the_tenant_to_be_resumed_and_keep_their_order() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let now = net.now.0;
+    let timer = |tag: u64| SetTimer { at_us: now + tag * 1_000_000, script: script(&[Note(tag)]) };
+    net.run(cell, &[timer(1), timer(2), timer(9)]);
+    // The first two are in the inbox when the tenant is suspended.
+    net.gas = 0;
+    net.wait(3);
+
+    net.gas = u64::MAX;
+    suspend(&mut net, 0, SHOP, Suspend::GRACE_GAS);
+    net.wait(10);
+    assert!(net.tags(cell).is_empty());
+
+    resume(&mut net, 0);
+    net.wait(1);
+    assert_eq!(net.tags(cell), [1, 2, 9]);
+}

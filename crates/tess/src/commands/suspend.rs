@@ -1,0 +1,67 @@
+//! `tess suspend` and `tess resume`.
+
+use anyhow::{Context, Result};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde_json::json;
+use tess_client::{Manager, Receipt};
+use tess_protocol::{SubnetId, TenantId, manager};
+
+use crate::Globals;
+use crate::output::{Exit, certified};
+use crate::session::Session;
+
+/// Which tenant, and where.
+#[derive(clap::Args)]
+pub(crate) struct Target {
+    /// The tenant's number
+    id: u16,
+    /// Only on this subnet [default: on each]
+    #[arg(long)]
+    subnet: Option<u16>,
+}
+
+/// The calls that it has begun may finish, within some gas. All others are refused or fail.
+#[derive(clap::Args)]
+pub(crate) struct Suspend {
+    #[command(flatten)]
+    target: Target,
+    /// The gas that it may still use to finish calls. With 0 they fail at once, though their earlier steps stand
+    #[arg(long, value_name = "GAS", default_value_t = manager::Suspend::GRACE_GAS)]
+    grace_gas: u64,
+}
+
+pub(crate) async fn suspend(Suspend { target, grace_gas }: Suspend, globals: &Globals) -> Result<Exit> {
+    target.change(globals, "suspended", async |manager, id| manager.suspend(id, grace_gas).await).await
+}
+
+pub(crate) async fn resume(target: Target, globals: &Globals) -> Result<Exit> {
+    target.change(globals, "running", async |manager, id| manager.resume(id).await).await
+}
+
+impl Target {
+    /// Calls the operator's manager on all the subnets at once, so that one that is down holds up no other.
+    async fn change(
+        self,
+        globals: &Globals,
+        state: &str,
+        call: impl AsyncFn(Manager, TenantId) -> Result<Receipt, tess_client::Error>,
+    ) -> Result<Exit> {
+        let (session, id) = (Session::open(globals)?, TenantId(self.id));
+        let (pool, (operator, _turn)) = (&session.pool, session.operator(globals)?);
+        let change_on = async |subnet| {
+            operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
+            let receipt = call(pool.manager(&operator, subnet, TenantId::OPERATOR), id).await?;
+            session.output.result(
+                json!({ "subnet": subnet, "id": id, "state": state, "height": receipt.height }),
+                format!("Tenant {id} is {state}: {}.", certified(&receipt.certificate)),
+            );
+            anyhow::Ok(())
+        };
+        let subnets =
+            self.subnet.map_or_else(|| pool.network().subnet_ids().collect(), |it| vec![SubnetId(it)]);
+        let on_subnet = async |subnet| change_on(subnet).await.with_context(|| format!("on subnet {subnet}"));
+        let changes: FuturesUnordered<_> = subnets.into_iter().map(on_subnet).collect();
+        changes.collect::<Vec<_>>().await.into_iter().collect::<Result<()>>().map(|()| Exit::Done)
+    }
+}
