@@ -6,14 +6,11 @@ use anyhow::{Context, Result, bail, ensure};
 use tess_crypto::threshold::Verifier;
 use tess_node::DataFolder;
 use tess_protocol::{Certificate, Header, Network, SubnetId, encode};
-use tess_state::{Checkpoint, Download, Peer, Progress, SnapshotRequest, SnapshotResponse, State};
+use tess_state::{Checkpoint, Download, Progress, Received, SnapshotRequest, SnapshotResponse, State};
 
 use crate::Copied;
 
 pub(crate) const MEMORY_BUDGET_BYTES: usize = 256 << 20;
-const SOURCE: Peer = 0;
-/// The source answers each request before it gets the next, so no clock need run.
-const NOW_MS: u64 = 0;
 
 pub(crate) trait Source {
     /// Of the newest state that it can serve.
@@ -35,30 +32,28 @@ pub(crate) fn copy(
         ensure!(held <= height.0, "the folder is at height {held} already, and the source only at {height}");
     }
 
-    let (mut download, mut bytes) = (Download::new(height.0, root, &[SOURCE]), 0);
+    let (mut download, mut bytes) = (Download::new(height.0, root), 0);
     while !download.is_complete() {
-        for (_, request) in download.requests(&mut state, NOW_MS) {
+        let mut received = Received::Ignored;
+        for request in download.requests(&mut state, 1) {
             let response = source.serve(request)?;
             bytes += encode(&response).len() as u64;
-            download.receive(&mut state, SOURCE, response, NOW_MS);
+            received = download.receive(&mut state, response);
         }
         if let Some(first) = download.spill(&mut state)? {
             write(&mut state, first)?;
         }
         state.health().context("the folder being filled is damaged; use an empty one")?;
-        ensure!(
-            download.liars().next().is_none(),
-            "the source gave a piece that is not under the certified root"
-        );
+        ensure!(received != Received::False, "the source gave a piece that is not under the certified root");
 
         // A running node holds a state for some seconds only. What has been fetched mostly serves for the next.
-        if download.is_stranded() {
+        if received == Received::Gone {
             let newer = check(network, subnet, source.certificate()?)?;
             if newer.header.height <= certificate.header.height {
                 bail!("the source cannot serve the state of height {}", certificate.header.height);
             }
             certificate = newer;
-            download.retarget(newer.header.height.0, newer.header.root, &[SOURCE]);
+            download.retarget(newer.header.height.0, newer.header.root);
         }
     }
     download.finish(&mut state)?;

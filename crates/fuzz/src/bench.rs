@@ -154,7 +154,7 @@ impl Bench {
         self.ask(VICTIM, Request::Status(3));
 
         let Header { height, root, .. } = self.certified();
-        let pieces = Download::new(height.0, root, &[0]).requests(&mut tess_state::State::in_memory(), 0);
+        let pieces = Download::new(height.0, root).requests(&mut tess_state::State::in_memory(), 2);
         let batches = self.messages.all().into_iter().filter_map(|bytes| match decode(&bytes) {
             Ok(PeerMessage::Batch(batch)) => Some(batch.id()),
             _ => None,
@@ -165,7 +165,7 @@ impl Bench {
             PeerMessage::FetchBlocks(Height(4)),
             PeerMessage::FetchSnapshots,
         ];
-        for message in rare.into_iter().chain(pieces.into_iter().map(|(_, it)| PeerMessage::FetchPiece(it))) {
+        for message in rare.into_iter().chain(pieces.into_iter().map(PeerMessage::FetchPiece)) {
             self.send(LIAR, VICTIM, message);
         }
         let request = StreamRequest { next_slice: Some(0), acknowledged: 0 };

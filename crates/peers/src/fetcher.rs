@@ -6,9 +6,7 @@ use std::time::Duration;
 use tess_protocol::{NodeIndex, NodeSet, Time};
 
 use crate::PeerHealth;
-
-/// Timeouts double with each try, but stop growing here, so that the end of an outage is noticed soon.
-const BACKOFF_MAX: Duration = Duration::from_secs(1);
+use crate::round_trip::backoff;
 
 /// Decides whom to ask for each missing thing, and when to ask again. Its owner sends the questions.
 ///
@@ -93,8 +91,7 @@ impl<K: Ord + Clone> Fetcher<K> {
             wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
             wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
             wanted.tried = wanted.tried.union(wanted.awaited);
-            wanted.due =
-                now + timeout.saturating_mul(2u32.saturating_pow(wanted.tries)).min(timeout.max(BACKOFF_MAX));
+            wanted.due = now + backoff(timeout, wanted.tries);
             wanted.tries += 1;
         }
         questions

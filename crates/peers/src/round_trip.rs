@@ -8,6 +8,14 @@ use tess_protocol::{NodeIndex, NodeSet};
 /// A timeout allows this much for the peer's own work, however steady the network is.
 const PROCESSING: Duration = Duration::from_millis(10);
 
+/// Timeouts double with each try, but stop growing here, so that the end of an outage is noticed soon.
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
+
+/// `timeout`, doubled for each of the earlier `tries`.
+pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
+    timeout.saturating_mul(2u32.saturating_pow(tries)).min(timeout.max(BACKOFF_MAX))
+}
+
 /// A smoothed round-trip time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoundTrip {
@@ -28,6 +36,11 @@ impl RoundTrip {
     /// How long to wait for an answer before presuming that it will not come.
     pub fn timeout(self) -> Duration {
         self.mean + 4 * self.deviation + PROCESSING
+    }
+
+    /// How long to wait after so many earlier tries, for something that no one peer can be asked for.
+    pub fn backoff(self, tries: u32) -> Duration {
+        backoff(self.timeout(), tries)
     }
 
     /// A sample counts for at most two timeouts, so one pause of many seconds teaches little. A network that stays

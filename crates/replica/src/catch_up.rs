@@ -1,218 +1,199 @@
 //! Deciding that the chain will not bring this replica up to date, and which snapshot will.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_protocol::{Certificate, Height, NodeIndex, NodeSet, SubnetId, Time};
-use tess_state::SnapshotResponse;
+use tess_peers::Peers;
+use tess_protocol::{Certificate, Height, NodeIndex, NodeSet, Subnet, SubnetId, Time};
+use tess_state::{Received, SnapshotRequest, SnapshotResponse};
 
 use crate::PeerMessage;
 use crate::certifier::Certifier;
 use crate::job::StateTask;
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
-use crate::retention::PINS_MAX;
+use crate::piece_fetcher::PieceFetcher;
+use crate::retention::{PIN_SPAN, PINS_MAX};
+use crate::snapshot_server::REQUESTS_PER_SOURCE;
 
-const ASK_PACE: Duration = Duration::from_millis(250);
-/// If no block has come for this long while peers are ahead, they no longer have it.
-const STALL: Duration = Duration::from_secs(1);
-/// Further behind than this, a snapshot is quicker than the blocks.
-const REPLAY_MAX: Duration = Duration::from_secs(20);
-/// A peer that leaves this many questions in a row unanswered is taken for dead, and its offers with it.
-const UNANSWERED_MAX: u32 = 4;
-const FAILURES_REMEMBERED: usize = 16;
-/// One peer's pieces that wait for the state worker. A download asks it for two at a time.
-const PIECES_MAX: usize = 8;
-/// How long peers that may all be liars have to serve a snapshot, before others get a turn.
-const TURN: Duration = Duration::from_secs(10);
+/// What has not come in this long is not coming: a block from peers who are ahead, a piece, or a peer's offers.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that is not current asks for offers this often, so that a few may be lost.
+const OFFER_INTERVAL: Duration = TIMEOUT.checked_div(4).unwrap();
+/// Peers keep no blocks that are older than this.
+const HISTORY: Duration = PIN_SPAN.saturating_mul(PINS_MAX as u32 + 1);
 
+/// Chooses a snapshot for a replica that is not current, and has it fetched. Execution waits meanwhile.
+///
+/// A snapshot that f + 1 peers offer has an honest source, and is fetched to the end. Any other may have only liars
+/// for sources, who can serve true pieces very slowly. So each peer that offers one gets a turn of limited length, and
+/// between turns the replica executes what blocks it has. What was fetched is kept throughout.
 pub(crate) struct CatchUp {
     subnet: SubnetId,
     faults: usize,
-    /// What each peer last said it can serve. Checked only when chosen.
-    offers: BTreeMap<NodeIndex, Vec<Certificate>>,
-    unanswered: BTreeMap<NodeIndex, u32>,
-    /// The latest snapshots that could not be fetched. They are tried again only if there is no other.
-    failed: VecDeque<Height>,
-    /// The last f peers that had a turn and did not finish, so that liars cannot take every turn.
-    doubted: VecDeque<NodeIndex>,
-    turn_ends: Time,
+    quorum: usize,
+    /// What each peer last said it can serve, and when. A certificate is checked only when it is chosen.
+    offers: BTreeMap<NodeIndex, (Time, Vec<Certificate>)>,
     ask_at: Time,
-    mode: Mode,
-    pieces: BTreeMap<NodeIndex, usize>,
+    turns: usize,
+    target: Option<Target>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
-    Following,
-    Fetching(Certificate),
+/// The snapshot being fetched.
+struct Target {
+    certificate: Certificate,
+    turn_ends: Time,
+    pieces: PieceFetcher,
 }
 
 impl CatchUp {
-    pub(crate) fn new(now: Time, subnet: SubnetId, faults: usize) -> Self {
-        Self {
-            subnet,
-            faults,
-            offers: BTreeMap::new(),
-            unanswered: BTreeMap::new(),
-            failed: VecDeque::new(),
-            doubted: VecDeque::new(),
-            turn_ends: now,
-            ask_at: now,
-            mode: Mode::Following,
-            pieces: BTreeMap::new(),
-        }
+    pub(crate) fn new(now: Time, id: SubnetId, subnet: &Subnet) -> Self {
+        let (faults, quorum) = (subnet.faults(), subnet.quorum());
+        Self { subnet: id, faults, quorum, offers: BTreeMap::new(), ask_at: now, turns: 0, target: None }
     }
 
     pub(crate) fn is_syncing(&self) -> bool {
-        self.mode != Mode::Following
-    }
-
-    /// Those who offered the snapshot have not served it. They may be dead, so every offer must be made anew.
-    pub(crate) fn stranded(&mut self) {
-        if let Mode::Fetching(target) = self.mode {
-            self.failed.truncate(FAILURES_REMEMBERED - 1);
-            self.failed.push_front(target.header.height);
-            self.doubt_holders(&target);
-            self.finished();
-        }
+        self.target.is_some()
     }
 
     /// The height of the snapshot being fetched, or 0.
     pub(crate) fn target(&self) -> Height {
-        if let Mode::Fetching(target) = self.mode { target.header.height } else { Height::GENESIS }
+        self.target.as_ref().map_or(Height::GENESIS, |target| target.certificate.header.height)
     }
 
+    /// The replica has adopted a state, by whatever means.
     pub(crate) fn finished(&mut self) {
-        self.mode = Mode::Following;
-        self.offers.clear();
+        self.target = None;
     }
 
-    pub(crate) fn receive_offers(&mut self, from: NodeIndex, mut offers: Vec<Certificate>) {
+    pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
         offers.retain(|offer| offer.header.subnet == self.subnet);
         offers.truncate(PINS_MAX);
-        self.offers.insert(from, offers);
-        self.unanswered.insert(from, 0);
+        self.offers.insert(from, (now, offers));
     }
 
-    pub(crate) fn receive_piece(
+    pub(crate) fn want_pieces(&mut self, requests: Vec<SnapshotRequest>) {
+        if let Some(target) = &mut self.target {
+            target.pieces.want(requests);
+        }
+    }
+
+    pub(crate) fn receive_piece(&mut self, from: NodeIndex, piece: SnapshotResponse, out: &mut Outbox) {
+        if let Some(target) = &mut self.target
+            && target.pieces.accept(from, &piece)
+        {
+            let certificate = target.certificate;
+            out.state(StateTask::ReceivePiece { from, piece, window: self.window(&certificate) });
+        }
+    }
+
+    /// A peer that has not served what it offered is no source until it offers again.
+    pub(crate) fn piece_checked(
         &mut self,
         now: Time,
         from: NodeIndex,
-        piece: SnapshotResponse,
-        out: &mut Outbox,
+        received: Received,
+        bytes: usize,
+        peers: &mut Peers,
     ) {
-        let waiting = self.pieces.entry(from).or_default();
-        if self.mode != Mode::Following && *waiting < PIECES_MAX {
-            *waiting += 1;
-            out.state(StateTask::ReceivePiece { now, from, piece });
+        match received {
+            Received::True => self.target.iter_mut().for_each(|target| target.pieces.took(now, bytes)),
+            Received::False | Received::Gone => _ = self.offers.remove(&from),
+            Received::Ignored => {}
         }
-    }
-
-    pub(crate) fn piece_taken(&mut self, from: NodeIndex) {
-        self.pieces.entry(from).and_modify(|waiting| *waiting -= 1);
+        if received == Received::False {
+            peers.health.failed(now, from);
+        }
     }
 
     /// To be called only while the replica is not current.
-    pub(crate) fn poll(&mut self, now: Time, ledger: &Ledger, certifier: &Certifier, out: &mut Outbox) {
-        if now < self.ask_at {
-            return;
-        }
-        self.ask_at = now + ASK_PACE;
-        self.unanswered.retain(|_, questions| *questions < UNANSWERED_MAX);
-        self.offers.retain(|peer, _| self.unanswered.contains_key(peer));
-        self.unanswered.values_mut().for_each(|questions| *questions += 1);
-        out.broadcast(PeerMessage::FetchSnapshots);
-        if let Some(height) = ledger.gap_below().filter(|_| !self.is_syncing()) {
-            out.broadcast(PeerMessage::FetchBlocks(height));
-        }
-
-        let stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= STALL);
-        let target = match self.mode {
-            Mode::Fetching(target) => Some(self.reconsider(now, target, ledger.executed_height(), certifier)),
-            Mode::Following => self.choose(certifier, |offer| {
-                let far = offer.header.time.since(ledger.executed_time()) > REPLAY_MAX;
-                offer.header.height > ledger.executed_height() && (stalled || far)
-            }),
-        };
-        if let Some(certificate) = target {
-            if self.mode != Mode::Fetching(certificate) {
-                self.turn_ends = now + TURN;
-                tracing::info!(from = %ledger.executed_height(), to = %certificate.header.height, "fetching a snapshot");
-            }
-            self.mode = Mode::Fetching(certificate);
-            out.state(StateTask::Download { now, certificate, peers: self.holders(&certificate) });
-        }
-    }
-
-    /// Liars can serve true pieces just fast enough not to be dropped, so a snapshot that only they may hold is
-    /// given up for one that an honest peer does, or else when their turn is over. What was fetched is kept.
-    fn reconsider(
+    pub(crate) fn poll(
         &mut self,
         now: Time,
-        target: Certificate,
-        executed: Height,
+        ledger: &Ledger,
         certifier: &Certifier,
-    ) -> Certificate {
-        if self.has_honest_holder(&target) {
-            return target;
-        }
-        let is_over = now >= self.turn_ends;
-        if is_over {
-            self.doubt_holders(&target);
-            self.turn_ends = now + TURN;
-        }
-        let may_leave = is_over || self.support(&target) == 0;
-        let best = self.choose(certifier, |offer| offer.header.height > executed);
-        best.filter(|best| self.has_honest_holder(best) || may_leave && self.support(best) > 0)
-            .unwrap_or(target)
-    }
-
-    fn doubt_holders(&mut self, certificate: &Certificate) {
-        if !self.has_honest_holder(certificate) {
-            let holders = self.holders(certificate);
-            self.doubted.retain(|peer| !holders.contains(*peer));
-            holders.iter().for_each(|peer| self.doubted.push_front(peer));
-            self.doubted.truncate(self.faults);
-        }
-    }
-
-    fn has_honest_holder(&self, certificate: &Certificate) -> bool {
-        self.holders(certificate).len() > self.faults
-    }
-
-    /// How many peers stand behind an offer. f + 1 are as good as all.
-    fn support(&self, offer: &Certificate) -> usize {
-        if self.has_honest_holder(offer) {
-            return self.faults + 1;
-        }
-        self.holders(offer).iter().filter(|peer| !self.doubted.contains(peer)).count()
-    }
-
-    /// The newest of the genuine offers with most support.
-    fn choose(
-        &mut self,
-        certifier: &Certifier,
-        is_useful: impl Fn(&Certificate) -> bool,
-    ) -> Option<Certificate> {
-        loop {
-            let offers = self.offers.values().flatten().filter(|offer| is_useful(offer));
-            let best = *offers.max_by_key(|offer| {
-                let (support, height) = (self.support(offer), offer.header.height);
-                (support > 0, !self.failed.contains(&height), support, height)
-            })?;
-            if certifier.verifies(&best) {
-                return Some(best);
+        peers: &mut Peers,
+        out: &mut Outbox,
+    ) {
+        if now >= self.ask_at {
+            self.ask_at = now + OFFER_INTERVAL;
+            self.offers.retain(|_, (heard, _)| now.since(*heard) < TIMEOUT);
+            out.broadcast(PeerMessage::FetchSnapshots);
+            if let Some(height) = ledger.gap_below().filter(|_| !self.is_syncing()) {
+                out.broadcast(PeerMessage::FetchBlocks(height));
             }
-            self.offers.retain(|_, offers| !offers.contains(&best));
+            self.review_target(now, ledger, certifier, peers, out);
+        }
+        let sources = self.target.as_ref().map_or(NodeSet::EMPTY, |target| self.sources(&target.certificate));
+        if let Some(target) = &mut self.target {
+            for (peer, request) in target.pieces.poll(now, sources, TIMEOUT, peers) {
+                out.tell(peer, PeerMessage::FetchPiece(request));
+            }
         }
     }
 
-    fn holders(&self, certificate: &Certificate) -> NodeSet {
-        self.offers.iter().filter(|(_, offers)| offers.contains(certificate)).map(|(peer, _)| *peer).collect()
+    fn review_target(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        certifier: &Certifier,
+        peers: &mut Peers,
+        out: &mut Outbox,
+    ) {
+        let current =
+            self.target.as_ref().map(|target| (self.sources(&target.certificate).len(), target.turn_ends));
+        if current.is_some_and(|(sources, _)| sources > self.faults) {
+            return;
+        }
+        let is_stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= TIMEOUT);
+        let is_useful = |Certificate { header, .. }: &&Certificate| {
+            let is_far = header.time.since(ledger.executed_time()) > HISTORY;
+            header.height > ledger.executed_height() && (current.is_some() || is_stalled || is_far)
+        };
+        let newest = |offers: &mut dyn Iterator<Item = &Certificate>| {
+            offers.filter(is_useful).max_by_key(|offer| offer.header.height).copied()
+        };
+        let offered = self.offers.values().flat_map(|(_, offers)| offers);
+        let trusted = newest(&mut offered.filter(|offer| self.sources(offer).len() > self.faults));
+        let candidates: Vec<_> = match (trusted, current) {
+            (Some(trusted), _) => vec![trusted],
+            (None, Some((sources, turn_ends))) => {
+                self.target.take_if(|_| sources == 0 || now >= turn_ends);
+                return;
+            }
+            (None, None) => {
+                let useful =
+                    self.offers.iter().filter(|(_, (_, offers))| newest(&mut offers.iter()).is_some());
+                let in_turn =
+                    peers.health.best_first(now, useful.map(|(peer, _)| *peer).collect(), self.turns);
+                in_turn.iter().filter_map(|peer| newest(&mut self.offers[peer].1.iter())).collect()
+            }
+        };
+        for certificate in candidates {
+            if certifier.verifies(&certificate) {
+                let (from, to) = (ledger.executed_height(), certificate.header.height);
+                tracing::info!(%from, %to, "fetching a snapshot");
+                // Peers that can make a quorum agree on a new pin within this time.
+                let turn_ends = now + PIN_SPAN;
+                let pieces = PieceFetcher::new(certificate.header.root, self.quorum);
+                (self.target, self.turns) = (Some(Target { certificate, turn_ends, pieces }), self.turns + 1);
+                return out.state(StateTask::Download { certificate, window: self.window(&certificate) });
+            }
+            self.sources(&certificate).iter().for_each(|forger| peers.health.failed(now, forger));
+        }
+    }
+
+    /// How many requests the state worker should keep open.
+    fn window(&self, certificate: &Certificate) -> usize {
+        self.sources(certificate).len().max(1) * REQUESTS_PER_SOURCE
+    }
+
+    fn sources(&self, certificate: &Certificate) -> NodeSet {
+        let holding = self.offers.iter().filter(|(_, (_, offers))| offers.contains(certificate));
+        holding.map(|(peer, _)| *peer).collect()
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.ask_at
+        self.ask_at.min(self.target.as_ref().map_or(Time::NEVER, |target| target.pieces.deadline()))
     }
 }

@@ -7,11 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_consensus::{Record, SyncToken};
 use tess_execution::{Executed, Summary};
 use tess_ingress::{CheckedCalls, SignatureCheck};
-use tess_protocol::{
-    Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, Time,
-};
+use tess_protocol::{Batch, Block, CallId, Certificate, FinalizedBlock, Header, Height, NodeIndex};
 use tess_routing::SliceSpan;
-use tess_state::{Checkpoint, SnapshotRequest, SnapshotResponse, Written};
+use tess_state::{Checkpoint, Received, SnapshotRequest, SnapshotResponse, Written};
 use tess_streams::{ProofJob, Proven};
 
 use crate::{ConnectionId, Lane};
@@ -104,16 +102,15 @@ pub(crate) enum StateTask {
     Reset,
     /// The replica has heard of a [`Report::Adopted`]. The tasks that it gave before this were for the old state.
     AcknowledgeAdoption,
-    /// Start fetching this state, or turn to it, or just see to it that the fetching goes on.
+    /// Start fetching this state, with so many requests open. Any that were open are withdrawn.
     Download {
-        now: Time,
         certificate: Certificate,
-        peers: NodeSet,
+        window: usize,
     },
     ReceivePiece {
-        now: Time,
         from: NodeIndex,
         piece: SnapshotResponse,
+        window: usize,
     },
 }
 
@@ -135,10 +132,12 @@ pub(crate) enum Report {
     /// The state at this height is now durable.
     Checkpointed(Height),
     PieceServed(NodeIndex, SnapshotResponse),
-    PiecesWanted(Vec<(NodeIndex, SnapshotRequest)>),
-    PieceTaken(NodeIndex),
-    /// No peer is left that serves the state being fetched.
-    Stranded,
+    PiecesWanted(Vec<SnapshotRequest>),
+    PieceChecked {
+        from: NodeIndex,
+        received: Received,
+        bytes: usize,
+    },
     /// The state is no longer the result of the blocks executed so far.
     Adopted(Box<Restored>, Origin),
     /// A write failed, or something else that fetching the state again would not put right.

@@ -7,13 +7,12 @@ mod reports;
 mod requests;
 mod streams;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_consensus::Consensus;
 use tess_peers::Peers;
 use tess_protocol::api::{Evidence, Phase, Status};
-use tess_protocol::{Certificate, NetworkId, NodeId, NodeIndex, PROTOCOL_VERSION, Time, encode};
+use tess_protocol::{Certificate, NetworkId, NodeId, PROTOCOL_VERSION, Time, encode};
 use tess_streams::{Endorser, StreamReceiver, StreamSender};
 
 use crate::admission::Admission;
@@ -21,13 +20,14 @@ use crate::catch_up::CatchUp;
 use crate::certifier::Certifier;
 use crate::draws::Draws;
 use crate::intake::Intake;
-use crate::job::{Entry, Origin, Restored};
+use crate::job::{Entry, Origin, Restored, StateTask};
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
 use crate::pending_requests::PendingRequests;
 use crate::proofs::{Progress, ProofMetrics, ProofServer};
 use crate::rations::Rations;
 use crate::retention::Retention;
+use crate::snapshot_server::SnapshotServer;
 use crate::status::Tallies;
 use crate::workers::SharedState;
 use crate::{Config, Core, Effect, Input, OpenError, Proofs};
@@ -61,7 +61,7 @@ pub struct Replica {
     state_wakes_at: Time,
     /// When this replica last certified a block that it executed since it adopted its state.
     certified_at: Option<Time>,
-    pieces_asked: BTreeMap<NodeIndex, usize>,
+    snapshot_server: SnapshotServer,
     rations: Rations,
     /// As of the last poll.
     phase: Phase,
@@ -111,7 +111,10 @@ impl Core for Replica {
             tracing::info!(?phase, certified = %self.certifier.height(), "the replica's phase has changed");
         }
         if phase != Phase::Serving {
-            self.catch_up.poll(now, &self.ledger, &self.certifier, &mut self.out);
+            self.catch_up.poll(now, &self.ledger, &self.certifier, &mut self.peers, &mut self.out);
+        }
+        for (peer, request) in self.snapshot_server.take_due(now) {
+            self.out.state(StateTask::ServePiece(peer, request));
         }
         let is_straggling = self.certifier.frontier().above(self.ledger.executed_height()) >= STALE_HEIGHTS;
         if is_straggling != std::mem::replace(&mut self.is_straggling, is_straggling) {
@@ -130,6 +133,7 @@ impl Core for Replica {
             Phase::Syncing => self.catch_up.deadline(),
         };
         by_phase
+            .min(self.snapshot_server.deadline())
             .min(self.consensus.deadline())
             .min(self.intake.deadline(&self.admission))
             .min(self.admission.deadline(self.intake.next_seal()))
@@ -221,10 +225,10 @@ impl Replica {
             stream_receiver: StreamReceiver::new(network.clone(), me),
             draws: Draws::new(&identity),
             retention: Retention::new(now, &network, me, restored.summary.block.height, stop_at),
-            catch_up: CatchUp::new(now, me.subnet, subnet.faults()),
+            catch_up: CatchUp::new(now, me.subnet, subnet),
             state_wakes_at: Time::NEVER,
             certified_at: None,
-            pieces_asked: BTreeMap::new(),
+            snapshot_server: SnapshotServer::new(me.index),
             rations: Rations::default(),
             phase: Phase::Behind,
             is_straggling: false,

@@ -10,7 +10,7 @@ use crate::outbox::Outbox;
 
 /// The first height in each such span of block time is pinned. All replicas pick the same ones, so a snapshot
 /// can be fetched from many at once.
-const PIN_SPAN: Duration = Duration::from_secs(5);
+pub(crate) const PIN_SPAN: Duration = Duration::from_secs(5);
 /// A pin is also taken once a whole span of this many heights has had none. Old blocks are freed only when the pins
 /// move, and that must not depend on block time being right.
 const PIN_SPAN_HEIGHTS: u64 = 256;

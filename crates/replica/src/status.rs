@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use tess_execution::Executed;
 use tess_protocol::api::{Rejection, Response, RoundStatus};
 use tess_protocol::{CellId, Height, Time};
-use tess_state::SnapshotResponse;
 
 use crate::Effect;
 
@@ -54,10 +53,6 @@ impl Tallies {
         cells.sort_by_key(|(_, messages)| std::cmp::Reverse(*messages));
         cells.truncate(BUSIEST_SHOWN);
         cells
-    }
-
-    pub(crate) fn received_piece(&mut self, piece: &SnapshotResponse) {
-        self.add("tess_snapshot_received_bytes_total", borsh::object_length(piece).unwrap_or(0) as u64);
     }
 
     /// Refusals come from many places, and all leave by this one.

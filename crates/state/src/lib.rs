@@ -29,7 +29,7 @@ mod witness;
 pub use error::Error;
 pub use foresight::{FORESEEN_KEYS, Foresight};
 pub use prune::Pruner;
-pub use snapshot::{Download, Peer, SnapshotRequest, SnapshotResponse};
+pub use snapshot::{Download, Received, SNAPSHOT_RESPONSE_BYTES, SnapshotRequest, SnapshotResponse};
 pub use state::State;
 pub use store::{Checkpoint, Progress, Restored, Written};
 pub use wire::{Malformed, withhold};

@@ -68,23 +68,19 @@ pub(super) fn witness() -> Box<dyn Target> {
 struct Fetch {
     client: State,
     download: Download,
-    now_ms: u64,
 }
 
 impl Fetch {
     fn begin(root: Hash, entries_held: usize) -> Self {
         let mut client = State::in_memory();
         fill(&mut client, entries_held);
-        Self { client, download: Download::new(1, root, &[0]), now_ms: 0 }
+        Self { client, download: Download::new(1, root) }
     }
 
-    /// The peer is forgiven whatever it has done.
+    /// Whatever is still unanswered is asked again.
     fn requests(&mut self, root: Hash) -> Vec<SnapshotRequest> {
-        if self.download.is_stranded() {
-            self.download = Download::new(1, root, &[0]);
-        }
-        self.now_ms += 60_000;
-        self.download.requests(&mut self.client, self.now_ms).into_iter().map(|(_, it)| it).collect()
+        self.download.retarget(1, root);
+        self.download.requests(&mut self.client, 2)
     }
 }
 
@@ -99,7 +95,7 @@ pub(super) fn snapshot_request() -> Box<dyn Target> {
         while !fetch.download.is_complete() {
             for request in fetch.requests(root) {
                 samples.push(encode(&request));
-                fetch.download.receive(&mut fetch.client, 0, server.serve(&request), fetch.now_ms);
+                fetch.download.receive(&mut fetch.client, server.serve(&request));
             }
         }
     }
@@ -135,7 +131,7 @@ pub(super) fn snapshot_response() -> Box<dyn Target> {
                 let response = self.server.serve(&request);
                 // Some true answers get through, so that mutants meet downloads at every stage.
                 if rng.u8(..8) == 0 {
-                    self.fetch.download.receive(&mut self.fetch.client, 0, response, self.fetch.now_ms);
+                    self.fetch.download.receive(&mut self.fetch.client, response);
                 } else {
                     self.answer = Some(encode(&response));
                 }
@@ -145,7 +141,7 @@ pub(super) fn snapshot_response() -> Box<dyn Target> {
 
         fn feed(&mut self, input: &[u8]) -> bool {
             let Ok(response) = decode::<SnapshotResponse>(input) else { return false };
-            self.fetch.download.receive(&mut self.fetch.client, 0, response, self.fetch.now_ms);
+            self.fetch.download.receive(&mut self.fetch.client, response);
             self.fetch.client.health().expect("a response cannot hurt the client");
             self.answer = None;
             true

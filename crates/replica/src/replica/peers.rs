@@ -4,10 +4,6 @@ use tess_protocol::{NodeIndex, Time};
 
 use super::Replica;
 use crate::PeerMessage;
-use crate::job::StateTask;
-
-/// Snapshot pieces that one peer may have waiting for the state worker.
-const PIECES_ASKED_MAX: usize = 16;
 
 impl Replica {
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
@@ -39,18 +35,9 @@ impl Replica {
             }),
             PeerMessage::Blocks(blocks) => self.ledger.fill_gap(&blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
-            PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(from, offers),
-            PeerMessage::FetchPiece(request) => {
-                let asked = self.pieces_asked.entry(from).or_default();
-                if *asked < PIECES_ASKED_MAX {
-                    *asked += 1;
-                    out.state(StateTask::ServePiece(from, request));
-                }
-            }
-            PeerMessage::Piece(piece) => {
-                self.tallies.received_piece(&piece);
-                self.catch_up.receive_piece(now, from, piece, out);
-            }
+            PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(now, from, offers),
+            PeerMessage::FetchPiece(request) => self.snapshot_server.receive(from, request),
+            PeerMessage::Piece(piece) => self.catch_up.receive_piece(from, piece, out),
             PeerMessage::Stream(_) => {}
         }
     }

@@ -36,16 +36,14 @@ impl Replica {
             }
 
             Report::PieceServed(peer, piece) => {
-                self.pieces_asked.entry(peer).and_modify(|asked| *asked -= 1);
+                self.snapshot_server.served(now, peer, borsh::object_length(&piece).unwrap_or(0));
                 out.tell(peer, PeerMessage::Piece(piece));
             }
-            Report::PiecesWanted(requests) => {
-                requests
-                    .into_iter()
-                    .for_each(|(peer, request)| out.tell(peer, PeerMessage::FetchPiece(request)));
+            Report::PiecesWanted(requests) => self.catch_up.want_pieces(requests),
+            Report::PieceChecked { from, received, bytes } => {
+                self.tallies.add("tess_snapshot_received_bytes_total", bytes as u64);
+                self.catch_up.piece_checked(now, from, received, bytes, &mut self.peers);
             }
-            Report::PieceTaken(from) => self.catch_up.piece_taken(from),
-            Report::Stranded => self.catch_up.stranded(),
             Report::Adopted(restored, origin) => {
                 out.state(StateTask::AcknowledgeAdoption);
                 self.adopt(now, *restored, origin);

@@ -3,9 +3,7 @@ use std::sync::Arc;
 
 use tess_disk::Disk;
 use tess_execution::Executor;
-use tess_protocol::{
-    Certificate, FinalizedBlock, Header, Height, NodeIndex, NodeSet, SubnetId, Time, decode, encode,
-};
+use tess_protocol::{Certificate, FinalizedBlock, Header, Height, SubnetId, Time, decode, encode};
 use tess_state::{Download, Error, Progress, State, Written};
 
 use crate::certifier::UNCERTIFIED_MAX;
@@ -27,9 +25,8 @@ pub(crate) struct StateWorker {
     pub(super) retained: BTreeSet<Height>,
     /// The height at which streams are proven, which liars can make lag the certificate. Unbounded without streams.
     endorsed: Height,
-    download: Option<(Certificate, Download)>,
-    /// Everyone who has been named for the download's target. Naming one again does not wipe its slate.
-    sources: NodeSet,
+    /// With its target, and how many requests it keeps open.
+    download: Option<(Download, Certificate, usize)>,
     /// How many adoptions the replica has yet to acknowledge. Until it has, its tasks are for a state that is gone.
     unacknowledged: usize,
     /// The height of the newest checkpoint. No older state is ever saved over it, since the log may be pruned to it.
@@ -82,7 +79,6 @@ impl StateWorker {
             retained: BTreeSet::new(),
             endorsed: Height(u64::MAX),
             download: None,
-            sources: NodeSet::EMPTY,
             unacknowledged: 0,
             durable: Height::GENESIS,
             checkpoint_wanted: Height::GENESIS,
@@ -179,15 +175,21 @@ impl StateWorker {
                 None => self.reset(Origin::RollBack)?,
             },
             StateTask::Reset => self.reset(Origin::Reset)?,
-            StateTask::Download { now, certificate, peers } => {
-                self.aim_download(certificate, peers);
-                self.advance_download(now)?;
+            StateTask::Download { certificate, window } => {
+                let Header { height, root, .. } = certificate.header;
+                let mut download =
+                    self.download.take().map_or_else(|| Download::new(height.0, root), |it| it.0);
+                download.retarget(height.0, root);
+                self.download = Some((download, certificate, window));
+                self.advance_download()?;
             }
-            StateTask::ReceivePiece { now, from, piece } => {
-                self.reports.push(Report::PieceTaken(from));
-                if let Some((_, download)) = &mut self.download {
-                    download.receive(&mut self.state, from.0.into(), piece, millis(now));
-                    self.advance_download(now)?;
+            StateTask::ReceivePiece { from, piece, window } => {
+                if let Some((download, _, open)) = &mut self.download {
+                    let bytes = borsh::object_length(&piece).unwrap_or(0);
+                    let received = download.receive(&mut self.state, piece);
+                    *open = window;
+                    self.reports.push(Report::PieceChecked { from, received, bytes });
+                    self.advance_download()?;
                 }
             }
         }
@@ -245,44 +247,19 @@ impl StateWorker {
             }
             Progress::Done => {}
         }
-        Ok(())
+        self.advance_download()
     }
 
-    fn aim_download(&mut self, certificate: Certificate, peers: NodeSet) {
-        let Header { height, root, .. } = certificate.header;
-        let is_same = self.download.as_ref().is_some_and(|(target, _)| *target == certificate);
-        let named = if is_same { self.sources } else { NodeSet::EMPTY };
-        self.sources = named.union(peers);
-        let peers: Vec<_> = peers.iter().map(|peer| peer.0.into()).collect();
-        match &mut self.download {
-            Some((target, download)) if !is_same || self.sources != named => {
-                download.retarget(height.0, root, &peers);
-                *target = certificate;
-            }
-            None => self.download = Some((certificate, Download::new(height.0, root, &peers))),
-            Some(_) => {}
-        }
-        self.download.iter_mut().for_each(|(_, download)| download.keep_only(&peers));
-    }
-
-    fn advance_download(&mut self, now: Time) -> Result<(), Error> {
-        let Some((_, download)) = &mut self.download else { return Ok(()) };
-        let requests = download.requests(&mut self.state, millis(now)).into_iter();
-        let requests = requests.map(|(peer, request)| (NodeIndex(peer as u8), request));
-        self.reports.push(Report::PiecesWanted(requests.collect()));
+    fn advance_download(&mut self) -> Result<(), Error> {
+        let Some((download, _, window)) = &mut self.download else { return Ok(()) };
         self.reports.extend(download.spill(&mut self.state)?.map(Report::CheckpointPart));
-
-        if let Some((certificate, download)) = self.download.take_if(|(_, download)| download.is_complete()) {
+        self.reports.push(Report::PiecesWanted(download.requests(&mut self.state, *window)));
+        if let Some((download, certificate, _)) =
+            self.download.take_if(|(download, ..)| download.is_complete())
+        {
             download.finish(&mut self.state)?;
             self.adopt(Some(certificate), Origin::Snapshot)?;
-        } else if self.download.take_if(|(_, download)| download.is_stranded()).is_some() {
-            // What was fetched stays in the state until its next checkpoint, for another download to use.
-            self.reports.push(Report::Stranded);
         }
         Ok(())
     }
-}
-
-fn millis(now: Time) -> u64 {
-    now.0 / 1000
 }

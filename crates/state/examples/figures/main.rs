@@ -147,15 +147,15 @@ fn snapshot() {
 /// Twelve peers, in lockstep: all requests go out, then all responses come back.
 fn fetch(name: &str, server: &mut World, client: &mut State) {
     let root = server.state.root(server.version).unwrap();
-    let mut download = Download::new(server.version, root, &Vec::from_iter(0..12));
+    let mut download = Download::new(server.version, root);
     let [mut serving, mut receiving, mut spilling] = [Duration::ZERO; 3];
     let (mut round_trips, mut bytes) = (0, 0);
     while !download.is_complete() {
         round_trips += 1;
-        for (peer, request) in timed(&mut receiving, || download.requests(client, 0)) {
+        for request in timed(&mut receiving, || download.requests(client, 36)) {
             let response = timed(&mut serving, || server.state.serve(&request));
             bytes += borsh::object_length(&response).unwrap();
-            timed(&mut receiving, || download.receive(client, peer, response, 0));
+            timed(&mut receiving, || download.receive(client, response));
         }
         timed(&mut spilling, || download.spill(client).unwrap().map(|part| world::write_all(client, part)));
     }

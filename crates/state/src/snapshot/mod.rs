@@ -12,13 +12,13 @@ mod serve;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
-pub use download::{Download, Peer};
+pub use download::{Download, Received};
 pub(crate) use draft::{Draft, Drafts};
 
 use crate::Version;
 
 /// A response ends with the leaf that takes it past this size, so it can be 1 MiB larger.
-const RESPONSE_BYTES: usize = 512 << 10;
+pub const SNAPSHOT_RESPONSE_BYTES: usize = 256 << 10;
 const WANTS_PER_REQUEST_MAX: usize = 1024;
 /// How many levels of branches an outline has.
 const OUTLINE_DEPTH: usize = 7;
@@ -54,9 +54,16 @@ struct Piece {
     trie: Vec<u8>,
 }
 
+impl SnapshotRequest {
+    /// The root and the number, which the response repeats.
+    pub fn id(&self) -> (Hash, u64) {
+        (self.root, self.number)
+    }
+}
+
 impl SnapshotResponse {
-    /// Whether the server does not hold the version that was asked for.
-    pub fn is_gone(&self) -> bool {
-        self.pieces.is_empty()
+    /// That of the request.
+    pub fn id(&self) -> (Hash, u64) {
+        (self.root, self.number)
     }
 }

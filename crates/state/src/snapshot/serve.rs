@@ -1,6 +1,6 @@
 //! The server's side.
 
-use super::{OUTLINE_DEPTH, Piece, RESPONSE_BYTES, SnapshotRequest, SnapshotResponse};
+use super::{OUTLINE_DEPTH, Piece, SNAPSHOT_RESPONSE_BYTES, SnapshotRequest, SnapshotResponse};
 use super::{WANTS_PER_REQUEST_MAX, Want};
 use crate::arena::NodeId;
 use crate::trie::{Step, Trie};
@@ -8,7 +8,7 @@ use crate::wire::{self, Tip};
 use crate::{Error, State};
 
 impl State {
-    /// Answers as many of the request's wants as fit in about 512 KiB.
+    /// Answers as many of the request's wants as fit in about [`SNAPSHOT_RESPONSE_BYTES`].
     pub fn serve(&mut self, request: &SnapshotRequest) -> SnapshotResponse {
         let root = self.frozen_root(request.version).ok().flatten();
         let root = root.filter(|root| self.trie.nodes[*root].hash == request.root);
@@ -20,7 +20,7 @@ impl State {
 impl Trie {
     fn pieces(&mut self, root: NodeId, wants: &[Want]) -> Result<Vec<Piece>, Error> {
         let mut pieces = Vec::new();
-        let mut room = RESPONSE_BYTES;
+        let mut room = SNAPSHOT_RESPONSE_BYTES;
         for want in wants.iter().take(WANTS_PER_REQUEST_MAX) {
             let Some(top) = self.follow(root, &want.turns)?.filter(|_| room > 0) else { break };
             let depth_max = if want.outline { OUTLINE_DEPTH } else { usize::MAX };

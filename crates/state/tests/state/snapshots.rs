@@ -1,10 +1,15 @@
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
-use tess_state::{Checkpoint, Download, Error, Peer, SnapshotResponse, State, Version};
+use tess_state::{Checkpoint, Download, Error, Received, SnapshotResponse, State, Version};
 
 use crate::model::*;
 
-const PEERS: [Peer; 6] = [0, 1, 2, 3, 4, 5];
+type Peer = usize;
+
+const PEERS: usize = 6;
+const REQUESTS_PER_PEER: usize = 3;
 const ROUND_TRIP_MS: u64 = 30;
 
 /// A client, and one state that answers for all its peers.
@@ -16,27 +21,50 @@ struct Scene {
     spilling: Option<Checkpoint>,
     now_ms: u64,
     bytes: usize,
+    /// Who has answered how.
+    liars: BTreeSet<Peer>,
+    is_gone: bool,
 }
 
 impl Scene {
     fn new(model: Model, client: State) -> Self {
         let (server, root) = state_of(&model, 1);
-        let download = Download::new(1, root, &PEERS);
-        Self { server, model, client, download, spilling: None, now_ms: 0, bytes: 0 }
+        let download = Download::new(1, root);
+        Self {
+            server,
+            model,
+            client,
+            download,
+            spilling: None,
+            now_ms: 0,
+            bytes: 0,
+            liars: BTreeSet::new(),
+            is_gone: false,
+        }
     }
 
     /// One round trip. `meddle` may change a response's bytes, or lose it by clearing them.
     fn round(&mut self, mut meddle: impl FnMut(Peer, &mut Vec<u8>)) {
-        let requests = self.download.requests(&mut self.client, self.now_ms);
+        let requests = self.download.requests(&mut self.client, PEERS * REQUESTS_PER_PEER);
+        let (turn, id) =
+            ((self.now_ms / ROUND_TRIP_MS) as usize, requests.first().map(|request| request.id()));
         self.now_ms += ROUND_TRIP_MS;
         assert!(self.now_ms < 60_000, "the download is stuck");
-        for (peer, request) in requests {
+        for (peer, request) in (turn..).map(|turn| turn % PEERS).zip(requests) {
             let mut bytes = borsh::to_vec(&self.server.serve(&request)).unwrap();
             self.bytes += bytes.len();
             meddle(peer, &mut bytes);
             if let Ok(response) = borsh::from_slice::<SnapshotResponse>(&bytes) {
-                self.download.receive(&mut self.client, peer, response, self.now_ms);
+                match self.download.receive(&mut self.client, response) {
+                    Received::False => _ = self.liars.insert(peer),
+                    Received::Gone => self.is_gone = true,
+                    Received::True | Received::Ignored => {}
+                }
             }
+        }
+        // What was lost is asked for again.
+        if let Some((root, _)) = id {
+            self.download.retarget(self.download.version(), root);
         }
         self.spilling = match self.spilling.take() {
             Some(part) => write_part(&mut self.client, part),
@@ -53,7 +81,7 @@ impl Scene {
     fn move_on(&mut self, version: Version, rng: &mut Rng, every: u32) {
         rewrite(&mut self.server, &mut self.model, rng, every);
         change(&mut self.server, &mut self.model, rng, 20);
-        self.download.retarget(version, self.server.commit(version).unwrap(), &PEERS);
+        self.download.retarget(version, self.server.commit(version).unwrap());
         self.server.release(version - 1);
     }
 
@@ -122,7 +150,7 @@ fn a_download_keeps_what_it_has_while_its_target_moves() {
 }
 
 #[test]
-fn liars_and_the_silent_are_dropped() {
+fn false_pieces_are_named_and_lost_ones_asked_for_again() {
     for seed in 0..30 {
         let rng = &mut Rng::with_seed(seed);
         let mut model = rows(8000, rng);
@@ -140,18 +168,18 @@ fn liars_and_the_silent_are_dropped() {
                 _ => {}
             });
         }
-        let liars: Vec<_> = scene.download.liars().collect();
+        let liars = &scene.liars;
         assert!(liars.contains(&0) && liars.iter().all(|peer| [0, 2, 3].contains(peer)));
         scene.finish();
     }
 }
 
 #[test]
-fn a_version_that_nobody_holds_strands_the_download_and_cannot_be_finished() {
+fn a_version_that_nobody_holds_is_gone_and_cannot_be_finished() {
     let mut scene = Scene::new(rows(8000, &mut Rng::with_seed(4)), State::in_memory());
     scene.round(|_, _| {});
     scene.server.release(1);
-    scene.run_until(|scene| scene.download.is_stranded());
+    scene.run_until(|scene| scene.is_gone);
 
     assert_eq!(scene.download.finish(&mut scene.client), Err(Error::Incomplete(1)));
     assert_eq!(scene.client.versions().count(), 0);

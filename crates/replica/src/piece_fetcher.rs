@@ -1,0 +1,101 @@
+//! Spreads a download's requests over the peers that hold the snapshot.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tess_crypto::Hash;
+use tess_peers::{Fetcher, FirstTry, Peers, RateLimiter};
+use tess_protocol::{NodeIndex, NodeSet, Time};
+use tess_state::{SnapshotRequest, SnapshotResponse};
+
+use crate::snapshot_server::{REQUESTS_PER_SOURCE, SOURCE_BYTES_PER_S};
+
+/// Sends the requests of one snapshot until each has a response.
+///
+/// Every source has the same few places for requests, so a slow or lying one holds up only its own. A request that is
+/// late also goes to another source, and the first response counts.
+pub(crate) struct PieceFetcher {
+    root: Hash,
+    unsent: VecDeque<SnapshotRequest>,
+    /// By number, with all who have been asked.
+    sent: BTreeMap<u64, (SnapshotRequest, NodeSet)>,
+    fetcher: Fetcher<u64>,
+    rate: RateLimiter,
+    /// Whether a request is waiting for the rate alone.
+    is_paced: bool,
+}
+
+impl PieceFetcher {
+    /// It takes no more than `quorum - 1` sources would send, which is all that a node can count on. A node that
+    /// took more when there is more would only crowd out the other nodes of its machine, and its own disk.
+    pub(crate) fn new(root: Hash, quorum: usize) -> Self {
+        Self {
+            root,
+            unsent: VecDeque::new(),
+            sent: BTreeMap::new(),
+            // A response is large, so each retry goes to one more source, and not to f + 1.
+            fetcher: Fetcher::new(0),
+            rate: RateLimiter::new(SOURCE_BYTES_PER_S * (quorum as u64 - 1).max(1), Duration::ZERO),
+            is_paced: false,
+        }
+    }
+
+    pub(crate) fn want(&mut self, requests: Vec<SnapshotRequest>) {
+        self.unsent.extend(requests.into_iter().filter(|request| request.id().0 == self.root));
+    }
+
+    /// Whether this is the first response to a request, and from a peer that was asked.
+    pub(crate) fn accept(&mut self, from: NodeIndex, response: &SnapshotResponse) -> bool {
+        let (root, number) = response.id();
+        let is_asked =
+            root == self.root && self.sent.get(&number).is_some_and(|(_, asked)| asked.contains(from));
+        is_asked && self.sent.remove(&number).is_some() && self.fetcher.done(&number)
+    }
+
+    /// Only true pieces count against the rate, or liars could use it up.
+    pub(crate) fn took(&mut self, now: Time, bytes: usize) {
+        self.rate.spend(now, bytes as u64);
+    }
+
+    /// The requests to send now. While the download fills the links, an answer may take `busy_timeout`.
+    pub(crate) fn poll(
+        &mut self,
+        now: Time,
+        sources: NodeSet,
+        busy_timeout: Duration,
+        peers: &mut Peers,
+    ) -> Vec<(NodeIndex, SnapshotRequest)> {
+        let load = |peer| self.sent.values().filter(|(_, asked)| asked.contains(peer)).count();
+        let by_health = peers.health.best_first(now, sources, self.sent.len());
+        let mut loads: Vec<_> = by_health.into_iter().map(|peer| (peer, load(peer))).collect();
+        self.is_paced = !self.unsent.is_empty() && !self.rate.allows(now);
+        while !self.is_paced
+            && let Some((peer, load)) = loads.iter_mut().min_by_key(|(_, load)| *load)
+            && *load < REQUESTS_PER_SOURCE
+            && let Some(request) = self.unsent.pop_front()
+        {
+            *load += 1;
+            self.fetcher.want(request.id().1, sources, FirstTry::Peer(*peer), now);
+            self.sent.insert(request.id().1, (request, NodeSet::EMPTY));
+        }
+        self.sent.keys().for_each(|number| self.fetcher.want(*number, sources, FirstTry::Any, Time::NEVER));
+
+        // Near the end each request waits for the one before, so a liar that answers late must not cost much.
+        let quick = peers.round_trip().backoff(2);
+        let timeout = if self.sent.len() <= sources.len() { quick } else { busy_timeout.max(quick) };
+        let mut requests = Vec::new();
+        for (peer, numbers) in self.fetcher.poll(now, timeout, &mut peers.health) {
+            for number in numbers {
+                if let Some((request, asked)) = self.sent.get_mut(&number) {
+                    asked.insert(peer);
+                    requests.push((peer, request.clone()));
+                }
+            }
+        }
+        requests
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.fetcher.deadline().min(if self.is_paced { self.rate.ready_at() } else { Time::NEVER })
+    }
+}

@@ -1,0 +1,72 @@
+//! Serves pieces of snapshots, slowly enough that calls do not wait for them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tess_peers::RateLimiter;
+use tess_protocol::{NodeIndex, Time};
+use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
+
+/// What one node sends one other. Nine such sources bring the 250 MB of a subnet at launch in five seconds, and each
+/// spends about 2% of its state worker's time on each node that it serves.
+pub(crate) const SOURCE_BYTES_PER_S: u64 = 6_000_000;
+/// How many requests a node has open at each source. They keep it near its rate up to a round trip of 130 ms.
+pub(crate) const REQUESTS_PER_SOURCE: usize = 3;
+
+/// Queues each peer's requests, and hands them to the state worker one at a time, at a limited rate.
+pub(crate) struct SnapshotServer {
+    /// A backup asks in this node's own name, and is not slowed.
+    me: NodeIndex,
+    clients: BTreeMap<NodeIndex, Client>,
+}
+
+struct Client {
+    waiting: VecDeque<SnapshotRequest>,
+    is_being_served: bool,
+    rate: RateLimiter,
+}
+
+impl SnapshotServer {
+    pub(crate) fn new(me: NodeIndex) -> Self {
+        Self { me, clients: BTreeMap::new() }
+    }
+
+    /// There is room for a peer's own requests and as many that it has taken from other sources. More are dropped.
+    pub(crate) fn receive(&mut self, from: NodeIndex, request: SnapshotRequest) {
+        let client = self.clients.entry(from).or_insert_with(|| Client {
+            waiting: VecDeque::new(),
+            is_being_served: false,
+            rate: RateLimiter::new(SOURCE_BYTES_PER_S, Duration::ZERO),
+        });
+        if client.waiting.len() < 2 * REQUESTS_PER_SOURCE {
+            client.waiting.push_back(request);
+        }
+    }
+
+    /// The requests to serve now. Each must be followed by [`SnapshotServer::served`].
+    pub(crate) fn take_due(&mut self, now: Time) -> impl Iterator<Item = (NodeIndex, SnapshotRequest)> {
+        self.clients.iter_mut().filter(move |(_, client)| client.due() <= now).filter_map(|(peer, client)| {
+            client.is_being_served = true;
+            Some((*peer, client.waiting.pop_front()?))
+        })
+    }
+
+    /// A small response can take as much work as a quarter of a full one, so none counts for less.
+    pub(crate) fn served(&mut self, now: Time, peer: NodeIndex, bytes: usize) {
+        let Some(client) = self.clients.get_mut(&peer) else { return };
+        client.is_being_served = false;
+        if peer != self.me {
+            client.rate.spend(now, bytes.max(SNAPSHOT_RESPONSE_BYTES / 4) as u64);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.clients.values().map(Client::due).min().unwrap_or(Time::NEVER)
+    }
+}
+
+impl Client {
+    fn due(&self) -> Time {
+        if self.is_being_served || self.waiting.is_empty() { Time::NEVER } else { self.rate.ready_at() }
+    }
+}
