@@ -15,34 +15,38 @@ recursion in JavaScript, and said so in a comment. A test of the deepest witness
 error is not the kind that the client fails over on, one lying replica could have ended any request. The parser now keeps its
 own stack.
 
-## HTTP, not the socket
+## From HTTP and polling to one socket
 
-Only reasoned about; the other was not built. The socket saves server CPU when many requests share it, but one buyer makes
-about four a second. With `fetch`, each attempt is one promise that can be cancelled, there are no tags or reconnections,
-and Node.js 20, which has no `WebSocket`, needs no package. The price: a browser opens at most six connections to a node,
-so a seventh call in flight waits or is hedged; and a crowd of real browsers would cost the nodes more than the on-sale
-driver's sockets do. Our figures are for sockets.
+The first client made one HTTP request for each attempt, straight to the replicas, and a watch read twice a second. We had
+reasoned that a socket pays only when many requests share it. Measured later, a new buyer's look and hold took 16 requests, and
+each cost a node 73 to 117 µs against 17 on a shared socket. The client now keeps one WebSocket to a gateway and subscribes.
+[The client policy](client-policy.md) has the rest. The old client is in `76d73a8`.
 
-## Hedging with fixed delays
+## A pairing in a page
 
-One user has too few samples to learn what is slow, so the delays are constants: 0.3 s for a read and 1 s for a call. A
-request runs in *lanes*, each trying one replica after another. Silence opens f more lanes, and never more than that. At
-most f can be held up by faulty replicas, so one always reaches an honest one. Also only reasoned about.
+Each new height costs one pairing. Node.js 20 on the 32-core Xeon VM, shared with builds (load average 9), 21 signatures each:
 
-## A watch polls
+| ms | first | median | download, gzipped |
+|---|---|---|---|
+| `@noble/curves`, in JavaScript | 81 | 25.9 | part of a bundle of 54 KB |
+| **`mcl-wasm`**, with both G2 points precomputed | 9, after 53 to load | 5.1 | 183 KB more |
 
-The API has no subscriptions, and a browser could not use a fast one. Node.js 20 on the 32-core Xeon VM, heavily loaded
-by builds, 21 runs each:
+We took mcl, and put it in a worker, so the download and the loading overlap with the first connection and the page never
+waits for a pairing. mcl's hash to the curve has another domain built in. So the client expands the message with noble,
+maps the two field elements with mcl, and adds them; the shared vectors hold that to the Rust side. Witnesses are still hashed,
+and calls signed, on the page's thread: a seat map takes under a millisecond, and a signature 1.5 ms. Nothing was measured on a phone.
 
-| ms | first, and worst | median |
-|---|---|---|
-| verify a proof with a new certificate | 293 | 38 |
-| with a certificate already checked | 31 | 0.07 |
-| sign a call | 41 | 1.5 |
+## A purchase whose outcome is gone
 
-Following every block, at eight a second, would take a third of the page's one thread. So a watch reads twice a second
-by default, and yields only when the bytes differ. It was not measured on a phone; if pairings make one stutter, the next
-step is a worker. The storefront is 54 KB gzipped, verifier included.
+Outcomes are kept for 90 s. A buyer who closed the tab after clicking Buy, and came back later, was shown a red "Sorry" beside
+the ticket that they had paid for. The client had taken f + 1 `NonceUsed` rejections for an ending. It now has one error for
+a signed call, `NoOutcome`, which is pending or unknown and never a refusal.
+
+A receipt for each purchase in the wallet would answer every case, and would add a write to every buy. We did not build it, because the
+account already tells: a purchase is all or nothing, and counts in `buying` until it ends. Once a certified read shows that the
+call's nonce is used, the storefront reads the account. It has the tickets, or a purchase is under way, or neither. "Neither"
+proves that the purchase failed only if no later call could have given the tickets away, so the nonce is read with the account.
+If there was such a call, the page says "unknown" and shows the tickets as they stand.
 
 ## Buyers bring their own keys
 

@@ -3,7 +3,7 @@ import type { Cell, Shape, Stamp, View } from "@tessellate/client";
 /** An idle subnet still certifies a height every second or two. */
 const STALLED_AFTER_MS = 6000;
 
-/** Part of a cell, kept up to date by certified reads. */
+/** Part of a cell, kept up to date by a subscription. */
 export class Live<T> {
   value?: T;
   stamp?: Stamp;

@@ -12,23 +12,22 @@ async function ask<T>(path: string, init?: RequestInit): Promise<T> {
   return response.json();
 }
 
-function remembered(name: string, otherwise: string): string {
-  const value = localStorage.getItem(name) ?? otherwise;
-  localStorage.setItem(name, value);
-  return value;
-}
-
 async function open(): Promise<void> {
   const [network, file] = await Promise.all([ask<NetworkFile>("network.json"), ask<ShopFile>("shop.json")]);
-  // The key is made here and never leaves. The shop learns its public half, and answers with a buyer's number.
-  const secretKey = fromHex(remembered(`gatehouse.${network.id}.key`, toHex(newSecretKey())));
-  const { user } = await ask<{ user: number }>("enrol", {
+  // The key is made here and never leaves. The shop learns its public half, and answers with a buyer's number
+  // and a pass.
+  const keyName = `gatehouse.${network.id}.key`;
+  const stored = localStorage.getItem(keyName);
+  const secretKey = stored ? fromHex(stored) : newSecretKey();
+  localStorage.setItem(keyName, toHex(secretKey));
+  const { user, pass, time_ms } = await ask<{ user: number; pass: string; time_ms: number }>("enrol", {
     method: "POST",
     body: Uint8Array.from(publicKeyOf(secretKey)),
   });
+  const visitor = { user, pass: fromHex(pass), secretKey, isNewKey: !stored, trustedTimeMs: time_ms };
 
   const draw = () => void render(page(shop), document.body);
-  const shop: Shop = new Shop(network, new Venue(file), user, secretKey, () => queueMicrotask(draw));
+  const shop: Shop = new Shop(network, new Venue(file), visitor, () => queueMicrotask(draw));
   const follow = () => {
     shop.look(Math.abs(parseInt(location.hash.slice(1)) || 0) % file.world.sections);
     draw();

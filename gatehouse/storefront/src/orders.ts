@@ -1,7 +1,9 @@
 // What a buyer can ask for, and the words for how it went.
 
-import type { Outcome } from "@tessellate/client";
-import type { Wallet } from "./cells/wallet.ts";
+import { Cell, type Client, type NoOutcome, type Outcome, type WaitOptions } from "@tessellate/client";
+import { Section } from "./cells/section.ts";
+import { Wallet } from "./cells/wallet.ts";
+import type { Receipt } from "./shop.ts";
 import type { Venue } from "./venue.ts";
 
 export type Order =
@@ -9,12 +11,81 @@ export type Order =
   | { op: "give"; section: number; seats: number[]; to: number }
   | { op: "topup"; amount: bigint };
 
+export type Account = Wallet["maps"]["accounts"]["value"];
 export type Answer = Outcome<unknown, Wallet["calls"]["buy"]["refusal"]>;
+
+const DOING = { hold: "Holding", release: "Releasing", buy: "Buying", give: "Giving away" };
+
+/** Makes the call that the order stands for. */
+export function sendOrder(
+  client: Client,
+  venue: Venue,
+  user: number,
+  order: Order,
+  options?: WaitOptions,
+): Promise<Answer> {
+  const wallet = new Cell(client, venue.walletOf(user), Wallet);
+  switch (order.op) {
+    case "hold":
+    case "release":
+      return new Cell(client, venue.section(order.section), Section).call(order.op, order, options);
+    case "buy":
+      return wallet.call("buy", { ...order, user }, options);
+    case "give":
+      return wallet.call("give", { user, to: order.to, ticket: { ...order, seat: order.seats[0] } }, options);
+    case "topup":
+      return wallet.call("topup", { ...order, user }, options);
+  }
+}
 
 export function whileWaiting(venue: Venue, order: Order): string {
   if (order.op === "topup") return `Adding £${order.amount}…`;
-  const doing = { hold: "Holding", release: "Releasing", buy: "Buying", give: "Giving away" }[order.op];
-  return `${doing} ${venue.seatNames(...order.seats)}…`;
+  return `${DOING[order.op]} ${venue.seatNames(...order.seats)}…`;
+}
+
+/** For a call that is being turned away. It may have run, and the page keeps sending it. */
+export function whileUnknown(venue: Venue, order: Order, { state, rejection }: NoOutcome): string {
+  const status = state === "pending" ? "Pending" : "The outcome is unknown so far";
+  return `${whileWaiting(venue, order)} ${status}${rejection ? ` (${rejection.kind})` : ""}. There is no need to ask again.`;
+}
+
+/**
+ * For a call that cannot start any more, and whose outcome is no longer kept. A purchase is all or nothing and counts in
+ * `buying` until it ends, so the account shows how it went, unless a later call to the wallet gave the tickets away.
+ */
+export function whenExpired(
+  venue: Venue,
+  order: Order,
+  account: Account | undefined,
+  hasCalledSince: boolean,
+): Pick<Receipt, "state" | "text"> {
+  if (order.op === "topup")
+    return {
+      state: "unknown",
+      text: `Unknown: the receipt for adding £${order.amount} has expired. See your balance.`,
+    };
+  const seats = venue.seatNames(...order.seats);
+  const isOrdered = (section: number, seat: number) =>
+    section === order.section && order.seats.includes(seat);
+  if (order.op === "buy" && account) {
+    if (account.tickets.filter(({ section, seat }) => isOrdered(section, seat)).length === order.seats.length)
+      return {
+        state: "done",
+        text: `Bought ${seats}. The receipt has expired, but the tickets are in your account.`,
+      };
+    if (account.buying > 0)
+      return { state: "waiting", text: `Buying ${seats}… Pending. There is no need to ask again.` };
+    if (!hasCalledSince)
+      return {
+        state: "refused",
+        text: `The purchase of ${seats} did not go through, and you have not paid for it.`,
+      };
+  }
+  const doing = DOING[order.op].toLowerCase();
+  return {
+    state: "unknown",
+    text: `Unknown: the receipt for ${doing} ${seats} has expired. The map and your tickets show how things stand.`,
+  };
 }
 
 export function whenAnswered(venue: Venue, order: Order, answer: Answer): string {

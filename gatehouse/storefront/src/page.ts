@@ -85,7 +85,7 @@ function basket(shop: Shop): TemplateResult {
 }
 
 function tickets(shop: Shop): TemplateResult {
-  const owned = shop.account.value?.tickets ?? [];
+  const { tickets: owned = [], buying = 0 } = shop.account.value ?? {};
   const ticket = ({ section, seat }: (typeof owned)[number]) => {
     const name = shop.venue.seatNames(seat);
     const give = (event: SubmitEvent) => {
@@ -116,7 +116,8 @@ function tickets(shop: Shop): TemplateResult {
     <ul>
       ${repeat(owned, ({ section, seat }) => `${section}.${seat}`, ticket)}
     </ul>
-    ${shop.account.value && !owned.length ? html`<p class="hint">None yet.</p>` : nothing}
+    ${buying ? html`<p class="hint">A purchase of ${buying === 1 ? "one seat" : `${buying} seats`} is pending.</p>` : nothing}
+    ${shop.account.value && !owned.length && !buying ? html`<p class="hint">None yet.</p>` : nothing}
   </section>`;
 }
 
@@ -126,8 +127,8 @@ function activity({ receipts, lies }: Shop): TemplateResult {
   const warning =
     lies &&
     html`<p class="notice" id="lies">
-      ${lies.count === 1 ? "One reply" : `${lies.count} replies`} failed verification, so another node was
-      asked. The last came from node ${lies.last.member} of subnet ${lies.last.subnet}: ${lies.last.detail}.
+      ${lies.count === 1 ? "One reply" : `${lies.count} replies`} failed verification, so another server was
+      asked. The last came from ${new URL(lies.last.source).host}: ${lies.last.detail}.
     </p>`;
   return html`<section id="activity">
     <h2>Receipts</h2>

@@ -3,8 +3,10 @@
 import {
   Cell,
   Client,
+  NoOutcome,
   toHex,
   type Call,
+  type ClientOptions,
   type NetworkFile,
   type Outcome,
   type Stamp,
@@ -14,20 +16,38 @@ import { Section } from "./cells/section.ts";
 import { Wallet } from "./cells/wallet.ts";
 import { readChart, type Claim } from "./chart.ts";
 import { Live } from "./live.ts";
-import { sectionStepHeight, whenAnswered, whileWaiting, type Answer, type Order } from "./orders.ts";
+import {
+  sectionStepHeight,
+  sendOrder,
+  whenAnswered,
+  whenExpired,
+  whileUnknown,
+  whileWaiting,
+  type Account,
+  type Answer,
+  type Order,
+} from "./orders.ts";
 import type { Venue } from "./venue.ts";
 
 const CHART_EVERY_MS = 400;
 const ACCOUNT_EVERY_MS = 800;
+const RESEND_AFTER_MS = 5000;
 const RECEIPTS_KEPT = 30;
 /** A buyer who is waiting is told so, and the wait outlasts any outage. */
 const FOR_EVER = { signal: new AbortController().signal };
 
 export type SeatState = "unknown" | "free" | "waiting" | "held" | "mine" | "reserved" | "sold";
 
+/** Who is visiting, and what the shop said when they enrolled. */
+export interface Visitor extends Pick<ClientOptions, "secretKey" | "isNewKey" | "trustedTimeMs"> {
+  user: number;
+  pass: Uint8Array;
+}
+
 export interface Receipt {
   order: Order;
-  state: "waiting" | "done" | "refused";
+  /** Only a certified outcome or read makes it `done` or `refused`. */
+  state: "waiting" | "done" | "refused" | "unknown";
   text: string;
   stamp?: Stamp;
   /** The order's seats are shown as waiting until the chart is this new, so that they never flicker back. */
@@ -35,9 +55,10 @@ export interface Receipt {
 }
 
 export class Shop {
+  readonly user: number;
   section = 0;
   chart!: Live<Map<number, Claim>>;
-  readonly account: Live<Wallet["maps"]["accounts"]["value"] | undefined>;
+  readonly account: Live<Account | undefined>;
   /** Newest first. */
   receipts: Receipt[] = [];
   /** Replies that failed verification, and the last of them. */
@@ -48,14 +69,15 @@ export class Shop {
   constructor(
     network: NetworkFile,
     readonly venue: Venue,
-    readonly user: number,
-    secretKey: Uint8Array,
+    { user, pass, ...options }: Visitor,
     readonly changed: () => void,
   ) {
+    this.user = user;
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
-    this.#client = new Client(network, { secretKey, store: localStorage, onTrouble });
+    this.#client = new Client(network, { ...options, store: localStorage, onTrouble });
+    this.#client.usePass(venue.tenant, pass);
     this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet);
     this.account = new Live(this.#wallet, this.#wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
     for (const { call, outcome } of this.#client.resume(FOR_EVER)) this.#resume(call, outcome);
@@ -105,41 +127,28 @@ export class Shop {
   }
 
   place(order: Order): void {
-    void this.#follow(order, this.#send(order));
-  }
-
-  #send(order: Order): Promise<Answer> {
-    const { user } = this;
-    switch (order.op) {
-      case "hold":
-      case "release":
-        return this.#sectionCell(order.section).call(order.op, order, FOR_EVER);
-      case "buy":
-        return this.#wallet.call("buy", { ...order, user }, FOR_EVER);
-      case "give":
-        return this.#wallet.call(
-          "give",
-          { user, to: order.to, ticket: { ...order, seat: order.seats[0] } },
-          FOR_EVER,
-        );
-      case "topup":
-        return this.#wallet.call("topup", { ...order, user }, FOR_EVER);
-    }
+    void this.#follow(order, sendOrder(this.#client, this.venue, this.user, order, FOR_EVER));
   }
 
   /** Picks up a call that was in flight when the page was last closed. */
-  #resume({ cell, method: op, args }: Call, outcome: Promise<Outcome>): void {
+  #resume(call: Call, outcome: Promise<Outcome>): void {
+    const { cell, method: op, args } = call;
     if (op === "hold" || op === "release") {
       const section = this.venue.sectionAt(cell);
-      const typed = this.#sectionCell(section);
-      const answer = outcome.then((saved) => typed.decodeOutcome(op, saved));
-      void this.#follow({ op, section, ...typed.decodeArgs(op, args) }, answer);
+      const order = { op, section, ...this.#sectionCell(section).decodeArgs(op, args) } as const;
+      void this.#follow(order, this.#decode(order, outcome));
     } else if (op === "buy" || op === "topup" || op === "give") {
       const asked = this.#wallet.decodeArgs(op, args);
       const gift = "ticket" in asked && { section: asked.ticket.section, seats: [asked.ticket.seat] };
-      const answer = outcome.then((saved) => this.#wallet.decodeOutcome(op, saved));
-      void this.#follow({ op, ...asked, ...gift } as Order, answer);
+      const order = { op, ...asked, ...gift } as Order;
+      void this.#follow(order, this.#decode(order, outcome));
     }
+  }
+
+  async #decode(order: Order, outcome: Promise<Outcome>): Promise<Answer> {
+    if (order.op === "hold" || order.op === "release")
+      return this.#sectionCell(order.section).decodeOutcome(order.op, await outcome);
+    return this.#wallet.decodeOutcome(order.op, await outcome);
   }
 
   async #follow(order: Order, pending: Promise<Answer>): Promise<void> {
@@ -154,24 +163,49 @@ export class Shop {
       ...this.receipts.filter(({ state }, i) => i < RECEIPTS_KEPT || state === "waiting"),
     ];
     this.changed();
-    try {
-      const answer = await pending;
-      receipt.state = answer.kind === "replied" ? "done" : "refused";
-      receipt.text = whenAnswered(this.venue, order, answer);
-      receipt.stamp = answer.stamp;
-      receipt.chartHeight =
-        order.op === "hold" || order.op === "release" ? answer.stamp.height : sectionStepHeight(answer);
-      // The section may be on another subnet, and no later look at it may be from before this sale.
-      if (order.op !== "topup")
-        this.#client.see(this.venue.section(order.section).subnet, receipt.chartHeight);
-    } catch (error) {
-      Object.assign(receipt, {
-        state: "refused",
-        text: `Sorry: ${(error as Error).message}`,
-        chartHeight: 0,
-      });
+    while (receipt.state === "waiting") {
+      try {
+        this.#showAnswer(receipt, await pending);
+      } catch (error) {
+        if (!(error instanceof NoOutcome)) {
+          // The page is at fault, and the call may have been sent.
+          const text = `Unknown: this page failed (${(error as Error).message}). Reload it to see what happened.`;
+          Object.assign(receipt, { state: "unknown", text, chartHeight: 0 });
+          break;
+        }
+        if (error.rejection?.kind === "NonceUsed") await this.#showFromAccount(receipt, error.call);
+        else receipt.text = whileUnknown(this.venue, order, error);
+        if (receipt.state !== "waiting") break;
+        this.changed();
+        await new Promise((wake) => setTimeout(wake, RESEND_AFTER_MS));
+        pending = this.#decode(order, this.#client.resend(error.call, FOR_EVER));
+      }
     }
     this.changed();
+  }
+
+  #showAnswer(receipt: Receipt, answer: Answer): void {
+    const { order } = receipt;
+    receipt.state = answer.kind === "replied" ? "done" : "refused";
+    receipt.text = whenAnswered(this.venue, order, answer);
+    receipt.stamp = answer.stamp;
+    receipt.chartHeight =
+      order.op === "hold" || order.op === "release" ? answer.stamp.height : sectionStepHeight(answer);
+    // The section may be on another subnet, and no later look at it may be from before this sale.
+    if (order.op !== "topup") this.#client.see(this.venue.section(order.section).subnet, receipt.chartHeight);
+  }
+
+  /** The call's outcome has expired. This read is no older than the one that proved its nonce to be used. */
+  async #showFromAccount(receipt: Receipt, { nonce }: Call): Promise<void> {
+    const wallet = this.#wallet;
+    const { values, stamp } = await wallet.read(
+      [wallet.entry("accounts", this.user), wallet.nextNonce()],
+      FOR_EVER,
+    );
+    const [account, nextNonce] = values;
+    Object.assign(receipt, whenExpired(this.venue, receipt.order, account, nextNonce > nonce + 1));
+    if (receipt.state !== "waiting") receipt.chartHeight = 0;
+    if (receipt.state === "done" || receipt.state === "refused") receipt.stamp = stamp;
   }
 
   #sectionCell(section: number): Cell<Section> {

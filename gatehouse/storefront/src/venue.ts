@@ -21,15 +21,15 @@ export interface ShopFile {
 
 export class Venue {
   readonly world: ShopFile["world"];
-  readonly #tenant: number;
+  readonly tenant: number;
 
   constructor({ tenant, world }: ShopFile) {
     this.world = world;
-    this.#tenant = tenant;
+    this.tenant = tenant;
   }
 
   section(section: number): CellId {
-    return { subnet: section % this.world.subnets, tenant: this.#tenant, number: 2 * section + 1 };
+    return { subnet: section % this.world.subnets, tenant: this.tenant, number: 2 * section + 1 };
   }
 
   sectionAt(cell: CellId): number {
@@ -38,7 +38,7 @@ export class Venue {
 
   walletOf(user: number): CellId {
     const wallet = user % this.world.wallets;
-    return { subnet: wallet % this.world.subnets, tenant: this.#tenant, number: 2 * wallet + 2 };
+    return { subnet: wallet % this.world.subnets, tenant: this.tenant, number: 2 * wallet + 2 };
   }
 
   sectionName(section: number): string {

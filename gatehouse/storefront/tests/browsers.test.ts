@@ -3,9 +3,28 @@ import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { cellName, Client, generateTypes, interfaceOf, keys, only } from "@tessellate/client";
-import { Festival, signal } from "./festival.ts";
+import { Festival, signal, type Buyer, type Link } from "./festival.ts";
 
-const [OUTCOMES, REPLIED] = [0, 1];
+const [NOT_ACCEPTED, REPLIED, NONCE_USED] = [1, 1, 6];
+
+/** The id of the call in a message that holds one call with a pass. */
+function callId(message: Buffer): Uint8Array {
+  return blake3(message.subarray(9 + 64, 9 + message.readUInt32LE(5)));
+}
+
+/** What honest nodes say to a call once its outcome has been pruned, 90 s after it ran. */
+function sayNonceUsed(message: Buffer, { respond }: Link): void {
+  const next = Buffer.alloc(8);
+  respond(Buffer.from([1, 0, 0, 0, NOT_ACCEPTED, ...callId(message), NONCE_USED, ...next]));
+}
+
+/** Closes the page, and opens it again when the outcomes of its calls are gone. */
+async function comeBackLater(buyer: Buyer): Promise<void> {
+  const url = buyer.page.url();
+  await buyer.page.goto("about:blank");
+  [buyer.onCall, buyer.onResponses] = [sayNonceUsed, (message) => message];
+  await buyer.page.goto(url);
+}
 
 const festival = new Festival();
 before(() => festival.open());
@@ -15,7 +34,7 @@ after(() => festival.close());
 test("two browsers race for 14C, and one wins", async () => {
   const buyers = await Promise.all([festival.buyer(0), festival.buyer(0)]);
   const startingGun = signal();
-  const lanes = await Promise.all(buyers.map((buyer) => buyer.stopCallsUntil(startingGun.promise)));
+  const lanes = buyers.map((buyer) => buyer.stopCallsUntil(startingGun.promise));
   await Promise.all(buyers.map((buyer) => buyer.choose("14C")));
   await Promise.all(lanes.map((lane) => lane.caught));
   await Promise.all(buyers.map((buyer) => buyer.sees("14C", "waiting")));
@@ -36,15 +55,17 @@ test("a tampered reply is rejected", async () => {
   const tooLate = signal();
   let isForging = true;
   // Someone on the path rewrites every refusal as a reply, which would mean that the seat is held.
-  await victim.page.route("**/v1/call", async (route) => {
+  let id: Uint8Array | undefined;
+  victim.onCall = async (message, { forward }) => {
+    id = callId(message);
     await tooLate.promise;
-    const call = Uint8Array.from(route.request().postDataBuffer()!);
-    const sent = await fetch(route.request().url(), { method: "POST", body: call });
-    const body = Buffer.from(await sent.arrayBuffer());
-    const id = body.indexOf(blake3(call.subarray(64)));
-    if (isForging && body[0] === OUTCOMES && id >= 0) body[id + 32 + 8] = REPLIED;
-    await route.fulfill({ body, headers: { "access-control-allow-origin": "*" } });
-  });
+    forward(message);
+  };
+  victim.onResponses = (message) => {
+    const at = id ? message.indexOf(id) : -1;
+    if (isForging && at >= 0 && at + 32 + 8 < message.length) message[at + 32 + 8] = REPLIED;
+    return message;
+  };
   await victim.choose("3F");
   await first.choose("3F");
   await first.sees("3F", "held");
@@ -65,7 +86,7 @@ test("a purchase survives a reload, and is paid for once", async () => {
   await buyer.choose("1A");
   await buyer.sees("1A", "held");
   const reloaded = signal();
-  const { caught } = await buyer.stopCallsUntil(reloaded.promise);
+  const { caught } = buyer.stopCallsUntil(reloaded.promise);
   await buyer.buy("1A");
   await caught;
 
@@ -75,6 +96,51 @@ test("a purchase survives a reload, and is paid for once", async () => {
   reloaded.give();
   assert.match(await buyer.receipt(), /^Bought 1A/);
   await buyer.owns("1A", "£950");
+});
+
+test("a buyer who comes back after the outcome is gone learns that the purchase went through", async () => {
+  const [buyer, onlooker] = await Promise.all([festival.buyer(6), festival.buyer(6)]);
+  await buyer.choose("2A");
+  await buyer.sees("2A", "held");
+  buyer.onResponses = () => undefined;
+  await buyer.buy("2A");
+  await onlooker.sees("2A", "sold");
+
+  await comeBackLater(buyer);
+
+  assert.match(await buyer.receipt(), /^Bought 2A\. The receipt has expired.* verified at height [\d,]+$/);
+  await buyer.owns("2A", "£950");
+});
+
+test("a buyer who comes back after the outcome is gone learns that the purchase did not go through", async () => {
+  const [buyer, rival] = await Promise.all([festival.buyer(7), festival.buyer(7)]);
+  await buyer.choose("2A");
+  await buyer.sees("2A", "held");
+  // The purchase is held back while the buyer's hold is released and the rival takes the seat.
+  const taken = signal();
+  let buy: Uint8Array | undefined;
+  buyer.onCall = async (message, { forward }) => {
+    if (message.includes("\x03buy")) {
+      buy = callId(message);
+      await taken.promise;
+    }
+    forward(message);
+  };
+  await buyer.page.evaluate(() => {
+    for (const button of document.querySelectorAll<HTMLElement>("#basket button")) button.click();
+  });
+  await rival.choose("2A");
+  await rival.sees("2A", "held");
+  await buyer.page.locator("#activity li", { hasText: "Released 2A" }).waitFor();
+  const started = signal();
+  buyer.onResponses = (message) => void (message.includes(Buffer.from(buy!)) && started.give());
+  taken.give();
+  await started.promise;
+
+  await comeBackLater(buyer);
+
+  assert.match(await buyer.receipt(), /^The purchase of 2A did not go through, and you have not paid/);
+  await buyer.page.locator("#balance").getByText("£1,000", { exact: true }).waitFor();
 });
 
 test("a buyer with only a keyboard buys a seat and gives it to a friend", async () => {
@@ -100,13 +166,13 @@ test("a buyer with only a keyboard buys a seat and gives it to a friend", async 
 });
 
 test("a purchase finishes while four nodes are killed, and the console shows them", async () => {
-  const buyer = await festival.buyer(4);
+  const buyer = await festival.buyer(4, { isDirect: true });
   await buyer.choose("14C");
   await buyer.sees("14C", "held");
   const killed = signal();
-  const { caught } = await buyer.stopCallsUntil(killed.promise);
+  const { caught } = buyer.stopCallsUntil(killed.promise);
   await buyer.buy("14C");
-  const chosen = festival.nodeAt((await caught).request().url());
+  const chosen = festival.nodeAt((await caught).url);
   const victims = [0, 1, 2, 3].map((next) => (chosen + next) % 13);
 
   await festival.order("kill", victims);

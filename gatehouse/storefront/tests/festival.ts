@@ -2,24 +2,20 @@
 
 import { spawn, type ChildProcessByStdio } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { delimiter, join, resolve } from "node:path";
+import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import type { Readable, Writable } from "node:stream";
 import type { NetworkFile } from "@tessellate/client";
-import { chromium, type Browser, type Page, type Route } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { Venue } from "../src/venue.ts";
+import { launchChromium } from "./chromium.ts";
 
 /** Only ever reached when a test is failing, so it allows for a very busy machine. */
 const PATIENCE_MS = 120_000;
+const CALL_WITH_PASS = 4;
 const TARGET = resolve(import.meta.dirname, "../../..", process.env.CARGO_TARGET_DIR ?? "target");
-const OFFLINE = [
-  "--disable-background-networking",
-  "--disable-component-update",
-  "--disable-sync",
-  "--disable-quic",
-];
 
 export class Festival {
   url!: string;
@@ -60,23 +56,29 @@ export class Festival {
   }
 
   /** A page in a browser of its own. */
-  async visit(path: string): Promise<Page> {
-    const browser = await chromium.launch({
-      executablePath: process.env.CHROMIUM ?? onPath("chromium"),
-      chromiumSandbox: process.getuid?.() !== 0,
-      args: OFFLINE,
-      timeout: PATIENCE_MS,
-    });
+  async visit(path: string, prepare?: (page: Page) => Promise<void>): Promise<Page> {
+    const browser = await launchChromium();
     this.#browsers.push(browser);
     const page = await browser.newPage();
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => this.#errors.push(error));
+    await prepare?.(page);
     await page.goto(this.url + path);
     return page;
   }
 
-  async buyer(section: number): Promise<Buyer> {
-    return new Buyer(await this.visit(`#${section}`));
+  /** One who `isDirect` is told of no gateways, and so talks to the nodes. */
+  async buyer(section: number, { isDirect = false } = {}): Promise<Buyer> {
+    let buyer!: Buyer;
+    await this.visit(`#${section}`, async (page) => {
+      buyer = new Buyer(page);
+      await buyer.interceptSockets();
+      if (isDirect)
+        await page.route("**/network.json", (route) =>
+          route.fulfill({ json: { ...this.network, gateways: [] } }),
+        );
+    });
+    return buyer;
   }
 
   /** Closes every browser, and fails if any page threw an error. */
@@ -102,8 +104,38 @@ export class Festival {
   }
 }
 
+/** One of a page's sockets. */
+export interface Link {
+  url: string;
+  forward(message: Buffer): void;
+  respond(message: Buffer): void;
+}
+
 export class Buyer {
+  /** Stands between the page and its gateways. It is given each message that holds a call. */
+  onCall = (message: Buffer, link: Link): unknown => link.forward(message);
+  /** Gives what the page gets in place of each message that is sent to it. */
+  onResponses = (message: Buffer): Buffer | undefined => message;
+
   constructor(readonly page: Page) {}
+
+  async interceptSockets(): Promise<void> {
+    await this.page.routeWebSocket("**/v1/socket", (socket) => {
+      const server = socket.connectToServer();
+      const link: Link = {
+        url: socket.url(),
+        forward: (message) => server.send(message),
+        respond: (message) => socket.send(message),
+      };
+      socket.onMessage((message) =>
+        message[4] === CALL_WITH_PASS ? this.onCall(message as Buffer, link) : server.send(message),
+      );
+      server.onMessage((message) => {
+        const passed = this.onResponses(message as Buffer);
+        if (passed) socket.send(passed);
+      });
+    });
+  }
 
   async sees(seat: string, state: string): Promise<void> {
     await this.page.locator(`#seat-${seat}[data-state=${state}]`).waitFor();
@@ -130,13 +162,13 @@ export class Buyer {
   }
 
   /** Catches this buyer's next call on its way out. It and all later ones go on only when `gate` opens. */
-  async stopCallsUntil(gate: Promise<unknown>): Promise<{ caught: Promise<Route> }> {
-    const caught = signal<Route>();
-    await this.page.route("**/v1/call", async (route) => {
-      caught.give(route);
+  stopCallsUntil(gate: Promise<unknown>): { caught: Promise<Link> } {
+    const caught = signal<Link>();
+    this.onCall = async (message, link) => {
+      caught.give(link);
       await gate;
-      await route.continue();
-    });
+      link.forward(message);
+    };
     return { caught: caught.promise };
   }
 }
@@ -144,9 +176,4 @@ export class Buyer {
 export function signal<T = void>(): { promise: Promise<T>; give: (value: T) => void } {
   let give!: (value: T) => void;
   return { promise: new Promise((resolve) => (give = resolve)), give };
-}
-
-function onPath(program: string): string {
-  const places = (process.env.PATH ?? "").split(delimiter).map((folder) => join(folder, program));
-  return places.find((place) => existsSync(place)) ?? program;
 }

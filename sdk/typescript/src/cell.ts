@@ -1,11 +1,13 @@
+import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
-import type { CellRead, Client, Patience, WatchOptions } from "./client.ts";
+import type { Client, WaitOptions, WatchOptions } from "./client.ts";
 import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
 import type { CellId } from "./network.ts";
+import type { CellRead, Selection } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
 import type { Outcome } from "./wire.ts";
-import type { Entry, KeyRange } from "./witness.ts";
+import type { Entry } from "./witness.ts";
 
 /** The types of a cell's interface, as `tess-types` writes them. */
 export interface Shape {
@@ -19,7 +21,7 @@ export type Described<S extends Shape> = Declaration[] & { shape?: S };
 
 /** Some part of a cell's store, and how to read it. */
 export interface View<T> {
-  range: KeyRange;
+  range: Selection;
   decode(entries: Entry[]): T;
 }
 
@@ -30,6 +32,21 @@ export interface Seen<T> {
   values: T;
 }
 
+/** A part of a `Map`: `from` is in, `to` is out, and only the first `limit` entries are wanted. */
+export interface Bounds<K> {
+  from?: K;
+  to?: K;
+  limit?: number;
+}
+
+/** Where the next page of a `Map` starts, and the height of the pages so far. */
+export interface Cursor<K> {
+  key: K;
+  height: number;
+}
+
+type KeyOf<S extends Shape, N extends keyof S["maps"]> = S["maps"][N]["key"];
+type EntryOf<S extends Shape, N extends keyof S["maps"]> = [KeyOf<S, N>, S["maps"][N]["value"]];
 type Views<T> = { [K in keyof T]: View<T[K]> };
 type Name<T> = keyof T & string;
 export type OutcomeOf<S extends Shape, M extends Name<S["calls"]>> = Outcome<
@@ -45,9 +62,9 @@ export class Cell<S extends Shape = Shape> {
     private readonly declarations: Described<S>,
   ) {}
 
-  async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], patience?: Patience) {
+  async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: WaitOptions) {
     const bytes = encode(this.#declared("call", method).args, args);
-    return this.decodeOutcome(method, await this.client.call(this.id, method, bytes, patience));
+    return this.decodeOutcome(method, await this.client.call(this.id, method, bytes, options));
   }
 
   /** For a call from `Client.resume`, as is `decodeOutcome`. */
@@ -81,12 +98,26 @@ export class Cell<S extends Shape = Shape> {
     return { range, decode: ([entry]) => entry && decode(map.value, entry.value) };
   }
 
-  /** A whole `Map`, in the order of its keys. */
-  map<N extends Name<S["maps"]>>(name: N): View<[S["maps"][N]["key"], S["maps"][N]["value"]][]> {
+  /** How many calls this client's key has made to the cell. */
+  nextNonce(): View<number> {
+    return {
+      range: only(keys.nonce(this.id, this.client.publicKey)),
+      decode: ([entry]) => (entry ? new Reader(entry.value).u64() : 0),
+    };
+  }
+
+  /** A `Map` or a part of it, in the order of its keys. */
+  map<N extends Name<S["maps"]>>(
+    name: N,
+    { from, to, limit }: Bounds<KeyOf<S, N>> = {},
+  ): View<EntryOf<S, N>[]> {
     const map = this.#declared("map", name);
     const prefix = keys.stored(this.id, `${name}/`);
+    const bound = (key: unknown, otherwise: Uint8Array) =>
+      key === undefined ? otherwise : join(prefix, encodeKey(map.key, key));
+    const { start, end } = under(prefix);
     return {
-      range: under(prefix),
+      range: { start: bound(from, start), end: bound(to, end), limit },
       decode: (entries) =>
         entries.map(({ key, value }) => [
           decodeKey(map.key, key.subarray(prefix.length)),
@@ -95,8 +126,26 @@ export class Cell<S extends Shape = Shape> {
     };
   }
 
-  async read<T extends unknown[]>(views: [...Views<T>], patience?: Patience): Promise<Seen<T>> {
-    return seen<T>(views, await this.client.readCell(this.id, rangesOf(views), patience));
+  /**
+   * Up to `limit` entries of a `Map`, and a cursor if there are more. Given that cursor and the same bounds, it reads the
+   * next entries at the same height. A cursor lasts 10 s from the first page, and then fails with `CursorExpired`.
+   */
+  async page<N extends Name<S["maps"]>>(
+    name: N,
+    { from, to, limit, cursor }: Bounds<KeyOf<S, N>> & { limit: number; cursor?: Cursor<KeyOf<S, N>> },
+    { signal }: WaitOptions = {},
+  ): Promise<Seen<EntryOf<S, N>[]> & { cursor?: Cursor<KeyOf<S, N>> }> {
+    // One entry more shows whether there is a next page, and where it starts.
+    const view = this.map(name, { from: cursor ? cursor.key : from, to, limit: limit + 1 });
+    const at = cursor?.height ?? "retained";
+    const { stamp, seq, ranges } = await this.client.readCell(this.id, [view.range], { signal, at });
+    const values = view.decode(ranges[0]);
+    const [next] = values.splice(limit);
+    return { stamp, seq, values, cursor: next && { key: next[0], height: stamp.height } };
+  }
+
+  async read<T extends unknown[]>(views: [...Views<T>], options?: WaitOptions): Promise<Seen<T>> {
+    return seen<T>(views, await this.client.readCell(this.id, rangesOf(views), options));
   }
 
   /** As `read`, now and after each certified change, until the signal fires. */
@@ -111,7 +160,7 @@ export class Cell<S extends Shape = Shape> {
   }
 }
 
-function rangesOf(views: View<unknown>[]): KeyRange[] {
+function rangesOf(views: View<unknown>[]): Selection[] {
   return views.map((view) => view.range);
 }
 

@@ -1,28 +1,52 @@
+// Every way in which a request can end without its answer.
+
+import type { Call } from "./call.ts";
 import type { Rejection } from "./wire.ts";
 
-/** Bytes that no honest replica would have sent. The client never throws this for a request: it asks another. */
+/** Bytes that no honest source would have sent. The client never throws this for a request: it asks another. */
 export class Invalid extends Error {
   override name = "Invalid";
 }
 
-/** So many replicas gave the same lasting rejection that one of them is honest. */
-export class Rejected extends Error {
-  override name = "Rejected";
-
-  constructor(readonly rejection: Rejection) {
-    super(
-      rejection.kind === "NonceUsed"
-        ? "the call's nonce is used: another call took it, or this one ran so long ago that its outcome is gone. Read the cell to see which."
-        : `the subnet will not take this request: ${rejection.kind}. Remove the cause, then ask again.`,
-    );
-  }
-}
-
-/** Time ran out. A call may still run: the client keeps its bytes, and `Client.resume` waits for it again. */
+/** Time ran out for a read. From a call it means that the call was never signed, so it cannot run. */
 export class Unanswered extends Error {
   override name = "Unanswered";
 
   constructor(subnet: number, lastTrouble = "silence") {
-    super(`subnet ${subnet} gave no certified answer in time (last: ${lastTrouble}). A call may still run.`);
+    super(`subnet ${subnet} gave no certified read in time (last: ${lastTrouble}). Try again.`);
+  }
+}
+
+/**
+ * A signed call has no certified last verdict. That is never a refusal or a failure, so do not make the call again.
+ * `Client.resend` waits for it again, and so does `Client.resume` unless the rejection is `NonceUsed`.
+ */
+export class NoOutcome extends Error {
+  override name = "NoOutcome";
+
+  constructor(
+    readonly call: Call,
+    /** `pending` if it is certified that the call has started. Otherwise it may have run, or may yet run. */
+    readonly state: "pending" | "unknown",
+    /** What several sources said, if that is why the wait ended. `NonceUsed` is borne out by a certified read. */
+    readonly rejection?: Rejection,
+    options?: ErrorOptions,
+  ) {
+    const known =
+      state === "pending" ? "is pending: it has started" : "has an unknown outcome: it may have run";
+    const advice =
+      rejection?.kind === "NonceUsed"
+        ? "Its nonce is used and no outcome is on record, so read the cell to see what happened."
+        : `${rejection ? `It is turned away for now (${rejection.kind}), but` : "It"} may yet finish. Resend it to find out.`;
+    super(`the call ${known}. ${advice}`, options);
+  }
+}
+
+/** The height of a cursor is no longer kept. Start again, or carry on from the cursor's key at a newer height. */
+export class CursorExpired extends Error {
+  override name = "CursorExpired";
+
+  constructor(height: number) {
+    super(`height ${height} can no longer be read. Start again, or carry on from the cursor's key.`);
   }
 }

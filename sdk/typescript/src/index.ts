@@ -1,17 +1,26 @@
 export { Reader } from "./borsh.ts";
 export { fromHex, toHex } from "./bytes.ts";
 export { newSecretKey, publicKeyOf, type Call } from "./call.ts";
-export { Cell, type Described, type OutcomeOf, type Seen, type Shape, type View } from "./cell.ts";
+export {
+  Cell,
+  type Bounds,
+  type Cursor,
+  type Described,
+  type OutcomeOf,
+  type Seen,
+  type Shape,
+  type View,
+} from "./cell.ts";
 export {
   Client,
-  type CellRead,
   type ClientOptions,
-  type Patience,
-  type Read,
+  type ReadOptions,
+  type WaitOptions,
   type WatchOptions,
 } from "./client.ts";
-export { Rejected, Unanswered } from "./errors.ts";
+export { CursorExpired, NoOutcome, Unanswered } from "./errors.ts";
 export { generateTypes } from "./generate.ts";
+export type { Trouble } from "./hedging.ts";
 export {
   decode,
   decodeKey,
@@ -24,7 +33,8 @@ export {
 export { keys, only, under } from "./keys.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
+export type { CellRead, Selection } from "./paging.ts";
 export type { Stamp } from "./proof.ts";
-export type { Trouble } from "./replicas.ts";
+export type { Read } from "./reads.ts";
 export type { Outcome, Rejection, Verdict } from "./wire.ts";
 export type { Entry, KeyRange, Page } from "./witness.ts";

@@ -35,7 +35,7 @@ export class Memory {
     this.#raise(`nonce.${cellName(cell)}`, next);
   }
 
-  /** The lowest nonce that is neither used nor in flight, so the gap that a rejected call leaves is filled first. */
+  /** The lowest nonce that is neither used nor in flight. */
   freeNonce(cell: CellId): number {
     const taken = new Set(this.inFlight(cell).map((call) => call.nonce));
     let nonce = this.#number(`nonce.${cellName(cell)}`);

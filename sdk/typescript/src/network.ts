@@ -3,6 +3,8 @@ import { fromHex } from "./bytes.ts";
 /** The fields of `network.json` that a client needs. It is all that a client trusts: get it from the operator. */
 export interface NetworkFile {
   id: string;
+  /** Addresses in the form of a member's `api`. Gateways are not trusted, so an application may list its own. */
+  gateways?: string[];
   subnets: { certifying: { key: string }; members: { api: string }[] }[];
 }
 

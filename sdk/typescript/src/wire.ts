@@ -1,10 +1,13 @@
 // The requests, responses and outcomes of docs/api.md.
 
 import { Reader, sized } from "./borsh.ts";
-import { equal, join, littleEndian } from "./bytes.ts";
+import { join, littleEndian, toHex } from "./bytes.ts";
 import { Invalid } from "./errors.ts";
-import { readProof, type Proof, type Stamp, type Verified } from "./proof.ts";
-import type { KeyRange } from "./witness.ts";
+import { readProof, type Proof, type Stamp } from "./proof.ts";
+import type { KeyRange, Witness } from "./witness.ts";
+
+const [CALL, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE] = [0, 4, 5, 6, 7];
+const READ_AT = ["Newest", "Retained", "Exactly"] as const;
 
 const FAILURES = [
   "Busy",
@@ -30,9 +33,11 @@ const REJECTIONS = [
   ["Unavailable", 0, false],
   ["Stale", 16, false],
   ["ReadTooLarge", 0, true],
+  ["HeightNotRetained", 8, false],
+  ["BadPass", 0, true],
 ] as const;
 
-/** One replica's word, so its numbers are not worth keeping. It never proves that a call did not run. */
+/** One source's word, so its numbers are not worth keeping. It never proves that a call did not run. */
 export interface Rejection {
   kind: (typeof REJECTIONS)[number][0];
   lasting: boolean;
@@ -51,25 +56,75 @@ export type Outcome<Reply = Uint8Array, Refusal = Uint8Array> = Verdict<Reply, R
   stamp: Stamp;
 };
 
-export function encodeRead(heightMin: number, ranges: KeyRange[]): Uint8Array {
-  const bounds = ranges.flatMap(({ start, end }) => [sized(start), sized(end)]);
-  return join(littleEndian(heightMin, 8), littleEndian(ranges.length, 4), ...bounds);
+/** What a source says to one request. */
+export type Answer = Proof | Rejection;
+
+/** An answer for the request with this tag or call id, or a proof of the outcomes of any number of calls. */
+export type Response = { key: number | string; answer: Answer } | { outcomes: Proof };
+
+/** What a witness says of one call: its last verdict, or only that it has taken its nonce. */
+export type Shown = (Verdict & Pick<Outcome, "seq" | "given">) | "accepted";
+
+/** A message of the socket that holds one request. */
+export function encodeMessage(request: Uint8Array): Uint8Array<ArrayBuffer> {
+  return join(littleEndian(1, 4), request);
 }
 
-/** The body of the answer to `POST /v1/call` or `POST /v1/read`. */
-export function decodeResponse(bytes: Uint8Array): Proof | Rejection {
-  return Reader.whole(bytes, (reader) => {
-    switch (reader.variant(["Outcomes", "NotAccepted", "Read"])) {
-      case "Outcomes":
-        return readProof(reader);
-      case "NotAccepted":
-        reader.take(32);
-        return readRejection(reader);
-      case "Read":
-        reader.u32();
-        return reader.bool() ? readProof(reader) : readRejection(reader);
-    }
-  });
+export function encodeCall(call: Uint8Array, pass?: Uint8Array): Uint8Array {
+  return pass ? join([CALL_WITH_PASS], sized(call), sized(pass)) : join([CALL], sized(call));
+}
+
+export function encodeQuery(
+  tag: number,
+  subnet: number,
+  at: (typeof READ_AT)[number],
+  height: number,
+  ranges: KeyRange[],
+): Uint8Array {
+  const when = join([READ_AT.indexOf(at)], littleEndian(height, 8));
+  return join([QUERY], littleEndian(tag, 4), littleEndian(subnet, 2), when, encodeRanges(ranges));
+}
+
+export function encodeSubscribe(
+  tag: number,
+  subnet: number,
+  heightMin: number,
+  intervalMs: number,
+  ranges: KeyRange[],
+): Uint8Array {
+  const when = join(littleEndian(heightMin, 8), littleEndian(Math.round(intervalMs), 4));
+  return join([SUBSCRIBE], littleEndian(tag, 4), littleEndian(subnet, 2), when, encodeRanges(ranges));
+}
+
+export function encodeUnsubscribe(tag: number): Uint8Array {
+  return join([UNSUBSCRIBE], littleEndian(tag, 4));
+}
+
+function encodeRanges(ranges: KeyRange[]): Uint8Array {
+  return join(
+    littleEndian(ranges.length, 4),
+    ...ranges.flatMap(({ start, end }) => [sized(start), sized(end)]),
+  );
+}
+
+/** A message of the socket. */
+export function decodeResponses(bytes: Uint8Array): Response[] {
+  return Reader.whole(bytes, (reader) => reader.list(() => readResponse(reader)));
+}
+
+export function readResponse(reader: Reader): Response {
+  const kind = reader.variant(["Outcomes", "NotAccepted", "Read", "Certificate", "Status", "Update"]);
+  switch (kind) {
+    case "Outcomes":
+      return { outcomes: readProof(reader) };
+    case "NotAccepted":
+      return { key: toHex(reader.take(32)), answer: readRejection(reader) };
+    case "Read":
+    case "Update":
+      return { key: reader.u32(), answer: reader.bool() ? readProof(reader) : readRejection(reader) };
+    default:
+      throw new Invalid(`no ${kind} was asked for`);
+  }
 }
 
 function readRejection(reader: Reader): Rejection {
@@ -78,23 +133,21 @@ function readRejection(reader: Reader): Rejection {
   return { kind, lasting };
 }
 
-/** Finds the last verdict of the call with this id. */
-export function outcomeIn({ stamp, witness }: Verified, id: Uint8Array): Outcome {
+/** The calls that a witness speaks of, by their ids in hex. */
+export function verdictsIn(subnet: number, witness: Witness): Map<string, Shown> {
+  const verdicts = new Map<string, Shown>();
   // Going by the key, since a cell can store a value that looks like a chunk.
   for (const { key, value } of witness.entries().filter(({ key }) => key.length === 13 && key[0] === 4)) {
     const height = new Reader(Uint8Array.from(key.subarray(1, 9)).reverse()).u64();
     const chunk = new Reader(value);
-    const given = { subnet: stamp.subnet, height, timeUs: chunk.u64() };
-    const outcomes = chunk.list(() => ({
-      call: chunk.take(32),
-      seq: chunk.u64(),
-      verdict: readVerdict(chunk),
-    }));
-    for (const { call, seq, verdict } of outcomes) {
-      if (verdict && equal(call, id)) return { ...verdict, seq, given, stamp };
-    }
+    const given = { subnet, height, timeUs: chunk.u64() };
+    chunk.list(() => {
+      const [id, seq, verdict] = [toHex(chunk.take(32)), chunk.u64(), readVerdict(chunk)];
+      // Chunks are in order of height, so a last verdict replaces an `Accepted`.
+      verdicts.set(id, verdict ? { ...verdict, seq, given } : "accepted");
+    });
   }
-  throw new Invalid("the proof has no verdict on this call");
+  return verdicts;
 }
 
 function readVerdict(reader: Reader): Verdict | undefined {

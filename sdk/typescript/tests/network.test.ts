@@ -1,23 +1,25 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Validator } from "@seriousme/openapi-schema-validator";
 import { Ajv2020 } from "ajv/dist/2020.js";
 import { folder } from "../src/folder.ts";
 import {
   Client,
+  CursorExpired,
+  fromHex,
   keys,
   newSecretKey,
+  NoOutcome,
   only,
   parseCell,
-  Rejected,
-  Unanswered,
+  toHex,
   urlOf,
   type Cell,
-  type Trouble,
 } from "../src/index.ts";
-import { encodeRead } from "../src/wire.ts";
-import { deploy, network, patient, ROOT, scratch } from "./network.ts";
+import { deploy, network, patient, ROOT, scratch, tess } from "./network.ts";
+import { behindRelays, isCall, recorded, rejectCalls, REJECTION, type Behaviour } from "./relays.ts";
 
 async function add(counter: Cell, n: number): Promise<unknown> {
   const outcome = await counter.call("add", { n }, patient());
@@ -29,36 +31,8 @@ async function count(counter: Cell): Promise<unknown> {
   return (await counter.read([counter.value("count")], patient())).values[0];
 }
 
-/** A client whose next request after `betray(how)`, and all later ones to that replica, go to `how` instead. */
-function betrayed() {
-  const troubles: Trouble[] = [];
-  let traitor: { how: typeof fetch; host?: string } | undefined;
-  const client = new Client(network, {
-    onTrouble: (trouble) => troubles.push(trouble),
-    fetch: async (url, init) => {
-      if (!traitor) return fetch(url, init);
-      const host = new URL(String(url)).host;
-      return (traitor.host ??= host) === host ? traitor.how(url, init) : fetch(url, init);
-    },
-  });
-  const lies = () => troubles.filter(({ kind }) => kind === "lied").map(({ detail }) => detail);
-  return { client, lies, betray: (how: typeof fetch) => void (traitor = { how }) };
-}
-
-/** The answer of some replica that is serving, kept to be given again. */
-async function recorded(ranges: Parameters<Client["read"]>[1]): Promise<typeof fetch> {
-  const bodies: ArrayBuffer[] = [];
-  const recorder = new Client(network, {
-    fetch: async (url, init) => {
-      const body = await (await fetch(url, init)).arrayBuffer();
-      const isProof = new Uint8Array(body)[5] === 1;
-      const asked = Buffer.from(init!.body as Uint8Array).subarray(8);
-      if (isProof && asked.equals(encodeRead(0, ranges).subarray(8))) bodies.push(body);
-      return new Response(body);
-    },
-  });
-  await recorder.read(0, ranges, patient());
-  return async () => new Response(bodies[0]);
+function namesOf(entries: [unknown, unknown][]): unknown[] {
+  return entries.map(([name]) => name);
 }
 
 test("calls made together run in the order in which they were made", async () => {
@@ -80,8 +54,9 @@ test("refusals and maps come back in the cell's own types", async () => {
   assert.deepEqual(values, [[["14C", owner]], undefined]);
 });
 
-test("a map that is too long for one answer is read in pages", async () => {
-  const registry = (await deploy("registry"))(new Client(network));
+test("a map that is too long for one answer is read at one height, while its cell is busy", async (t) => {
+  const at = await deploy("registry");
+  const [registry, writer] = [at(new Client(network)), at(new Client(network))];
   const names = Array.from({ length: 600 }, (_, i) => String(i).padStart(240, "0"));
   for (let from = 0; from < names.length; from += 100) {
     await Promise.all(
@@ -89,24 +64,58 @@ test("a map that is too long for one answer is read in pages", async () => {
     );
   }
   const view = registry.map("owners");
-
   assert((await registry.client.read(0, [view.range], patient())).pages[0].resume);
-  assert.deepEqual(
-    (await registry.read([view], patient())).values[0].map(([name]) => name),
-    names,
-  );
+
+  await t.test("whole, though the cell runs a message before every page", async () => {
+    const slowly = await behindRelays({}, 3);
+    slowly.all(async (request, { forward }) => {
+      await writer.call("release", { name: "nobody's" }, patient());
+      forward(request);
+    });
+    slowly.client.see(0, registry.client.seen(0));
+    const { values } = await at(slowly.client).read([view], patient());
+    assert.deepEqual(namesOf(values[0]), names);
+  });
+
+  await t.test("between bounds, and up to a limit", async () => {
+    const views = [{ from: names[10], to: names[13] }, { from: names[20], limit: 2 }, { limit: 590 }];
+    const { values } = await registry.read(
+      views.map((bounds) => registry.map("owners", bounds)),
+      patient(),
+    );
+    assert.deepEqual(values.map(namesOf), [names.slice(10, 13), names.slice(20, 22), names.slice(0, 590)]);
+  });
+
+  await t.test("by a cursor, which does not see a later change", async () => {
+    const first = await registry.page("owners", { limit: 400 }, patient());
+    await writer.call("claim", { name: "z" }, patient());
+    const second = await registry.page("owners", { limit: 400, cursor: first.cursor }, patient());
+
+    assert.deepEqual(namesOf([...first.values, ...second.values]), names);
+    assert.deepEqual([second.stamp, second.cursor], [first.stamp, undefined]);
+    const expired = registry.page("owners", { limit: 1, cursor: { key: names[0], height: 1 } }, patient());
+    await assert.rejects(expired, CursorExpired);
+  });
+
+  await t.test("by a watch, which sees a change beyond the first answer", async () => {
+    for await (const { values } of registry.watch([view], patient())) {
+      if (namesOf(values[0]).includes("zz")) return;
+      void writer.call("claim", { name: "zz" }, patient());
+    }
+    assert.fail("the change was never seen");
+  });
 });
 
 test("a call that was never sent is remembered, and runs once, before the next", async () => {
   const counter = await deploy("counter");
   const user = () => ({ secretKey, store: folder(join(scratch, "store")) });
   const [secretKey, crash] = [newSecretKey(), new AbortController()];
-  const crashOnCall: typeof fetch = (url, init) => {
-    if (String(url).endsWith("/call")) crash.abort();
-    return fetch(url, { ...init, signal: crash.signal });
-  };
-  const before = new Client(network, { ...user(), fetch: crashOnCall });
-  await assert.rejects(counter(before).call("add", { n: 1 }, crash), Unanswered);
+  const before = await behindRelays(user());
+  before.all((request, { forward }) => (isCall(request) ? crash.abort() : forward(request)));
+  await assert.rejects(counter(before.client).call("add", { n: 1 }, crash), {
+    name: "NoOutcome",
+    state: "unknown",
+  });
 
   const after = new Client(network, user());
 
@@ -124,61 +133,156 @@ test("a key that was used on another device carries on from its nonce", async ()
   assert.equal(await add(counter(here), 1), 2n);
 });
 
-test("a replica that swallows calls only delays them", async () => {
-  const { client, betray } = betrayed();
+test("a new key's first call is the only request that it makes", async () => {
+  const { client, requests } = await behindRelays();
+  await add((await deploy("counter"))(client), 1);
+  assert(requests.every(isCall));
+});
+
+test("a gateway that swallows calls only delays them", async () => {
+  const { client, betray } = await behindRelays();
   const counter = (await deploy("counter"))(client);
   await add(counter, 1);
 
-  betray(() => new Promise(() => {}));
+  betray(() => {});
 
   assert.equal(await add(counter, 1), 2n);
 });
 
+test("when every gateway is dead or silent, the replicas answer", async () => {
+  const counter = await deploy("counter");
+  const silent = await behindRelays({}, 3, { canReachReplicas: true });
+  silent.all(() => {});
+  assert.equal(await add(counter(silent.client), 1), 1n);
+
+  const dead = new Client({ ...network, gateways: ["127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:1"] });
+  assert.equal(await add(counter(dead), 1), 2n);
+});
+
+test("after a hedge, the client keeps one connection", async () => {
+  const { client, betray, connections } = await behindRelays();
+  betray(() => {});
+  await add((await deploy("counter"))(client), 1);
+  const { signal } = patient();
+  while (connections() !== 1) await sleep(20, undefined, { signal });
+});
+
 test("an old proof, true though it is, is not believed", async () => {
-  const { client, betray, lies } = betrayed();
+  const { client, betray, lies } = await behindRelays({ trustedTimeMs: Date.now() });
   const counter = (await deploy("counter"))(client);
   const old = await recorded([only(keys.row(counter.id)), counter.value("count").range]);
   await add(counter, 5);
 
-  betray(old);
+  betray(old.replay);
 
   assert.equal(await count(counter), 5n);
   assert.match(lies()[0], /older than was asked for/);
 });
 
+test("a visitor who has seen nothing newer is not kept in the past", async (t) => {
+  const at = await deploy("counter");
+  const counter = at(new Client(network));
+  await add(counter, 1);
+  const ranges = [only(keys.row(counter.id)), counter.value("count").range];
+  const old = await recorded(ranges, counter.client.seen(0));
+  await add(counter, 1);
+  await sleep(3000);
+  const visit = async (options: Parameters<typeof behindRelays>[0]) => {
+    const { client, betray } = await behindRelays(options);
+    betray(old.replay);
+    return at(client);
+  };
+
+  await t.test("the control: with its check turned off, it is", async () => {
+    assert.equal(await count(await visit({ trustedTimeMs: Date.now(), ageMsMax: Infinity })), 1n);
+  });
+  await t.test("if it was told the time", async () => {
+    assert.equal(await count(await visit({ trustedTimeMs: Date.now() })), 2n);
+  });
+  await t.test("if it was told a time that is an hour ahead", async () => {
+    assert.equal(await count(await visit({ trustedTimeMs: Date.now() + 3_600_000 })), 2n);
+  });
+  await t.test("if its device's date is slow by just the age of the proof", async (t) => {
+    const slowMs = Date.now() - old.timeMs;
+    t.mock.method(Date, "now", () => performance.timeOrigin + performance.now() - slowMs);
+    assert.equal(await count(await visit({})), 2n);
+  });
+  await t.test("if its device slept, with the monotonic clock stopped", async (t) => {
+    const visitor = await visit({ trustedTimeMs: old.timeMs });
+    t.mock.method(Date, "now", () => performance.timeOrigin + performance.now() + 3000);
+    assert.equal(await count(visitor), 2n);
+  });
+  await t.test("if it subscribes", async () => {
+    const visitor = await visit({ trustedTimeMs: Date.now() });
+    const { value } = await visitor.watch([visitor.value("count")], { signal: t.signal }).next();
+    assert.deepEqual(value.values, [2n]);
+  });
+});
+
 test("a proof of other keys does not pass for proof of absence", async () => {
-  const { client, betray, lies } = betrayed();
+  const { client, betray, lies } = await behindRelays({ trustedTimeMs: Date.now() });
   const counter = (await deploy("counter"))(client);
   await add(counter, 5);
-  const elsewhere = [only(keys.module(1, new Uint8Array(32)))];
-  let evasive;
-  do evasive = await recorded(elsewhere);
-  while (Buffer.from(await (await evasive("")).arrayBuffer()).readBigUInt64LE(8) < client.seen(0));
+  const evasive = await recorded([only(keys.module(1, new Uint8Array(32)))], client.seen(0));
 
-  betray(evasive);
+  betray(evasive.replay);
 
   assert.equal(await count(counter), 5n);
   assert.match(lies()[0], /leaves out what was asked for/);
 });
 
-test("one replica's rejection does not end a call, but f + 1 do", async () => {
-  const { client, betray } = betrayed();
+test("one source's rejection does not end the wait, and several leave the outcome unknown", async () => {
+  const { client, betray } = await behindRelays();
   const counter = (await deploy("counter"))(client);
   await add(counter, 1);
 
-  betray(async () => new Response(Uint8Array.from([1, ...new Uint8Array(32), 0])));
+  betray(rejectCalls(REJECTION.badSignature));
 
   assert.equal(await add(counter, 1), 2n);
-  const nowhere = new Client(network).call(parseCell("0.1.999"), "add", new Uint8Array(), patient());
-  await assert.rejects(
-    nowhere,
-    (error) => error instanceof Rejected && error.rejection.kind === "UnknownCell",
+  const stranger = new Client({ ...network, gateways: [] });
+  await assert.rejects(stranger.call(parseCell("0.1.999"), "add", new Uint8Array(), patient()), {
+    name: "NoOutcome",
+    state: "unknown",
+    rejection: { kind: "UnknownCell", lasting: true },
+  });
+  assert.equal(
+    stranger.resume({ signal: AbortSignal.abort() }).map(({ outcome }) => outcome.catch(() => {})).length,
+    1,
   );
 });
 
-test("a watch yields each change once", async () => {
-  const counter = await deploy("counter");
-  const [watcher, writer] = [counter(new Client(network)), counter(new Client(network))];
+test("a call that ran and whose outcome is gone is unknown, and the next call has the next nonce", async () => {
+  const { client, all } = await behindRelays();
+  const counter = (await deploy("counter"))(client);
+  const runThenForget: Behaviour = async (request, link) => {
+    if (isCall(request)) await link.askAside(request);
+    rejectCalls(REJECTION.nonceUsed)(request, link);
+  };
+  all(runThenForget);
+
+  await assert.rejects(add(counter, 1), (error) => {
+    return error instanceof NoOutcome && error.state === "unknown" && error.rejection?.kind === "NonceUsed";
+  });
+
+  all(undefined);
+  assert.equal(await add(counter, 10), 11n);
+});
+
+test("gateways cannot make a client forget a call by saying that its nonce is used", async () => {
+  const { client, all, requests } = await behindRelays();
+  const counter = (await deploy("counter"))(client);
+  all(rejectCalls(REJECTION.nonceUsed));
+  const [adding, { signal }] = [add(counter, 1), patient()];
+  while (requests.filter(isCall).length < 6) await sleep(20, undefined, { signal });
+
+  all(undefined);
+
+  assert.equal(await adding, 1n);
+});
+
+test("a watch yields each change once, and asks only to subscribe", async () => {
+  const [counter, { client, requests }] = [await deploy("counter"), await behindRelays()];
+  const [watcher, writer] = [counter(client), counter(new Client(network))];
   await add(writer, 1);
   watcher.client.see(0, writer.client.seen(0));
   const seen = [];
@@ -187,6 +291,41 @@ test("a watch yields each change once", async () => {
     void add(writer, 1);
   }
   assert.deepEqual(seen, [1n, 2n, 3n]);
+  const [SUBSCRIBE, UNSUBSCRIBE] = [6, 7];
+  assert(requests.every((request) => [SUBSCRIBE, UNSUBSCRIBE].includes(request[4])));
+});
+
+test("a watch moves on when its gateway falls silent", async () => {
+  const [counter, { client, silenceOpenConnections }] = [await deploy("counter"), await behindRelays({}, 6)];
+  const [watcher, writer] = [counter(client), counter(new Client(network))];
+  const updates = watcher.watch([watcher.value("count")], patient());
+  await updates.next();
+
+  silenceOpenConnections();
+  await add(writer, 1);
+
+  assert.deepEqual((await updates.next()).value.values, [1n]);
+  await updates.return(undefined);
+});
+
+test("a tenant that requires passes takes the same call once it comes with one", async () => {
+  const client = new Client(network);
+  const counter = (await deploy("counter"))(client);
+  tess("passes", "require");
+  try {
+    const turnedAway = await add(counter, 1).catch((error) => error);
+    assert(turnedAway instanceof NoOutcome);
+    assert.deepEqual([turnedAway.state, turnedAway.rejection?.kind], ["unknown", "TenantFull"]);
+
+    client.usePass(
+      counter.id.tenant,
+      fromHex(JSON.parse(tess("passes", "issue", toHex(client.publicKey))).pass),
+    );
+
+    assert.equal((await client.resend(turnedAway.call, patient())).kind, "replied");
+  } finally {
+    tess("passes", "waive");
+  }
 });
 
 test("a node answers as the OpenAPI description says", async () => {
@@ -200,7 +339,7 @@ test("a node answers as the OpenAPI description says", async () => {
     ["/v1/certificate", 200],
     ["/v1/certificate?height=999999999", 404],
     ["/v1/certificate?height=soon", 400],
-    ["/v1/read", 200, post(encodeRead(0, []))],
+    ["/v1/read", 200, post(new Uint8Array(12))],
     ["/v1/read", 400, post(new Uint8Array(1))],
     ["/v1/call", 200, post(new Uint8Array(121))],
     ["/v1/call", 400, post(new Uint8Array(1))],

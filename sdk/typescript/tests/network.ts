@@ -29,13 +29,16 @@ await once(up.stdout, "data");
 
 export const network: NetworkFile = JSON.parse(readFileSync(join(scratch, "network/network.json"), "utf8"));
 
+/** Runs `tess` on this network, and returns what it printed. */
+export function tess(...words: string[]): string {
+  return execFileSync(TESS, [...options, ...words], { stdio: "pipe", encoding: "utf8" });
+}
+
 let deployed = 0;
 
 /** Makes a fresh cell from an example, and returns the way for any client to use it. */
 export async function deploy(example: string): Promise<(client: Client) => Cell> {
   const module = join(scratch, `${example}.wasm`);
-  const tess = (...words: string[]) =>
-    execFileSync(TESS, [...options, ...words], { stdio: "pipe", encoding: "utf8" });
   tess("build", join(ROOT, "examples", example), `--out=${module}`);
   const { cell } = JSON.parse(tess("deploy", module, `--name=${example}${deployed++}`));
   const height = await newestHeight();

@@ -3,11 +3,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { bigEndian } from "../src/bytes.ts";
 import { parseCall, signCall } from "../src/call.ts";
 import { Invalid } from "../src/errors.ts";
-import { decode, decodeKey, encode, encodeKey, fromHex, parseCell, toHex } from "../src/index.ts";
-import { Verifier, type Proof } from "../src/proof.ts";
-import { decodeResponse, outcomeIn, type Rejection } from "../src/wire.ts";
+import { decode, decodeKey, encode, encodeKey, fromHex, parseCell, Reader, toHex } from "../src/index.ts";
+import { Verifier, type Verified } from "../src/proof.ts";
+import { readResponse, verdictsIn } from "../src/wire.ts";
 import { Witness } from "../src/witness.ts";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -30,38 +32,58 @@ test("calls are signed to the same bytes", () => {
   }
 });
 
-test("the same responses prove the same outcomes, or none", () => {
-  const verifier = new Verifier(vectors.network);
+const verifier = new Verifier(vectors.network);
+
+async function verified(subnet: number, bytes: Uint8Array): Promise<Verified> {
+  const response = Reader.whole(bytes, readResponse);
+  if (!("outcomes" in response)) throw new Invalid("this is not a proof of outcomes");
+  return verifier.verify(subnet, response.outcomes);
+}
+
+test("the same responses prove the same outcomes, or none", async () => {
   for (const { what, subnet, call, response, outcome } of vectors.outcomes) {
-    const find = () =>
-      outcomeIn(verifier.verify(subnet, decodeResponse(fromHex(response)) as Proof), fromHex(call));
-    if (outcome === null) {
-      assert.throws(find, Invalid, what);
-    } else {
-      const { seq, given, stamp, ...verdict } = find();
-      assert.deepEqual(
-        plain({ verdict, seq, height: given.height, time: given.timeUs, certified: stamp.height }),
-        outcome,
-        what,
-      );
-    }
+    const find = async () => {
+      const { stamp, witness } = await verified(subnet, fromHex(response));
+      const shown = verdictsIn(subnet, witness).get(call);
+      if (!shown || shown === "accepted") throw new Invalid("the proof has no last verdict on this call");
+      const { seq, given, ...verdict } = shown;
+      return plain({ verdict, seq, height: given.height, time: given.timeUs, certified: stamp.height });
+    };
+    if (outcome === null) await assert.rejects(find, Invalid, what);
+    else assert.deepEqual(await find(), outcome, what);
   }
 });
 
-test("no byte of a response can be changed, or its end cut off", () => {
-  const verifier = new Verifier(vectors.network);
+test("no byte of a response can be changed, or its end cut off", async () => {
   const bytes = fromHex(vectors.outcomes[0].response);
-  const check = (bytes: Uint8Array) => verifier.verify(0, decodeResponse(bytes) as Proof);
-  check(bytes);
+  await verified(0, bytes);
   for (let at = 0; at < bytes.length; at++) {
-    assert.throws(() => check(bytes.with(at, bytes[at] ^ 4)), Invalid, `byte ${at}`);
-    assert.throws(() => check(bytes.subarray(0, at)), Invalid, `cut at ${at}`);
+    await assert.rejects(verified(0, bytes.with(at, bytes[at] ^ 4)), Invalid, `byte ${at}`);
+    await assert.rejects(verified(0, bytes.subarray(0, at)), Invalid, `cut at ${at}`);
+  }
+});
+
+test("a signature that is the identity, or outside the prime-order subgroup, is false", async () => {
+  const bytes = fromHex(vectors.outcomes[0].response);
+  const at = 1 + 82;
+  // Adding a point of small order leaves the pairing as it was, so only the subgroup check can catch the second.
+  const { Point } = bls12_381.G1;
+  const orderThree = Point.fromAffine({ x: 0n, y: 2n });
+  const { x, y } = Point.fromBytes(bytes.subarray(at, at + 48))
+    .add(orderThree)
+    .toAffine();
+  const outside = bigEndian(x | (1n << 383n) | (2n * y > Point.Fp.ORDER ? 1n << 381n : 0n), 48);
+  for (const signature of [bigEndian(3n << 382n, 48), outside]) {
+    const forged = bytes.slice();
+    forged.set(signature, at);
+    await assert.rejects(verified(0, forged), /did not sign/);
   }
 });
 
 test("rejections have the same names", () => {
   for (const { kind, response } of vectors.rejections) {
-    assert.equal((decodeResponse(fromHex(response)) as Rejection).kind, kind);
+    const decoded = Reader.whole(fromHex(response), readResponse);
+    assert.equal("answer" in decoded && "kind" in decoded.answer && decoded.answer.kind, kind);
   }
 });
 

@@ -1,9 +1,10 @@
-//! The web server behind the two pages. It hands out files and opens accounts; all else goes straight to the nodes.
+//! The web server behind the two pages. It hands out files and opens accounts; all else goes to gateways and nodes.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use gatehouse_house::Holder;
@@ -17,12 +18,13 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
 use tess_client::ConnectionPool;
+use tess_crypto::PublicKey;
 use tess_protocol::{Verdict, encode};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
 use super::GUESTS;
-use crate::shop::{Shop, TENANT};
+use crate::shop::Shop;
 
 const JSON: &str = "application/json";
 
@@ -80,11 +82,10 @@ impl Site {
         };
         let (name, kind) = match name {
             "/network.json" => return Ok((JSON, self.network_file.clone())),
-            "/shop.json" => {
-                return Ok((JSON, json!({ "tenant": TENANT, "world": self.shop.world }).to_string().into()));
-            }
+            "/shop.json" => return Ok((JSON, self.shop.to_json().to_string().into())),
             "/" => ("index.html", "text/html; charset=utf-8"),
             "/main.js" => ("dist/main.js", "text/javascript"),
+            "/pairing-worker.js" => ("dist/pairing-worker.js", "text/javascript"),
             "/style.css" => ("style.css", "text/css"),
             _ => return Err(anyhow!("there is no {path}")),
         };
@@ -92,7 +93,8 @@ impl Site {
         Ok((kind, std::fs::read(file).context("the pages are not built; run `npm ci && npm run build`")?))
     }
 
-    /// Opens an account for a public key, and says which user it is. The secret key stays in the browser.
+    /// Opens an account for a public key, says which user it is, and gives it a pass. The secret key stays in the browser.
+    /// It also tells the time, by which the page judges whether a proof is fresh, since a device's date may be wrong.
     async fn enrol(&self, body: Incoming) -> Result<(&'static str, Vec<u8>)> {
         let body = Limited::new(body, 32).collect().await.map_err(|error| anyhow!(error))?.to_bytes();
         let key: [u8; 32] = body[..].try_into().context("a public key has 32 bytes")?;
@@ -109,6 +111,8 @@ impl Site {
             ensure!(matches!(verdict, Verdict::Replied(_)), "the wallet answered with {verdict:?}");
             guest.enrolled = true;
         }
-        Ok((JSON, json!({ "user": guest.user }).to_string().into()))
+        let pass = hex::encode(self.shop.issue_pass(PublicKey(key))?.to_bytes());
+        let time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        Ok((JSON, json!({ "user": guest.user, "pass": pass, "time_ms": time_ms }).to_string().into()))
     }
 }

@@ -15,7 +15,7 @@ use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::{SubnetId, TenantId, Verdict, encode};
 
-use super::{Request, Shop, TENANT};
+use super::{Request, Shop};
 use crate::progress::Progress;
 use crate::trace::Cell;
 
@@ -82,14 +82,14 @@ impl Shop {
         later(self.ballast_instalments()) + later(self.user_instalments(cell))
     }
 
-    fn patient_pool(&self) -> ConnectionPool {
+    pub(super) fn patient_pool(&self) -> ConnectionPool {
         let options = tess_client::Options { timeout: Duration::from_secs(180), ..Default::default() };
         ConnectionPool::sharing(self.verifier.clone(), options)
     }
 
     async fn admit(&self, pool: &ConnectionPool, subnet: SubnetId, quotas: Quotas) -> Result<()> {
         let tenant = Tenant { name: "gatehouse".into(), owner: self.owner.public(), quotas };
-        pool.manager(&self.operator, subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
+        pool.manager(&self.operator, subnet, TenantId::OPERATOR).admit(self.tenant, tenant).await?;
         Ok(())
     }
 
@@ -103,7 +103,7 @@ impl Shop {
         let cells = || self.world.cells().filter(move |cell| self.world.subnet_of(*cell) == subnet);
         self.admit(pool, subnet, self.quotas()).await?;
 
-        let manager = pool.manager(&self.owner, subnet, TENANT);
+        let manager = pool.manager(&self.owner, subnet, self.tenant);
         let (section, wallet) =
             tokio::try_join!(manager.deploy(&modules.section), manager.deploy(&modules.wallet))?;
         let create = |cell| self.creation(cell, section, wallet);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod layout;
+mod passes;
 
 pub use layout::module;
 use std::sync::Arc;
@@ -24,10 +25,13 @@ pub const TENANT: TenantId = TenantId(1_000);
 
 pub struct Shop {
     pub world: World,
+    pub tenant: TenantId,
     pub verifier: Arc<Verifier>,
     terms: Terms,
     operator: Client,
     owner: Client,
+    /// Signs passes.
+    issuer: SecretKey,
     users: Vec<Client>,
     seed: [u8; 32],
 }
@@ -61,10 +65,12 @@ impl Shop {
         let key = |role: &str, number: u32| derive_key(seed, role, number);
         Ok(Self {
             world,
+            tenant: TENANT,
             verifier: Arc::new(Verifier::new(network.clone())?),
             terms: world.terms(),
             operator: Client::new(operator),
             owner: Client::newcomer(key("owner", 0)),
+            issuer: key("issuer", 0),
             users: Vec::new(),
             seed,
         })
@@ -74,6 +80,16 @@ impl Shop {
     pub fn with_room_for(mut self, guests: u32) -> Self {
         self.terms.users += guests;
         self
+    }
+
+    /// Makes this a second shop, with cells of its own, so that calls to it are no part of the first one's record.
+    pub fn beside_the_first(self) -> Self {
+        Self { tenant: TenantId(TENANT.0 + 1), ..self }
+    }
+
+    /// What the storefront knows as `shop.json`.
+    pub fn to_json(&self) -> serde_json::Value {
+        serde_json::json!({ "tenant": self.tenant, "world": self.world })
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -95,10 +111,10 @@ impl Shop {
 
     pub fn cell(&self, cell: Cell) -> CellId {
         let number = match cell {
-            Cell::Section(section) => self.terms.section(TENANT.0, section).number,
-            Cell::Wallet(wallet) => self.terms.wallet(TENANT.0, wallet).number,
+            Cell::Section(section) => self.terms.section(self.tenant.0, section).number,
+            Cell::Wallet(wallet) => self.terms.wallet(self.tenant.0, wallet).number,
         };
-        CellId { subnet: self.world.subnet_of(cell), tenant: TENANT, number }
+        CellId { subnet: self.world.subnet_of(cell), tenant: self.tenant, number }
     }
 
     pub fn request(&self, user: u32, op: &Op) -> Request {

@@ -1,0 +1,27 @@
+// Starts the system's Chromium, with no traffic of its own.
+
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { chromium, type Browser } from "playwright-core";
+
+const LAUNCH_MS_MAX = 120_000;
+const OFFLINE = [
+  "--disable-background-networking",
+  "--disable-component-update",
+  "--disable-sync",
+  "--disable-quic",
+];
+
+export function launchChromium(): Promise<Browser> {
+  return chromium.launch({
+    executablePath: process.env.CHROMIUM ?? onPath("chromium"),
+    chromiumSandbox: process.getuid?.() !== 0,
+    args: OFFLINE,
+    timeout: LAUNCH_MS_MAX,
+  });
+}
+
+function onPath(program: string): string {
+  const places = (process.env.PATH ?? "").split(delimiter).map((folder) => join(folder, program));
+  return places.find((place) => existsSync(place)) ?? program;
+}

@@ -1,0 +1,70 @@
+// One WebSocket to one source.
+
+import { Invalid } from "./errors.ts";
+import { openSocket } from "./platform.ts";
+import { decodeResponses, encodeMessage, type Response } from "./wire.ts";
+
+const MESSAGE_BYTES_MAX = 4 * 1024 * 1024;
+
+export interface ConnectionEvents {
+  onOpen(handshakesMs: number): void;
+  onResponse(response: Response): void;
+  /** The connection is closed. The error is `Invalid` if the source sent something false or malformed. */
+  onFailure(error: Error): void;
+}
+
+/** Encodes requests and decodes responses. It reports nothing once it is closed. */
+export class Connection {
+  isOpen = false;
+  #socket?: WebSocket;
+  #isClosed = false;
+
+  constructor(
+    url: string,
+    private readonly events: ConnectionEvents,
+  ) {
+    const startedMs = performance.now();
+    try {
+      this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/socket`);
+    } catch (error) {
+      // A page that came by HTTPS may not open a plain socket.
+      queueMicrotask(() => this.fail(error as Error));
+      return;
+    }
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.onopen = () => {
+      this.isOpen = true;
+      events.onOpen(performance.now() - startedMs);
+    };
+    this.#socket.onmessage = ({ data }) => this.#receive(data);
+    this.#socket.onerror = () => this.fail(new Error("the connection failed"));
+    this.#socket.onclose = ({ reason }) => this.fail(new Error(reason || "the connection was closed"));
+  }
+
+  send(request: Uint8Array): void {
+    if (this.isOpen) this.#socket!.send(encodeMessage(request));
+  }
+
+  close(): void {
+    [this.isOpen, this.#isClosed] = [false, true];
+    this.#socket?.close();
+  }
+
+  fail(error: Error): void {
+    if (this.#isClosed) return;
+    this.close();
+    this.events.onFailure(error);
+  }
+
+  #receive(data: unknown): void {
+    if (this.#isClosed) return;
+    try {
+      if (!(data instanceof ArrayBuffer) || data.byteLength > MESSAGE_BYTES_MAX)
+        throw new Invalid("a message is text, or too long");
+      for (const response of decodeResponses(new Uint8Array(data))) this.events.onResponse(response);
+    } catch (error) {
+      if (!(error instanceof Invalid)) throw error;
+      this.fail(error);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+// Sending a signed call until its outcome is verified. The numbered rules are those of docs/client-policy.md.
+
+import { toHex } from "./bytes.ts";
+import type { Call } from "./call.ts";
+import { NoOutcome } from "./errors.ts";
+import { HedgedRequest, SILENCE_MS, type Message } from "./hedging.ts";
+import type { Proof } from "./proof.ts";
+import type { Context } from "./reads.ts";
+import type { Source } from "./sources.ts";
+import { encodeCall, verdictsIn, type Outcome, type Rejection } from "./wire.ts";
+
+/** What a delivery asks of the client that made it. */
+export interface Sender {
+  /** The pass to send with the call. */
+  pass(): Uint8Array | undefined;
+  /** The deliveries of this sender's earlier calls to the same cell, by rising nonce. */
+  earlier(): Delivery[];
+  /** Sources say that the nonce is used. The sender finds out whether that is true, and ends the delivery if so. */
+  checkNonce(rejection: Rejection): void;
+}
+
+/** One call on its way. It fails with `NoOutcome` when enough sources give the same lasting rejection. */
+export class Delivery extends HedgedRequest<Outcome> {
+  #isAccepted = false;
+  readonly #rejecters = new Map<Rejection["kind"], Set<Source>>();
+
+  constructor(
+    private readonly context: Context,
+    readonly call: Call,
+    private readonly sender: Sender,
+  ) {
+    super(context, call.cell.subnet, SILENCE_MS.call);
+  }
+
+  noOutcome(rejection?: Rejection, options?: ErrorOptions): NoOutcome {
+    return new NoOutcome(this.call, this.#isAccepted ? "pending" : "unknown", rejection, options);
+  }
+
+  /** Rule N3. */
+  protected override sendTo(source: Source): void {
+    for (const earlier of this.sender.earlier()) {
+      if (!earlier.#isAccepted && !earlier.hasTried(source)) earlier.sendTo(source);
+    }
+    super.sendTo(source);
+  }
+
+  protected message(source: Source): Message {
+    return {
+      key: toHex(this.call.id),
+      bytes: encodeCall(this.call.bytes, this.sender.pass()),
+      onProof: (proof) => this.#judge(source, proof),
+    };
+  }
+
+  protected override onRejection(source: Source, rejection: Rejection): void {
+    if (!rejection.lasting) return;
+    const agreeing = (this.#rejecters.get(rejection.kind) ?? new Set<Source>()).add(source);
+    this.#rejecters.set(rejection.kind, agreeing);
+    if (!this.context.transport.sources.includeHonest(this.subnet, agreeing)) return;
+    this.#rejecters.delete(rejection.kind);
+    if (rejection.kind === "NonceUsed") this.sender.checkNonce(rejection);
+    else this.fail(this.noOutcome(rejection));
+  }
+
+  async #judge(source: Source, proof: Proof): Promise<void> {
+    const id = toHex(this.call.id);
+    // Only the first `Accepted` counts, or a source could put off the hedge for ever by repeating it.
+    if (this.#isAccepted && verdictsIn(this.subnet, proof.claimedWitness).get(id) === "accepted") return;
+    const { stamp, witness } = await this.context.verifier.verify(this.subnet, proof);
+    if (this.isEnded) return;
+    this.context.freshness.observe(stamp);
+    const verdict = verdictsIn(this.subnet, witness).get(id)!;
+    if (verdict !== "accepted") {
+      this.context.memory.see(this.subnet, stamp.height);
+      this.prefer(source);
+      this.finish({ ...verdict, stamp });
+    } else if (!this.#isAccepted) {
+      this.#isAccepted = true;
+      this.prefer(source, SILENCE_MS.accepted);
+    }
+  }
+}

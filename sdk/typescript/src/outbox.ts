@@ -1,0 +1,132 @@
+// A user's calls, from signing to their ending. The numbered rules are those of docs/client-policy.md.
+
+import { Reader } from "./borsh.ts";
+import { toHex } from "./bytes.ts";
+import { publicKeyOf, signCall, type Call } from "./call.ts";
+import { Delivery } from "./delivery.ts";
+import { NoOutcome } from "./errors.ts";
+import { run } from "./hedging.ts";
+import { keys, only } from "./keys.ts";
+import { cellName, type CellId } from "./network.ts";
+import { Query, type Context } from "./reads.ts";
+import type { Outcome } from "./wire.ts";
+
+/** A delivery, and how many callers wait for it. It is stopped when the last of them gives up. */
+interface Sending {
+  delivery: Delivery;
+  outcome: Promise<Outcome>;
+  waiters: number;
+}
+
+/** Gives calls their nonces, keeps them until they end, and sends each once however many wait for it. */
+export class Outbox {
+  /** By tenant. */
+  readonly passes = new Map<number, Uint8Array>();
+  /** Cells whose nonce this client has read, in case the key was used elsewhere since the store was written. */
+  readonly #nonceRead = new Set<string>();
+  readonly #sending = new Map<string, Sending>();
+  /** For each cell, the last call to be given a nonce. Calls get theirs in the order in which they were made. */
+  readonly #signing = new Map<string, Promise<unknown>>();
+
+  constructor(
+    private readonly context: Context,
+    private readonly networkId: Uint8Array,
+    private readonly secretKey: Uint8Array,
+    private readonly isNewKey: boolean,
+  ) {}
+
+  /** Rules N1 to N3. The call is in the store when this resolves. */
+  sign(cell: CellId, method: string, args: Uint8Array, signal: AbortSignal): Promise<Call> {
+    const sign = async () => {
+      if (!this.isNewKey && !this.#nonceRead.has(cellName(cell))) await this.#readNonce(cell, signal);
+      const nonce = this.context.memory.freeNonce(cell);
+      const call = signCall(this.secretKey, this.networkId, { cell, nonce, method, args });
+      this.context.memory.keep(call);
+      return call;
+    };
+    const signed = (this.#signing.get(cellName(cell)) ?? Promise.resolve()).then(sign, sign);
+    this.#signing.set(cellName(cell), signed);
+    return signed;
+  }
+
+  send(call: Call, signal: AbortSignal): Promise<Outcome> {
+    // A call that was given up still holds its nonce, and this one waits behind it.
+    for (const earlier of this.context.memory.inFlight(call.cell)) {
+      if (earlier.nonce < call.nonce && !this.#sending.has(toHex(earlier.id)))
+        this.#await(earlier, signal).catch(() => {});
+    }
+    return this.#await(call, signal);
+  }
+
+  #await(call: Call, signal: AbortSignal): Promise<Outcome> {
+    if (signal.aborted) return Promise.reject(new NoOutcome(call, "unknown"));
+    const sending = this.#sending.get(toHex(call.id)) ?? this.#deliver(call);
+    sending.waiters++;
+    return new Promise((resolve, reject) => {
+      const giveUp = () => {
+        if (--sending.waiters === 0) {
+          this.#sending.delete(toHex(call.id));
+          sending.delivery.fail(sending.delivery.noOutcome());
+        }
+        reject(sending.delivery.noOutcome());
+      };
+      signal.addEventListener("abort", giveUp);
+      void sending.outcome.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
+    });
+  }
+
+  #deliver(call: Call): Sending {
+    const ended = new AbortController();
+    const isEarlier = ({ call: { cell, nonce } }: Delivery) =>
+      nonce < call.nonce && cellName(cell) === cellName(call.cell);
+    const delivery: Delivery = new Delivery(this.context, call, {
+      pass: () => this.passes.get(call.cell.tenant),
+      earlier: () =>
+        [...this.#sending.values()]
+          .map((sending) => sending.delivery)
+          .filter(isEarlier)
+          .sort((a, b) => a.call.nonce - b.call.nonce),
+      checkNonce: (rejection) => {
+        // The read fails only once the delivery has ended.
+        this.#readNonce(call.cell, ended.signal).then(
+          (next) => next > call.nonce && delivery.fail(delivery.noOutcome(rejection)),
+          () => {},
+        );
+      },
+    });
+    const settle = async () => {
+      try {
+        const outcome = await delivery.result;
+        this.#retire(call);
+        return outcome;
+      } catch (error) {
+        if (!(error instanceof NoOutcome)) throw delivery.noOutcome(undefined, { cause: error });
+        if (error.rejection?.kind === "NonceUsed") this.#retire(call);
+        throw error;
+      } finally {
+        ended.abort();
+        if (this.#sending.get(toHex(call.id)) === sending) this.#sending.delete(toHex(call.id));
+      }
+    };
+    const sending: Sending = { delivery, outcome: settle(), waiters: 0 };
+    this.#sending.set(toHex(call.id), sending);
+    delivery.start();
+    return sending;
+  }
+
+  /** Forgets a call whose nonce is proved to be used. */
+  #retire(call: Call): void {
+    this.context.memory.useNonces(call.cell, call.nonce + 1);
+    this.context.memory.forget(call);
+  }
+
+  async #readNonce(cell: CellId, signal: AbortSignal): Promise<number> {
+    const range = only(keys.nonce(cell, publicKeyOf(this.secretKey)));
+    const query = new Query(this.context, cell.subnet, [range], "Newest");
+    const [entry] = (await run(query, signal, () => query.unanswered())).pages[0].entries;
+    const next = entry ? new Reader(entry.value).u64() : 0;
+    this.context.memory.useNonces(cell, next);
+    this.#nonceRead.add(cellName(cell));
+    return next;
+  }
+}
