@@ -32,9 +32,10 @@ impl Term {
 pub(crate) struct Beacons {
     combiner: Combiner,
     terms: BTreeMap<Term, Beacon>,
+    /// Who has sent a bad share. Their later shares are used last, and checked one by one.
+    forgers: NodeSet,
 }
 
-#[derive(Default)]
 struct Beacon {
     shares: Shares,
     own_share: Option<Share>,
@@ -43,9 +44,21 @@ struct Beacon {
     signature: Option<Signature>,
 }
 
+impl Beacon {
+    fn new(term: &Term) -> Self {
+        Self {
+            shares: Shares::new(&term.message()),
+            own_share: None,
+            offered: NodeSet::EMPTY,
+            signature: None,
+        }
+    }
+}
+
 impl Beacons {
     pub(crate) fn new(key: &Group) -> Self {
-        Self { combiner: Combiner::new(key).expect("the network's keys are valid"), terms: BTreeMap::new() }
+        let combiner = Combiner::new(key).expect("the network's keys are valid");
+        Self { combiner, terms: BTreeMap::new(), forgers: NodeSet::EMPTY }
     }
 
     pub(crate) fn signature(&self, term: Term) -> Option<Signature> {
@@ -61,27 +74,27 @@ impl Beacons {
     }
 
     pub(crate) fn forgers(&self) -> NodeSet {
-        self.combiner.suspects().map(|member| NodeIndex(member as u8)).collect()
+        self.forgers
     }
 
     pub(crate) fn add_share(&mut self, term: Term, from: NodeIndex, share: Share) {
-        self.terms.entry(term).or_default().shares.add(from.0.into(), share);
+        self.terms.entry(term).or_insert_with_key(Beacon::new).shares.add(from.0.into(), share);
     }
 
     /// Returns this node's share, unless it has been released before.
     pub(crate) fn release(&mut self, term: Term, me: NodeIndex, secret: &SecretShare) -> Option<Share> {
-        let beacon = self.terms.entry(term).or_default();
+        let beacon = self.terms.entry(term).or_insert_with_key(Beacon::new);
         if beacon.own_share.is_some() {
             return None;
         }
-        let share = secret.sign(&term.message());
+        let share = beacon.shares.sign(secret);
         beacon.shares.add(me.0.into(), share);
         beacon.own_share = Some(share);
         beacon.own_share
     }
 
     pub(crate) fn offer(&mut self, term: Term, from: NodeIndex, signature: Signature) {
-        let beacon = self.terms.entry(term).or_default();
+        let beacon = self.terms.entry(term).or_insert_with_key(Beacon::new);
         let is_worth_checking = beacon.signature.is_none() && beacon.offered.insert(from);
         if is_worth_checking && self.combiner.verifier().verify(&term.message(), &signature) {
             beacon.signature = Some(signature);
@@ -92,7 +105,10 @@ impl Beacons {
     pub(crate) fn shuffle(&mut self, height: Height, nodes: NodeSet) -> Option<Vec<NodeIndex>> {
         let term = Term::of(height);
         let Beacon { signature, shares, .. } = self.terms.get_mut(&term)?;
-        *signature = signature.or_else(|| self.combiner.combine(&term.message(), shares));
+        let node = |member: usize| NodeIndex(member as u8);
+        *signature =
+            signature.or_else(|| self.combiner.combine(shares, |it| self.forgers.contains(node(it))));
+        self.forgers = self.forgers.union(shares.take_forgers().into_iter().map(node).collect());
         let signature = (*signature)?;
         let mut shuffle: Vec<_> = nodes.iter().collect();
         shuffle.sort_by_cached_key(|node| Hash::of(&encode(&(b"tess/rank", signature, height, node))));

@@ -41,16 +41,17 @@ fn ed25519() {
 
 fn threshold() {
     let (group, secrets) = deal([1; 32], 13, 9);
-    let mut combiner = Combiner::new(&group).unwrap();
+    let combiner = Combiner::new(&group).unwrap();
     let shares: Vec<_> = secrets.iter().map(|secret| secret.sign(b"root")).collect();
-    let mut combine = |members: &[usize]| {
-        let mut held = Shares::default();
+    let combine = |members: &[usize]| {
+        let mut held = Shares::new(b"root");
+        held.add(members[0], held.sign(&secrets[members[0]]));
         members.iter().for_each(|&member| _ = held.add(member, shares[member]));
-        combiner.combine(b"root", &mut held).unwrap()
+        combiner.combine(&mut held, |_| false).unwrap()
     };
     report("sign a share", 1, || secrets[0].sign(b"root"));
-    report("combine and verify 9 neighbours", 1, || combine(&[0, 1, 2, 3, 4, 5, 6, 7, 8]));
-    report("combine and verify 9 scattered", 1, || combine(&[0, 2, 3, 5, 6, 8, 9, 11, 12]));
+    report("sign, combine and verify 9 neighbours", 1, || combine(&[0, 1, 2, 3, 4, 5, 6, 7, 8]));
+    report("sign, combine and verify 9 scattered", 1, || combine(&[0, 2, 3, 5, 6, 8, 9, 11, 12]));
     let signature = combine(&[0, 1, 2, 3, 4, 5, 6, 7, 8]);
     report("verify", 1, || combiner.verifier().verify(b"root", &signature));
 }
@@ -58,15 +59,15 @@ fn threshold() {
 fn simulated_height() {
     memo::enable();
     let (group, secrets) = deal([1; 32], 13, 9);
-    let mut combiners = vec![Combiner::new(&group).unwrap(); 13];
+    let combiners = vec![Combiner::new(&group).unwrap(); 13];
     let mut height = 0u64;
     report("13 replicas certify a new height, with the memo", 1, || {
         height += 1;
         let shares: Vec<_> = secrets.iter().map(|secret| secret.sign(&height.to_le_bytes())).collect();
-        for (replica, combiner) in combiners.iter_mut().enumerate() {
-            let mut held = Shares::default();
+        for (replica, combiner) in combiners.iter().enumerate() {
+            let mut held = Shares::new(&height.to_le_bytes());
             (replica..replica + 9).for_each(|i| _ = held.add(i % 13, shares[i % 13]));
-            combiner.combine(&height.to_le_bytes(), &mut held).unwrap();
+            combiner.combine(&mut held, |_| false).unwrap();
         }
     });
 }

@@ -18,7 +18,7 @@ pub(crate) struct Corrupt {
     /// By the ranges that were read.
     old_proofs: BTreeMap<Vec<u8>, Proof>,
     old_parcels: BTreeMap<SubnetId, CertifiedSlice>,
-    old_share: Option<[u8; 48]>,
+    old_share: Option<[u8; 96]>,
 }
 
 impl Tamper for Corrupt {
@@ -101,7 +101,7 @@ impl Corrupt {
     }
 
     /// The share before is a true point on the curve, so only a pairing shows that it is wrong.
-    fn share(&mut self, share: &mut [u8; 48]) {
+    fn share(&mut self, share: &mut [u8; 96]) {
         match self.old_share.replace(*share) {
             Some(old) if self.turn.is_multiple_of(2) && old != *share => *share = old,
             _ => share[47] ^= 1,

@@ -111,7 +111,7 @@ impl CatchUp {
         &mut self,
         now: Time,
         ledger: &Ledger,
-        certifier: &Certifier,
+        certifier: &mut Certifier,
         peers: &mut Peers,
         out: &mut Outbox,
     ) {
@@ -136,8 +136,8 @@ impl CatchUp {
         &mut self,
         now: Time,
         ledger: &Ledger,
-        certifier: &Certifier,
-        peers: &mut Peers,
+        certifier: &mut Certifier,
+        peers: &Peers,
         out: &mut Outbox,
     ) {
         let current =
@@ -170,7 +170,7 @@ impl CatchUp {
             }
         };
         for certificate in candidates {
-            if certifier.verifies(&certificate) {
+            if certifier.verify(now, self.sources(&certificate), &certificate) {
                 let (from, to) = (ledger.executed_height(), certificate.header.height);
                 tracing::info!(%from, %to, "fetching a snapshot");
                 // Peers that can make a quorum agree on a new pin within this time.
@@ -179,7 +179,6 @@ impl CatchUp {
                 (self.target, self.turns) = (Some(Target { certificate, turn_ends, pieces }), self.turns + 1);
                 return out.state(StateTask::Download { certificate, window: self.window(&certificate) });
             }
-            self.sources(&certificate).iter().for_each(|forger| peers.health.failed(now, forger));
         }
     }
 

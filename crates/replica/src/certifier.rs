@@ -2,32 +2,30 @@
 //! this replica's header is not its peers'.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use tess_crypto::threshold::{self, Combiner, SecretShare, Share, Shares, Signature};
+use tess_crypto::threshold::{self, Shares};
+use tess_peers::RoundTrip;
 use tess_protocol::{Certificate, Header, Height, Identity, NetworkId, NodeIndex, NodeSet, Subnet, Time};
 
 use crate::outbox::Outbox;
+use crate::threshold_signer::ThresholdSigner;
 use crate::{HeaderShare, PeerMessage};
 
 /// How many executed heights may wait for a certificate. Older ones are certified through their successors.
+/// Shares are kept for as many heights ahead, and a replica that is further behind than this signs nothing.
 pub(crate) const UNCERTIFIED_MAX: usize = 48;
-/// Shares are kept for heights up to this far above the executed one.
-const AHEAD_MAX: u64 = 256;
-/// With more than this waiting the replica is catching up, and combines only the newest.
-const COMBINED_AT_ONCE_MAX: usize = 4;
-/// A certificate normally follows execution within a height or two.
+/// A certificate normally follows execution within a height or two. With more than this many waiting, the replica is
+/// catching up or the subnet is in trouble.
 const UNCERTIFIED_TOLERATED: u64 = 4;
+/// For clients and peers that ask for a recent height: nearly a minute of the quickest rounds.
 const CERTIFICATES_KEPT: usize = 1024;
-const RESEND: Duration = Duration::from_millis(400);
 
 /// Signs this replica's headers, and gathers a certificate for each.
 pub(crate) struct Certifier {
     network: NetworkId,
     me: NodeIndex,
     quorum: usize,
-    secret: SecretShare,
-    combiner: Combiner,
+    pub(crate) signer: ThresholdSigner,
     executed: Height,
     /// This replica's own headers that have no certificate yet.
     uncertified: BTreeMap<Height, Header>,
@@ -37,7 +35,9 @@ pub(crate) struct Certifier {
     reached_by_quorum: Height,
     certificates: VecDeque<Certificate>,
     own_share: Option<HeaderShare>,
-    resend_at: Time,
+    /// When that was last sent, and how often.
+    sent: (Time, u32),
+    round_trip: RoundTrip,
     /// The height whose certificate was last asked for, and who has answered. No other is worth a pairing.
     asked: (Height, NodeSet),
     divergence: Divergence,
@@ -50,18 +50,22 @@ struct Tally {
     signed: BTreeMap<NodeIndex, HeaderShare>,
     /// The same shares, by header.
     shares: BTreeMap<Header, Shares>,
-    /// Whole certificates, yet to be checked.
-    offered: Vec<Certificate>,
+    /// Whole certificates, yet to be checked, and who sent each.
+    offered: Vec<(NodeIndex, Certificate)>,
 }
 
 impl Tally {
-    fn add(&mut self, from: NodeIndex, signed: HeaderShare) {
+    fn shares_of(&mut self, network: NetworkId, header: Header) -> &mut Shares {
+        self.shares.entry(header).or_insert_with(|| Shares::new(&header.message(network)))
+    }
+
+    fn add(&mut self, network: NetworkId, from: NodeIndex, signed: HeaderShare) {
         let member = from.0.into();
         if let Some(old) = self.signed.insert(from, signed).filter(|old| old.header != signed.header) {
-            self.shares.entry(old.header).or_default().remove(member);
+            self.shares_of(network, old.header).remove(member);
             self.shares.retain(|header, _| self.signed.values().any(|signed| signed.header == *header));
         }
-        self.shares.entry(signed.header).or_default().add(member, signed.share);
+        self.shares_of(network, signed.header).add(member, signed.share);
     }
 
     fn signers_of(&self, header: &Header) -> usize {
@@ -101,8 +105,7 @@ impl Certifier {
             network: identity.network,
             me: identity.node.index,
             quorum: subnet.quorum(),
-            secret: identity.certifying.clone(),
-            combiner: Combiner::new(&subnet.certifying)?,
+            signer: ThresholdSigner::new(subnet, identity)?,
             executed: Height::GENESIS,
             uncertified: BTreeMap::new(),
             tallies: BTreeMap::new(),
@@ -110,7 +113,8 @@ impl Certifier {
             reached_by_quorum: Height::GENESIS,
             certificates: VecDeque::new(),
             own_share: None,
-            resend_at: Time::NEVER,
+            sent: (Time::NEVER, 0),
+            round_trip: RoundTrip::default(),
             asked: Default::default(),
             divergence: Divergence::default(),
         })
@@ -162,16 +166,9 @@ impl Certifier {
         finalized.above(self.frontier()).max(uncertified)
     }
 
-    pub(crate) fn verifies(&self, certificate: &Certificate) -> bool {
-        self.combiner.verifier().verify(&certificate.header.message(self.network), &certificate.signature)
-    }
-
-    pub(crate) fn sign(&self, message: &[u8]) -> Share {
-        self.secret.sign(message)
-    }
-
-    pub(crate) fn combine(&mut self, message: &[u8], shares: &mut Shares) -> Option<Signature> {
-        self.combiner.combine(message, shares)
+    /// Whether a certificate that these peers sent is the subnet's.
+    pub(crate) fn verify(&mut self, now: Time, from: NodeSet, certificate: &Certificate) -> bool {
+        self.signer.verify(now, from, &certificate.header.message(self.network), &certificate.signature)
     }
 
     /// Rule H1. Sign the header of every block executed, unless the subnet is long past it.
@@ -192,11 +189,12 @@ impl Certifier {
             self.tallies.retain(|height, _| *height >= header.height.minus(UNCERTIFIED_MAX as u64));
         }
         if self.frontier().above(header.height) < UNCERTIFIED_MAX as u64 {
-            let share = HeaderShare { header, share: self.sign(&header.message(self.network)), signature };
+            let shares = self.tallies.entry(header.height).or_default().shares_of(self.network, header);
+            let share = HeaderShare { header, share: self.signer.sign(shares), signature };
             self.receive_share(self.me, share);
             out.broadcast(PeerMessage::HeaderShare(share));
             self.own_share = Some(share);
-            self.resend_at = now + RESEND;
+            self.sent = (now, 1);
         }
     }
 
@@ -204,8 +202,9 @@ impl Certifier {
         let height = signed.header.height;
         self.reached[usize::from(from.0)] = height;
         self.reached_by_quorum = *self.reached.clone().select_nth_unstable(self.faults()).1;
+        let network = self.network;
         if let Some(tally) = self.tally(height) {
-            tally.add(from, signed);
+            tally.add(network, from, signed);
         }
     }
 
@@ -215,48 +214,55 @@ impl Certifier {
             && answered.insert(from)
             && let Some(tally) = self.tally(certificate.header.height)
         {
-            tally.offered.push(certificate);
+            tally.offered.push((from, certificate));
         }
     }
 
     fn tally(&mut self, height: Height) -> Option<&mut Tally> {
         let lowest = self.height().max(self.executed.minus(UNCERTIFIED_MAX as u64)).next();
-        (lowest..=self.executed.plus(AHEAD_MAX))
+        (lowest..=self.executed.plus(UNCERTIFIED_MAX as u64))
             .contains(&height)
             .then(|| self.tallies.entry(height).or_default())
     }
 
-    pub(crate) fn poll(&mut self, now: Time, out: &mut Outbox) -> Vec<CertifierEvent> {
+    pub(crate) fn poll(&mut self, now: Time, round_trip: RoundTrip, out: &mut Outbox) -> Vec<CertifierEvent> {
+        self.round_trip = round_trip;
+        self.resend_if_due(now, out);
         let is_ripe = |tally: &Tally| tally.signed.len() >= self.quorum || !tally.offered.is_empty();
         let ripe =
             self.uncertified.values().filter(|header| self.tallies.get(&header.height).is_some_and(is_ripe));
         let ripe: Vec<Header> = ripe.copied().collect();
-        let mut events: Vec<_> = if ripe.len() > COMBINED_AT_ONCE_MAX {
-            ripe.into_iter().rev().find_map(|header| self.certify(header)).into_iter().collect()
+        let mut events: Vec<_> = if ripe.len() as u64 > UNCERTIFIED_TOLERATED {
+            ripe.into_iter().rev().find_map(|header| self.certify(now, header)).into_iter().collect()
         } else {
-            ripe.into_iter().filter_map(|header| self.certify(header)).collect()
+            ripe.into_iter().filter_map(|header| self.certify(now, header)).collect()
         };
         events.extend(self.heed_dissent());
+        events
+    }
 
+    /// Every peer's share may be needed, so this goes to all, and their silence is held against none.
+    fn resend_if_due(&mut self, now: Time, out: &mut Outbox) {
         if now >= self.deadline()
             && let Some(share) = self.own_share
         {
             out.broadcast(PeerMessage::HeaderShare(share));
             out.broadcast(PeerMessage::FetchCertificate(share.header.height));
             self.asked = (share.header.height, NodeSet::EMPTY);
-            self.resend_at = now + RESEND;
+            self.sent = (now, self.sent.1.saturating_add(1));
         }
-        events
     }
 
-    fn certify(&mut self, ours: Header) -> Option<CertifierEvent> {
+    fn certify(&mut self, now: Time, ours: Header) -> Option<CertifierEvent> {
+        let is_overdue = ours.height < self.executed || self.sent.1 > 1;
         let tally = self.tallies.get_mut(&ours.height).filter(|_| !self.divergence.is_repairing)?;
         let combined = tally.shares.iter_mut().find_map(|(header, shares)| {
-            let signature = self.combiner.combine(&header.message(self.network), shares)?;
-            Some(Certificate { header: *header, signature })
+            Some(Certificate { header: *header, signature: self.signer.combine(now, shares, is_overdue)? })
         });
-        let offered = std::mem::take(&mut tally.offered);
-        let certificate = combined.or_else(|| offered.into_iter().find(|offer| self.verifies(offer)))?;
+        let mut offered = std::mem::take(&mut tally.offered).into_iter();
+        let is_true =
+            |(from, offer): &(NodeIndex, Certificate)| self.verify(now, NodeSet::only(*from), offer);
+        let certificate = combined.or_else(|| Some(offered.find(is_true)?.1))?;
         if certificate.header != ours {
             // Rule H2. A certificate is believed over this replica's own execution.
             let repair = if self.divergence.tried.is_none() { Repair::Reexecute } else { Repair::Refetch };
@@ -323,6 +329,7 @@ impl Certifier {
 
     pub(crate) fn deadline(&self) -> Time {
         let waiting = self.own_share.is_some_and(|share| share.header.height > self.height());
-        if waiting { self.resend_at } else { Time::NEVER }
+        let (sent_at, times) = self.sent;
+        if waiting { sent_at + self.round_trip.backoff(times) } else { Time::NEVER }
     }
 }

@@ -1,17 +1,16 @@
 //! Randomness for cells: a threshold signature on the height that asked, made only once that height is final.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tess_crypto::threshold::{Share, Shares};
+use tess_peers::RoundTrip;
 use tess_protocol::{Draw, Height, Identity, NetworkId, NodeId, NodeIndex, Time};
 
 use crate::PeerMessage;
-use crate::certifier::Certifier;
 use crate::outbox::Outbox;
+use crate::threshold_signer::ThresholdSigner;
 
-const RESEND: Duration = Duration::from_millis(500);
-
+/// Gathers the shares of the draw that the state is waiting for.
 pub(crate) struct Draws {
     network: NetworkId,
     me: NodeId,
@@ -24,6 +23,7 @@ struct Drawing {
     height: Height,
     shares: Shares,
     send_at: Time,
+    times_sent: u32,
     draw: Option<Draw>,
 }
 
@@ -34,8 +34,10 @@ impl Draws {
 
     pub(crate) fn want(&mut self, now: Time, wanted: Option<Height>) {
         if self.wanted.as_ref().map(|drawing| drawing.height) != wanted {
-            self.wanted =
-                wanted.map(|height| Drawing { height, shares: Shares::default(), send_at: now, draw: None });
+            self.wanted = wanted.map(|height| {
+                let shares = Shares::new(&Draw::message(self.network, self.me.subnet, height));
+                Drawing { height, shares, send_at: now, times_sent: 0, draw: None }
+            });
         }
     }
 
@@ -44,22 +46,30 @@ impl Draws {
     }
 
     /// Idle subnets make blocks too, so this needs no deadline of its own to resend by.
-    pub(crate) fn poll(&mut self, now: Time, certifier: &mut Certifier, out: &mut Outbox) {
-        let Some(Drawing { height, shares, send_at, draw }) = &mut self.wanted else { return };
-        let message = Draw::message(self.network, self.me.subnet, *height);
+    pub(crate) fn poll(
+        &mut self,
+        now: Time,
+        round_trip: RoundTrip,
+        signer: &mut ThresholdSigner,
+        out: &mut Outbox,
+    ) {
+        let Some(Drawing { height, shares, send_at, times_sent, draw }) = &mut self.wanted else { return };
         if now >= *send_at {
-            let share = certifier.sign(&message);
+            // Only a peer's first share counts, and one that sent a bad one may have been repaired.
+            *shares = Shares::new(&Draw::message(self.network, self.me.subnet, *height));
+            let share = signer.sign(shares);
             self.offered.insert(self.me.index, (*height, share));
             out.broadcast(PeerMessage::DrawShare(*height, share));
-            *send_at = now + RESEND;
-            // Only a peer's first share counts, and one that sent a bad one may have been repaired.
-            *shares = Shares::default();
+            *times_sent = times_sent.saturating_add(1);
+            *send_at = now + round_trip.backoff(*times_sent);
         }
         for (peer, (_, share)) in self.offered.iter().filter(|(_, (offered, _))| offered == height) {
             shares.add(peer.0.into(), *share);
         }
         if draw.is_none() {
-            *draw = certifier.combine(&message, shares).map(|signature| Draw { height: *height, signature });
+            *draw = signer
+                .combine(now, shares, *times_sent > 1)
+                .map(|signature| Draw { height: *height, signature });
         }
     }
 

@@ -27,6 +27,7 @@ mod shell;
 mod snapshot_server;
 mod status;
 mod supply;
+mod threshold_signer;
 mod upgrade;
 mod workers;
 

@@ -93,7 +93,7 @@ impl Core for Replica {
         if !self.catch_up.is_syncing() {
             self.ledger.poll(now, &mut self.intake.pool, &mut self.out);
             self.certify(now);
-            self.draws.poll(now, &mut self.certifier, &mut self.out);
+            self.draws.poll(now, self.peers.round_trip(), &mut self.certifier.signer, &mut self.out);
             if self.has_recovered() {
                 let (finalized, executed) = (self.consensus.finalized(), self.ledger.executed_height());
                 self.retention.sync_once_executed(finalized, executed, &mut self.out);
@@ -111,7 +111,7 @@ impl Core for Replica {
             tracing::info!(?phase, certified = %self.certifier.height(), "the replica's phase has changed");
         }
         if phase != Phase::Serving {
-            self.catch_up.poll(now, &self.ledger, &self.certifier, &mut self.peers, &mut self.out);
+            self.catch_up.poll(now, &self.ledger, &mut self.certifier, &mut self.peers, &mut self.out);
         }
         for (peer, request) in self.snapshot_server.take_due(now) {
             self.out.state(StateTask::ServePiece(peer, request));
@@ -146,6 +146,7 @@ impl Core for Replica {
             ("tess_checkpoint_height", self.retention.durable().0),
             ("tess_protocol_version", PROTOCOL_VERSION.into()),
             ("tess_stopped_for_upgrade", self.retention.is_stopped().into()),
+            ("tess_threshold_forgeries_total", self.certifier.signer.forgeries()),
             ("tess_root_disputed", self.certifier.is_disputed().into()),
             ("tess_finalized_bytes_total", self.ledger.bytes()),
             ("tess_quorum_executed_height", self.certifier.frontier().0),

@@ -27,6 +27,11 @@ impl Sim {
         self.nodes[number].identity.clone()
     }
 
+    /// The headers that the node signs are held to nothing from now on.
+    pub fn distrust(&mut self, number: usize) {
+        self.nodes[number].may_diverge = true;
+    }
+
     /// Shows `meddler` all that nodes send each other from now on, to change as it likes.
     pub fn meddle(&mut self, meddler: impl FnMut(&mut Sending) + 'static) {
         self.meddler = Some(Box::new(meddler));

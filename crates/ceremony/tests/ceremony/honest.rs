@@ -11,12 +11,12 @@ async fn found(sizes: &[usize]) -> (Vec<Identity>, Vec<Charter>) {
 
 /// Whether the last `signers` members can sign for the group, were its threshold that low.
 fn can_sign(group: &Group, secrets: &[&SecretShare], signers: usize) -> bool {
-    let mut shares = Shares::default();
+    let mut shares = Shares::new(b"14C");
     for (member, secret) in secrets.iter().enumerate().rev().take(signers) {
         shares.add(member, secret.sign(b"14C"));
     }
-    let mut combiner = Combiner::new(&Group { threshold: signers, ..group.clone() }).unwrap();
-    let signature = combiner.combine(b"14C", &mut shares);
+    let combiner = Combiner::new(&Group { threshold: signers, ..group.clone() }).unwrap();
+    let signature = combiner.combine(&mut shares, |_| false);
     signature.is_some_and(|signature| Verifier::new(&group.key).unwrap().verify(b"14C", &signature))
 }
 

@@ -51,6 +51,7 @@ pub(crate) struct Chain {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) state: State,
     secret: SecretShare,
+    combiner: threshold::Combiner,
     certificates: Vec<Certificate>,
 }
 
@@ -59,10 +60,16 @@ impl Chain {
         let (mut network, _) = Network::deal([1; 32], user(0).public(), 2, 13, |_| Addresses::default());
         // A group of one, whose only share is its signature.
         let (group, mut secrets) = threshold::deal([2; 32], 1, 1);
+        let combiner = threshold::Combiner::new(&group).unwrap();
         network.subnets[0].certifying.key = group.key;
         let verifier = Arc::new(Verifier::new(network.into()).unwrap());
-        let mut chain =
-            Self { verifier, state: State::in_memory(), secret: secrets.remove(0), certificates: vec![] };
+        let mut chain = Self {
+            verifier,
+            state: State::in_memory(),
+            secret: secrets.remove(0),
+            combiner,
+            certificates: vec![],
+        };
         chain.state.put(&keys::cell(CELL), &[0; 40]);
         chain.certify(Time(0));
         chain
@@ -76,7 +83,9 @@ impl Chain {
         let height = self.height().next();
         let root = self.state.commit(height.0).unwrap();
         let header = Header { subnet: SUBNET, height, time, block: BlockHash::default(), root };
-        let signature = threshold::Signature(self.secret.sign(&header.message(self.verifier.network().id)).0);
+        let mut shares = threshold::Shares::new(&header.message(self.verifier.network().id));
+        shares.add(0, shares.sign(&self.secret));
+        let signature = self.combiner.combine(&mut shares, |_| false).unwrap();
         self.certificates.push(Certificate { header, signature });
     }
 

@@ -1,38 +1,47 @@
 //! Turns shares into a signature, for one pairing check when nobody lies.
 
+use std::sync::OnceLock;
+
 use super::curve::Point;
-use super::group::check_size;
+use super::group::{Message, check_size};
 use super::lagrange::interpolate;
-use super::{Error, Group, GroupKey, MEMBERS_MAX, Share, Signature, Verifier, verifier};
+use super::{Error, Group, GroupKey, MEMBERS_MAX, SecretShare, Share, Signature, Verifier, verifier};
 use crate::meter::{self, Operation};
 use crate::{memo, stand_in};
 
-/// How many good shares, each checked alone, restore trust in a member that sent a bad one. A liar
-/// can force the slow path once in this many rounds, and a repaired node does not cost for ever.
-const PROBATION_SHARES: u32 = 64;
-
 /// The shares received for one message.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Shares {
+    message: Message,
     held: Vec<Held>,
     /// One bit for each member heard from, those whose shares were dropped included.
     heard: u64,
+    forgers: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Held {
     member: usize,
     share: Share,
-    checked: bool,
+    is_checked: bool,
 }
 
 impl Shares {
+    pub fn new(message: &[u8]) -> Self {
+        Self { message: Message::new(message), held: Vec::new(), heard: 0, forgers: Vec::new() }
+    }
+
+    /// Signs the message. This and the check of the combined signature then hash it once between them.
+    pub fn sign(&self, secret: &SecretShare) -> Share {
+        secret.sign_hashed(&self.message)
+    }
+
     /// Only a member's first share counts. Returns whether this was it.
     pub fn add(&mut self, member: usize, share: Share) -> bool {
         let first = member < MEMBERS_MAX && self.heard & (1 << member) == 0;
         if first {
             self.heard |= 1 << member;
-            self.held.push(Held { member, share, checked: false });
+            self.held.push(Held { member, share, is_checked: false });
         }
         first
     }
@@ -42,17 +51,18 @@ impl Shares {
         self.held.retain(|held| held.member != member);
     }
 
-    /// How many shares are held and not known to be bad.
-    pub fn len(&self) -> usize {
-        self.held.len()
+    /// The members whose shares are held and not known to be bad.
+    pub fn members(&self) -> impl Iterator<Item = usize> {
+        self.held.iter().map(|held| held.member)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.held.is_empty()
+    /// The members whose shares have been found bad since this was last asked.
+    pub fn take_forgers(&mut self) -> Vec<usize> {
+        std::mem::take(&mut self.forgers)
     }
 }
 
-/// Combines one group's shares, and remembers which members have sent bad ones.
+/// Combines one group's shares.
 #[derive(Clone, Debug)]
 pub struct Combiner {
     verifier: Verifier,
@@ -64,14 +74,13 @@ pub struct Combiner {
 struct Member {
     key: GroupKey,
     /// Made when first needed, which for most members is never.
-    verifier: Option<Result<Verifier, Error>>,
-    probation_shares: u32,
+    verifier: OnceLock<Result<Verifier, Error>>,
 }
 
 impl Combiner {
     pub fn new(group: &Group) -> Result<Self, Error> {
         check_size(group.threshold, group.members.len())?;
-        let members = group.members.iter().map(|&key| Member { key, verifier: None, probation_shares: 0 });
+        let members = group.members.iter().map(|&key| Member { key, verifier: OnceLock::new() });
         Ok(Self {
             verifier: Verifier::new(&group.key)?,
             threshold: group.threshold,
@@ -83,21 +92,25 @@ impl Combiner {
         &self.verifier
     }
 
-    /// The members that have sent a bad share and not yet made up for it.
-    pub fn suspects(&self) -> impl Iterator<Item = usize> {
-        (0..self.members.len()).filter(|&member| self.members[member].probation_shares > 0)
-    }
-
-    /// The group's verified signature on `message`, once `shares` holds enough good shares.
-    /// Below the threshold this costs nothing, so call it whenever a share arrives.
-    pub fn combine(&mut self, message: &[u8], shares: &mut Shares) -> Option<Signature> {
-        let held = &mut shares.held;
+    /// The group's verified signature, once `shares` holds enough good shares. Below the threshold this costs
+    /// nothing, so call it whenever a share arrives.
+    ///
+    /// A suspect's share is used last, and only after a check of its own. However often this is called, no share is
+    /// checked twice, and each bad one costs at most one combination that fails.
+    pub fn combine(&self, shares: &mut Shares, is_suspect: impl Fn(usize) -> bool) -> Option<Signature> {
+        let Shares { message, held, forgers, .. } = shares;
+        let needs_check = |held: &Held| !held.is_checked && is_suspect(held.member);
+        let mut check = |held: &mut Held| {
+            held.is_checked = held.is_checked || self.is_good(message, held);
+            forgers.extend((!held.is_checked).then_some(held.member));
+            held.is_checked
+        };
         held.retain(|held| held.member < self.members.len());
         while held.len() >= self.threshold {
-            // Low positions make for small weights, and suspects come last.
-            held.sort_by_key(|held| (self.needs_check(held), held.member));
-            if let Some(suspect) = held[..self.threshold].iter().position(|held| self.needs_check(held)) {
-                if !self.check(message, &mut held[suspect]) {
+            // Low positions make for small weights.
+            held.sort_by_key(|held| (needs_check(held), held.member));
+            if let Some(suspect) = held[..self.threshold].iter().position(needs_check) {
+                if !check(&mut held[suspect]) {
                     held.remove(suspect);
                 }
                 continue;
@@ -107,7 +120,7 @@ impl Combiner {
                 return Some(signature);
             }
             let count_before = held.len();
-            held.retain_mut(|held| held.checked || self.check(message, held));
+            held.retain_mut(&mut check);
             if held.len() == count_before {
                 // Every share is good, so the members' keys do not belong to the group's key.
                 return None;
@@ -116,21 +129,16 @@ impl Combiner {
         None
     }
 
-    fn needs_check(&self, held: &Held) -> bool {
-        !held.checked && self.members[held.member].probation_shares > 0
+    fn is_good(&self, message: &Message, held: &Held) -> bool {
+        let member = &self.members[held.member];
+        let verifier = member.verifier.get_or_init(|| Verifier::new(&member.key));
+        verifier
+            .as_ref()
+            .is_ok_and(|verifier| verifier.verify_encoded(message, &held.share.0, Point::deserialize))
     }
 
-    fn check(&mut self, message: &[u8], held: &mut Held) -> bool {
-        let member = &mut self.members[held.member];
-        let verifier = member.verifier.get_or_insert_with(|| Verifier::new(&member.key));
-        held.checked =
-            verifier.as_ref().is_ok_and(|verifier| verifier.verify(message, &Signature(held.share.0)));
-        member.probation_shares =
-            if held.checked { member.probation_shares.saturating_sub(1) } else { PROBATION_SHARES };
-        held.checked
-    }
-
-    fn signature_from(&self, message: &[u8], chosen: &[Held]) -> Option<Signature> {
+    fn signature_from(&self, hashed: &Message, chosen: &[Held]) -> Option<Signature> {
+        let message = &hashed.bytes[..];
         if let Some(signature) = stand_in::signature(&self.verifier.key().0, &[], message) {
             let expected = |held: &Held| stand_in::signature(&self.members[held.member].key.0, &[], message);
             return chosen
@@ -140,9 +148,9 @@ impl Combiner {
         }
         let compute = || {
             let values =
-                chosen.iter().map(|held| Some((held.member as u128 + 1, Point::decompress(&held.share.0)?)));
-            let signature = Signature(interpolate(&values.collect::<Option<Vec<_>>>()?).compress());
-            self.verifier.verify(message, &signature).then_some(signature)
+                chosen.iter().map(|held| Some((held.member as u128 + 1, Point::deserialize(&held.share.0)?)));
+            let signature = interpolate(&values.collect::<Option<Vec<_>>>()?);
+            self.verifier.verify_point(hashed, signature).then(|| Signature(signature.compress()))
         };
         // Replicas hear different members first, but all good shares give the same signature.
         let known_good = |held: &Held| {

@@ -1,6 +1,7 @@
 //! A group's keys, and a trusted dealer that makes them.
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
@@ -74,17 +75,22 @@ impl SecretShare {
     }
 
     pub fn sign(&self, message: &[u8]) -> Share {
+        self.sign_hashed(&Message::new(message))
+    }
+
+    pub(super) fn sign_hashed(&self, message: &Message) -> Share {
         meter::count(Operation::BlsSign, 1, || self.sign_uncounted(message))
     }
 
-    fn sign_uncounted(&self, message: &[u8]) -> Share {
+    fn sign_uncounted(&self, hashed: &Message) -> Share {
+        let message = &hashed.bytes[..];
         if stand_in::is_on()
             && let Some(share) = stand_in::signature(&self.public().0, &[], message)
         {
             return Share(share);
         }
         memo::remember("bls sign", &[&*self.bytes(), message], || {
-            let share = Share(hash_to_curve(message).times(*self.0).compress());
+            let share = Share(hashed.point().times(*self.0).serialize());
             if memo::is_enabled() {
                 memo::note(verifier::VERIFY, &[&self.public().0, message, &share.0], true);
             }
@@ -97,8 +103,21 @@ impl SecretShare {
     }
 }
 
-pub(super) fn hash_to_curve(message: &[u8]) -> Point {
-    memo::remember("bls hash", &[message], || Point::hash(message))
+/// A message, which is hashed to the curve at most once.
+#[derive(Clone, Debug)]
+pub(super) struct Message {
+    pub(super) bytes: Vec<u8>,
+    point: OnceLock<Point>,
+}
+
+impl Message {
+    pub(super) fn new(bytes: &[u8]) -> Self {
+        Self { bytes: bytes.into(), point: OnceLock::new() }
+    }
+
+    pub(super) fn point(&self) -> Point {
+        *self.point.get_or_init(|| memo::remember("bls hash", &[&self.bytes], || Point::hash(&self.bytes)))
+    }
 }
 
 impl fmt::Debug for SecretShare {

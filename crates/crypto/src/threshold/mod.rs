@@ -29,8 +29,9 @@ bytes_newtype! {
 }
 
 bytes_newtype! {
-    /// One member's part of a signature.
-    Share, 48
+    /// One member's part of a signature. It is not compressed, since a quorum's square roots would cost more than
+    /// their bytes.
+    Share, 96
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use super::curve::{Lines, Point, pairings_cancel};
-use super::group::hash_to_curve;
+use super::group::Message;
 use super::{Error, GroupKey, Signature};
 use crate::meter::{self, Operation};
 use crate::{memo, stand_in};
@@ -30,18 +30,29 @@ impl Verifier {
 
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
-        meter::count(Operation::BlsVerify, 1, || self.verify_uncounted(message, signature))
+        self.verify_encoded(&Message::new(message), &signature.0, Point::decompress)
     }
 
-    fn verify_uncounted(&self, message: &[u8], signature: &Signature) -> bool {
-        if let Some(expected) = stand_in::signature(&self.key.0, &[], message) {
-            return signature.0 == expected;
-        }
-        memo::remember(VERIFY, &[&self.key.0, message, &signature.0], || {
-            point_of(signature).is_some_and(|signature| {
-                pairings_cancel([against_generator(signature), (hash_to_curve(message), &*self.lines)])
-            })
+    /// Checks a signature or a share, whichever `decode` reads.
+    pub(super) fn verify_encoded<const N: usize>(
+        &self,
+        message: &Message,
+        encoded: &[u8; N],
+        decode: fn(&[u8; N]) -> Option<Point>,
+    ) -> bool {
+        meter::count(Operation::BlsVerify, 1, || {
+            match stand_in::signature(&self.key.0, &[], &message.bytes) {
+                Some(expected) => *encoded == expected,
+                None => memo::remember(VERIFY, &[&self.key.0, &message.bytes, encoded], || {
+                    decode(encoded).is_some_and(|point| self.verify_point(message, point))
+                }),
+            }
         })
+    }
+
+    pub(super) fn verify_point(&self, message: &Message, signature: Point) -> bool {
+        let pairs = || [(signature.negated_if(true), Lines::of_generator()), (message.point(), &*self.lines)];
+        !signature.is_infinity() && signature.is_in_g1() && pairings_cancel(pairs())
     }
 }
 
@@ -49,12 +60,4 @@ impl fmt::Debug for Verifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Verifier({:?})", self.key)
     }
-}
-
-fn point_of(signature: &Signature) -> Option<Point> {
-    Point::decompress(&signature.0).filter(Point::is_in_g1)
-}
-
-fn against_generator<'a>(signature: Point) -> (Point, &'a Lines) {
-    (signature.negated_if(true), Lines::of_generator())
 }

@@ -6,12 +6,13 @@ pub(crate) struct Committee {
     pub(crate) combiner: Combiner,
     group: Group,
     secrets: Vec<SecretShare>,
+    suspects: Vec<usize>,
 }
 
 impl Committee {
     pub(crate) fn new(threshold: usize, members: usize) -> Self {
         let (group, secrets) = deal([9; 32], members, threshold);
-        Self { combiner: Combiner::new(&group).unwrap(), group, secrets }
+        Self { combiner: Combiner::new(&group).unwrap(), group, secrets, suspects: Vec::new() }
     }
 
     /// The liars sign something else, which gives shares that look as good as any.
@@ -21,18 +22,20 @@ impl Committee {
         honest: impl IntoIterator<Item = usize>,
         liars: &[usize],
     ) -> Option<Signature> {
-        let mut shares = Shares::default();
+        let mut shares = Shares::new(message);
         for &liar in liars {
             shares.add(liar, self.secrets[liar].sign(b"a lie"));
         }
         for member in honest {
             shares.add(member, self.secrets[member].sign(message));
         }
-        self.combiner.combine(message, &mut shares)
+        let signature = self.combiner.combine(&mut shares, |member| self.suspects.contains(&member));
+        self.suspects.extend(shares.take_forgers());
+        signature
     }
 
     pub(crate) fn suspects(&self) -> Vec<usize> {
-        self.combiner.suspects().collect()
+        self.suspects.clone()
     }
 }
 
@@ -83,37 +86,55 @@ fn four_liars_delay_nothing_and_are_remembered() {
 }
 
 #[test]
-fn a_repaired_liar_is_used_when_needed_and_in_time_trusted() {
+fn a_repaired_liar_is_used_when_needed() {
     let mut committee = Committee::new(3, 4);
     committee.sign(b"root", 1..4, &[0]).unwrap();
-    for round in 0..64 {
-        assert_eq!(committee.suspects(), [0]);
-        committee.sign(&[round], 0..3, &[]).unwrap();
+    committee.sign(b"next", 0..3, &[]).unwrap();
+    assert_eq!(committee.suspects(), [0]);
+}
+
+#[test]
+fn a_suspects_share_is_not_even_checked_unless_it_is_needed() {
+    let mut committee = Committee::new(3, 4);
+    committee.suspects.push(0);
+    committee.sign(b"root", 1..4, &[0]).unwrap();
+    assert_eq!(committee.suspects(), [0], "it was found out a second time");
+}
+
+/// Compressed, the points with small x coordinates. Some are not on the curve, and the rest are outside G1.
+fn outside_the_group() -> impl Iterator<Item = [u8; 48]> {
+    (0..8).map(|x| std::array::from_fn(|i| [(0, 0x80), (47, x)].iter().find(|b| b.0 == i).map_or(0, |b| b.1)))
+}
+
+#[test]
+fn a_signature_that_is_junk_is_refused() {
+    let verifier = Committee::new(3, 4).combiner.verifier().clone();
+    let infinity = std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 });
+    for junk in [[0; 48], [0xff; 48], infinity].into_iter().chain(outside_the_group()) {
+        assert!(!verifier.verify(b"root", &Signature(junk)));
     }
-    assert_eq!(committee.suspects(), [0; 0]);
 }
 
 #[test]
 fn shares_that_are_junk_repeated_or_from_strangers_are_ignored() {
-    let infinity = std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 });
-    // Small x coordinates: some are not on the curve, and the rest are outside G1.
-    let off_group = (0..8)
-        .map(|x| std::array::from_fn(|i| [(0, 0x80), (47, x)].iter().find(|b| b.0 == i).map_or(0, |b| b.1)));
-    for junk in [[0; 48], [0xff; 48], infinity].into_iter().chain(off_group) {
-        let Committee { mut combiner, secrets, .. } = Committee::new(3, 4);
-        let mut shares = Shares::default();
+    let infinity = std::array::from_fn(|i| if i == 0 { 0x40 } else { 0 });
+    // The first byte says that these are compressed, so the rest is not read.
+    let off_group = outside_the_group().map(|point| std::array::from_fn(|i| point[i % 48]));
+    for junk in [[0; 96], [1; 96], [0xff; 96], infinity].into_iter().chain(off_group) {
+        let Committee { combiner, secrets, .. } = Committee::new(3, 4);
+        let mut shares = Shares::new(b"root");
         for member in [0, 4, 63, 64, usize::MAX] {
             shares.add(member, Share(junk));
         }
         for member in [1, 2, 2] {
             shares.add(member, secrets[member].sign(b"root"));
         }
-        assert_eq!(combiner.combine(b"root", &mut shares), None);
-        assert!(!combiner.verifier().verify(b"root", &Signature(junk)));
+        assert_eq!(combiner.combine(&mut shares, |_| false), None);
+        assert_eq!(shares.take_forgers(), [0]);
 
         assert!(!shares.add(0, secrets[0].sign(b"root")));
-        assert!(shares.add(3, secrets[3].sign(b"root")));
-        assert!(combiner.combine(b"root", &mut shares).is_some());
+        assert!(shares.add(3, shares.sign(&secrets[3])));
+        assert!(combiner.combine(&mut shares, |_| false).is_some());
     }
 }
 

@@ -1,0 +1,73 @@
+//! How snapshots are paced, and what a liar that offers one can do.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tess_protocol::api::Phase;
+use tess_protocol::{NodeSet, encode};
+use tess_replica::PeerMessage;
+use tess_sim::{Setup, Sim};
+
+use crate::stories::{SECOND, add, comes_back, metric};
+
+#[test]
+fn a_source_sends_a_wiped_node_no_more_than_its_rate() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    for number in 1..=30 {
+        let (cell, client) = (sim.install_probe(0, number), sim.new_client());
+        let ticket =
+            sim.begin_call(&client, cell, "run", &vec![probe::Op::Fill { values: 200, bytes: 2_000 }]);
+        sim.wait(&ticket);
+    }
+    sim.run_for(30 * SECOND);
+    let sent = Rc::new(RefCell::new(BTreeMap::new()));
+    let counted = sent.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Piece(piece) = &sending.message {
+            *counted.borrow_mut().entry(sending.from).or_insert(0) += encode(piece).len();
+        }
+    });
+
+    sim.wipe([0]);
+
+    let mut most = 0;
+    for _ in 0..20 {
+        sim.run_for(SECOND / 4);
+        most = sent.take().into_values().fold(most, usize::max);
+    }
+    // A quarter of 6 MB, and one response.
+    assert!((1_000_000..1_800_000).contains(&most), "{most} bytes in a quarter of a second");
+    assert!(metric(&sim, 0, "tess_snapshot_received_bytes_total") > 12_000_000);
+    comes_back(&mut sim, 0, 5 * SECOND);
+}
+
+/// The liar offers the newest certificate, which no honest node has pinned, and serves nothing of it.
+#[test]
+fn a_liar_cannot_lure_a_node_that_is_needed_into_a_download_without_end() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    // The calls that node 0 misses come just after a pin.
+    sim.run_for(10 * SECOND - sim.elapsed());
+    add(&mut sim, cell, 1);
+    sim.run_for(SECOND / 2);
+    sim.kill([0]);
+    (0..2).for_each(|_| _ = add(&mut sim, cell, 1));
+    let lure = PeerMessage::Snapshots(vec![sim.status(1).unwrap().certificate.unwrap()]);
+    sim.kill([3]);
+    sim.meddle(|sending| sending.to = if sending.from == 0 { NodeSet::EMPTY } else { sending.to });
+    sim.start([0]);
+    let lure_for = |sim: &mut Sim, tenths| {
+        for _ in 0..tenths {
+            sim.inject(3, 0, &lure);
+            sim.run_for(SECOND / 10);
+        }
+    };
+    lure_for(&mut sim, 20);
+    assert_eq!(sim.status(0).unwrap().phase, Phase::Syncing);
+
+    sim.meddle(|_| {});
+    lure_for(&mut sim, 80);
+
+    assert_eq!(sim.status(0).unwrap().phase, Phase::Serving, "{}", sim.describe());
+}
