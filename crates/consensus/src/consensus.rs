@@ -2,44 +2,52 @@
 
 mod adopting;
 mod recovery;
-mod relay;
+mod schedule;
+mod sync;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tess_crypto::threshold::Share;
 use tess_failpoints::Failpoint;
+use tess_peers::{PeerHealth, Peers, RoundTrip};
 use tess_protocol::api::RoundStatus;
 use tess_protocol::limits::BLOCK_BATCHES_MAX;
 use tess_protocol::{Block, Height, Identity, Network, NodeIndex, NodeSet, Time};
 
 use self::recovery::Recovery;
-use self::relay::Relay;
+use self::schedule::RoundClock;
+use self::sync::Sync;
 use crate::beacon::{Beacons, Term};
+use crate::clocks::Clocks;
 use crate::committee::Committee;
 use crate::history::History;
 use crate::outbox::Outbox;
 use crate::round::{Candidate, Round};
-use crate::timing::RankDelay;
 use crate::tree::Tree;
-use crate::{Equivocation, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Validity, Vote};
+use crate::{Equivocation, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Vote};
 
 /// Messages for rounds further ahead are dropped. A node that is so far behind pulls what it needs.
 const ROUNDS_AHEAD_MAX: u64 = 4;
 /// Rule B1. A beacon is begun this long before its first round, so that makers have notice of their turns.
-const NOTICE_ROUNDS: u64 = 2;
+const NOTICE_ROUNDS: u64 = 3;
 /// Votes this far back are dropped even if nothing has been finalized since. A later round will do instead.
 const ROUNDS_BEHIND_MAX: u64 = 16;
 
+/// One node's part in agreeing on a chain. Every `now` is monotonic time.
+///
 /// Feed it with [`handle`](Self::handle) and [`synced`](Self::synced), then [`poll`](Self::poll) it. Poll it also when
 /// its [`Payloads`] may have changed their mind, and by its [`deadline`](Self::deadline).
 pub struct Consensus {
     committee: Committee,
     beacons: Beacons,
     timing: Timing,
-    rank_delay: RankDelay,
+    clocks: Clocks,
+    /// As of the last poll.
+    round_trip: RoundTrip,
+    /// Rule B4. Who has failed as a maker. Other failures are not recorded here, so that they cannot change ranks.
+    makers: PeerHealth,
 
     history: History,
     tree: Tree,
@@ -48,7 +56,7 @@ pub struct Consensus {
 
     own_turn_ahead: Option<Height>,
     recovery: Recovery,
-    relay: Relay,
+    sync: Sync,
     outbox: Outbox,
     /// The time of the latest input.
     now: Time,
@@ -57,21 +65,6 @@ pub struct Consensus {
     ended: VecDeque<RoundStatus>,
     liars: NodeSet,
     evidence: BTreeMap<NodeIndex, Equivocation>,
-}
-
-/// When things happened in the current round.
-struct RoundClock {
-    entered: Time,
-    work_since: Option<Time>,
-    /// How long this node had known of work when the round before ended with an idle block.
-    overlooked_for: Duration,
-    voted: Option<Time>,
-}
-
-impl RoundClock {
-    fn starting(now: Time) -> Self {
-        Self { entered: now, work_since: None, overlooked_for: Duration::ZERO, voted: None }
-    }
 }
 
 impl Consensus {
@@ -92,14 +85,16 @@ impl Consensus {
         let mut consensus = Self {
             beacons: Beacons::new(&committee.subnet().beacon),
             timing,
-            rank_delay: RankDelay::new(timing.rank_delay),
+            clocks: Clocks::new(committee.me, committee.size),
+            round_trip: RoundTrip::default(),
+            makers: PeerHealth::default(),
             history: History::from_log(&base, &records),
             tree: Tree::new(base),
             rounds: BTreeMap::new(),
-            clock: RoundClock::starting(now),
+            clock: RoundClock::starting(now, now - timing.idle_pace),
             own_turn_ahead: None,
             recovery: Recovery::starting(now),
-            relay: Relay::new(&committee),
+            sync: Sync::new(&committee),
             outbox: Outbox::default(),
             now,
             deadline: now,
@@ -129,38 +124,53 @@ impl Consensus {
             }
             Message::BeaconShare(..) | Message::Beacon(..) => {}
             Message::Chain(chain) => self.on_chain(from, chain),
-            Message::Ask(ask) => self.relay.asked(from, ask),
+            Message::Ask(ask) => self.sync.asked(from, ask),
             Message::Report(report) => self.on_report(from, report),
+            Message::Heartbeat(heartbeat) => self.clocks.receive(now, from, &heartbeat),
         }
     }
 
     /// That [`Output::Sync`], and every [`Output::Log`] before it, is durable.
-    pub fn synced(&mut self, token: SyncToken) {
-        self.deadline = self.now;
+    pub fn synced(&mut self, now: Time, token: SyncToken) {
+        (self.now, self.deadline) = (now, now);
         while let Some(synced) = self.outbox.release(token) {
             self.publish(synced);
         }
     }
 
-    pub fn poll(&mut self, now: Time, payloads: &mut impl Payloads) -> Vec<Output> {
+    /// The wall clock reads `wall` at `now`. Until this is called, it is taken to read `now`.
+    pub fn set_wall_clock(&mut self, now: Time, wall: Time) {
+        self.deadline = now;
+        self.clocks.set_wall_clock(now, wall);
+    }
+
+    /// Rule T2. The subnet's time at `now`, which is what block times are compared with.
+    pub fn time(&self, now: Time) -> Time {
+        self.clocks.time(now)
+    }
+
+    /// Acts on the inputs so far, and on the time. It tells `peers` what it has learned of them.
+    pub fn poll(&mut self, now: Time, payloads: &mut impl Payloads, peers: &mut Peers) -> Vec<Output> {
         (self.now, self.deadline) = (now, Time::NEVER);
+        self.clocks.report_samples(&mut peers.round_trips);
+        self.round_trip = peers.round_trip();
         self.count_votes();
         self.recover();
         self.outlive_the_past();
         self.draw_beacon();
-        let opens = self.round_opens(payloads);
+        self.open_round(payloads);
         if self.recovery.is_done() {
             self.vote_to_finalize();
-            self.vote_to_notarize(opens, payloads);
+            self.vote_to_notarize(payloads);
         }
         self.own_turn_ahead = self.foresee_own_turn();
         self.answer_peers();
-        self.ask_peers(opens);
+        self.ask_peers(&mut peers.health);
 
         if Failpoint::NoSyncBeforeVoting.is_set()
             && let Some(token) = self.outbox.sync_wanted()
         {
-            self.synced(token);
+            self.synced(now, token);
         }
         self.outbox.take()
     }
@@ -176,7 +186,7 @@ impl Consensus {
         }
         (self.now, self.deadline) = (now, now);
         if base.height > self.notarized() {
-            self.clock = RoundClock::starting(now);
+            self.clock = RoundClock::starting(now, now);
         }
         self.history = History::default();
         self.tree.reroot(base);
@@ -198,7 +208,7 @@ impl Consensus {
 
     /// Whether this node has recovered from its start, and no honest peer is known to be rounds ahead.
     pub fn is_caught_up(&self) -> bool {
-        let ahead = self.relay.peers_beyond(self.notarized().plus(ROUNDS_AHEAD_MAX));
+        let ahead = self.sync.peers_beyond(self.notarized().plus(ROUNDS_AHEAD_MAX));
         self.recovery.is_done() && ahead.len() <= self.committee.faults
     }
 
@@ -222,16 +232,7 @@ impl Consensus {
         self.liars.union(self.beacons.forgers())
     }
 
-    /// When the next block of rank 0 will probably be made, if there is work by then. It may be in the past.
-    pub fn next_proposal_due(&self) -> Option<Time> {
-        let made = self.rounds.get(&self.round()).into_iter().flat_map(|round| &round.candidates);
-        // A block that is dated ahead counts from when it came, or the next would never seem to draw near.
-        let latest = made.map(|candidate| candidate.proposal.block.time.min(candidate.seen)).max();
-        let latest = latest.unwrap_or_default().max(self.tree.tip_block().time.min(self.clock.entered));
-        self.recovery.is_done().then(|| latest + self.timing.busy_pace)
-    }
-
-    /// This round or the next, if this node expects to make its block.
+    /// The round in which this node expects to make a block soon, if there is one.
     pub fn own_turn_ahead(&self) -> Option<Height> {
         self.own_turn_ahead
     }
@@ -273,7 +274,7 @@ impl Consensus {
     }
 
     fn on_vote(&mut self, from: NodeIndex, vote: Vote) {
-        self.relay.voted(from, vote.ballot);
+        self.sync.voted(from, vote.ballot);
         if self.is_open(vote.ballot.height) {
             self.rounds.entry(vote.ballot.height).or_default().tally.add(from, vote, &self.committee);
         }
@@ -281,19 +282,18 @@ impl Consensus {
 
     fn on_proposal(&mut self, from: NodeIndex, proposal: Proposal) {
         let (block, vote) = (&proposal.block, proposal.vote());
-        self.relay.voted(from, vote.ballot);
+        self.sync.voted(from, vote.ballot);
         let is_bounded = block.version == tess_protocol::PROTOCOL_VERSION
             && block.payload.batches.len() <= BLOCK_BATCHES_MAX
-            && block.standings.benched.len() < self.committee.size;
+            && block.opinions.len() <= self.committee.size;
         let is_news = self.rounds.get(&block.height).is_none_or(|round| {
             round.candidate(vote.ballot.block).is_none() && !round.is_disqualified(block.maker)
         });
-        if !(self.is_open(block.height) && is_bounded && is_news && self.relay.is_heeded(from, self.now)) {
+        if !(self.is_open(block.height) && is_bounded && is_news) {
             return;
         }
         if !self.committee.is_signed_by(block.maker, &vote) {
             self.liars.insert(from);
-            self.relay.forged(from, self.now);
         } else if block.maker == self.committee.me {
             self.remember_proposal(proposal);
         } else {
@@ -311,11 +311,16 @@ impl Consensus {
         let rival = round.made_by(maker).next().map(|rival| rival.proposal.clone());
         let proof = rival.map(|rival| Equivocation([rival, proposal.clone()]));
         round.tally.add_checked(maker, vote);
-        let payload = if proposal.block.payload.is_empty() { Validity::Valid } else { Validity::Pending };
-        round.candidates.push(Candidate { proposal, hash: vote.ballot.block, seen: self.now, payload });
+        round.candidates.push(Candidate {
+            proposal,
+            hash: vote.ballot.block,
+            seen: self.now,
+            is_invalid: false,
+        });
 
         // Rule N3. Peers that hold only one of the two would go on waiting for it, so tell them now.
         if let Some(proof) = proof {
+            self.makers.failed(self.now, maker);
             for proposal in proof.0.clone() {
                 self.outbox.send(self.committee.peers, Message::Proposal(proposal));
             }
@@ -348,7 +353,7 @@ impl Consensus {
             self.release_beacon_share(height);
             self.try_shuffle(height);
         }
-        self.try_shuffle(height.next());
+        (1..NOTICE_ROUNDS).for_each(|ahead| _ = self.try_shuffle(height.plus(ahead)));
     }
 
     /// Returns whether the round has its order. The current one is not entered until it has.
@@ -364,6 +369,10 @@ impl Consensus {
             }
         }
         !round.shuffle.is_empty()
+    }
+
+    fn send_heartbeat(&mut self, to: NodeSet) {
+        self.outbox.send(to, Message::Heartbeat(self.clocks.heartbeat(self.now)));
     }
 
     fn release_beacon_share(&mut self, height: Height) {

@@ -15,6 +15,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod beacon;
+mod clocks;
 mod committee;
 mod consensus;
 mod equivocation;
@@ -29,13 +30,17 @@ mod timing;
 mod tree;
 mod vote;
 
-use tess_protocol::{Block, NodeSet, Payload, Time};
+use std::time::Duration;
+
+use tess_protocol::{Block, Height, NodeSet, Payload, Time};
 
 pub use beacon::Term;
+pub use clocks::Heartbeat;
 pub use consensus::Consensus;
 pub use equivocation::Equivocation;
 pub use message::{Ask, Chain, Message, Position, Report};
 pub use outbox::{Output, SyncToken};
+pub use ranking::demoted;
 pub use record::Record;
 pub use timing::Timing;
 pub use vote::{Ballot, Proposal, Quorum, Step, Vote};
@@ -49,18 +54,26 @@ pub trait Payloads {
     /// Decides between the busy and the idle pace. Nodes need not agree.
     fn has_work(&self, unfinalized: &[&Block]) -> bool;
 
-    /// Whether the payload would be better in a moment. The maker of rank 0 will wait that moment, within a bound.
-    fn is_ripening(&self) -> bool;
+    /// Rule M4. Whether this node has kept up well enough to take on a payload at `height`.
+    fn has_room(&self, height: Height) -> bool;
+
+    /// The time between blocks that this node would like, if it is short of CPU.
+    fn pace_wanted(&self) -> Duration;
 
     /// Not called when the block must be empty.
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload;
 
-    /// Asked at every poll for as long as the answer is [`Validity::Pending`], and again in the poll that backs the
-    /// block. `holders` have voted for the payload,
-    /// so the honest ones among them have what it names. What is fetched for a check should count as work from then on.
-    fn check(&mut self, now: Time, payload: &Payload, holders: NodeSet) -> Validity;
+    /// Asked at every poll for as long as the answer is [`Validity::Pending`], and again in the poll that votes for the
+    /// block. `voters` have voted for it, so the honest ones among them hold what it names. What is fetched for a check
+    /// should count as work from then on.
+    fn check(&mut self, now: Time, block: &Block, voters: NodeSet) -> Validity;
+
+    /// Rule B4. Whether `block` leaves out calls that an honest maker would have put in. Whatever this node sent
+    /// before `sent_by` had time to reach the maker.
+    fn omits_calls(&self, block: &Block, unfinalized: &[&Block], sent_by: Time) -> bool;
 }
 
+/// Whether a block's payload deserves a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Validity {
     Valid,

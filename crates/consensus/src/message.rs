@@ -1,10 +1,10 @@
-//! What the nodes of one subnet say to each other. A good round needs only proposals, votes and beacon shares.
+//! What the nodes of one subnet say to each other. A good round needs only proposals, votes, beacon shares and heartbeats.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold;
 use tess_protocol::{Block, BlockHash, Height, Time};
 
-use crate::{Proposal, Quorum, Term, Vote};
+use crate::{Heartbeat, Proposal, Quorum, Term, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -15,6 +15,7 @@ pub enum Message {
     Chain(Chain),
     Ask(Ask),
     Report(Report),
+    Heartbeat(Heartbeat),
 }
 
 /// Consecutive blocks, oldest first, and a quorum for the last. The hashes carry its word back to the others.
@@ -50,7 +51,7 @@ pub struct Position {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ask {
     pub position: Position,
-    /// Chains can be large, so only one peer at a time is asked for them.
+    /// Chains can be large, so few peers at a time are asked for them.
     pub wants_chain: bool,
     /// When the asker started, if it is still recovering.
     pub started: Option<Time>,

@@ -1,75 +1,75 @@
-//! Rules B2 and B3: the beacon's order, with the makers that have been failing moved to the end.
+//! Rules B2 and B3: the beacon's order, with the makers that f + 1 others suspect moved to the end.
 //!
-//! Who has been failing is read from the chain being extended, never from what this node saw: private suspicions
-//! would differ, and split the votes.
+//! The opinions are read from the chain being extended, so all nodes that extend one block agree on the ranks.
+//! Among f + 1 makers one is honest, so liars alone can neither demote an honest maker nor slow the pace.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use tess_protocol::{Block, Height, NodeIndex, Rank, Standings, Time};
+use tess_protocol::{Block, NodeIndex, NodeSet, Opinion, Rank};
 
-/// At every height that is a multiple of this, one benched maker gets rank 0, to show whether it has recovered.
-const TRIAL_HEIGHTS: u64 = 32;
+use crate::committee::Committee;
 
-/// An honest maker with nothing to do waits for the idle pace. One that makes a block without batches this soon after
-/// the last busy one is probably mute.
-const MUTE_WITHIN: Duration = Duration::from_millis(500);
+/// An opinion lapses once its maker has gone this many heights for each node without renewing it.
+const OPINION_HEIGHTS_PER_NODE: u64 = 4;
 
 /// The order of makers for the children of one block.
-pub(crate) struct Ranking {
-    makers: Vec<NodeIndex>,
-    /// The first is the first to make room.
-    benched: Vec<NodeIndex>,
-    busy_at: Time,
-}
+pub(crate) struct Ranking(Vec<NodeIndex>);
 
 impl Ranking {
-    pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block) -> Self {
-        Self::at(parent.height.next(), shuffle, parent)
-    }
-
-    /// For a height above that of `parent`'s children this is a guess, which holds unless the bench changes.
-    pub(crate) fn at(Height(height): Height, shuffle: &[NodeIndex], parent: &Block) -> Self {
-        let Standings { mut benched, mut busy_at } = parent.standings.clone();
-        if !parent.payload.batches.is_empty() {
-            busy_at = parent.time;
-        } else if parent.height.0 > 0 && parent.time.since(busy_at) < MUTE_WITHIN {
-            // This is weaker evidence than a lost round, so it displaces at most one maker that lost one.
-            make_room(&mut benched, 1, shuffle.len());
-            benched.insert(0, parent.maker);
-            make_room(&mut benched, 0, shuffle.len());
-        }
-
-        let on_trial = (height.is_multiple_of(TRIAL_HEIGHTS) && !benched.is_empty())
-            .then(|| benched[(height / TRIAL_HEIGHTS) as usize % benched.len()]);
+    /// `shuffle` is the beacon's order. For a round after that of `parent`'s children, the result is a forecast.
+    pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block, faults: usize) -> Self {
+        let demoted = demoted(parent, faults);
         let mut makers = shuffle.to_vec();
-        makers.sort_by_key(|maker| (Some(*maker) != on_trial, benched.contains(maker)));
-        Self { makers, benched, busy_at }
+        makers.sort_by_key(|maker| demoted.contains(*maker));
+        Self(makers)
     }
 
     pub(crate) fn rank(&self, maker: NodeIndex) -> Rank {
-        Rank(self.ahead_of(maker).count() as u8)
+        Rank(self.ahead_of(maker).len() as u8)
+    }
+
+    pub(crate) fn ahead_of(&self, maker: NodeIndex) -> NodeSet {
+        self.0.iter().copied().take_while(|other| *other != maker).collect()
     }
 
     pub(crate) fn into_makers(self) -> Vec<NodeIndex> {
-        self.makers
-    }
-
-    /// What a block by `maker` must record: it leaves the bench, and all who ranked ahead of it have lost a round.
-    pub(crate) fn standings_after(&self, maker: NodeIndex) -> Standings {
-        let mut benched = self.benched.clone();
-        benched.retain(|node| *node != maker);
-        benched.extend(self.ahead_of(maker).filter(|loser| !self.benched.contains(loser)));
-        make_room(&mut benched, 0, self.makers.len());
-        Standings { benched, busy_at: self.busy_at }
-    }
-
-    fn ahead_of(&self, maker: NodeIndex) -> impl Iterator<Item = NodeIndex> {
-        self.makers.iter().copied().take_while(move |other| *other != maker)
+        self.0
     }
 }
 
-/// The bench seats 2f. That leaves an honest maker off it, and lets an honest one stumble without freeing a dead one.
-fn make_room(benched: &mut Vec<NodeIndex>, seats_wanted: usize, nodes: usize) {
-    let seats = 2 * (nodes.saturating_sub(1) / 3);
-    benched.drain(..benched.len().saturating_sub(seats.saturating_sub(seats_wanted)));
+/// Rule B2. The makers that rank last after `block`: those that more than f makers suspect, and f of them at most.
+/// So whatever has gone wrong, most of the nodes that rank first are honest.
+pub fn demoted(block: &Block, faults: usize) -> NodeSet {
+    let accusers = |node| block.opinions.iter().filter(|opinion| opinion.suspects.contains(node)).count();
+    let named = block.opinions.iter().fold(NodeSet::EMPTY, |named, opinion| named.union(opinion.suspects));
+    let mut accused: Vec<_> = named.iter().filter(|node| accusers(*node) > faults).collect();
+    accused.sort_by_key(|node| Reverse(accusers(*node)));
+    accused.into_iter().take(faults).collect()
+}
+
+/// Rule M1. The longest pace that f + 1 makers have asked for, as of `block`.
+pub(crate) fn pace_asked_for(block: &Block, faults: usize) -> Duration {
+    let askers = |pace_ms| block.opinions.iter().filter(|opinion| opinion.pace_ms >= pace_ms).count();
+    let paces = block.opinions.iter().map(|opinion| opinion.pace_ms);
+    Duration::from_millis(paces.filter(|pace_ms| askers(*pace_ms) > faults).max().unwrap_or(0).into())
+}
+
+/// Rule B3. The opinions that a child of `parent` by `maker` must repeat: those of other makers that have not lapsed.
+pub(crate) fn inherited(parent: &Block, maker: NodeIndex, committee: &Committee) -> Vec<Opinion> {
+    let lifetime = OPINION_HEIGHTS_PER_NODE * committee.size as u64;
+    let is_kept =
+        |opinion: &&Opinion| opinion.maker != maker && parent.height.above(opinion.height) < lifetime;
+    parent.opinions.iter().filter(is_kept).copied().collect()
+}
+
+/// Rule B3. Whether `block` repeats the opinions that it must, and adds at most its maker's own.
+pub(crate) fn opinions_follow(block: &Block, parent: &Block, committee: &Committee) -> bool {
+    match block.opinions.strip_prefix(&inherited(parent, block.maker, committee)[..]) {
+        Some([]) => true,
+        Some([own]) => {
+            (own.maker, own.height) == (block.maker, block.height) && own.suspects.len() <= committee.faults
+        }
+        _ => false,
+    }
 }

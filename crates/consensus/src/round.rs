@@ -3,7 +3,7 @@
 use tess_protocol::{BlockHash, NodeIndex, Time};
 
 use crate::tally::Tally;
-use crate::{Ballot, Proposal, Step, Validity};
+use crate::{Ballot, Proposal, Step};
 
 #[derive(Default)]
 pub(crate) struct Round {
@@ -20,7 +20,8 @@ pub(crate) struct Candidate {
     pub(crate) proposal: Proposal,
     pub(crate) hash: BlockHash,
     pub(crate) seen: Time,
-    pub(crate) payload: Validity,
+    /// Whether its payload has been found invalid, which is final.
+    pub(crate) is_invalid: bool,
 }
 
 impl Round {

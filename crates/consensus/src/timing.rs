@@ -2,79 +2,41 @@
 
 use std::time::Duration;
 
-use tess_protocol::Rank;
+use tess_peers::RoundTrip;
 
+/// Rule T1. The rank delay follows the round trip up to this, so that four failing makers cost two seconds at most.
+const RANK_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// The settings that an operator can change. All nodes of a subnet should have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
     /// From one block to the next while there is work. May be zero.
     pub busy_pace: Duration,
-    /// From one block to the next while there is none.
+    /// How far the busy pace may stretch while nodes are short of CPU.
+    pub stretched_pace: Duration,
+    /// From one block to the next while there is no work.
     pub idle_pace: Duration,
-    /// The least that each rank waits for the one before it. About five round trips.
+    /// The least that each rank waits for the one before it.
     pub rank_delay: Duration,
 }
 
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            busy_pace: Duration::from_millis(120),
+            busy_pace: Duration::from_millis(50),
+            stretched_pace: Duration::from_millis(140),
             idle_pace: Duration::from_millis(1500),
-            rank_delay: Duration::from_millis(150),
+            rank_delay: Duration::from_millis(75),
         }
     }
 }
 
-/// Rule T1. The rank delay in force, which follows how rounds are going.
-pub(crate) struct RankDelay {
-    least: Duration,
-    learned: Duration,
-    unfinalized_heights: u64,
-}
-
-impl RankDelay {
-    /// So that, after any trouble, four dead makers in a row cost under two seconds.
-    const LEARNED_FACTOR_MAX: u32 = 3;
-    /// Beyond this many unfinalized heights the network must be slower than any delay tried so far.
-    const HOPELESS_HEIGHTS: u64 = 16;
-
-    pub(crate) fn new(least: Duration) -> Self {
-        let least = least.max(Duration::from_millis(1));
-        Self { least, learned: least, unfinalized_heights: 0 }
-    }
-
-    /// Learns from a round that has just ended. Counting rounds, not time, means that an outage teaches nothing.
-    pub(crate) fn round_ended(&mut self, vote_to_notarization: Duration, unfinalized_heights: u64) {
-        let is_strained = unfinalized_heights > 2 || vote_to_notarization * 3 > self.learned;
-        let learned = if is_strained { self.learned * 5 / 4 } else { self.learned * 7 / 8 };
-        self.learned = learned.clamp(self.least, self.least * Self::LEARNED_FACTOR_MAX);
-        self.unfinalized_heights = unfinalized_heights;
-    }
-
-    pub(crate) fn finalized(&mut self) {
-        self.unfinalized_heights = 0;
-    }
-
-    pub(crate) fn one(&self) -> Duration {
-        self.learned
-            + self.least * self.unfinalized_heights.saturating_sub(Self::HOPELESS_HEIGHTS).min(100) as u32
-    }
-
-    pub(crate) fn of(&self, rank: Rank) -> Duration {
-        self.one() * rank.0.into()
-    }
-
-    /// Long enough for an honest maker to get its turn and win the round.
-    pub(crate) fn patience(&self, faults: usize) -> Duration {
-        (self.one() * (faults as u32 + 2)).min(Duration::from_secs(2))
-    }
-
-    /// How long something that a peer has may just be on its way here.
-    pub(crate) fn in_flight(&self) -> Duration {
-        self.learned / 3
-    }
-
-    /// How long a round may stay open before messages are presumed lost.
-    pub(crate) fn overdue(&self) -> Duration {
-        (self.learned * 2).min(Duration::from_secs(1))
+impl Timing {
+    /// Rule T1. How long each rank waits for the one before it, while blocks are being finalized.
+    ///
+    /// An honest maker's block takes half a round trip to arrive. Liars can add one round trip by hiding its parent
+    /// from the maker, and one by hiding its batches from the voters. They cannot add more.
+    pub(crate) fn rank_delay_for(&self, round_trip: RoundTrip) -> Duration {
+        (round_trip.mean * 3 / 2 + round_trip.timeout()).min(RANK_DELAY_MAX).max(self.rank_delay)
     }
 }

@@ -96,8 +96,8 @@ impl SignatureBatch {
     }
 
     fn equation_holds(&self, entries: &[Entry]) -> bool {
-        // The memo knows signatures one by one, however each replica happens to group them.
-        if memo::is_enabled() {
+        // The memo knows signatures one by one, however each replica happens to group them. So does the stand-in.
+        if memo::is_enabled() || crate::stand_in::is_on() {
             return entries.iter().all(|&entry| self.is_valid(entry));
         }
         let decoded: Vec<(VerifyingKey, signing::Signature)> = entries

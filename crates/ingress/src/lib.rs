@@ -4,13 +4,11 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
-mod checkers;
-mod pool;
-mod recent;
+mod batches;
+mod call_map;
 mod signatures;
 
 pub use admission::{Admission, CheckedCalls, Refusal, SignatureCheck, TenantTerms};
-pub use checkers::Salts;
-pub use pool::{Holding, Pool};
-pub use recent::{CallMap, RecentCalls, call_map, fingerprint};
+pub use batches::{Availability, Pool, Sealer};
+pub use call_map::{CallMap, call_map, fingerprint};
 pub use signatures::all_signed;

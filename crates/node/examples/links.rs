@@ -68,6 +68,10 @@ impl Core for Speaker {
         self.next
     }
 
+    fn ready_for(&self, _: NodeId) -> Time {
+        Time(0)
+    }
+
     fn status(&self, _: Time) -> Status {
         unreachable!("nobody asks")
     }

@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
+use std::sync::LazyLock;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,13 +13,15 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use tess_protocol::Time;
 use tokio::net::unix::pipe;
 
+/// When the process started, by the monotonic clock and by the wall clock. All its threads count from this.
+static STARTED: LazyLock<(Instant, Time)> = LazyLock::new(|| (Instant::now(), Clock::wall()));
+
 pub(crate) struct Clock {
     /// Not a pipe, but that is tokio's safe way to wait for any descriptor to be readable.
     timer: pipe::Receiver,
     armed_for: Cell<Option<Instant>>,
     sleepers: RefCell<BTreeMap<Ticket, Waker>>,
     tickets_issued: Cell<u64>,
-    latest: Cell<Time>,
 }
 
 /// When a sleeper is due, and a number that tells it from others due then.
@@ -33,15 +36,17 @@ impl Clock {
             armed_for: Cell::default(),
             sleepers: RefCell::default(),
             tickets_issued: Cell::default(),
-            latest: Cell::default(),
         })
     }
 
-    /// The wall clock, which stands still rather than go back.
+    /// Monotonic time, which began at the wall clock's reading.
     pub(crate) fn now(&self) -> Time {
-        let wall = Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.latest.update(|latest| latest.max(wall));
-        self.latest.get()
+        STARTED.1 + STARTED.0.elapsed()
+    }
+
+    /// The wall clock, which may jump either way.
+    pub(crate) fn wall() -> Time {
+        Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
     pub(crate) async fn sleep(&self, duration: Duration) {

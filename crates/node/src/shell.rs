@@ -28,6 +28,9 @@ const SLEEP_MAX: Duration = Duration::from_secs(1);
 /// How much one socket may feed the core before every other gets a turn.
 const TURN_BYTES: usize = 64 << 10;
 
+/// A peer that is over its budget is read at most this often, since each wake-up costs as much as several messages.
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+
 /// Strangers must not be able to fill the log.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -61,6 +64,14 @@ impl Shell {
     pub(crate) fn feed(&self, input: Input) {
         self.core.borrow_mut().handle(self.clock.now(), input);
         self.fed.notify_one();
+    }
+
+    /// Waits until the core will take more from `peer`. Meanwhile the peer is held back by its own socket.
+    pub(crate) async fn ready_for(&self, peer: NodeId) {
+        let wait = self.core.borrow().ready_for(peer).since(self.clock.now());
+        if !wait.is_zero() {
+            self.clock.sleep(wait.max(PAUSE_MIN)).await;
+        }
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -114,7 +125,9 @@ impl Shell {
 
     fn poll(&self, links: &Links, workers: &mut Workers) -> Result<()> {
         self.counters.polls.add(1);
-        let effects = self.core.borrow_mut().poll(self.clock.now());
+        let (wall, now) = (Clock::wall(), self.clock.now());
+        self.core.borrow_mut().handle(now, Input::WallClock(wall));
+        let effects = self.core.borrow_mut().poll(now);
         let departure = self.wire.departure();
         let mut for_clients = Vec::new();
         for effect in effects {

@@ -29,7 +29,6 @@ const CHECKED_PASS_BIT: usize = 1 << 31;
 pub struct Batch {
     id: BatchId,
     bytes: Bytes,
-    salt: u64,
     calls: Vec<SignedCall>,
     parcels: Vec<CertifiedSlice>,
     draws: Vec<Draw>,
@@ -52,7 +51,6 @@ impl Batch {
         Self {
             id: BatchId(Hash::of(&bytes)),
             bytes: bytes.into(),
-            salt,
             calls: calls.to_vec(),
             parcels: parcels.to_vec(),
             draws: draws.to_vec(),
@@ -70,11 +68,11 @@ impl Batch {
             let call = SignedCall::parse(take(&mut rest, len & !CHECKED_PASS_BIT)?)?;
             calls.push(if len & CHECKED_PASS_BIT == 0 { call } else { call.with_checked_pass() });
         }
-        let (salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
+        let (_salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
         }
-        Ok(Self { id: BatchId(Hash::of(&bytes)), bytes, salt, calls, parcels, draws })
+        Ok(Self { id: BatchId(Hash::of(&bytes)), bytes, calls, parcels, draws })
     }
 
     pub fn id(&self) -> BatchId {
@@ -85,8 +83,9 @@ impl Batch {
         self.bytes.len()
     }
 
-    pub fn salt(&self) -> u64 {
-        self.salt
+    /// Whether it has calls, and neither stream slices nor a draw.
+    pub fn has_only_calls(&self) -> bool {
+        !self.calls.is_empty() && self.parcels.is_empty() && self.draws.is_empty()
     }
 
     pub fn calls(&self) -> &[SignedCall] {

@@ -3,13 +3,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
-use crate::{Batch, BatchId, BlockHash, Height, NodeIndex, PROTOCOL_VERSION, Time, encode};
+use crate::{Batch, BatchId, BlockHash, Height, NodeIndex, NodeSet, PROTOCOL_VERSION, Time, encode};
 
 /// What a block asks the subnet to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payload {
     pub batches: Vec<BatchId>,
-    /// How much execution may spend on this block. A maker whose execution lags asks for less.
+    /// How much execution may spend on this block.
     pub gas: u64,
 }
 
@@ -20,13 +20,16 @@ impl Payload {
     }
 }
 
-/// What the chain remembers of its makers, so that a parent block alone is enough to rank the next round.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Standings {
-    /// Makers that have been failing, and so rank last.
-    pub benched: Vec<NodeIndex>,
-    /// The time of the newest ancestor that named a batch.
-    pub busy_at: Time,
+/// What a maker said, in its latest block, about how rounds are going. It counts only where f + 1 makers agree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Opinion {
+    pub maker: NodeIndex,
+    /// The height of that block.
+    pub height: Height,
+    /// At most f nodes that the maker would rank last.
+    pub suspects: NodeSet,
+    /// The time between blocks that the maker asks for because it is short of CPU; otherwise zero.
+    pub pace_ms: u8,
 }
 
 /// The default block is the genesis of every subnet.
@@ -36,7 +39,8 @@ pub struct Block {
     pub parent: BlockHash,
     pub maker: NodeIndex,
     pub time: Time,
-    pub standings: Standings,
+    /// The recent opinions in this chain, oldest first, so that a block alone is enough to schedule the next round.
+    pub opinions: Vec<Opinion>,
     pub payload: Payload,
     /// The [`PROTOCOL_VERSION`] whose rules it is executed by.
     pub version: u16,
@@ -44,8 +48,8 @@ pub struct Block {
 
 impl Default for Block {
     fn default() -> Self {
-        let (height, parent, maker, time, standings, payload) = Default::default();
-        Self { height, parent, maker, time, standings, payload, version: PROTOCOL_VERSION }
+        let (height, parent, maker, time, opinions, payload) = Default::default();
+        Self { height, parent, maker, time, opinions, payload, version: PROTOCOL_VERSION }
     }
 }
 
@@ -55,7 +59,7 @@ impl Block {
     }
 }
 
-/// A block whose place in the chain is final, with the batches that it names, in that order.
+/// A block whose place in the chain is final, with the valid batches among those that it names, in that order.
 #[derive(Clone, Debug)]
 pub struct FinalizedBlock {
     pub block: Block,

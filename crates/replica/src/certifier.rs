@@ -158,14 +158,6 @@ impl Certifier {
         self.reached_by_quorum.max(self.height())
     }
 
-    /// Rule H4. Liars can say that they keep up and so hide slow honest nodes, but cannot say it with a certificate
-    /// or an endorsement.
-    pub(crate) fn lag_behind(&self, finalized: Height, unendorsed_heights: u64) -> u64 {
-        let unsigned = self.executed.above(self.height()).max(unendorsed_heights);
-        let uncertified = unsigned.saturating_sub(UNCERTIFIED_TOLERATED);
-        finalized.above(self.frontier()).max(uncertified)
-    }
-
     /// Whether a certificate that these peers sent is the subnet's.
     pub(crate) fn verify(&mut self, now: Time, from: NodeSet, certificate: &Certificate) -> bool {
         self.signer.verify(now, from, &certificate.header.message(self.network), &certificate.signature)

@@ -79,7 +79,7 @@ pub(crate) enum VerifierTask {
     /// Calls that clients sent to this node.
     CheckCalls(SignatureCheck<ConnectionId>),
     /// Batches that peers sent.
-    Verify(Vec<(NodeIndex, Arc<Batch>)>),
+    Verify(Vec<Arc<Batch>>),
 }
 
 pub(crate) enum StateTask {

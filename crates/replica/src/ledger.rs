@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use tess_consensus::Record;
 use tess_ingress::Pool;
+use tess_peers::Peers;
 use tess_protocol::{BatchId, Block, FinalizedBlock, Height, Time};
-
-use crate::job::{Entry, StateTask};
-use crate::outbox::Outbox;
 
 /// Few enough that reads get their turn on the state worker during a long replay.
 const EXECUTING_MAX: usize = 4;
@@ -129,31 +127,36 @@ impl Ledger {
         now.since(started)
     }
 
-    /// Hands over the next blocks whose batches are all here, and has the pool look for those of the rest.
-    pub(crate) fn poll(&mut self, now: Time, pool: &mut Pool, out: &mut Outbox) {
-        let next = |executing: usize| self.executed.plus(executing as u64).next();
-        for (height, block) in self.blocks.range(next(self.executing.len())..).take(GATHERED_AHEAD) {
-            if let Some(batches) = pool.gather(now, &block.payload.batches)
-                && *height == next(self.executing.len())
-                && self.executing.len() < EXECUTING_MAX
-                && !self.is_held
-            {
-                keep_batches(block, pool, out);
+    /// Rule M4. Whether nothing finalized at or below `height` is still to be run. A missing block counts as having a payload.
+    pub(crate) fn has_executed_payloads_through(&self, height: Height) -> bool {
+        self.gap_below().is_none()
+            && self
+                .unexecuted()
+                .take_while(|block| block.height <= height)
+                .all(|block| block.payload.is_empty())
+    }
+
+    /// The next block to execute, if its batches are ready and execution can take it. Meanwhile the pool fetches and
+    /// validates the batches of the blocks after it.
+    pub(crate) fn next_to_execute(
+        &mut self,
+        now: Time,
+        pool: &mut Pool,
+        peers: &Peers,
+    ) -> Option<FinalizedBlock> {
+        let next = self.executed.plus(self.executing.len() as u64).next();
+        let can_start = self.executing.len() < EXECUTING_MAX && !self.is_held;
+        for (height, block) in self.blocks.range(next..).take(GATHERED_AHEAD) {
+            if let Some(batches) = pool.gather(now, block, peers).filter(|_| *height == next && can_start) {
                 self.executing.push_back(now);
                 self.bytes += batches.iter().map(|batch| batch.size() as u64).sum::<u64>();
-                out.state(StateTask::Execute(FinalizedBlock { block: block.clone(), batches }));
+                return Some(FinalizedBlock { block: block.clone(), batches });
             }
         }
+        None
     }
 
     pub(crate) fn forget_below(&mut self, height: Height) {
         self.blocks = self.blocks.split_off(&height);
-    }
-}
-
-/// Keeps a block's batches for peers to fetch, and writes to the log those that are not in it yet.
-pub(crate) fn keep_batches(block: &Block, pool: &mut Pool, out: &mut Outbox) {
-    for batch in block.payload.batches.iter().filter_map(|id| pool.keep(block.height, *id)) {
-        out.append(Entry::Batch(block.height, batch));
     }
 }

@@ -12,10 +12,15 @@ use tess_streams::StreamMessage;
 pub enum PeerMessage {
     Consensus(tess_consensus::Message),
 
+    /// The sender's own batch, whose signatures it has checked.
     Batch(Arc<Batch>),
+    /// The sender holds these batches, and no block has named them yet.
+    Acknowledge(Vec<BatchId>),
     /// The sender has checked these batches itself, and found them valid.
     Attest(Vec<BatchId>),
     FetchBatches(Vec<BatchId>),
+    /// Answers that. The sender may not have checked them.
+    Batches(Vec<Arc<Batch>>),
 
     HeaderShare(HeaderShare),
     /// The sender has waited too long for shares on this height.

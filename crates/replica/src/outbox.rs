@@ -12,6 +12,8 @@ pub(crate) struct Outbox {
     effects: Vec<Effect>,
     /// Held back until a sync needs them, to spare the log worker a wake-up.
     entries: Vec<Entry>,
+    /// For each node, the bytes sent to it alone that its budget has yet to be charged for.
+    answered: Vec<usize>,
 }
 
 /// A node that follows without voting asks for no syncs, and must not hoard entries meanwhile.
@@ -24,6 +26,7 @@ impl Outbox {
             peers: everyone.without(me.index),
             effects: Vec::new(),
             entries: Vec::new(),
+            answered: vec![0; everyone.len()],
         }
     }
 
@@ -38,7 +41,15 @@ impl Outbox {
     }
 
     pub(crate) fn tell(&mut self, peer: NodeIndex, message: PeerMessage) {
+        if let Some(answered) = self.answered.get_mut(usize::from(peer.0)) {
+            *answered += borsh::object_length(&message).unwrap_or(0);
+        }
         self.send(NodeSet::only(peer), message);
+    }
+
+    /// How many bytes `peer` has been told since this was last asked.
+    pub(crate) fn take_answered(&mut self, peer: NodeIndex) -> usize {
+        self.answered.get_mut(usize::from(peer.0)).map_or(0, std::mem::take)
     }
 
     pub(crate) fn broadcast(&mut self, message: PeerMessage) {

@@ -17,8 +17,6 @@ const CALL_CONNECTIONS_MAX: usize = 8;
 /// A client that still waits by then has sent its call again.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a call may be taken to be on its way because some batch showed it.
-const HEARSAY_MAX: Duration = Duration::from_millis(1200);
 
 /// Remembers which connections want which calls' outcomes, and tells which outcome chunks to prove to each.
 ///
@@ -39,7 +37,6 @@ struct PendingCall {
     connections: Vec<ConnectionId>,
     /// When it was last sent to this node.
     since: Time,
-    hearsay_until: Time,
 }
 
 /// The waits that one block ended.
@@ -83,12 +80,6 @@ impl PendingRequests {
         self.index.find(call).is_some()
     }
 
-    /// Whether it is time to batch the call here. A liar can go on showing it in batches that no block will name.
-    pub(crate) fn loses_patience(&mut self, now: Time, tried_until: Time, call: CallId) -> bool {
-        let overdue = self.calls.get_mut(&fingerprint(call)).filter(|it| it.hearsay_until <= tried_until);
-        overdue.map(|pending| pending.hearsay_until = now + HEARSAY_MAX).is_some()
-    }
-
     /// Sees to it that the connection hears the outcome that the call has, and any that it gets later.
     pub(crate) fn watch(&mut self, now: Time, connection: ConnectionId, call: CallId, out: &mut Outbox) {
         if let Some(place) = self.index.find(call) {
@@ -100,8 +91,7 @@ impl PendingRequests {
         if self.calls.len() >= CALLS_MAX {
             return out.reject(connection, call, Rejection::Overloaded);
         }
-        let new =
-            || PendingCall { call, connections: Vec::new(), since: now, hearsay_until: now + HEARSAY_MAX };
+        let new = || PendingCall { call, connections: Vec::new(), since: now };
         let pending = self.calls.entry(fingerprint(call)).or_insert_with(new);
         pending.connections.retain(|waiting| *waiting != connection && self.open.contains(waiting));
         // Anyone can copy a call, so the last to ask is refused and not the first, which is usually its sender.

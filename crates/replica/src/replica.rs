@@ -16,16 +16,16 @@ use tess_protocol::{Certificate, NetworkId, NodeId, PROTOCOL_VERSION, Time, enco
 use tess_streams::{Endorser, StreamReceiver, StreamSender};
 
 use crate::admission::Admission;
+use crate::batches::Batches;
+use crate::budgets::PeerBudgets;
 use crate::catch_up::CatchUp;
 use crate::certifier::Certifier;
 use crate::draws::Draws;
-use crate::intake::Intake;
 use crate::job::{Entry, Origin, Restored, StateTask};
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
 use crate::pending_requests::PendingRequests;
 use crate::proofs::{Progress, ProofMetrics, ProofServer};
-use crate::rations::Rations;
 use crate::retention::Retention;
 use crate::snapshot_server::SnapshotServer;
 use crate::status::Tallies;
@@ -41,7 +41,7 @@ pub struct Replica {
     me: NodeId,
     peers: Peers,
     admission: Admission,
-    intake: Intake,
+    batches: Batches,
     consensus: Consensus,
     ledger: Ledger,
     certifier: Certifier,
@@ -57,12 +57,12 @@ pub struct Replica {
     draws: Draws,
     retention: Retention,
     catch_up: CatchUp,
-    /// When the state next has something to run, even if nothing more comes in.
+    /// The block time at which the state next has something to run, even if nothing more comes in.
     state_wakes_at: Time,
     /// When this replica last certified a block that it executed since it adopted its state.
     certified_at: Option<Time>,
     snapshot_server: SnapshotServer,
-    rations: Rations,
+    budgets: PeerBudgets,
     /// As of the last poll.
     phase: Phase,
     is_straggling: bool,
@@ -84,26 +84,33 @@ impl Core for Replica {
             }
             Input::Closed(connection) => self.on_closed(now, connection),
             Input::Done(done) => self.on_report(now, done.0),
+            Input::WallClock(wall) => self.consensus.set_wall_clock(now, wall),
         }
     }
 
     fn poll(&mut self, now: Time) -> Vec<Effect> {
+        // A certificate may make room for a block, and a batch is work for one, so both come before consensus.
+        if !self.catch_up.is_syncing() {
+            self.certify(now);
+        }
+        self.batches.seal_if_due(now, &mut self.admission, &mut self.out);
         self.run_consensus(now);
+        let (due, period) = (self.consensus.next_proposal_due(), self.consensus.period());
+        self.batches.sealer.expect_block(due, period, self.peers.round_trip());
         self.run_streams(now);
         if !self.catch_up.is_syncing() {
-            self.ledger.poll(now, &mut self.intake.pool, &mut self.out);
-            self.certify(now);
+            self.execute(now);
             self.draws.poll(now, self.peers.round_trip(), &mut self.certifier.signer, &mut self.out);
             if self.has_recovered() {
                 let (finalized, executed) = (self.consensus.finalized(), self.ledger.executed_height());
                 self.retention.sync_once_executed(finalized, executed, &mut self.out);
             }
         }
-        self.intake.poll(now, self.consensus.next_proposal_due(), &mut self.admission, &mut self.out);
+        self.batches.poll(now, &mut self.peers, &mut self.out);
         for (call, connection) in self.admission.drain_taken() {
             self.pending.watch(now, connection, call, &mut self.out);
         }
-        self.admission.poll(now, self.intake.next_seal(), &mut self.out);
+        self.admission.poll(now, self.batches.sealer.next_at(), &mut self.out);
         self.pending.expire(now);
 
         let phase = self.phase(now);
@@ -135,9 +142,13 @@ impl Core for Replica {
         by_phase
             .min(self.snapshot_server.deadline())
             .min(self.consensus.deadline())
-            .min(self.intake.deadline(&self.admission))
-            .min(self.admission.deadline(self.intake.next_seal()))
+            .min(self.batches.deadline(&self.admission))
+            .min(self.admission.deadline(self.batches.sealer.next_at()))
             .min(self.proofs.as_ref().map_or(Time::NEVER, Proofs::deadline))
+    }
+
+    fn ready_for(&self, peer: NodeId) -> Time {
+        if peer.subnet == self.me.subnet { self.budgets.ready_at(peer.index) } else { Time(0) }
     }
 
     fn status(&self, now: Time) -> Status {
@@ -153,7 +164,7 @@ impl Core for Replica {
             ("tess_snapshot_target_height", self.catch_up.target().0),
             ("tess_admission_queue_calls", self.admission.waiting_calls() as u64),
             ("tess_admission_overloaded", self.admission.is_overloaded().into()),
-            ("tess_own_unfinalized_bytes", self.intake.pool.own_backlog().1 as u64),
+            ("tess_own_unfinalized_bytes", self.batches.pool.own_backlog() as u64),
         ];
         Status {
             node: self.me,
@@ -197,12 +208,12 @@ impl Replica {
         let seed =
             tess_ingress::fingerprint(tess_protocol::CallId(tess_crypto::Hash::of(&identity.link.seed())));
 
-        let mut intake = Intake::new(me.index, subnet, timing, seed);
+        let mut batches = Batches::new(me.index, subnet, seed);
         let (mut records, mut base) = (Vec::new(), restored.summary.block.clone());
         for entry in log {
             match entry {
                 Entry::Consensus(record) => records.push(*record),
-                Entry::Batch(height, batch) => intake.pool.restore(now, height, batch),
+                Entry::Batch(height, batch) => batches.pool.restore(now, height, batch),
                 Entry::Base(block) if block.height > base.height => base = block,
                 Entry::Base(_) => {}
             }
@@ -214,7 +225,7 @@ impl Replica {
             me,
             peers: Peers::new(subnet, me.index),
             admission: Admission::new(subnet.members.len(), seed),
-            intake,
+            batches,
             ledger,
             certifier: Certifier::new(subnet, &identity)?,
             pending: PendingRequests::new(seed),
@@ -230,7 +241,7 @@ impl Replica {
             state_wakes_at: Time::NEVER,
             certified_at: None,
             snapshot_server: SnapshotServer::new(me.index),
-            rations: Rations::default(),
+            budgets: PeerBudgets::new(subnet.members.len()),
             phase: Phase::Behind,
             is_straggling: false,
             tallies: Tallies::default(),
@@ -246,7 +257,7 @@ impl Replica {
     /// that was dated ahead cannot hide a partition.
     fn phase(&self, now: Time) -> Phase {
         let is_fresh = |Certificate { header, .. }: &Certificate| {
-            now.since(header.time) < STALE_AFTER
+            self.consensus.time(now).since(header.time) < STALE_AFTER
                 && self.certifier.frontier().above(header.height) < STALE_HEIGHTS
         };
         if self.catch_up.is_syncing() {

@@ -6,7 +6,10 @@ use tess_state::State;
 
 use crate::{Done, Job, Notice, PeerMessage, Proofs};
 
-/// A replica as its shell sees it. `now` is the wall clock, and never goes back.
+/// A replica as its shell sees it.
+///
+/// `now` is monotonic time, which every timer runs on. It starts out equal to the wall clock, and whenever they part, the
+/// shell sends [`Input::WallClock`].
 pub trait Core {
     /// Cheap. Feed in everything that is ready, then poll once.
     fn handle(&mut self, now: Time, input: Input);
@@ -25,6 +28,9 @@ pub trait Core {
     fn take_proofs(&mut self) -> Option<Box<dyn Proofs>> {
         None
     }
+
+    /// Rule A4. Read nothing more from `peer` before this time. What is fed in all the same may be dropped.
+    fn ready_for(&self, peer: NodeId) -> Time;
 }
 
 pub enum Input {
@@ -33,6 +39,8 @@ pub enum Input {
     Requests(ConnectionId, Vec<Request>),
     Closed(ConnectionId),
     Done(Done),
+    /// What the wall clock reads now.
+    WallClock(Time),
 }
 
 pub enum Effect {

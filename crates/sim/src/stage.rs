@@ -126,8 +126,7 @@ impl Sim {
 
     /// `None` if the node is not running.
     pub fn status(&self, number: usize) -> Option<Status> {
-        let node = &self.nodes[number];
-        Some(node.process.as_ref()?.core.status(self.now + node.skew))
+        Some(self.nodes[number].process.as_ref()?.core.status(self.now))
     }
 
     /// A line for each running node.

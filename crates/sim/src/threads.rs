@@ -78,7 +78,7 @@ impl Sim {
     /// Feeds the replica what has come, and polls it once.
     fn take_turn(&mut self, number: usize) {
         let node = &mut self.nodes[number];
-        let (id, now, pays) = (node.identity.node, self.now + node.skew, node.pays());
+        let (id, now, wall, pays) = (node.identity.node, self.now, self.now + node.skew, node.pays());
         let Some(process) = node.process.as_mut().filter(|process| !process.is_busy) else { return };
         let inbox = &mut process.inbox;
         if inbox.has_input() {
@@ -113,6 +113,7 @@ impl Sim {
         }
         inbox.done.drain(..).for_each(|done| process.core.handle(now, Input::Done(done)));
 
+        process.core.handle(now, Input::WallClock(wall));
         let effects = process.core.poll(now);
         cost += cost_of_sending(&effects) + costs::of_signatures();
         process.is_busy = true;
@@ -124,7 +125,7 @@ impl Sim {
     fn set_alarm(&mut self, number: usize) {
         let node = &mut self.nodes[number];
         let Some(process) = &mut node.process else { return };
-        let wake_at = (process.core.deadline() - node.skew).max(self.now);
+        let wake_at = process.core.deadline().max(self.now);
         process.spins = if wake_at == self.now { process.spins + 1 } else { 0 };
         assert!(process.spins <= SPINS_MAX, "rest: node {number} keeps naming a deadline that has passed");
         if wake_at < process.wake_at {

@@ -142,7 +142,7 @@ impl Sim {
         };
         node.disk.repair();
         node.disk_fails = false;
-        let opened = tess_replica::open(config, Arc::new(node.disk.clone()), self.now + node.skew);
+        let opened = tess_replica::open(config, Arc::new(node.disk.clone()), self.now);
         let (replica, mut workers) =
             opened.unwrap_or_else(|error| panic!("restart: node {number} would not start: {error}"));
         if let Some(height) = node.miscomputes_from.take() {

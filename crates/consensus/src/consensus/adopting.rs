@@ -3,7 +3,8 @@
 use tess_protocol::api::RoundStatus;
 use tess_protocol::{Block, NodeIndex};
 
-use super::{Consensus, RoundClock};
+use super::Consensus;
+use super::schedule::RoundClock;
 use crate::ranking::Ranking;
 use crate::tree::{Place, parent_of};
 use crate::{Ballot, Chain, Proposal, Quorum, Record, Step, Vote};
@@ -38,16 +39,13 @@ impl Consensus {
     }
 
     pub(super) fn on_chain(&mut self, from: NodeIndex, chain: Chain) {
-        self.relay.proved(from, chain.quorum.ballot);
-        let Some(chain) = self.unknown_part(chain).filter(|_| self.relay.is_heeded(from, self.now)) else {
-            return;
-        };
+        self.sync.proved(from, chain.quorum.ballot);
+        let Some(chain) = self.unknown_part(chain) else { return };
         if chain.is_linked() && self.committee.accepts(&chain.quorum) {
             self.look_for_equivocation(&chain);
             self.adopt_and_log(chain);
         } else {
             self.liars.insert(from);
-            self.relay.forged(from, self.now);
         }
     }
 
@@ -113,20 +111,16 @@ impl Consensus {
     }
 
     fn end_round(&mut self, winner: &Block) {
-        if let Some(voted) = self.clock.voted {
-            self.rank_delay.round_ended(self.now.since(voted), winner.height.above(self.finalized()));
-        }
+        let seen = self.rounds.get(&winner.height).and_then(|round| round.candidate(winner.hash()));
+        let sent = seen.map_or(self.now - self.round_trip.mean, |candidate| self.sent_at(candidate));
+        self.close_turns(sent);
         if let Some(parent) = self.tree.get(parent_of(winner)) {
             self.ended.push_back(self.round_status(parent, Some(winner)));
         }
         if self.ended.len() > ROUNDS_SHOWN {
             self.ended.pop_front();
         }
-        let was_idle =
-            winner.payload.is_empty() && winner.time >= self.tree.tip_block().time + self.timing.idle_pace;
-        let overlooked_since = self.clock.work_since.filter(|_| was_idle).unwrap_or(self.now);
-        self.clock =
-            RoundClock { overlooked_for: self.now.since(overlooked_since), ..RoundClock::starting(self.now) };
+        self.clock = RoundClock::starting(self.now, sent);
     }
 
     fn finalize(&mut self, finalization: Quorum) {
@@ -136,7 +130,6 @@ impl Consensus {
         self.tree.reroot(newest.clone());
         blocks.iter().for_each(|block| self.outbox.finalized(block.clone()));
         self.history.extend(blocks, finalization);
-        self.rank_delay.finalized();
     }
 
     /// The block at `place` with the best quorum that this node has for it.
@@ -156,10 +149,11 @@ impl Consensus {
         let candidates = round.into_iter().flat_map(|round| &round.candidates);
         RoundStatus {
             height,
-            ranking: Ranking::new(round.map_or(&[], |round| &round.shuffle), parent).into_makers(),
+            ranking: Ranking::new(round.map_or(&[], |round| &round.shuffle), parent, self.committee.faults)
+                .into_makers(),
             proposed: candidates.map(|candidate| candidate.proposal.block.maker).collect(),
             winner: winner.map(|block| block.maker),
-            time: winner.map_or(self.clock.entered, |block| block.time),
+            time: winner.map_or(self.time(self.clock.entered), |block| block.time),
         }
     }
 }

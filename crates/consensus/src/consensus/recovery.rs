@@ -1,14 +1,15 @@
 //! Rules R1 to R5. An old disk looks like a current one, so every start is treated as a start from an old disk.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tess_protocol::{Height, NodeIndex, Time};
 
 use super::Consensus;
 use crate::{Ballot, Proposal, Record, Report, SyncToken, Vote};
 
-/// How many of the least rank delays to wait for the remaining peers, once enough have reported.
-const STRAGGLER_DELAYS: u32 = 3;
+/// How long to wait for the remaining peers, once enough have reported.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(450);
 
 pub(super) enum Recovery {
     /// The node signs no new vote yet.
@@ -90,7 +91,7 @@ impl Consensus {
     }
 
     pub(super) fn on_report(&mut self, from: NodeIndex, report: Report) {
-        self.relay.heard(from, report.position);
+        self.sync.heard(from, report.position);
         if let Recovery::Listening { started, reports, .. } = &mut self.recovery
             && report.started == Some(*started)
         {
@@ -125,8 +126,7 @@ impl Consensus {
         if matched < self.committee.quorum {
             return;
         }
-        let stragglers_due =
-            *enough_since.get_or_insert(self.now) + self.timing.rank_delay * STRAGGLER_DELAYS;
+        let stragglers_due = *enough_since.get_or_insert(self.now) + STRAGGLER_WAIT;
         if matched == self.committee.size || self.has_come(stragglers_due) {
             // Rule R2. A node that is alone has no peer to have shown another vote to.
             let horizon = if self.committee.peers.is_empty() { notarized } else { notarized.plus(2) };
@@ -147,13 +147,9 @@ impl Consensus {
     /// Binds this node to a vote from an earlier life, unless that round is past.
     fn remember(&mut self, record: Record) {
         let is_own_block = record.vouches_for().is_some_and(|block| block.maker == self.committee.me);
-        let Some(vote) = record.vote().filter(|vote| self.is_forgotten(vote.ballot, is_own_block)) else {
-            return;
-        };
-        if vote.ballot.height == self.round() {
-            self.clock.voted = Some(self.now);
+        if record.vote().is_some_and(|vote| self.is_forgotten(vote.ballot, is_own_block)) {
+            self.promise(record);
         }
-        self.promise(record);
     }
 
     /// Whether a vote on `ballot` would be news to this node, in a round where it may still sign something. That it

@@ -1,138 +1,69 @@
-//! Every decision to sign: making a block, backing one, and voting to finalize.
+//! Every decision to sign: making a block, voting to notarize one, and voting to finalize.
 
 use std::time::Duration;
 
 use tess_failpoints::Failpoint;
-use tess_protocol::{Block, BlockHash, Height, NodeSet, Payload, Rank, Time};
+use tess_protocol::{Block, BlockHash, NodeSet, Payload, Rank, Time};
 
 use super::{Consensus, NOTICE_ROUNDS};
 use crate::outbox::Synced;
-use crate::ranking::Ranking;
+use crate::ranking::{Ranking, opinions_follow};
 use crate::round::{Candidate, Round};
 use crate::tree::{Place, parent_of};
 use crate::{Ballot, Message, Payloads, Proposal, Record, Step, UNFINALIZED_PAYLOADS_MAX, Validity};
 
-/// How far a block's time may be ahead of a voter's clock.
+/// How far a block's time may be ahead of the subnet's time, as a voter has it.
 const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
-/// A block whose time is further behind is stale.
-const BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
+/// A block that is older than this when it arrives is stale. No block is further ahead, whoever has voted for it.
+const BLOCK_TIME_ERROR_MAX: Duration = Duration::from_secs(1);
 
 /// The least by which a block's time follows its parent's.
 const TICK: Duration = Duration::from_micros(1);
-
-/// With more unfinalized heights than this, a slow network or a wrong clock may be making every block look stale.
-const LAGGING_HEIGHTS: u64 = 3;
-
-/// Rank 0 waits for its payload at most this part of the least rank delay.
-const RIPENING_SHARE: u32 = 5;
 
 /// A block that could win the current round. The better sorts first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Contender {
     rank: Rank,
     hash: BlockHash,
+    /// How many rank delays after the round opens its turn comes.
+    delays: u32,
 }
 
 impl Consensus {
-    /// Rule M1. When rank 0 should make its block, as this node sees it. The other ranks' turns count from then.
-    pub(super) fn round_opens(&mut self, payloads: &mut impl Payloads) -> Time {
-        let has_work =
-            payloads.has_work(&self.tree.unfinalized(self.tree.tip())) || self.is_offered_work(payloads);
-        self.clock.work_since = has_work.then(|| self.clock.work_since.unwrap_or(self.now));
-
-        let entered = self.clock.entered;
-        let parent_time = self.tree.tip_block().time.min(entered);
-        let mut opens = parent_time + self.timing.idle_pace;
-        if let Some(work_since) = self.clock.work_since {
-            opens = opens.min(work_since.max(parent_time + self.timing.busy_pace));
-        }
-        // If the votes to finalize fell short, only another round can make up for it. Learned delays differ between
-        // nodes, so once that has happened twice they all open the round by the same one.
-        match self.notarized().above(self.finalized()) {
-            0 => {}
-            1 => opens = opens.min(entered + self.rank_delay.one()),
-            _ => opens = opens.min(entered + self.timing.rank_delay),
-        }
-        opens.max(entered)
-    }
-
-    /// A maker's word that there is work starts this node's clock too. Checking the payload fetches that work, so
-    /// that a better rank can take it up.
-    fn is_offered_work(&mut self, payloads: &mut impl Payloads) -> bool {
-        let offer = self.current().candidates.iter().find(|made| !made.proposal.block.payload.is_empty());
-        let Some(hash) = offer.map(|offer| offer.hash) else { return false };
-        self.check_payload(hash, payloads) != Validity::Invalid
-    }
-
-    /// Rules M2 and N2. Goes down the ranks whose turn has come, and backs the first valid block. If it gets to this
-    /// node's own rank, it makes one.
-    pub(super) fn vote_to_notarize(&mut self, opens: Time, payloads: &mut impl Payloads) {
-        let shuffle = &self.current().shuffle;
-        if shuffle.is_empty() {
-            return;
-        }
-        let ranking = Ranking::new(shuffle, self.tree.tip_block());
+    /// Rules M2 and N2. Goes down the ranks whose turn has come, and votes for the first valid block. If it gets to
+    /// this node's own rank, it makes one.
+    pub(super) fn vote_to_notarize(&mut self, payloads: &mut impl Payloads) {
+        let Some(ranking) = self.ranking_at(self.round()) else { return };
         let own_rank = self.current().promises.may_propose().then(|| ranking.rank(self.committee.me));
-        let mut own_turn = own_rank.map_or(Time::NEVER, |rank| opens + self.own_delay(rank));
-        if own_rank == Some(Rank(0)) && payloads.is_ripening() {
-            // What just misses this block would wait a whole round for the next.
-            own_turn = own_turn + self.timing.rank_delay / RIPENING_SHARE;
-        }
+        let own_turn = if own_rank.is_some() { self.own_turn(&ranking) } else { Time::NEVER };
 
         let contenders = self.contenders();
-        let best = contenders.iter().copied().find(|contender| {
-            if !self.current().promises.may_back(contender.hash) {
-                return false;
-            }
-            // Rank 0 need not wait for `opens`: its maker may know of work that this node does not.
-            let is_due =
-                contender.rank == Rank(0) || self.has_come(opens + self.rank_delay.of(contender.rank));
-            is_due && !self.is_disqualified(contender.hash) && self.is_valid(contender.hash, opens, payloads)
+        let best = contenders.iter().copied().find(|&Contender { hash, delays, .. }| {
+            // The first maker need not wait for the round to open: it may know of work that this node does not.
+            let is_due = delays == 0 || self.has_come(self.clock.opens + self.rank_delay() * delays);
+            is_due
+                && !self.is_disqualified(hash)
+                && self.current().promises.may_back(hash)
+                && self.is_valid(hash, payloads)
         });
         match best {
-            Some(best) if own_rank.is_none_or(|own| best.rank <= own) => self.back(best.hash),
-            _ if self.has_come(own_turn) => self.propose(&ranking, payloads),
+            Some(best) if own_rank.is_none_or(|own| best.rank <= own) => self.vote_for(best.hash, payloads),
+            _ if self.has_come(own_turn) => self.propose(payloads),
             _ => {}
         }
 
-        // Rule N5. Some voter is bound to a block that is not the best, and the quorum may depend on it.
-        // Rule R4. That voter may be this node, and its promise a lie that it told before it was repaired.
-        let is_bound = self.current().promises.is_bound();
-        let waiting_since = self.clock.voted.or(is_bound.then_some(opens));
-        let stalemate = waiting_since.map_or(Time::NEVER, |since| since + self.patience());
-        if (contenders.len() > 1 || is_bound) && self.has_come(stalemate) {
-            for Contender { hash, .. } in contenders {
-                if self.has_honest_backer(hash) && self.is_valid(hash, opens, payloads) {
-                    self.back(hash);
+        // Rule N5. Some honest voter has chosen this block, and the quorum may depend on this node joining it.
+        for Contender { hash, .. } in contenders {
+            if !self.has_voted_for(hash) && self.has_honest_voter(hash) {
+                // Rule R4. This node's promise may be a lie that it told before it was repaired.
+                let stuck_at = self.clock.entered.max(self.candidate(hash).seen) + self.round_timeout();
+                if (self.current().promises.may_back(hash) || self.has_come(stuck_at))
+                    && self.is_valid(hash, payloads)
+                {
+                    self.vote_for(hash, payloads);
                 }
             }
         }
-    }
-
-    /// Rule M2. If f + 1 ranks pass in silence, an honest one knows of no work. A block is the way to tell it.
-    fn own_delay(&self, rank: Rank) -> Duration {
-        let past_an_honest_maker = Rank(self.committee.faults as u8 + 1);
-        if !self.current().candidates.is_empty() {
-            return self.rank_delay.of(rank);
-        }
-        // An idle block from a maker that had not heard is no reason to wait all over again.
-        let left = self.rank_delay.of(past_an_honest_maker).saturating_sub(self.clock.overlooked_for);
-        self.rank_delay.of(rank).min(left.max(self.rank_delay.one()))
-    }
-
-    /// Rank 0 knows a round ahead, unless the bench changes. Another rank is next once all before it are late.
-    pub(super) fn foresee_own_turn(&mut self) -> Option<Height> {
-        let own_rank = |height| {
-            let shuffle = &self.rounds.get(&height).filter(|round| !round.shuffle.is_empty())?.shuffle;
-            Some(Ranking::at(height, shuffle, self.tree.tip_block()).rank(self.committee.me))
-        };
-        let round = self.round();
-        if own_rank(round.next()) == Some(Rank(0)) {
-            return Some(round.next());
-        }
-        let Some(rank_before) = own_rank(round)?.0.checked_sub(1) else { return Some(round) };
-        let is_late = self.clock.entered + self.timing.busy_pace + self.rank_delay.of(Rank(rank_before));
-        (self.current().candidates.is_empty() && self.has_come(is_late)).then_some(round)
     }
 
     /// Rules F1 and R2.
@@ -180,38 +111,47 @@ impl Consensus {
         }
         if vote.ballot.step == Step::Notarize {
             self.release_beacon_share(height.plus(NOTICE_ROUNDS));
+            self.send_heartbeat(peers);
         }
     }
 
-    fn propose(&mut self, ranking: &Ranking, payloads: &mut impl Payloads) {
-        let (tip, maker) = (self.tree.tip(), self.committee.me);
-        let payload = match self.has_room_after(tip) {
+    fn propose(&mut self, payloads: &mut impl Payloads) {
+        let (tip, parent) = (self.tree.tip(), self.tree.tip_block());
+        let payload = match self.has_room_after(tip, payloads) {
             true => payloads.make(self.now, &self.tree.unfinalized(tip)),
             false => Payload::default(),
         };
         let block = Block {
             height: self.round(),
             parent: tip.1,
-            maker,
-            time: self.now.max(self.tree.tip_block().time + TICK),
-            standings: ranking.standings_after(maker),
+            maker: self.committee.me,
+            time: self.time(self.now).max(parent.time + TICK),
+            opinions: self.opinions_after(parent, payloads.pace_wanted()),
             payload,
             version: tess_protocol::PROTOCOL_VERSION,
         };
         let proposal = Proposal::sign(block, &self.committee.identity);
         let vote = proposal.vote();
-        self.clock.voted = Some(self.now);
+        self.close_turns(self.now);
         self.promise(Record::Backed(proposal, vote));
     }
 
-    fn back(&mut self, hash: BlockHash) {
-        let ballot = Ballot::notarize(self.round(), hash);
-        if !self.current().promises.includes(ballot) {
-            let record =
-                Record::Backed(self.candidate(hash).proposal.clone(), ballot.sign(&self.committee.identity));
-            self.clock.voted = Some(self.now);
-            self.promise(record);
+    fn vote_for(&mut self, hash: BlockHash, payloads: &impl Payloads) {
+        if self.has_voted_for(hash) {
+            return;
         }
+        let candidate = self.candidate(hash);
+        let (proposal, sent) = (candidate.proposal.clone(), self.sent_at(candidate));
+        // Rule B4. A block that leaves calls waiting still gets its vote, since voters would disagree about it.
+        let ancestors = self.tree.unfinalized(parent_of(&proposal.block));
+        if payloads.omits_calls(&proposal.block, &ancestors, sent - self.round_trip.mean / 2) {
+            self.makers.failed(self.now, proposal.block.maker);
+        }
+        self.close_turns(sent);
+        self.promise(Record::Backed(
+            proposal,
+            Ballot::notarize(self.round(), hash).sign(&self.committee.identity),
+        ));
     }
 
     /// Rule N1, as far as a block and its parent can settle it.
@@ -219,88 +159,99 @@ impl Consensus {
         let round = self.current();
         let contender = |Candidate { proposal: Proposal { block, .. }, hash, .. }: &Candidate| {
             let parent = self.tree.get(parent_of(block))?;
-            let ranking = Ranking::new(&round.shuffle, parent);
-            let follows = block.time > parent.time && block.standings == ranking.standings_after(block.maker);
-            follows.then(|| Contender { rank: ranking.rank(block.maker), hash: *hash })
+            let ranking = Ranking::new(&round.shuffle, parent, self.committee.faults);
+            let (rank, delays) = (ranking.rank(block.maker), self.delays_before(block.maker, &ranking));
+            let follows = block.time > parent.time && opinions_follow(block, parent, &self.committee);
+            let fits = block.payload.is_empty() || self.is_within_bound(parent_of(block));
+            (follows && fits).then_some(Contender { rank, hash: *hash, delays })
         };
         let mut contenders: Vec<_> = round.candidates.iter().filter_map(contender).collect();
         contenders.sort();
         contenders
     }
 
-    /// The rest of rule N1, which a block may fail now and pass later.
-    fn is_valid(&mut self, hash: BlockHash, opens: Time, payloads: &mut impl Payloads) -> bool {
-        let block = &self.candidate(hash).proposal.block;
-        let fits = block.payload.is_empty() || self.has_room_after(parent_of(block));
-        if !(fits && self.has_come(self.timely_from(hash, opens))) {
-            return false;
+    /// Rule M4. When this node may vote for a block that it has no room for. It joins f + 1 voters before the next
+    /// maker's turn, lest it vote for a rival. Otherwise it waits until an empty block has had its chance to win.
+    fn has_room_from(&self, hash: BlockHash, payloads: &impl Payloads) -> Time {
+        let Candidate { proposal: Proposal { block, .. }, seen, .. } = self.candidate(hash);
+        if block.payload.is_empty() || payloads.has_room(block.height) {
+            self.now
+        } else if self.has_honest_voter(hash) {
+            *seen + self.usual_rank_delay() / 2
+        } else {
+            self.clock.opens.max(*seen) + self.round_timeout()
         }
-        // What was held at the last check may have been pushed out since, by its own sender's flood. A vote for it
-        // could then finalize a block that nobody can execute.
-        let height = self.round();
-        let round = self.rounds.entry(height).or_default();
-        if !round.promises.includes(Ballot::notarize(height, hash))
-            && let Some(candidate) = round.candidate_mut(hash)
-            && candidate.payload == Validity::Valid
-            && !candidate.proposal.block.payload.is_empty()
-        {
-            candidate.payload = Validity::Pending;
-        }
-        self.check_payload(hash, payloads) == Validity::Valid
     }
 
-    fn check_payload(&mut self, hash: BlockHash, payloads: &mut impl Payloads) -> Validity {
-        let holders = self.backers(hash).without(self.committee.me);
+    /// The rest of rule N1, which a block may fail now and pass later. A block that this node has voted for turns early
+    /// again if the clocks are set back, and the node then looks further down the ranks, as everyone else does.
+    fn is_valid(&mut self, hash: BlockHash, payloads: &mut impl Payloads) -> bool {
+        self.has_come(self.timely_from(hash))
+            && (self.has_voted_for(hash)
+                || self.has_come(self.has_room_from(hash, payloads))
+                    && self.check_payload(hash, payloads) == Validity::Valid)
+    }
+
+    /// A good answer is never remembered. What was held at the last check may have been pushed out since, by its own
+    /// sender's flood, and a vote for it could then finalize a block that nobody can execute.
+    pub(super) fn check_payload(&mut self, hash: BlockHash, payloads: &mut impl Payloads) -> Validity {
+        let (now, voters) = (self.now, self.voters(hash).without(self.committee.me));
         let round = self.rounds.get_mut(&self.round());
-        let Some(candidate) = round.and_then(|round| round.candidate_mut(hash)) else {
-            return Validity::Invalid;
-        };
-        if candidate.payload == Validity::Pending {
-            candidate.payload = payloads.check(self.now, &candidate.proposal.block.payload, holders);
+        match round.and_then(|round| round.candidate_mut(hash)).filter(|candidate| !candidate.is_invalid) {
+            Some(candidate) if candidate.proposal.block.payload.is_empty() => Validity::Valid,
+            Some(candidate) => {
+                let validity = payloads.check(now, &candidate.proposal.block, voters);
+                candidate.is_invalid = validity == Validity::Invalid;
+                validity
+            }
+            None => Validity::Invalid,
         }
-        candidate.payload
     }
 
     /// Rule N4. An early block waits for its time. A stale one waits until honest makers have had their chance to
     /// beat it, and no longer: after an outage every block is stale, and no maker may make another.
-    fn timely_from(&self, hash: BlockHash, opens: Time) -> Time {
+    fn timely_from(&self, hash: BlockHash) -> Time {
         let Candidate { proposal: Proposal { block, .. }, seen, .. } = self.candidate(hash);
-        let is_finalizing = self.notarized().above(self.finalized()) <= LAGGING_HEIGHTS;
-        let is_stale = self.now.since(block.time) > BLOCK_AGE_MAX && is_finalizing;
-        // Wrong clocks may have left the chain hours ahead. A block that takes it no further need not wait for them.
+        let is_stale = self.time(*seen).since(block.time) > BLOCK_TIME_ERROR_MAX.max(self.rank_delay());
+        // A majority of wrong clocks may have left the chain hours ahead. A block that takes it no further need not wait.
         let is_earliest =
             self.tree.get(parent_of(block)).is_some_and(|parent| block.time == parent.time + TICK);
-        if self.has_honest_backer(hash) {
-            self.now
-        } else if is_stale && !self.backers(hash).contains(self.committee.me) {
-            opens.max(*seen) + self.patience()
-        } else if is_earliest {
-            self.now
-        } else {
-            block.time - CLOCK_SKEW_MAX
+        match self.has_honest_voter(hash) {
+            false if is_stale && !self.has_voted_for(hash) => {
+                self.clock.opens.max(*seen) + self.round_timeout()
+            }
+            _ if is_earliest => self.now,
+            false => self.clocks.when(block.time - CLOCK_SKEW_MAX),
+            true => self.clocks.when(block.time - BLOCK_TIME_ERROR_MAX),
         }
     }
 
+    /// Rules M3 and M4. Whether a child of `parent` may carry a payload.
+    pub(super) fn has_room_after(&self, parent: Place, payloads: &impl Payloads) -> bool {
+        payloads.has_room(parent.0.next()) && self.is_within_bound(parent)
+    }
+
     /// Rule M3.
-    fn has_room_after(&self, parent: Place) -> bool {
-        let unfinalized = self.tree.unfinalized(parent);
-        unfinalized.iter().filter(|block| !block.payload.is_empty()).count() < UNFINALIZED_PAYLOADS_MAX
+    fn is_within_bound(&self, parent: Place) -> bool {
+        let payloads = || self.tree.unfinalized(parent).into_iter().filter(|block| !block.payload.is_empty());
+        parent.0.above(self.finalized()) < UNFINALIZED_PAYLOADS_MAX as u64
+            || payloads().count() < UNFINALIZED_PAYLOADS_MAX
     }
 
     fn is_disqualified(&self, hash: BlockHash) -> bool {
         self.current().is_disqualified(self.candidate(hash).proposal.block.maker)
     }
 
-    fn has_honest_backer(&self, hash: BlockHash) -> bool {
-        self.backers(hash).len() > self.committee.faults
+    fn has_voted_for(&self, hash: BlockHash) -> bool {
+        self.current().promises.includes(Ballot::notarize(self.round(), hash))
     }
 
-    fn backers(&self, hash: BlockHash) -> NodeSet {
+    fn has_honest_voter(&self, hash: BlockHash) -> bool {
+        self.voters(hash).len() > self.committee.faults
+    }
+
+    fn voters(&self, hash: BlockHash) -> NodeSet {
         self.current().tally.voters(Ballot::notarize(self.round(), hash))
-    }
-
-    fn patience(&self) -> Duration {
-        self.rank_delay.patience(self.committee.faults)
     }
 
     fn candidate(&self, hash: BlockHash) -> &Candidate {

@@ -1,6 +1,6 @@
 //! Outages, and nodes that fall behind.
 
-use tess_consensus::Message;
+use tess_consensus::{Message, Timing};
 
 use crate::net::{Lie, Net, Traffic, ms, secs};
 
@@ -62,7 +62,7 @@ fn peers_that_serve_bad_chains_only_slow_that_down() {
 
 #[test]
 fn a_node_beyond_all_history_waits_quietly_for_a_snapshot() {
-    let mut net = Net::busy(4);
+    let mut net = Net::busy_with(4, Timing { busy_pace: ms(120), ..Timing::default() });
     net.power_off([0]);
     net.run(secs(10));
     let horizon = net.audit.height().minus(10);

@@ -1,7 +1,7 @@
 //! One node of four hears only what the test tells it. Each story is one rule.
 
 use tess_consensus::{Ballot, Message, Position, Proposal, Record, Report, Step};
-use tess_protocol::{Block, NodeIndex, Time};
+use tess_protocol::{Block, NodeIndex, Opinion, Time};
 
 use crate::net::{Net, ms, secs};
 
@@ -37,11 +37,10 @@ impl Stage {
 
     /// What the maker of `rank` would make.
     fn block(&self, rank: usize) -> Block {
-        let mut standings = self.parent.standings.clone();
-        standings.benched.retain(|benched| *benched != self.ranking[rank]);
-        standings.benched.extend(&self.ranking[..rank]);
         let (height, parent, maker) = (self.parent.height.next(), self.parent.hash(), self.ranking[rank]);
-        Block { height, parent, maker, time: self.net.now, standings, ..Block::default() }
+        let mut opinions = self.parent.opinions.clone();
+        opinions.retain(|opinion| opinion.maker != maker);
+        Block { height, parent, maker, time: self.net.now, opinions, ..Block::default() }
     }
 
     fn show(&mut self, block: &Block) {
@@ -74,6 +73,12 @@ fn backs_after(tamper: fn(&mut Block, &Block), mut stage: Stage) -> bool {
     stage.backs(&block)
 }
 
+/// An opinion in the name of the node `offset` places after the block's maker, which suspects so many nodes.
+fn opinion(block: &Block, offset: u8, suspects: u8) -> Opinion {
+    let (maker, suspects) = (NodeIndex((block.maker.0 + offset) % 4), (0..suspects).map(NodeIndex).collect());
+    Opinion { maker, height: block.height, suspects, pace_ms: 0 }
+}
+
 #[test]
 fn a_block_of_another_version_is_not_backed() {
     assert!(!backs_after(|block, _| block.version += 1, Stage::new()));
@@ -81,10 +86,13 @@ fn a_block_of_another_version_is_not_backed() {
 }
 
 #[test]
-fn a_block_must_follow_its_parent_in_time_and_standings() {
+fn a_block_must_follow_its_parent_in_time_and_opinions() {
     assert!(backs_after(|_, _| {}, Stage::new()));
     assert!(!backs_after(|block, parent| block.time = parent.time, Stage::new()));
-    assert!(!backs_after(|block, _| block.standings.benched.push(NodeIndex(1)), Stage::new()));
+    assert!(backs_after(|block, _| block.opinions.push(opinion(block, 0, 1)), Stage::new()));
+    assert!(!backs_after(|block, _| block.opinions.push(opinion(block, 1, 1)), Stage::new()));
+    assert!(!backs_after(|block, _| block.opinions.push(opinion(block, 0, 2)), Stage::new()));
+    assert!(!backs_after(|block, _| block.opinions.extend([opinion(block, 0, 1); 2]), Stage::new()));
     assert!(!backs_after(|block, parent| block.parent = parent.parent, Stage::new()));
 }
 
@@ -217,4 +225,13 @@ fn a_block_that_is_handed_back_after_its_bare_vote_still_bars_a_second() {
 
     let made = stage.net.audit.proposed.values().filter(|block| block.maker == own.maker);
     assert!(made.filter(|block| block.height == own.height).all(|block| *block == own));
+}
+
+#[test]
+fn a_block_dated_far_ahead_gets_no_vote_whoever_else_has_voted_for_it() {
+    let mut stage = Stage::new();
+    let block = Block { time: stage.net.now + secs(60), ..stage.block(0) };
+    stage.vote_as(1, &block);
+
+    assert!(!stage.backs(&block));
 }

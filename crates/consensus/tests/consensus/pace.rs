@@ -15,7 +15,9 @@ fn heights_in(net: &mut Net, duration: Duration) -> u64 {
 #[test]
 fn subnets_of_every_size_keep_the_busy_pace() {
     for nodes in [1, 4, 7, 13] {
-        assert!((48..=50).contains(&heights_in(&mut Net::busy(nodes), secs(6))), "{nodes} nodes");
+        let mut slow = Net::busy_with(nodes, Timing { busy_pace: ms(120), ..Timing::default() });
+        assert!((48..=50).contains(&heights_in(&mut slow, secs(6))), "{nodes} nodes");
+        assert!((112..=120).contains(&heights_in(&mut Net::busy(nodes), secs(6))), "{nodes} nodes");
     }
 }
 
@@ -30,7 +32,7 @@ fn an_idle_subnet_ticks_slowly_but_takes_a_call_at_once() {
     net.run(secs(1));
 
     assert!(net.audit.wait(100, called, net.now) < ms(70));
-    assert_eq!(net.audit.benched(), []);
+    assert_eq!(net.audit.demoted(), []);
 }
 
 #[test]
@@ -148,7 +150,60 @@ fn a_call_at_any_moment_of_an_idle_round_waits_for_the_busy_pace_at_most() {
         net.run(secs(1));
 
         let parent = net.audit.chain.iter().rfind(|(block, _)| block.time <= called).expect("there is one");
-        let paced = (parent.0.time + ms(120)).since(called);
+        let paced = (parent.0.time + Timing::default().busy_pace).since(called);
         assert!(net.audit.wait(100, called, net.now) < paced + ms(70), "{moment}");
     }
+}
+
+#[test]
+fn the_pace_stretches_when_five_nodes_ask_but_not_when_four_do() {
+    let mut net = Net::busy(13);
+    let mut heights_with = |askers: usize| {
+        for (node, process) in net.processes.iter_mut().enumerate() {
+            process.pace_wanted = if node < askers { ms(100) } else { ms(0) };
+        }
+        net.run(secs(4));
+        heights_in(&mut net, secs(2))
+    };
+
+    assert!(heights_with(4) >= 37);
+    assert!(heights_with(9) <= 20);
+    assert!(heights_with(0) >= 37);
+}
+
+#[test]
+fn timers_follow_a_long_round_trip() {
+    let mut net = Net::busy(13);
+    net.processes.iter_mut().for_each(|process| process.delay = ms(60));
+    net.run(secs(3));
+    let settled = net.audit.highest_vote;
+
+    assert!(heights_in(&mut net, secs(8)) >= 48);
+    let blocks = net.audit.proposed.values().filter(|block| block.height > settled);
+    assert_eq!(blocks.count() as u64, net.audit.highest_vote.above(settled), "one block a round");
+}
+
+#[test]
+fn a_clock_that_jumps_costs_a_bare_quorum_no_more_than_a_moment() {
+    let mut net = Net::busy(13);
+    net.power_off(0..4);
+    let start = net.now;
+
+    for ahead in [secs(3600), secs(0)] {
+        net.processes[4].clock_ahead = ahead;
+        net.run(secs(3));
+    }
+
+    assert!(net.audit.longest_pause(start, net.now) < ms(400));
+    assert!(net.audit.chain.iter().all(|(block, finalized)| block.time < *finalized));
+}
+
+#[test]
+fn four_liars_and_a_fast_clock_cannot_move_block_time_ahead() {
+    let mut net = Net::busy(13);
+    net.lie(0..4, Lie::Equivocate);
+    net.processes[..5].iter_mut().for_each(|process| process.clock_ahead = secs(86_400));
+
+    assert!(heights_in(&mut net, secs(10)) > 100);
+    assert!(net.audit.chain.iter().all(|(block, finalized)| block.time < *finalized));
 }

@@ -1,5 +1,6 @@
 //! Four of thirteen makers fail under load. `--nocapture` prints the figures that the journal quotes.
 
+use tess_consensus::demoted;
 use tess_protocol::{NodeIndex, NodeSet};
 
 use crate::net::{Lie, Net, Traffic, ms, secs};
@@ -117,36 +118,58 @@ fn honest_makers_that_stumble_seldom_free_the_bad_ones() {
         }
 
         for (block, _) in net.audit.chain.iter().filter(|(_, at)| *at > start) {
-            exposed += usize::from((0..4).any(|bad| !block.standings.benched.contains(&NodeIndex(bad))));
+            exposed += usize::from((0..4).any(|bad| !demoted(block, 4).contains(NodeIndex(bad))));
             all += 1;
         }
         p99s.push(net.audit.wait(99, start, net.now));
     }
     p99s.sort();
-    println!("stumbling: p99 {p99s:.0?}, {exposed} of {all} heights had a bad maker off the bench");
+    println!("stumbling: p99 {p99s:.0?}, {exposed} of {all} heights had a bad maker not demoted");
     assert!(p99s[4] < ms(800) && exposed < all / 2);
 }
 
 #[test]
-fn failing_makers_are_benched_and_come_back_one_at_a_time() {
+fn failing_makers_are_demoted_and_come_back_once_repaired() {
     let mut net = Net::busy(13);
-    net.power_off(0..4);
-    net.run(secs(10));
-    assert_eq!(net.audit.benched(), [0, 1, 2, 3]);
+    net.lie(0..4, Lie::Withhold);
+    assert!(net.run_until(secs(10), |net| net.audit.demoted() == [0, 1, 2, 3]));
 
-    net.start(0..4);
+    net.heal();
 
-    for left in (0..4).rev() {
-        assert!(net.run_until(secs(5), |net| net.audit.benched().len() == left));
-    }
+    assert!(net.run_until(secs(20), |net| net.audit.demoted().is_empty()));
 }
 
 #[test]
-fn makers_of_empty_blocks_are_benched_though_they_win_their_rounds() {
+fn dead_makers_cost_nothing_once_they_have_missed_two_rounds_and_lead_again_when_they_return() {
+    let mut net = Net::busy(13);
+    net.power_off(0..4);
+    net.run(secs(1));
+    let start = net.now;
+    net.run(secs(10));
+    assert!(net.audit.longest_pause(start, net.now) < ms(60));
+
+    net.start(0..4);
+
+    let before = net.audit.chain.len();
+    let has_led = |net: &Net, node| net.audit.chain[before..].iter().any(|(block, _)| block.maker.0 == node);
+    assert!(net.run_until(secs(20), |net| (0..4).all(|node| has_led(net, node))));
+}
+
+#[test]
+fn proven_equivocators_rank_last() {
+    let mut net = Net::busy(13);
+    net.lie(0..4, Lie::Equivocate);
+    net.run(secs(5));
+
+    assert!(!net.run_until(secs(20), |net| net.audit.demoted() != [0, 1, 2, 3]));
+}
+
+#[test]
+fn makers_of_empty_blocks_are_demoted_though_they_win_their_rounds() {
     let mut net = Net::busy(13);
     net.lie(0..4, Lie::Mute);
 
-    assert!(net.run_until(secs(10), |net| net.audit.benched() == [0, 1, 2, 3]));
+    assert!(net.run_until(secs(10), |net| net.audit.demoted() == [0, 1, 2, 3]));
 }
 
 #[test]

@@ -1,183 +1,244 @@
-use std::collections::BTreeSet;
+//! Node 0 of four, and the batches that its peers send it.
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use tess_crypto::PublicKey;
-use tess_ingress::{Holding, Pool, Salts};
+use tess_ingress::{Availability, Pool};
+use tess_peers::Peers;
+use tess_protocol::limits::BLOCK_BYTES_MAX;
 use tess_protocol::{
-    Addresses, Batch, BatchId, CertifiedSlice, Draw, Endorsement, Height, Network, NodeIndex, NodeSet, Time,
-    decode, encode,
+    Addresses, Batch, BatchId, Block, CertifiedSlice, Draw, Endorsement, Height, Network, NodeIndex, NodeSet,
+    Payload, Time, decode, encode,
 };
 
 use crate::{START, call};
 
+const ME: NodeIndex = NodeIndex(0);
 const LIAR: NodeIndex = NodeIndex(1);
 const PEER: NodeIndex = NodeIndex(2);
-const PATIENCE: Duration = Duration::from_millis(60);
-const SHIFT_OF_PEER: Time = Time(2_500_000);
+const MAKER: NodeIndex = NodeIndex(3);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn node() -> (Pool, Peers) {
+    let (network, _) = Network::deal([0; 32], PublicKey([0; 32]), 1, 4, |_| Addresses::default());
+    (Pool::new(ME, &network.subnets[0], 0), Peers::new(&network.subnets[0], ME))
+}
 
 fn batch_of(salt: u64) -> Arc<Batch> {
     Arc::new(Batch::seal(salt, &[call(1, 1, 0, 0)], &[], &[]))
 }
 
-fn pool() -> Pool {
-    let (network, _) = Network::deal([0; 32], PublicKey([0; 32]), 1, 4, |_| Addresses::default());
-    Pool::new(NodeIndex(0), &network.subnets[0], PATIENCE)
+/// At this height the duty of checking falls to the peer.
+fn block_of(batches: &[BatchId]) -> Block {
+    let payload = Payload { batches: batches.to_vec(), gas: 1 };
+    Block { height: Height(2), maker: MAKER, payload, ..Block::default() }
 }
 
-/// Hands the pool that many good batches of about 16 kB times `calls`.
-fn spread(pool: &mut Pool, from: NodeIndex, salts: std::ops::Range<u64>, calls: usize) -> Vec<BatchId> {
-    let calls = vec![call(from.0, 1, 0, 16_000); calls];
-    let receive = |salt| {
+/// Hands the pool that many batches of about 16 kB times `calls`.
+fn spread(pool: &mut Pool, author: NodeIndex, salts: std::ops::Range<u64>, calls: usize) -> Vec<BatchId> {
+    let calls = vec![call(author.0, 1, 0, 16_000); calls];
+    let add = |salt| {
         let batch = Arc::new(Batch::seal(salt, &calls, &[], &[]));
-        pool.receive(START, from, batch.clone());
-        pool.verified(batch.id(), true);
+        pool.add(START, author, batch.clone());
         batch.id()
     };
-    salts.map(receive).collect()
+    salts.map(add).collect()
 }
 
-fn held_bytes(pool: &Pool, batches: &[BatchId]) -> usize {
-    batches.iter().filter_map(|id| pool.get(*id)).map(|batch| batch.size()).sum()
+/// The same, acknowledged by a quorum.
+fn acknowledged(
+    pool: &mut Pool,
+    author: NodeIndex,
+    salts: std::ops::Range<u64>,
+    calls: usize,
+) -> Vec<BatchId> {
+    let batches = spread(pool, author, salts, calls);
+    pool.acknowledged(MAKER, &batches);
+    batches
+}
+
+fn unchecked(pool: &mut Pool, now: Time) -> Vec<BatchId> {
+    pool.take_unchecked(now).iter().map(|batch| batch.id()).collect()
 }
 
 #[test]
-fn a_flood_of_batches_pushes_out_only_its_senders_own() {
-    let mut pool = pool();
+fn a_flood_of_batches_pushes_out_only_its_senders_own_and_is_never_checked() {
+    let (mut pool, _) = node();
     let honest = spread(&mut pool, PEER, 0..1, 1);
 
     let flood = spread(&mut pool, LIAR, 0..100, 16);
 
-    assert!(held_bytes(&pool, &flood) <= 6 << 20);
+    assert!(flood.iter().filter_map(|id| pool.get(*id)).map(|batch| batch.size()).sum::<usize>() <= 6 << 20);
     assert!(pool.get(honest[0]).is_some());
+    assert_eq!(unchecked(&mut pool, START + SECOND), []);
 }
 
 #[test]
 fn a_batch_that_was_voted_for_outlasts_a_flood_until_its_height_is_forgotten() {
-    let mut pool = pool();
+    let (mut pool, _) = node();
     let voted = spread(&mut pool, LIAR, 0..1, 1)[0];
-    pool.keep(Height(7), voted);
+    pool.pin(Height(7), voted);
 
     spread(&mut pool, LIAR, 1..100, 16);
-    pool.forget_below(START + Duration::from_secs(60), Height(7));
+    pool.expire(START + 60 * SECOND);
+    pool.forget_below(Height(7));
     assert!(pool.get(voted).is_some());
 
-    pool.forget_below(START + Duration::from_secs(60), Height(8));
+    pool.forget_below(Height(8));
     assert!(pool.get(voted).is_none());
 }
 
 #[test]
 fn senders_take_turns_in_a_full_block() {
-    let mut pool = pool();
-    spread(&mut pool, LIAR, 0..200, 1);
-    let honest = spread(&mut pool, PEER, 0..5, 1);
+    let (mut pool, _) = node();
+    acknowledged(&mut pool, LIAR, 0..200, 1);
+    let honest = acknowledged(&mut pool, PEER, 0..5, 1);
 
-    let picked = pool.pick(&BTreeSet::new(), 170_000);
+    let picked = pool.pick(START, &[], 170_000);
 
     assert_eq!(picked.len(), 10);
     assert!(honest.iter().all(|batch| picked.contains(batch)));
 }
 
 #[test]
-fn with_room_for_one_batch_the_oldest_goes_whoever_sent_it() {
-    let mut pool = pool();
-    let oldest = spread(&mut pool, PEER, 0..1, 1);
-    let newer = Arc::new(Batch::seal(1, &[call(0, 1, 0, 16_000)], &[], &[]));
-    pool.add_own(START + Duration::from_millis(1), newer);
+fn the_oldest_batch_goes_first_however_large() {
+    let (mut pool, _) = node();
+    let oldest = acknowledged(&mut pool, PEER, 0..1, 10);
+    pool.add(
+        START + Duration::from_millis(1),
+        ME,
+        Arc::new(Batch::seal(1, &[call(0, 1, 0, 16_000)], &[], &[])),
+    );
 
-    assert_eq!(pool.pick(&BTreeSet::new(), 20_000), oldest);
+    assert_eq!(pool.pick(START, &[], 170_000), oldest);
 }
 
 #[test]
-fn a_batch_too_large_for_a_shrunken_block_goes_alone() {
-    let mut pool = pool();
-    let batches = spread(&mut pool, PEER, 0..2, 1);
+fn only_a_little_of_each_authors_is_named_before_a_quorum_has_acknowledged_it() {
+    let (mut pool, _) = node();
+    let batches = spread(&mut pool, LIAR, 0..10, 1);
+    assert_eq!(pool.pick(START, &[], BLOCK_BYTES_MAX), batches[..4]);
+    assert_eq!(pool.unnamed(&[&block_of(&batches[..4])]), batches[4..]);
 
-    assert_eq!(pool.pick(&BTreeSet::new(), 100), [batches[0]]);
+    pool.acknowledged(PEER, &batches);
+
+    assert_eq!(pool.pick(START, &[], BLOCK_BYTES_MAX), batches);
 }
 
 #[test]
 fn a_batch_in_the_chain_or_finalized_is_not_picked_again() {
-    let mut pool = pool();
+    let (mut pool, _) = node();
     let batches = spread(&mut pool, PEER, 0..3, 1);
 
-    pool.retire(START, &batches[..1]);
+    pool.finalized(START, &block_of(&batches[..1]));
 
-    assert_eq!(pool.pick(&[batches[1]].into(), 1 << 20), [batches[2]]);
+    assert_eq!(pool.pick(START, &[&block_of(&batches[1..2])], BLOCK_BYTES_MAX), [batches[2]]);
 }
 
 #[test]
-fn a_block_that_is_too_large_or_names_a_bad_batch_deserves_no_vote() {
-    let mut pool = pool();
+fn a_maker_omits_calls_only_if_it_leaves_out_this_nodes_batch_and_most_others() {
+    let (mut pool, _) = node();
+    let [own, peers, liars] = [ME, PEER, LIAR].map(|author| spread(&mut pool, author, 0..1, 1)[0]);
+    let omits = |named: &[BatchId], sealed_by| pool.is_omitted_from(&block_of(named), &[], sealed_by);
+
+    assert!(omits(&[liars], START + SECOND));
+    assert!(!omits(&[liars], START));
+    assert!(!omits(&[liars, peers], START + SECOND));
+    assert!(!omits(&[own], START + SECOND));
+}
+
+#[test]
+fn a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote() {
+    let (mut pool, mut peers) = node();
     let large = spread(&mut pool, PEER, 0..9, 16);
-    let bad = Arc::new(Batch::seal(9, &[], &[], &[]));
-    pool.receive(START, LIAR, bad.clone());
-    pool.verified(bad.id(), false);
+    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let [bad, many] =
+        [Batch::seal(9, &[], &[], &[draw]), Batch::seal(9, &vec![call(1, 1, 0, 0); 6001], &[], &[])].map(
+            |batch| {
+                pool.add(START, MAKER, Arc::new(batch.clone()));
+                batch.id()
+            },
+        );
+    assert_eq!(pool.check(START, &block_of(&[bad]), NodeSet::EMPTY), Availability::Pending);
+    assert_eq!(unchecked(&mut pool, START), [bad]);
+    pool.checked(START, bad, false, &mut peers.health);
 
-    assert_eq!(pool.check(START, &large[..8], NodeSet::EMPTY), Holding::Verified);
-    assert_eq!(pool.check(START, &large, NodeSet::EMPTY), Holding::Invalid);
-    assert_eq!(pool.check(START, &[bad.id()], NodeSet::EMPTY), Holding::Invalid);
+    let mut check = |batches: &[BatchId]| pool.check(START, &block_of(batches), NodeSet::EMPTY);
+    assert_eq!(check(&large[..8]), Availability::Held);
+    assert_eq!([check(&large), check(&[many]), check(&[bad])], [Availability::Invalid; 3]);
 }
 
 #[test]
-fn a_missing_batch_is_asked_of_each_holder_in_turn_and_then_given_up() {
-    let (mut pool, missing) = (pool(), [BatchId::default()]);
-    assert_eq!(pool.check(START, &missing, [LIAR, PEER].into_iter().collect()), Holding::Pending);
+fn a_missing_batch_is_asked_of_the_maker_at_once_then_of_the_voters_until_a_rival_is_finalized() {
+    let (mut pool, mut peers) = node();
+    let block = block_of(&[BatchId::default()]);
+    assert_eq!(pool.check(START, &block, [LIAR, PEER, MAKER].into_iter().collect()), Availability::Pending);
 
-    let mut asked = Vec::new();
-    while pool.next_fetch() < START + Duration::from_secs(60) {
-        asked.extend(pool.fetches(pool.next_fetch()).into_keys());
-    }
+    assert_eq!(Vec::from_iter(pool.fetches(START, &mut peers).into_keys()), [MAKER]);
+    assert_eq!(Vec::from_iter(pool.fetches(pool.deadline(), &mut peers).into_keys()), [LIAR, PEER]);
 
-    assert_eq!(asked[..2], [LIAR, PEER]);
-    assert!(asked.len() < 20);
+    pool.finalized(START, &block_of(&[]));
+    assert_eq!(pool.deadline(), Time::NEVER);
 }
 
 #[test]
 fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late() {
-    let mut pool = pool();
-    let mut salts = Salts::new(LIAR);
-    let [vouched, doubted] = [(); 2].map(|()| batch_of(salts.next(SHIFT_OF_PEER)));
-    for batch in [&vouched, &doubted] {
-        pool.receive(START, LIAR, batch.clone());
-        pool.attested(LIAR, &[batch.id(), batch.id()]);
-    }
+    let (mut pool, mut peers) = node();
+    let batches = spread(&mut pool, LIAR, 0..2, 1);
+    let (vouched, doubted) = (block_of(&batches[..1]), block_of(&batches[1..]));
+    pool.attested(LIAR, &batches);
+    pool.attested(PEER, &batches[..1]);
 
-    pool.attested(PEER, &[vouched.id()]);
+    assert!(pool.gather(START, &vouched, &peers).is_some() && pool.gather(START, &doubted, &peers).is_none());
+    assert_eq!(unchecked(&mut pool, START), []);
+    let overdue = pool.deadline();
+    assert_eq!(unchecked(&mut pool, overdue), [batches[1]]);
 
-    assert!(pool.get_valid(vouched.id()).is_some() && pool.get_valid(doubted.id()).is_none());
-    assert!(pool.take_unverified(START + PATIENCE / 2).is_empty());
-    let overdue = pool.take_unverified(START + PATIENCE);
-    assert_eq!(overdue.iter().map(|(_, batch)| batch.id()).collect::<Vec<_>>(), [doubted.id()]);
+    assert!(pool.checked(overdue, batches[1], true, &mut peers.health));
+    assert_eq!(peers.health.suspects(overdue), NodeSet::only(PEER));
 }
 
 #[test]
-fn a_node_checks_all_the_batches_of_its_own_shift_and_no_others() {
-    let checked = |second: u64| {
-        let (mut pool, sealed) = (pool(), Time(second * 1_000_000 + 500_000));
-        for author in [LIAR, PEER] {
-            pool.receive(START, author, batch_of(Salts::new(author).next(sealed)));
-        }
-        pool.take_unverified(START + PATIENCE / 2).len()
+fn a_node_checks_all_of_a_block_when_it_is_on_duty_and_otherwise_none() {
+    let checked = |height: u64| {
+        let (mut pool, peers) = node();
+        let batches = [LIAR, PEER].map(|author| spread(&mut pool, author, 0..1, 1)[0]);
+        pool.validate(START, &Block { height: Height(height), ..block_of(&batches) }, &peers);
+        unchecked(&mut pool, START).len()
     };
 
     assert_eq!([0, 1, 2, 3, 4].map(checked), [2, 0, 0, 0, 2]);
 }
 
 #[test]
-fn a_flood_does_not_keep_another_senders_batch_from_being_checked() {
-    let mut pool = pool();
-    let calls = vec![call(1, 1, 0, 16_000); 17];
-    for (from, salt) in (0..20).map(|salt| (LIAR, salt)).chain([(PEER, 20)]) {
-        pool.receive(START, from, Arc::new(Batch::seal(salt, &calls, &[], &[])));
+fn a_forged_batch_is_left_out_of_execution_whether_it_was_sent_fetched_or_logged() {
+    let (mut pool, mut peers) = node();
+    let [good, sent, fetched, logged] = [0, 1, 2, 3].map(batch_of);
+    let block = block_of(&[&good, &sent, &fetched, &logged].map(|batch| batch.id()));
+    pool.add_own(START, good.clone());
+    pool.add(START, LIAR, sent);
+    pool.restore(START, block.height, logged);
+    assert!(pool.gather(START, &block, &peers).is_none());
+    pool.served(START, PEER, vec![fetched]);
+    assert!(pool.gather(START, &block, &peers).is_none());
+
+    for forged in unchecked(&mut pool, START + SECOND) {
+        pool.checked(START, forged, false, &mut peers.health);
     }
 
-    let mut turn =
-        || Vec::from_iter(pool.take_unverified(START + PATIENCE).into_iter().map(|(from, _)| from.0));
+    assert_eq!(pool.gather(START, &block, &peers), Some(vec![good]));
+}
 
-    assert_eq!(BTreeSet::from_iter(turn()).len(), 2);
-    (1..20).for_each(|_| assert_eq!(turn(), [LIAR.0]));
-    assert_eq!(turn(), []);
+#[test]
+fn a_forgers_batches_are_not_named_for_a_while() {
+    let (mut pool, mut peers) = node();
+    let batches = spread(&mut pool, LIAR, 0..2, 1);
+
+    pool.checked(START, batches[0], false, &mut peers.health);
+
+    assert_eq!(pool.pick(START, &[], BLOCK_BYTES_MAX), []);
+    assert_eq!(pool.pick(START + 10 * SECOND, &[], BLOCK_BYTES_MAX), [batches[1]]);
 }
 
 #[test]
@@ -195,30 +256,12 @@ fn a_batch_of_many_parcels_or_draws_is_refused_before_any_is_checked() {
 }
 
 #[test]
-fn a_finalized_batch_is_not_asked_of_peers_that_have_fallen_silent() {
-    let (mut pool, missing) = (pool(), [0, 1, 2, 3].map(|salt| Batch::seal(salt, &[], &[], &[]).id()));
-    pool.heard(START - Duration::from_secs(1), LIAR);
-    pool.heard(START, PEER);
+fn a_finalized_batch_is_not_asked_of_peers_that_have_failed() {
+    let (mut pool, mut peers) = node();
+    let missing = [0, 1, 2, 3].map(|salt| batch_of(salt).id());
+    [LIAR, MAKER].into_iter().for_each(|peer| peers.health.failed(START, peer));
 
-    assert!(pool.gather(START, &missing).is_none());
+    assert!(pool.gather(START, &block_of(&missing), &peers).is_none());
 
-    assert_eq!(pool.fetches(pool.next_fetch()), [(PEER, Vec::from_iter(BTreeSet::from(missing)))].into());
-}
-
-#[test]
-fn a_fetch_that_proves_needless_makes_the_next_wait_longer() {
-    let mut pool = pool();
-    let mut patience = |salt| {
-        let batch = Arc::new(Batch::seal(salt, &[call(1, 1, 0, 100)], &[], &[]));
-        pool.check(START, &[batch.id()], NodeSet::only(PEER));
-        let asked_at = pool.next_fetch();
-        assert!(!pool.fetches(asked_at).is_empty());
-        [LIAR, PEER].into_iter().for_each(|from| pool.receive(asked_at, from, batch.clone()));
-        asked_at.since(START)
-    };
-
-    let waits: Vec<_> = (0..10).map(&mut patience).collect();
-
-    assert!(waits.is_sorted() && waits[0] == Duration::from_millis(30), "{waits:?}");
-    assert_eq!(waits[9], Duration::from_millis(400));
+    assert_eq!(Vec::from_iter(pool.fetches(START, &mut peers).into_keys()), [PEER]);
 }

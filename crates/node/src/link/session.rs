@@ -86,6 +86,7 @@ impl Session<'_> {
             }
             self.shell.counters.peer_received_bytes.add(length);
             turn.spend(length).await;
+            self.shell.ready_for(self.peer).await;
         }
     }
 

@@ -263,6 +263,7 @@ struct Polled {
 impl Core for Polled {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
+            Input::WallClock(_) => {}
             Input::Requests(connection, requests) if let [Request::Status(tag)] = requests[..] => {
                 let status = Response::Status(tag, Box::new(self.status(now)));
                 self.puppet.effects.lock().unwrap().push(Effect::Respond(connection, status));
@@ -278,6 +279,10 @@ impl Core for Polled {
 
     fn deadline(&self) -> Time {
         self.last + Duration::from_millis(2)
+    }
+
+    fn ready_for(&self, _: NodeId) -> Time {
+        Time(0)
     }
 
     fn status(&self, _: Time) -> Status {

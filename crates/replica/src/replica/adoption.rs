@@ -27,6 +27,7 @@ impl Replica {
                 self.tallies.add("tess_snapshots_fetched_total", 1);
                 self.out.append(Entry::Base(summary.block.clone()));
                 self.consensus.jump(now, summary.block.clone());
+                self.batches.pool.skip_ahead();
             }
             Origin::Damage(error) => {
                 tracing::error!("{error}; answering nothing until then, and keeping its files");

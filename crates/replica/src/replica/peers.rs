@@ -7,15 +7,20 @@ use crate::PeerMessage;
 
 impl Replica {
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
-        self.intake.pool.heard(now, from);
         let out = &mut self.out;
+        // A backup asks for snapshot pieces in the node's own name.
+        if from != self.me.index && !self.budgets.admit(now, from, &message, out.take_answered(from)) {
+            return self.tallies.add("tess_peer_messages_over_budget_total", 1);
+        }
         match message {
             PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
-            PeerMessage::Batch(batch) => self.intake.pool.receive(now, from, batch),
-            PeerMessage::Attest(batches) => self.intake.attested(now, from, &batches),
+            PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
+            PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
+            PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
             PeerMessage::FetchBatches(wanted) => {
-                self.rations.serve(now, from, || self.intake.serve(from, &wanted, out))
+                out.tell(from, PeerMessage::Batches(self.batches.pool.serve(&wanted)))
             }
+            PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches),
             PeerMessage::HeaderShare(share) => {
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(from, share);
@@ -27,12 +32,9 @@ impl Replica {
             }
             PeerMessage::Certificate(certificate) => self.certifier.receive_certificate(from, certificate),
             PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
-            PeerMessage::FetchBlocks(height) => self.rations.serve(now, from, || {
-                let blocks = self.ledger.blocks_below(height);
-                let bytes = borsh::object_length(&blocks).unwrap_or(0);
-                out.tell(from, PeerMessage::Blocks(blocks));
-                bytes
-            }),
+            PeerMessage::FetchBlocks(height) => {
+                out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
+            }
             PeerMessage::Blocks(blocks) => self.ledger.fill_gap(&blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
             PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(now, from, offers),

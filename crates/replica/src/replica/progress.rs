@@ -3,45 +3,65 @@
 use tess_consensus::Output;
 use tess_execution::{Executed, Summary};
 use tess_protocol::api::Phase;
-use tess_protocol::{Certificate, Header, Height, Time};
+use tess_protocol::{Block, Certificate, Header, Height, Time};
 
 use super::Replica;
 use crate::PeerMessage;
 use crate::certifier::CertifierEvent;
-use crate::job::{Entry, LogTask};
-use crate::ledger::keep_batches;
-use crate::supply::Supply;
+use crate::job::{Entry, LogTask, StateTask};
+use crate::payload::PayloadBuilder;
 
 impl Replica {
     pub(super) fn run_consensus(&mut self, now: Time) {
-        let mut supply = Supply {
-            lag: self.certifier.lag_behind(self.consensus.finalized(), self.endorser.unendorsed_heights()),
-            faults: self.certifier.faults(),
-            state_has_work: now >= self.state_wakes_at,
-            intake: &mut self.intake,
+        let uncertified = self.ledger.executed_height().above(self.certifier.height());
+        let mut payloads = PayloadBuilder {
+            now,
+            unsigned_heights: uncertified.max(self.endorser.unendorsed_heights()),
+            state_has_work: self.consensus.time(now) >= self.state_wakes_at,
+            pace_wanted: std::time::Duration::ZERO,
+            batches: &mut self.batches,
             streams: &mut self.stream_receiver,
             draws: &self.draws,
             ledger: &self.ledger,
             out: &mut self.out,
         };
-        for output in self.consensus.poll(now, &mut supply) {
+        for output in self.consensus.poll(now, &mut payloads, &mut self.peers) {
             match output {
                 Output::Send { to, message } => self.out.send(to, PeerMessage::Consensus(message)),
                 Output::Log(record) => {
                     if let Some(block) = record.vouches_for() {
-                        keep_batches(block, &mut self.intake.pool, &mut self.out);
+                        self.on_voted(now, block);
                     }
                     self.out.append(Entry::Consensus(Box::new(record)));
                 }
                 Output::Sync(token) => self.out.log(LogTask::Sync(token)),
                 Output::Finalized(block) => {
-                    let (age, batches) = (now.since(block.time), block.payload.batches.len());
+                    let (age, batches) =
+                        (self.consensus.time(now).since(block.time), block.payload.batches.len());
                     tracing::debug!(height = %block.height, maker = %block.maker, batches, ?age, "finalized");
-                    self.intake.pool.retire(now, &block.payload.batches);
+                    self.batches.pool.finalized(now, &block);
                     self.admission.finalized(now, block.height);
                     self.ledger.finalized(block);
                 }
             }
+        }
+    }
+
+    /// Rules D1 and A1. The batches go into the log ahead of the vote, and are validated while the votes travel.
+    fn on_voted(&mut self, now: Time, block: &Block) {
+        self.batches.log(block, &mut self.out);
+        self.batches.pool.validate(now, block, &self.peers);
+        let mut chain = self.consensus.unfinalized();
+        chain.push(block);
+        self.batches.acknowledge(&chain, &mut self.out);
+    }
+
+    pub(super) fn execute(&mut self, now: Time) {
+        while let Some(finalized) = self.ledger.next_to_execute(now, &mut self.batches.pool, &self.peers) {
+            self.batches.log(&finalized.block, &mut self.out);
+            let of_peers = finalized.batches.iter().filter(|batch| !self.batches.pool.is_own(batch.id()));
+            of_peers.for_each(|batch| self.admission.observe(batch.calls()));
+            self.out.state(StateTask::Execute(finalized));
         }
     }
 
@@ -62,14 +82,12 @@ impl Replica {
         }
         self.tallies.add("tess_call_wait_microseconds_count", waits.count);
         self.tallies.add("tess_call_wait_microseconds_sum", waits.total.as_micros() as u64);
-        executed.turned_away.iter().for_each(|(call, _)| self.intake.recent.remove(*call));
         self.follow(now, &executed.summary);
     }
 
     /// Tells each part what it needs to know of the newest state.
     pub(super) fn follow(&mut self, now: Time, summary: &Summary) {
         self.admission.follow(now, summary);
-        self.intake.follow(summary);
         self.stream_receiver.executed(
             now,
             summary.block.height,
@@ -78,7 +96,7 @@ impl Replica {
         );
         self.draws.want(now, summary.draw_wanted);
         self.state_wakes_at =
-            if summary.has_backlog { now } else { summary.next_timer.unwrap_or(Time::NEVER) };
+            if summary.has_backlog { Time(0) } else { summary.next_timer.unwrap_or(Time::NEVER) };
     }
 
     pub(super) fn certify(&mut self, now: Time) {
@@ -92,18 +110,18 @@ impl Replica {
 
     fn on_certified(&mut self, now: Time, certificate: Certificate) {
         let height = certificate.header.height;
-        tracing::debug!(%height, age = ?now.since(certificate.header.time), "certified");
+        tracing::debug!(%height, age = ?self.consensus.time(now).since(certificate.header.time), "certified");
         self.certified_at = Some(now);
         let history_moved = self.retention.certified(now, certificate, &mut self.out);
         if history_moved {
-            self.forget_below(now, self.retention.history_from());
+            self.forget_below(self.retention.history_from());
         }
     }
 
-    fn forget_below(&mut self, now: Time, height: Height) {
+    fn forget_below(&mut self, height: Height) {
         self.consensus.forget_below(height);
         self.ledger.forget_below(height);
-        self.intake.pool.forget_below(now, height);
-        self.stream_receiver.retain_carried(|batch| self.intake.pool.get(batch).is_some());
+        self.batches.pool.forget_below(height);
+        self.stream_receiver.retain_carried(|batch| self.batches.pool.get(batch).is_some());
     }
 }

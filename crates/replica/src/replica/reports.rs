@@ -10,12 +10,13 @@ impl Replica {
     pub(super) fn on_report(&mut self, now: Time, report: Report) {
         let out = &mut self.out;
         match report {
-            Report::Synced(token) => self.consensus.synced(token),
+            Report::Synced(token) => self.consensus.synced(now, token),
             Report::SyncedExecuted(height) => self.retention.synced(height),
             Report::CallsChecked(checked) => self.admission.checked(now, checked),
             Report::Verified(batches) => {
                 for (batch, spans) in batches {
-                    self.intake.verified(&batch, spans.is_some());
+                    self.tallies.add("tess_calls_checked_total", batch.calls().len() as u64);
+                    self.batches.checked(now, batch.id(), spans.is_some(), &mut self.peers.health);
                     self.stream_receiver.note_carried(batch.id(), spans.unwrap_or_default());
                 }
             }

@@ -95,9 +95,7 @@ impl Replica {
             return Err(Rejection::Unavailable);
         }
         // Rule A3.
-        let is_coming = self.intake.recent.contains(call.id())
-            && !self.pending.loses_patience(now, self.intake.tried_until, call.id());
-        if is_coming || self.pending.knows(call.id()) {
+        if self.pending.knows(call.id()) {
             self.pending.watch(now, connection, call.id(), &mut self.out);
             Ok(())
         } else {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use tess_crypto::threshold::Verifier;
-use tess_protocol::{Batch, Draw, Network, NodeIndex, NodeSet, SubnetId};
+use tess_protocol::{Batch, Draw, Network, SubnetId};
 use tess_routing::SliceSpan;
 
 use crate::job::{Report, Task, VerifierTask};
@@ -13,8 +13,6 @@ pub(crate) struct VerifierWorker {
     network: Arc<Network>,
     /// This subnet's key, for draws.
     certifying: Verifier,
-    /// Peers that have sent an invalid batch. Theirs are checked apart, so as not to spoil the others' check.
-    suspects: NodeSet,
 }
 
 impl Worker for VerifierWorker {
@@ -30,21 +28,15 @@ impl Worker for VerifierWorker {
 
 impl VerifierWorker {
     pub(crate) fn new(network: Arc<Network>, here: SubnetId, certifying: Verifier) -> Self {
-        Self { here, network, certifying, suspects: NodeSet::EMPTY }
+        Self { here, network, certifying }
     }
 
-    fn verify(&mut self, batches: Vec<(NodeIndex, Arc<Batch>)>) -> Report {
-        let suspects = self.suspects;
-        let trusted = batches.iter().filter(|(sender, _)| !suspects.contains(*sender));
-        let trusted_are_signed = tess_ingress::all_signed(trusted.flat_map(|(_, batch)| batch.calls()));
-
-        let verify = |(sender, batch): (NodeIndex, Arc<Batch>)| {
-            let signed =
-                trusted_are_signed && !suspects.contains(sender) || tess_ingress::all_signed(batch.calls());
-            let spans = signed.then(|| self.verify_all_but_calls(&batch)).flatten();
-            if spans.is_none() && self.suspects.insert(sender) {
-                tracing::warn!(node = %sender, "a peer sent an invalid batch");
-            }
+    /// All the calls are checked together, and each batch's apart only if that fails.
+    fn verify(&self, batches: Vec<Arc<Batch>>) -> Report {
+        let all_are_signed = tess_ingress::all_signed(batches.iter().flat_map(|batch| batch.calls()));
+        let verify = |batch: Arc<Batch>| {
+            let is_signed = all_are_signed || tess_ingress::all_signed(batch.calls());
+            let spans = is_signed.then(|| self.verify_all_but_calls(&batch)).flatten();
             (batch, spans)
         };
         Report::Verified(batches.into_iter().map(verify).collect())

@@ -24,37 +24,31 @@ fn a_coalition_that_behaves_does_no_harm() {
 }
 
 #[test]
-#[ignore = "honest makers lose their rounds"]
 fn four_liars_cannot_keep_calls_out() {
     assert_harmless(Contest::new(Strategy::CAPTURE));
 }
 
 #[test]
-#[ignore = "honest makers lose their rounds"]
 fn nor_can_one_liar_of_thirteen() {
     assert_harmless(Contest { liars: 1, ..Contest::new(Strategy::CAPTURE) });
 }
 
 #[test]
-#[ignore = "honest makers lose their rounds"]
 fn nor_can_one_liar_of_four() {
     assert_harmless(Contest { nodes: 4, liars: 1, ..Contest::new(Strategy::CAPTURE) });
 }
 
 #[test]
-#[ignore = "honest makers lose their rounds"]
 fn four_liars_cannot_stall_finalization() {
     assert_harmless(Contest::new(Strategy::STALL));
 }
 
 #[test]
-#[ignore = "honest makers lose their rounds"]
 fn four_liars_cannot_stop_block_time() {
     assert_harmless(Contest::new(Strategy::FREEZE));
 }
 
 #[test]
-#[ignore = "the victims fetch from the liars first"]
 fn four_liars_cannot_hold_up_certificates_by_hiding_batches() {
     assert_harmless(Contest::new(Strategy::WITHHOLD));
 }

@@ -1,7 +1,9 @@
 //! Attacks that were found by reading. See `journal/review.md`.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::panic::catch_unwind;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -225,9 +227,11 @@ fn forged_call_runs_with(liars: usize) -> bool {
     let tell_everyone =
         |sim: &mut Sim, liar, message| (0..7).for_each(|node| sim.inject(liar, node, &message));
 
-    (0..liars).for_each(|liar| tell_everyone(&mut sim, liar, PeerMessage::Attest(vec![forgery.id()])));
-    sim.run_for(5 * MILLISECOND);
-    tell_everyone(&mut sim, 0, PeerMessage::Batch(forgery));
+    for liar in 0..liars {
+        tell_everyone(&mut sim, liar, PeerMessage::Attest(vec![forgery.id()]));
+        tell_everyone(&mut sim, liar, PeerMessage::Batch(forgery.clone()));
+        tell_everyone(&mut sim, liar, PeerMessage::Attest(vec![forgery.id()]));
+    }
     for _ in 0..500 {
         sim.run_for(10 * MILLISECOND);
         let ballots =
@@ -244,5 +248,8 @@ fn forged_call_runs_with(liars: usize) -> bool {
 #[test]
 fn it_takes_one_liar_too_many_to_have_a_forged_call_run() {
     assert!(!forged_call_runs_with(2));
-    assert!(forged_call_runs_with(3));
+    // A node that checks the batch for itself leaves it out, and then disagrees with those that ran it.
+    let disagreed =
+        |panic: Box<dyn Any + Send>| panic.downcast::<String>().is_ok_and(|it| it.contains("two headers"));
+    assert!(catch_unwind(|| forged_call_runs_with(3)).unwrap_or_else(disagreed));
 }

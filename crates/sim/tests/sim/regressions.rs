@@ -7,7 +7,7 @@ use tess_client::Receipt;
 use tess_consensus::{Ballot, Message};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
-use tess_protocol::{BlockHash, CellId, Height, decode, encode};
+use tess_protocol::{BlockHash, CellId, Height, NodeIndex, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Lie, Setup, Sim, Ticket};
 
@@ -250,6 +250,10 @@ fn two_false_promises_are_not_doubled_in_the_log_by_every_restart() {
         if matches!(sending.message, PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.height == round) {
             counted.update(|votes| votes + 1);
         }
+        // It would repeat them to a peer that asked for its round.
+        if matches!(sending.message, PeerMessage::Consensus(Message::Ask(_))) && sending.from != 0 {
+            sending.to = sending.to.without(NodeIndex(0));
+        }
     });
 
     for _ in 0..10 {
@@ -258,6 +262,5 @@ fn two_false_promises_are_not_doubled_in_the_log_by_every_restart() {
         sim.run_for(SECOND / 5);
     }
 
-    // Each life sends the two from its log, and again when it is asked for its round.
-    assert!((2 * 10..=4 * 10).contains(&votes.get()), "{votes:?}");
+    assert_eq!(votes.get(), 2 * 10, "each life sends the two once");
 }

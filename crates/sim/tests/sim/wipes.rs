@@ -8,7 +8,7 @@ use std::time::Duration;
 use tess_consensus::{Ballot, Message, Step};
 use tess_protocol::api::Phase;
 use tess_protocol::{BlockHash, Height, NodeSet};
-use tess_replica::PeerMessage;
+use tess_replica::{PeerMessage, Timing};
 use tess_sim::{Setup, Sim};
 
 use crate::stories::{SECOND, comes_back};
@@ -38,7 +38,9 @@ fn ballot_of(message: &Message) -> Option<Ballot> {
 impl Plot {
     /// All but rank 1 have backed `block`, and none of them knows that it is notarized.
     fn new() -> Self {
-        let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+        // The story's steps are timed to fit between turns this far apart.
+        let timing = Timing { rank_delay: Duration::from_millis(150), ..Timing::default() };
+        let mut sim = Sim::new(Setup { nodes: 4, timing, real_signatures: false, ..Setup::default() });
         sim.run_for(3 * SECOND);
         let round = sim.status(0).unwrap().notarized.plus(2);
         let withheld = Rc::new(RefCell::new(Vec::new()));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Message, Step};
+use tess_consensus::{Ballot, Message, Step, demoted};
 use tess_protocol::{Block, BlockHash, Height, NodeIndex, NodeSet, Time};
 
 use super::process::{FORGED, Process, WITHHELD, calls_through};
@@ -55,9 +55,9 @@ impl Audit {
         times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap_or_default()
     }
 
-    pub(crate) fn benched(&self) -> Vec<u8> {
-        let benched = self.chain.last().into_iter().flat_map(|(block, _)| &block.standings.benched);
-        benched.map(|node| node.0).collect::<BTreeSet<_>>().into_iter().collect()
+    /// The makers that rank last after the newest finalized block, in a subnet of 13.
+    pub(crate) fn demoted(&self) -> Vec<u8> {
+        self.chain.last().iter().flat_map(|(block, _)| demoted(block, 4).iter()).map(|node| node.0).collect()
     }
 
     pub(super) fn time_of(&self, block: BlockHash) -> Time {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Message, Proposal};
+use tess_consensus::{Ballot, Message, Proposal, Timing};
 use tess_protocol::{Block, Height, Identity, NodeIndex, NodeSet};
 
 use super::process::{FORGED, WITHHELD};
@@ -68,6 +68,9 @@ impl Lie {
     fn propose(self, to: NodeSet, honest: Block, liar: &Identity, audit: &Audit) -> Vec<(NodeSet, Message)> {
         let (mut block, tick) = (honest.clone(), Duration::from_micros(1));
         match self {
+            Self::Dawdle if block.time < audit.time_of(block.parent) + Timing::default().idle_pace => {
+                return Vec::new();
+            }
             Self::Mute | Self::Dawdle => {}
             Self::Equivocate => block.time = block.time + tick,
             Self::Backdate => block.time = audit.time_of(block.parent) + tick,

@@ -72,7 +72,12 @@ impl Net {
 
     /// The same, with 50 calls a second.
     pub(crate) fn busy(nodes: u8) -> Self {
-        let mut net = Self::subnet_of(nodes);
+        Self::busy_with(nodes, Timing::default())
+    }
+
+    pub(crate) fn busy_with(nodes: u8, timing: Timing) -> Self {
+        let mut net = Self::new(nodes, 0, timing);
+        net.run(secs(2));
         net.load(ms(20));
         net.run(secs(1));
         net

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tess_consensus::{Consensus, Message, Output, Payloads, Record, SyncToken, Timing, Validity};
 use tess_crypto::Hash;
-use tess_protocol::{BatchId, Block, Identity, Network, NodeIndex, NodeSet, Payload, Time};
+use tess_peers::Peers;
+use tess_protocol::{BatchId, Block, Height, Identity, Network, NodeIndex, NodeSet, Payload, Time};
 
 use super::{Lie, ms};
 
@@ -37,9 +38,11 @@ pub(crate) struct Process {
     pub(crate) is_throttled: bool,
     pub(crate) has_lost_its_batches: bool,
     pub(crate) clock_ahead: Duration,
+    pub(crate) pace_wanted: Duration,
     /// It is never told of calls, but learns of those that it is asked to check.
     pub(crate) is_uninformed: bool,
     calls_known: usize,
+    peers: Option<Peers>,
     pub(super) life: u32,
     pub(super) wakes_at: Time,
 }
@@ -56,8 +59,10 @@ impl Process {
             is_throttled: false,
             has_lost_its_batches: false,
             clock_ahead: Duration::ZERO,
+            pace_wanted: Duration::ZERO,
             is_uninformed: false,
             calls_known: 0,
+            peers: None,
             life: 0,
             wakes_at: Time::NEVER,
         }
@@ -65,7 +70,7 @@ impl Process {
 
     /// Replaces the state with a peer's, as a snapshot would.
     pub(crate) fn jump(&mut self, now: Time, state: State) {
-        self.consensus.as_mut().expect("it is running").jump(now + self.clock_ahead, state.block.clone());
+        self.consensus.as_mut().expect("it is running").jump(now, state.block.clone());
         (self.disk.checkpoint, self.state) = (state.clone(), state);
         self.wake(now);
     }
@@ -74,8 +79,8 @@ impl Process {
         if self.consensus.is_none() {
             self.state = self.disk.checkpoint.clone();
             let (base, records) = (self.state.block.clone(), self.disk.log.clone());
-            self.consensus =
-                Some(Consensus::new(network, identity, timing, base, records, now + self.clock_ahead));
+            self.peers = Some(Peers::new(&network.subnets[0], self.node));
+            self.consensus = Some(Consensus::new(network, identity, timing, base, records, now));
             self.wake(now);
         }
     }
@@ -100,7 +105,7 @@ impl Process {
 
     pub(super) fn handle(&mut self, now: Time, from: NodeIndex, message: Message) {
         if let Some(consensus) = &mut self.consensus {
-            consensus.handle(now + self.clock_ahead, from, message);
+            consensus.handle(now, from, message);
         }
         self.wake(now);
     }
@@ -108,19 +113,27 @@ impl Process {
     pub(super) fn synced(&mut self, now: Time, life: u32, token: SyncToken, records: usize) {
         if let Some(consensus) = self.consensus.as_mut().filter(|_| life == self.life) {
             self.disk.durable = self.disk.durable.max(records);
-            consensus.synced(token);
+            consensus.synced(now, token);
             self.wake(now);
         }
     }
 
     pub(super) fn poll(&mut self, now: Time, calls: Calls) -> Vec<Output> {
         let known = if self.is_uninformed { self.calls_known } else { calls.0.len() };
-        let mut pool =
-            Pool { known, done: self.state.calls_done, lie: self.lie, is_empty: self.has_lost_its_batches };
+        let arrivals = &calls.0[..known];
+        let mut pool = Pool {
+            known,
+            arrivals,
+            done: self.state.calls_done,
+            lie: self.lie,
+            is_empty: self.has_lost_its_batches,
+            pace_wanted: self.pace_wanted,
+        };
         let consensus = self.consensus.as_mut().expect("only running nodes wake");
-        let outputs = consensus.poll(now + self.clock_ahead, &mut pool);
+        consensus.set_wall_clock(now, now + self.clock_ahead);
+        let outputs = consensus.poll(now, &mut pool, self.peers.as_mut().expect("it has started"));
         self.calls_known = pool.known;
-        let deadline = consensus.deadline() - self.clock_ahead;
+        let deadline = consensus.deadline();
         assert!(deadline > now || !outputs.is_empty(), "node {} would spin", self.node);
         assert!(deadline < now + ms(60_000), "node {} would sleep for ever", self.node);
         self.wakes_at = Time::NEVER;
@@ -155,22 +168,37 @@ pub(super) fn calls_through(payload: &Payload) -> usize {
 pub(super) const WITHHELD: BatchId = BatchId(Hash([0xee; 32]));
 pub(super) const FORGED: BatchId = BatchId(Hash([0xff; 32]));
 
-struct Pool {
+struct Pool<'a> {
     known: usize,
+    arrivals: &'a [Time],
     done: usize,
     lie: Option<Lie>,
     is_empty: bool,
+    pace_wanted: Duration,
 }
 
-impl Payloads for Pool {
-    fn is_ripening(&self) -> bool {
-        false
+impl Pool<'_> {
+    fn proposed(&self, chain: &[&Block]) -> usize {
+        chain.iter().map(|block| calls_through(&block.payload)).fold(self.done, usize::max)
+    }
+}
+
+impl Payloads for Pool<'_> {
+    fn has_room(&self, _: Height) -> bool {
+        true
+    }
+
+    fn pace_wanted(&self) -> Duration {
+        self.pace_wanted
+    }
+
+    fn omits_calls(&self, block: &Block, unfinalized: &[&Block], sent_by: Time) -> bool {
+        let oldest_waiting = self.arrivals.get(self.proposed(unfinalized));
+        block.payload.batches.is_empty() && oldest_waiting.is_some_and(|arrived| *arrived < sent_by)
     }
 
     fn has_work(&self, unfinalized: &[&Block]) -> bool {
-        let proposed =
-            unfinalized.iter().map(|block| calls_through(&block.payload)).fold(self.done, usize::max);
-        self.known > proposed && self.lie != Some(Lie::Dawdle)
+        self.known > self.proposed(unfinalized)
     }
 
     fn make(&mut self, _: Time, unfinalized: &[&Block]) -> Payload {
@@ -182,7 +210,7 @@ impl Payloads for Pool {
         Payload { batches: vec![BatchId(Hash(id))], gas: 1 }
     }
 
-    fn check(&mut self, _: Time, payload: &Payload, _: NodeSet) -> Validity {
+    fn check(&mut self, _: Time, Block { payload, .. }: &Block, _: NodeSet) -> Validity {
         match payload.batches[..] {
             _ if self.is_empty => Validity::Pending,
             [WITHHELD] => Validity::Pending,

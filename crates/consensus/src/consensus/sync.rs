@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tess_peers::{Fetcher, FirstTry, PeerHealth, RateLimiter};
 use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::{Height, NodeIndex, NodeSet, Time};
 
@@ -11,145 +12,159 @@ use crate::committee::Committee;
 use crate::tree::parent_of;
 use crate::{Ask, Ballot, Chain, Message, Position, Report, Step};
 
-/// A peer is answered at most this often, and must also wait a microsecond for each byte of chain it was sent.
-const ANSWER_INTERVAL: Duration = Duration::from_millis(20);
+/// Rule C2. How many bytes of answers a peer may have each second.
+const ANSWER_BYTES_PER_S: u64 = 1_000_000;
+/// What an answer counts for beside its chains.
+const ANSWER_BYTES: u64 = 20_000;
 
-/// A forgery costs far more to refute than to send, so its sender's next chains and blocks are ignored for this long.
-const FORGER_INTERVAL: Duration = Duration::from_millis(100);
-
-pub(super) struct Relay {
+/// Tracks where each peer is, what it has asked of this node, and what this node is asking for.
+pub(super) struct Sync {
     peers: BTreeMap<NodeIndex, Peer>,
-    /// Since when some peer has seemed to have what this node lacks, and at what heights this node then was.
-    lacking: Option<(Time, (Height, Height))>,
-    asked_last: NodeIndex,
+    fetcher: Fetcher<Missing>,
     asked_all_at: Option<Time>,
 }
 
-#[derive(Default)]
 struct Peer {
     /// Only a claim. A false one wastes a question.
     position: Position,
-    /// Whether it has spoken since it was last asked, so that the dead are asked once.
-    is_alive: bool,
+    /// The latest round in which it has voted to notarize.
+    voted_in: Height,
     question: Option<Ask>,
-    answer_from: Time,
-    heeded_from: Time,
+    answers: RateLimiter,
 }
 
-impl Relay {
+/// What a node may lack. Each names the heights that it was at, so that any progress starts the asking afresh.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Missing {
+    /// A block of this round that f + 1 nodes have voted for, or its parent.
+    Block { round: Height },
+    /// Whatever some peer has and this node does not.
+    Chain { finalized: Height, notarized: Height },
+}
+
+impl Sync {
     pub(super) fn new(committee: &Committee) -> Self {
-        let peers = committee.peers.iter().map(|peer| (peer, Peer::default())).collect();
-        Self { peers, lacking: None, asked_last: committee.me, asked_all_at: None }
+        let peer = || Peer {
+            position: Position::default(),
+            voted_in: Height::GENESIS,
+            question: None,
+            answers: RateLimiter::new(ANSWER_BYTES_PER_S, Duration::ZERO),
+        };
+        let peers = committee.peers.iter().map(|index| (index, peer())).collect();
+        Self { peers, fetcher: Fetcher::new(committee.faults), asked_all_at: None }
     }
 
     pub(super) fn heard(&mut self, from: NodeIndex, position: Position) {
-        self.alive(from).position = position;
+        self.peer(from).position = position;
     }
 
     /// Only a peer's latest question is kept.
     pub(super) fn asked(&mut self, from: NodeIndex, ask: Ask) {
-        let peer = self.alive(from);
+        let peer = self.peer(from);
         let wants_chain = ask.wants_chain || peer.question.is_some_and(|earlier| earlier.wants_chain);
         (peer.position, peer.question) = (ask.position, Some(Ask { wants_chain, ..ask }));
     }
 
     pub(super) fn voted(&mut self, from: NodeIndex, ballot: Ballot) {
-        let implied = if ballot.step == Step::Notarize { ballot.height.minus(1) } else { ballot.height };
-        let position = &mut self.alive(from).position;
-        position.notarized = position.notarized.max(implied);
+        let Peer { position, voted_in, .. } = self.peer(from);
+        match ballot.step {
+            Step::Notarize => {
+                *voted_in = ballot.height.max(*voted_in);
+                position.notarized = position.notarized.max(ballot.height.minus(1));
+            }
+            Step::Finalize => position.notarized = position.notarized.max(ballot.height),
+        }
     }
 
     pub(super) fn proved(&mut self, from: NodeIndex, ballot: Ballot) {
-        let position = &mut self.alive(from).position;
+        let position = &mut self.peer(from).position;
         position.notarized = position.notarized.max(ballot.height);
         if ballot.step == Step::Finalize {
             position.finalized = position.finalized.max(ballot.height);
         }
     }
 
-    pub(super) fn forged(&mut self, from: NodeIndex, now: Time) {
-        self.peer(from).heeded_from = now + FORGER_INTERVAL;
-    }
-
-    pub(super) fn is_heeded(&mut self, from: NodeIndex, now: Time) -> bool {
-        self.peer(from).heeded_from <= now
-    }
-
     pub(super) fn peers_beyond(&self, height: Height) -> NodeSet {
         self.peers_that(|peer| peer.position.notarized > height)
+    }
+
+    pub(super) fn last_voted_below(&self, round: Height) -> NodeSet {
+        self.peers_that(|peer| peer.voted_in < round)
     }
 
     fn peers_that(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {
         self.peers.iter().filter(|(_, peer)| test(peer)).map(|(index, _)| *index).collect()
     }
 
-    fn alive(&mut self, index: NodeIndex) -> &mut Peer {
-        let peer = self.peer(index);
-        peer.is_alive = true;
-        peer
-    }
-
     fn peer(&mut self, index: NodeIndex) -> &mut Peer {
-        self.peers.entry(index).or_default()
+        self.peers.get_mut(&index).expect("messages from anyone but a peer are dropped")
     }
 }
 
 impl Consensus {
-    pub(super) fn ask_peers(&mut self, opens: Time) {
-        self.ask_one_if_lacking();
+    pub(super) fn ask_peers(&mut self, health: &mut PeerHealth) {
+        self.fetch_what_is_missing(health);
 
         // Rule C3. The answers repeat every vote of the round, so no loss can hold it up for good.
-        let overdue = match (self.relay.asked_all_at, self.recovery.is_done()) {
+        let interval = (3 * self.usual_rank_delay()).min(Duration::from_secs(1));
+        let overdue = match (self.sync.asked_all_at, self.recovery.is_done()) {
             (None, _) => self.now,
-            (Some(asked), false) => asked + self.rank_delay.overdue(),
-            (Some(asked), true) => asked.max(opens) + self.rank_delay.overdue(),
+            (Some(asked), false) => asked + interval,
+            (Some(asked), true) => asked.max(self.clock.opens) + interval,
         };
         if self.has_come(overdue) {
             self.ask(self.committee.peers, false);
-            self.relay.asked_all_at = Some(self.now);
-            self.has_come(self.now + self.rank_delay.overdue());
+            self.sync.asked_all_at = Some(self.now);
+            self.has_come(self.now + interval);
         }
     }
 
     /// Rule C2.
-    fn ask_one_if_lacking(&mut self) {
-        let (sources, heights) = (self.sources(), (self.finalized(), self.notarized()));
-        let mut in_turn = sources.iter().filter(|peer| *peer > self.relay.asked_last).chain(sources.iter());
-        let Some(source) = in_turn.next() else {
-            self.relay.lacking = None;
-            return;
-        };
-        // Progress starts the wait again, unless this node is so far behind that waiting cannot help.
-        let is_far_behind = self.relay.peers_beyond(self.round().next()).len() > self.committee.faults;
-        let lacking = self.relay.lacking.filter(|(_, then)| *then == heights || is_far_behind);
-        let (mut since, _) = lacking.unwrap_or((self.now, heights));
-        if self.has_come(since + self.rank_delay.in_flight()) {
-            self.ask(NodeSet::only(source), true);
-            self.relay.peer(source).is_alive = false;
-            (self.relay.asked_last, since) = (source, self.now);
-            self.has_come(since + self.rank_delay.in_flight());
-        }
-        self.relay.lacking = Some((since, heights));
-    }
-
-    /// The peers that are ahead, or have voted for a block that this node lacks or cannot place.
-    fn sources(&self) -> NodeSet {
+    fn fetch_what_is_missing(&mut self, health: &mut PeerHealth) {
         let (finalized, notarized, round) = (self.finalized(), self.notarized(), self.current());
-        let ahead =
-            |Peer { position, .. }: &Peer| position.notarized > notarized || position.finalized > finalized;
         let is_placed = |ballot: Ballot| {
-            round
-                .candidate(ballot.block)
-                .is_some_and(|made| self.tree.contains(parent_of(&made.proposal.block)))
+            let candidate = round.candidate(ballot.block);
+            candidate.is_some_and(|made| self.tree.contains(parent_of(&made.proposal.block)))
         };
-        let strangers = round.tally.ballots().filter(|(ballot, _)| !is_placed(*ballot));
-        let sources = strangers.map(|(_, voters)| voters).fold(self.relay.peers_that(ahead), NodeSet::union);
-        let useless = self.relay.peers_that(|peer| !peer.is_alive || peer.position.forgotten > finalized);
-        sources.minus(useless).without(self.committee.me)
+        let unknown = round.tally.ballots().filter(|(ballot, _)| !is_placed(*ballot));
+        let unknown = unknown.map(|(_, voters)| voters.without(self.committee.me));
+        let ahead = self.sync.peers_that(|Peer { position, .. }| {
+            position.notarized > notarized || position.finalized > finalized
+        });
+        let (mut holders, mut sources) = (NodeSet::EMPTY, ahead);
+        for voters in unknown {
+            sources = sources.union(voters);
+            holders =
+                holders.union(if voters.len() > self.committee.faults { voters } else { NodeSet::EMPTY });
+        }
+        let sources = sources.minus(self.sync.peers_that(|peer| peer.position.forgotten > finalized));
+
+        // What a peer has is usually on its way, unless f + 1 have had time to vote for it or to get rounds ahead.
+        let timeout = self.round_trip.timeout();
+        let is_far_behind = self.sync.peers_beyond(self.round().next()).len() > self.committee.faults;
+        let chain_overdue = if is_far_behind { self.now } else { self.now + timeout };
+        let (block, chain) =
+            (Missing::Block { round: self.round() }, Missing::Chain { finalized, notarized });
+        let fetcher = &mut self.sync.fetcher;
+        fetcher.retain(|missing| {
+            *missing == block && !holders.is_empty() || *missing == chain && !sources.is_empty()
+        });
+        if !holders.is_empty() {
+            fetcher.want(block, holders, FirstTry::Several, self.now);
+        }
+        if !sources.is_empty() {
+            fetcher.want(chain, sources, FirstTry::Any, chain_overdue);
+        }
+        let asked: NodeSet = fetcher.poll(self.now, timeout, health).into_keys().collect();
+        self.has_come(self.sync.fetcher.deadline());
+        if !asked.is_empty() {
+            self.ask(asked, true);
+        }
     }
 
     fn ask(&mut self, peers: NodeSet, wants_chain: bool) {
         let ask = Ask { position: self.position(), wants_chain, started: self.recovery.listening_since() };
+        self.send_heartbeat(peers);
         self.outbox.send(peers, Message::Ask(ask));
     }
 
@@ -160,10 +175,10 @@ impl Consensus {
     }
 
     pub(super) fn answer_peers(&mut self) {
-        for asker in self.relay.peers_that(|peer| peer.question.is_some()).iter() {
-            let answer_from = self.relay.peer(asker).answer_from;
-            if self.has_come(answer_from)
-                && let Some(ask) = self.relay.peer(asker).question.take()
+        for asker in self.sync.peers_that(|peer| peer.question.is_some()).iter() {
+            let ready_at = self.sync.peer(asker).answers.ready_at();
+            if self.has_come(ready_at)
+                && let Some(ask) = self.sync.peer(asker).question.take()
             {
                 self.answer(asker, ask);
             }
@@ -171,11 +186,11 @@ impl Consensus {
     }
 
     fn answer(&mut self, asker: NodeIndex, ask: Ask) {
-        let (mut reached, mut pause) = (ask.position.notarized, ANSWER_INTERVAL);
+        let (mut reached, mut cost) = (ask.position.notarized, ANSWER_BYTES);
         let mut messages = Vec::new();
         for chain in if ask.wants_chain { self.chains_for(ask.position) } else { Vec::new() } {
             let bytes = borsh::object_length(&chain).unwrap_or(usize::MAX);
-            pause += Duration::from_micros(bytes.min(FRAME_BYTES_MAX) as u64);
+            cost += bytes.min(FRAME_BYTES_MAX) as u64;
             // It takes some 40,000 heights without a finalization to outgrow a frame. The asker then needs a snapshot.
             if bytes < FRAME_BYTES_MAX - 1024 {
                 reached = reached.max(chain.quorum.ballot.height);
@@ -186,8 +201,9 @@ impl Consensus {
             messages.extend(self.round_so_far());
         }
         messages.push(Message::Report(self.report(asker, ask)));
+        self.send_heartbeat(NodeSet::only(asker));
         messages.into_iter().for_each(|message| self.outbox.send(NodeSet::only(asker), message));
-        self.relay.peer(asker).answer_from = self.now + pause;
+        self.sync.peer(asker).answers.spend(self.now, cost);
     }
 
     /// The next run of finalized blocks and, if that is the last, the way to each notarized tip.

@@ -1,0 +1,118 @@
+//! Rules T1 and T2. Heartbeats ride on other messages, and tell a node how far away its peers are and what their
+//! wall clocks read.
+//!
+//! Every `now` in this crate is monotonic time, so no jump of a wall clock can stop or hurry a timer. Wall clocks are
+//! used only to date blocks and to judge their dates.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_peers::RoundTripEstimator;
+use tess_protocol::{NodeIndex, Time};
+
+/// A node trusts its own wall clock while that is this close to the subnet's median. A reading of a peer's clock is
+/// used only if it cannot be further out than this, so true clocks are never overruled.
+const TOLERANCE: Duration = Duration::from_millis(500);
+
+/// A node's readings of its clocks, and its answers to its peers' last heartbeats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The sender's monotonic clock.
+    pub sent: Time,
+    /// The sender's wall clock.
+    pub wall: Time,
+    /// For each node, the `sent` of its last heartbeat plus the time for which the sender has held that; zero if it
+    /// has had none. The age of an echo on arrival is therefore one round trip.
+    pub echoes: Vec<Time>,
+}
+
+/// What one node knows of all the clocks in its subnet.
+pub(crate) struct Clocks {
+    me: NodeIndex,
+    nodes: Vec<Node>,
+    /// This node's wall clock less its monotonic one, in microseconds, like every offset here.
+    own_offset: i64,
+    /// The offset of the subnet's time.
+    offset: i64,
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    /// The `sent` of its last heartbeat, and when that arrived.
+    heard: Option<(Time, Time)>,
+    /// A round trip that the estimator has yet to be told of.
+    sample: Option<Duration>,
+    /// Its wall clock less this node's monotonic one, if that has been measured.
+    offset: Option<i64>,
+}
+
+impl Clocks {
+    /// Until it is told otherwise, the wall clock is taken to read what the monotonic clock does.
+    pub(crate) fn new(me: NodeIndex, nodes: usize) -> Self {
+        Self { me, nodes: vec![Node::default(); nodes], own_offset: 0, offset: 0 }
+    }
+
+    pub(crate) fn set_wall_clock(&mut self, now: Time, wall: Time) {
+        // The two clocks are never read at quite the same moment.
+        if offset_between(now, wall).abs_diff(self.own_offset) > 1000 {
+            self.own_offset = offset_between(now, wall);
+            self.agree();
+        }
+    }
+
+    pub(crate) fn heartbeat(&self, now: Time) -> Heartbeat {
+        let echo = |node: &Node| node.heard.map_or(Time(0), |(sent, arrived)| sent + now.since(arrived));
+        Heartbeat {
+            sent: now,
+            wall: shift(now, self.own_offset),
+            echoes: self.nodes.iter().map(echo).collect(),
+        }
+    }
+
+    pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, heartbeat: &Heartbeat) {
+        let node = &mut self.nodes[usize::from(from.0)];
+        node.heard = Some((heartbeat.sent, now));
+        let echo = heartbeat.echoes.get(usize::from(self.me.0));
+        let Some(echo) = echo.filter(|echo| (Time(1)..=now).contains(echo)) else { return };
+        let round_trip = now.since(*echo);
+        node.sample = Some(round_trip);
+        if round_trip / 2 < TOLERANCE {
+            node.offset = Some(offset_between(now, heartbeat.wall + round_trip / 2));
+            self.agree();
+        }
+    }
+
+    pub(crate) fn report_samples(&mut self, estimator: &mut RoundTripEstimator) {
+        for (peer, node) in (0..).map(NodeIndex).zip(&mut self.nodes) {
+            node.sample.take().into_iter().for_each(|took| estimator.sample(peer, took));
+        }
+    }
+
+    /// Rule T2. The subnet's time at `now`.
+    pub(crate) fn time(&self, now: Time) -> Time {
+        shift(now, self.offset)
+    }
+
+    /// When the subnet's time will be `time`.
+    pub(crate) fn when(&self, time: Time) -> Time {
+        shift(time, self.offset.saturating_neg())
+    }
+
+    /// Rule T2. It takes a majority of wrong clocks and liars to move the median. Of two middle values the earlier is
+    /// taken, because block time cannot go back.
+    fn agree(&mut self) {
+        let mut offsets: Vec<_> =
+            self.nodes.iter().map(|node| node.offset.unwrap_or(self.own_offset)).collect();
+        let median = *offsets.select_nth_unstable((self.nodes.len() - 1) / 2).1;
+        let is_trusted = Duration::from_micros(median.abs_diff(self.own_offset)) <= TOLERANCE;
+        self.offset = if is_trusted { self.own_offset } else { median };
+    }
+}
+
+fn offset_between(now: Time, wall: Time) -> i64 {
+    (i128::from(wall.0) - i128::from(now.0)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+fn shift(time: Time, offset: i64) -> Time {
+    Time(time.0.saturating_add_signed(offset))
+}

@@ -1,0 +1,183 @@
+//! Rules M1, M2, T1 and B4: when each maker's turn comes, and who has failed to use it. Nothing here signs anything.
+
+use std::time::Duration;
+
+use tess_protocol::{Block, Height, NodeIndex, NodeSet, Opinion, Time};
+
+use super::Consensus;
+use crate::ranking::{self, Ranking};
+use crate::round::Candidate;
+use crate::{Payloads, Validity};
+
+/// Rule M2. A maker is silent if it has voted in none of this many rounds before the current one.
+const SILENT_ROUNDS: u64 = 2;
+
+/// What has happened in the current round, by this node's monotonic clock.
+pub(super) struct RoundClock {
+    pub(super) entered: Time,
+    /// When the parent block left its maker.
+    parent_sent: Time,
+    /// Since when a block has been both needed and possible.
+    work_since: Option<Time>,
+    /// Rule M1, as of the last poll.
+    pub(super) opens: Time,
+    /// When the first block that this node voted for left its maker.
+    voted_block_sent: Option<Time>,
+}
+
+impl RoundClock {
+    pub(super) fn starting(now: Time, parent_sent: Time) -> Self {
+        Self { entered: now, parent_sent, work_since: None, opens: Time::NEVER, voted_block_sent: None }
+    }
+}
+
+impl Consensus {
+    /// When the next block will probably be made, if there is work by then. It may be in the past.
+    pub fn next_proposal_due(&self) -> Option<Time> {
+        let last_sent = self.clock.voted_block_sent.unwrap_or(self.clock.parent_sent);
+        self.recovery.is_done().then(|| last_sent + self.period())
+    }
+
+    /// The time between blocks while there is work: the pace, or a round trip if that is longer.
+    pub fn period(&self) -> Duration {
+        self.pace().max(self.round_trip.mean)
+    }
+
+    /// Rule M1. The busy pace after the block that this node would extend.
+    fn pace(&self) -> Duration {
+        let asked_for = ranking::pace_asked_for(self.tree.tip_block(), self.committee.faults);
+        asked_for.min(self.timing.stretched_pace).max(self.timing.busy_pace)
+    }
+
+    /// Rule T1. Liars can keep only their own rounds from being finalized. A longer run than f of such rounds means
+    /// that honest blocks come too late, so each further one lengthens the delay.
+    pub(super) fn rank_delay(&self) -> Duration {
+        let unexplained =
+            self.notarized().above(self.finalized()).saturating_sub(self.committee.faults as u64);
+        self.usual_rank_delay() + self.timing.rank_delay * unexplained.min(100) as u32
+    }
+
+    pub(super) fn usual_rank_delay(&self) -> Duration {
+        self.timing.rank_delay_for(self.round_trip)
+    }
+
+    /// Long enough for an honest maker to get its turn and win the round.
+    pub(super) fn round_timeout(&self) -> Duration {
+        (self.rank_delay() * (self.committee.faults as u32 + 2)).min(Duration::from_secs(2))
+    }
+
+    /// Rule M1. Works out when the first maker should make its block, as this node sees it.
+    pub(super) fn open_round(&mut self, payloads: &mut impl Payloads) {
+        let has_work = self.has_room_after(self.tree.tip(), payloads)
+            && (self.is_busy()
+                || payloads.has_work(&self.tree.unfinalized(self.tree.tip()))
+                || self.is_offered_work(payloads));
+        self.clock.work_since = has_work.then(|| self.clock.work_since.unwrap_or(self.now));
+
+        let RoundClock { entered, parent_sent, work_since, .. } = self.clock;
+        let mut opens = parent_sent + self.timing.idle_pace;
+        if let Some(work_since) = work_since {
+            opens = opens.min(work_since.max(parent_sent + self.pace()));
+        }
+        // If the votes to finalize fell short, only another round can make up for it.
+        if self.notarized() > self.finalized() {
+            opens = opens.min(entered + self.usual_rank_delay().max(self.pace()));
+        }
+        self.clock.opens = opens.max(entered);
+    }
+
+    /// After a block with batches, every node expects the next at the busy pace. Nodes may disagree about other work.
+    fn is_busy(&self) -> bool {
+        !self.tree.tip_block().payload.batches.is_empty()
+    }
+
+    /// A maker's word that there is work starts this node's clock too. Checking the payload fetches that work, so
+    /// that a better rank can take it up.
+    fn is_offered_work(&mut self, payloads: &mut impl Payloads) -> bool {
+        let offer = self.current().candidates.iter().find(|made| !made.proposal.block.payload.is_empty());
+        let Some(hash) = offer.map(|offer| offer.hash) else { return false };
+        self.check_payload(hash, payloads) != Validity::Invalid
+    }
+
+    /// Rule M2. How many rank delays `maker` waits: one for each maker ahead of it that is not silent.
+    pub(super) fn delays_before(&self, maker: NodeIndex, ranking: &Ranking) -> u32 {
+        ranking.ahead_of(maker).minus(self.silent()).len() as u32
+    }
+
+    /// If more than f peers seem silent, the fault may be this node's, and it skips none.
+    fn silent(&self) -> NodeSet {
+        let silent = self.sync.last_voted_below(self.round().minus(SILENT_ROUNDS));
+        if silent.len() <= self.committee.faults { silent } else { NodeSet::EMPTY }
+    }
+
+    /// Rule M2. If f + 1 turns pass without a block, an honest maker knows of no work. A block is the way to tell it.
+    pub(super) fn own_turn(&self, ranking: &Ranking) -> Time {
+        let delays_max =
+            if self.current().candidates.is_empty() { self.committee.faults as u32 + 1 } else { u32::MAX };
+        self.clock.opens + self.rank_delay() * self.delays_before(self.committee.me, ranking).min(delays_max)
+    }
+
+    /// The round in which this node expects to make a block soon. It gives one and a half round trips of notice.
+    pub(super) fn foresee_own_turn(&mut self) -> Option<Height> {
+        let notice = if self.round_trip.mean * 5 / 4 > self.period() { 2 } else { 1 };
+        let round = self.round();
+        let is_first = |height: &Height| {
+            self.ranking_at(*height)
+                .is_some_and(|ranking| self.delays_before(self.committee.me, &ranking) == 0)
+        };
+        let has_voted = self.clock.voted_block_sent.is_some();
+        if let Some(height) = (u64::from(has_voted)..=notice).map(|ahead| round.plus(ahead)).find(is_first) {
+            return Some(height);
+        }
+        let own_turn = self.own_turn(&self.ranking_at(round).filter(|_| !has_voted)?);
+        self.has_come(own_turn - self.round_trip.timeout()).then_some(round)
+    }
+
+    /// The ranks at `height` if the chain goes on from this node's tip, once that round's beacon is known.
+    pub(super) fn ranking_at(&self, height: Height) -> Option<Ranking> {
+        let shuffle = &self.rounds.get(&height).filter(|round| !round.shuffle.is_empty())?.shuffle;
+        Some(Ranking::new(shuffle, self.tree.tip_block(), self.committee.faults))
+    }
+
+    /// When a block left its maker. Its date is not used, since the maker's clock may be wrong.
+    pub(super) fn sent_at(&self, candidate: &Candidate) -> Time {
+        let is_own = candidate.proposal.block.maker == self.committee.me;
+        if is_own { candidate.seen } else { candidate.seen - self.round_trip.mean / 2 }
+    }
+
+    /// Rule B4. To be called when this node first votes in a round, or leaves it without a vote. Every maker whose
+    /// turn has come and gone by then has failed. Only busy rounds count, because in others a liar could show this
+    /// node some work and hide it from the maker.
+    pub(super) fn close_turns(&mut self, block_sent: Time) {
+        if self.clock.voted_block_sent.is_some() {
+            return;
+        }
+        self.clock.voted_block_sent = Some(block_sent);
+        let Some(ranking) = self.ranking_at(self.round()).filter(|_| self.is_busy()) else { return };
+        let turns_over = self.now.since(self.clock.opens).div_duration_f64(self.rank_delay()) as usize;
+        let silent = self.silent();
+        let awaited = ranking.into_makers().into_iter().filter(|maker| !silent.contains(*maker));
+        awaited
+            .take(turns_over.min(self.committee.faults))
+            .for_each(|maker| self.makers.failed(self.now, maker));
+    }
+
+    /// Rule B3. The opinions for this node's block on `parent`. It suspects those who have failed most of late, and
+    /// if they are fewer than f, those who have ever equivocated.
+    pub(super) fn opinions_after(&self, parent: &Block, pace_wanted: Duration) -> Vec<Opinion> {
+        let (maker, failing) = (self.committee.me, self.makers.suspects(self.now));
+        let worst_first = self.makers.best_first(self.now, failing, 0).into_iter().rev();
+        let equivocators = self.evidence.keys().copied().filter(|liar| !failing.contains(*liar));
+        let suspects = worst_first.chain(equivocators).filter(|suspect| *suspect != maker);
+        let suspects: NodeSet = suspects.take(self.committee.faults).collect();
+
+        let is_stretched = pace_wanted.min(self.timing.stretched_pace) > self.timing.busy_pace;
+        let pace_ms = if is_stretched { pace_wanted.as_millis().try_into().unwrap_or(u8::MAX) } else { 0 };
+
+        let mut opinions = ranking::inherited(parent, maker, &self.committee);
+        if !suspects.is_empty() || is_stretched {
+            opinions.push(Opinion { maker, height: parent.height.next(), suspects, pace_ms });
+        }
+        opinions
+    }
+}

@@ -1,0 +1,134 @@
+//! Rule A1. Getting the batches that a block names.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_peers::{FirstTry, Peers};
+use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};
+use tess_protocol::{Batch, BatchId, Block, Height, NodeIndex, NodeSet, Time};
+
+use super::pool::{Pool, Source};
+use super::validation::Validity;
+
+/// A fetch's timeout allows this much for each batch that is on its way.
+const TRANSFER_TIME: Duration = Duration::from_millis(1);
+
+/// Whether this node can vouch for a block's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Availability {
+    /// All are held, and the maker's stream slices are valid.
+    Held,
+    /// Some are being fetched or checked.
+    Pending,
+    /// The block is too large, or its stream slices are not valid.
+    Invalid,
+}
+
+/// Why a batch is being fetched.
+pub(super) struct Need {
+    /// Of the block that names it.
+    pub(super) height: Height,
+    pub(super) is_finalized: bool,
+}
+
+impl Pool {
+    /// Whether `block` deserves a vote. Missing batches are asked of its maker, and then of its other `voters`.
+    ///
+    /// Later makers read a block's stream slices to know where to go on from, so those are checked before the vote.
+    pub fn check(&mut self, now: Time, block: &Block, voters: NodeSet) -> Availability {
+        let ids = &block.payload.batches;
+        let held: Vec<_> = ids.iter().filter_map(|id| self.get(*id)).collect();
+        let slices: Vec<_> =
+            held.iter().filter(|batch| !batch.has_only_calls()).map(|batch| batch.id()).collect();
+        if ids.len() > BLOCK_BATCHES_MAX
+            || held.iter().map(|batch| batch.size()).sum::<usize>() > BLOCK_BYTES_MAX
+            || held.iter().map(|batch| batch.calls().len()).sum::<usize>() > BLOCK_CALLS_MAX
+            || slices.len() > 1
+        {
+            return Availability::Invalid;
+        }
+        let is_complete = held.len() == ids.len();
+        if !is_complete {
+            self.keep_needs(|_, need| need.is_finalized || need.height.next() >= block.height);
+            let first_try =
+                if block.maker == self.me { FirstTry::Several } else { FirstTry::Peer(block.maker) };
+            self.fetch(now, block, voters, first_try, false);
+        }
+        match slices.first().map_or(Validity::Valid, |id| self.check_here(*id, NodeSet::EMPTY)) {
+            Validity::Invalid => Availability::Invalid,
+            Validity::Valid if is_complete => Availability::Held,
+            _ => Availability::Pending,
+        }
+    }
+
+    /// The valid batches of a finalized block, once all its batches are here and are known to be valid or not.
+    pub fn gather(&mut self, now: Time, block: &Block, peers: &Peers) -> Option<Vec<Arc<Batch>>> {
+        // A node that is far behind asks for a few blocks at a time, lest the answers time out behind each other.
+        if self.needs.values().filter(|need| need.is_finalized && need.height < block.height).count()
+            < BLOCK_BATCHES_MAX
+        {
+            self.fetch(now, block, self.everyone.without(self.me), FirstTry::Any, true);
+        }
+        self.validate(now, block, peers);
+        let mut valid = Vec::new();
+        for id in &block.payload.batches {
+            let held = self.held.get(id)?;
+            match held.validity {
+                Validity::Valid => valid.push(held.batch.clone()),
+                Validity::Invalid => {}
+                Validity::Unknown | Validity::Awaited | Validity::Checking { .. } => return None,
+            }
+        }
+        Some(valid)
+    }
+
+    fn fetch(&mut self, now: Time, block: &Block, sources: NodeSet, first_try: FirstTry, is_finalized: bool) {
+        for id in block.payload.batches.iter().filter(|id| !self.held.contains_key(*id)) {
+            let need = self.needs.entry(*id).or_insert(Need { height: block.height, is_finalized });
+            // A liar's block must not replace the sources of a batch that execution is waiting for.
+            if is_finalized || !need.is_finalized {
+                *need = Need { height: block.height, is_finalized };
+                self.fetcher.want(*id, sources, first_try, now);
+            }
+        }
+    }
+
+    /// Takes batches that a peer has served. Those that nobody asked for are dropped.
+    pub fn served(&mut self, now: Time, server: NodeIndex, batches: Vec<Arc<Batch>>) {
+        for batch in batches {
+            if self.needs.contains_key(&batch.id()) {
+                self.hold(now, Some(Source::Server(server)), batch);
+            }
+        }
+    }
+
+    /// Up to about a block's worth of the batches that a peer asks for.
+    pub fn serve(&self, wanted: &[BatchId]) -> Vec<Arc<Batch>> {
+        let mut bytes = 0;
+        let held = wanted.iter().take(BLOCK_BATCHES_MAX).filter_map(|id| self.get(*id));
+        held.take_while(|batch| {
+            bytes += batch.size();
+            bytes <= BLOCK_BYTES_MAX
+        })
+        .cloned()
+        .collect()
+    }
+
+    /// Whom to ask for what, now.
+    pub fn fetches(&mut self, now: Time, peers: &mut Peers) -> BTreeMap<NodeIndex, Vec<BatchId>> {
+        let under_way = self.needs.values().filter(|need| need.is_finalized).count();
+        let timeout = peers.round_trip().timeout() + TRANSFER_TIME * under_way as u32;
+        self.fetcher.poll(now, timeout, &mut peers.health)
+    }
+
+    /// When [`fetches`](Self::fetches) or [`take_unchecked`](Self::take_unchecked) may next have something.
+    pub fn deadline(&self) -> Time {
+        self.awaited.iter().map(|awaited| awaited.due).fold(self.fetcher.deadline(), Time::min)
+    }
+
+    pub(super) fn keep_needs(&mut self, is_kept: impl FnMut(&BatchId, &mut Need) -> bool) {
+        self.needs.retain(is_kept);
+        self.fetcher.retain(|id| self.needs.contains_key(id));
+    }
+}

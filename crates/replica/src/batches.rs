@@ -1,0 +1,89 @@
+//! Joins the pool of batches to admission, to the peers and to the verifier.
+
+use std::sync::Arc;
+
+use tess_ingress::{Pool, Sealer};
+use tess_peers::{PeerHealth, Peers};
+use tess_protocol::{Batch, BatchId, Block, NodeIndex, Subnet, Time};
+
+use crate::PeerMessage;
+use crate::admission::Admission;
+use crate::job::{Entry, VerifierTask};
+use crate::outbox::Outbox;
+
+/// Seals this node's batches, and sends the messages and jobs that the pool asks for.
+pub(crate) struct Batches {
+    pub(crate) pool: Pool,
+    pub(crate) sealer: Sealer,
+    /// Batches that this node has checked, and has yet to tell its peers of.
+    attestations: Vec<BatchId>,
+}
+
+impl Batches {
+    pub(crate) fn new(me: NodeIndex, subnet: &Subnet, seed: u64) -> Self {
+        Self { pool: Pool::new(me, subnet, seed), sealer: Sealer::new(me), attestations: Vec::new() }
+    }
+
+    /// Rule A2.
+    pub(crate) fn seal_if_due(&mut self, now: Time, admission: &mut Admission, out: &mut Outbox) {
+        if now < self.next_seal(admission) {
+            return;
+        }
+        let bytes_max = self.sealer.begin(now, self.pool.own_backlog());
+        let calls = if bytes_max > 0 { admission.take(now, bytes_max) } else { Vec::new() };
+        if !calls.is_empty() {
+            let batch = Batch::seal(self.sealer.next_salt(now), &calls, &[], &[]);
+            self.spread(now, batch, out);
+        }
+    }
+
+    fn next_seal(&self, admission: &Admission) -> Time {
+        if admission.has_calls() { self.sealer.next_at() } else { Time::NEVER }
+    }
+
+    /// Sends everyone a batch of this node's own, whose signatures it has checked.
+    pub(crate) fn spread(&mut self, now: Time, batch: Batch, out: &mut Outbox) {
+        let batch = Arc::new(batch);
+        self.pool.add_own(now, batch.clone());
+        out.broadcast(PeerMessage::Batch(batch));
+    }
+
+    /// Rule D1. Pins a block's batches for peers to fetch, and writes to the log those that are not in it yet.
+    pub(crate) fn log(&mut self, block: &Block, out: &mut Outbox) {
+        for batch in block.payload.batches.iter().filter_map(|id| self.pool.pin(block.height, *id)) {
+            out.append(Entry::Batch(block.height, batch));
+        }
+    }
+
+    /// Rule A6. Tells the next maker which batches this node holds that `chain` has not named.
+    pub(crate) fn acknowledge(&self, chain: &[&Block], out: &mut Outbox) {
+        let unnamed = self.pool.unnamed(chain);
+        if !unnamed.is_empty() {
+            out.broadcast(PeerMessage::Acknowledge(unnamed));
+        }
+    }
+
+    pub(crate) fn checked(&mut self, now: Time, batch: BatchId, is_valid: bool, health: &mut PeerHealth) {
+        if self.pool.checked(now, batch, is_valid, health) {
+            self.attestations.push(batch);
+        }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, peers: &mut Peers, out: &mut Outbox) {
+        self.pool.expire(now);
+        let unchecked = self.pool.take_unchecked(now);
+        if !unchecked.is_empty() {
+            out.verifier(VerifierTask::Verify(unchecked));
+        }
+        if !self.attestations.is_empty() {
+            out.broadcast(PeerMessage::Attest(std::mem::take(&mut self.attestations)));
+        }
+        for (peer, batches) in self.pool.fetches(now, peers) {
+            out.tell(peer, PeerMessage::FetchBatches(batches));
+        }
+    }
+
+    pub(crate) fn deadline(&self, admission: &Admission) -> Time {
+        self.next_seal(admission).min(self.pool.deadline())
+    }
+}

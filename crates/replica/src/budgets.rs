@@ -1,0 +1,90 @@
+//! Rule A4. How much each peer may make this node do. It covers every kind of message.
+
+use std::time::Duration;
+
+use tess_consensus::Message;
+use tess_peers::RateLimiter;
+use tess_protocol::{Batch, NodeIndex, Time};
+
+use crate::PeerMessage;
+
+/// The processor time, in nanoseconds a second, that one peer's messages may cost. An honest peer uses a tenth of this
+/// at the launch's load.
+const WORK_NS_PER_S: u64 = 100_000_000;
+/// Three peers at this rate outrun a chain of full blocks, so a node of the smallest subnet can still catch up.
+const ANSWER_BYTES_PER_S: u64 = 8_000_000;
+/// For how long an unused budget is saved up, and how far a peer may overdraw before its messages are dropped.
+const BURST: Duration = Duration::from_millis(500);
+
+/// The price of waking up for a message, and of reading and hashing each of its bytes.
+const MESSAGE_NS: u64 = 40_000;
+const BYTE_NS: u64 = 4;
+/// The price of checking a quorum's signatures.
+const QUORUM_NS: u64 = 200_000;
+
+/// For each peer, a budget for the work of its messages and one for the bytes of this node's answers.
+///
+/// A peer that has used up its work is not read from for a while, which loses nothing. Its messages are dropped only if
+/// they come all the same. A question that finds no bytes left is dropped, and the peer will ask again.
+pub(crate) struct PeerBudgets(Vec<Budget>);
+
+#[derive(Clone)]
+struct Budget {
+    work: RateLimiter,
+    answers: RateLimiter,
+}
+
+impl PeerBudgets {
+    pub(crate) fn new(nodes: usize) -> Self {
+        let (work, answers) =
+            (RateLimiter::new(WORK_NS_PER_S, BURST), RateLimiter::new(ANSWER_BYTES_PER_S, BURST));
+        Self(vec![Budget { work, answers }; nodes])
+    }
+
+    /// Charges `from` for a message, and for the bytes that it has been `answered` since its last. Returns whether to
+    /// handle the message.
+    pub(crate) fn admit(
+        &mut self,
+        now: Time,
+        from: NodeIndex,
+        message: &PeerMessage,
+        answered: usize,
+    ) -> bool {
+        let Some(Budget { work, answers }) = self.0.get_mut(usize::from(from.0)) else { return false };
+        answers.spend(now, answered as u64);
+        if !work.allows(now + BURST) {
+            return false;
+        }
+        work.spend(now, cost_ns(message));
+        !is_question(message) || answers.allows(now)
+    }
+
+    /// From when more of the peer's messages should be read.
+    pub(crate) fn ready_at(&self, peer: NodeIndex) -> Time {
+        self.0.get(usize::from(peer.0)).map_or(Time::NEVER, |budget| budget.work.ready_at())
+    }
+}
+
+/// Pairings are not priced here, because each peer can cause only a few for each height.
+fn cost_ns(message: &PeerMessage) -> u64 {
+    let slices = |batch: &Batch| batch.parcels().len();
+    let quorums = match message {
+        PeerMessage::Consensus(Message::Proposal(_) | Message::Chain(_) | Message::Report(_)) => 1,
+        PeerMessage::Batch(batch) => slices(batch),
+        PeerMessage::Batches(batches) => batches.iter().map(|batch| slices(batch).min(1)).sum(),
+        _ => 0,
+    };
+    MESSAGE_NS + BYTE_NS * borsh::object_length(message).unwrap_or(0) as u64 + QUORUM_NS * quorums as u64
+}
+
+/// Consensus limits its own answers.
+fn is_question(message: &PeerMessage) -> bool {
+    matches!(
+        message,
+        PeerMessage::FetchBatches(_)
+            | PeerMessage::FetchCertificate(_)
+            | PeerMessage::FetchBlocks(_)
+            | PeerMessage::FetchSnapshots
+            | PeerMessage::FetchPiece(_)
+    )
+}

@@ -1,0 +1,96 @@
+//! What goes into this node's blocks, and whether another's block deserves its vote.
+
+use std::time::Duration;
+
+use tess_consensus::{Payloads, Validity};
+use tess_ingress::Availability;
+use tess_protocol::limits::{BATCH_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
+use tess_protocol::{Batch, BatchId, Block, Draw, Height, NodeSet, Payload, Time};
+use tess_streams::StreamReceiver;
+
+use crate::batches::Batches;
+use crate::draws::Draws;
+use crate::ledger::Ledger;
+use crate::outbox::Outbox;
+
+/// Rule M4. A block may carry a payload once those this many heights below it have been executed. One block is then
+/// being agreed on while the one before it runs, so execution is kept busy and nothing queues in front of it.
+const EXECUTION_WINDOW: u64 = 2;
+/// Rule M4. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
+const UNSIGNED_HEIGHTS_MAX: u64 = 4;
+
+/// Makes and judges payloads for consensus, during one poll.
+pub(crate) struct PayloadBuilder<'a> {
+    pub(crate) now: Time,
+    pub(crate) batches: &'a mut Batches,
+    pub(crate) streams: &'a mut StreamReceiver,
+    pub(crate) draws: &'a Draws,
+    pub(crate) ledger: &'a Ledger,
+    pub(crate) out: &'a mut Outbox,
+    /// How many executed heights wait for a certificate or an endorsement.
+    pub(crate) unsigned_heights: u64,
+    /// Whether messages or timers wait in the state for a block to run in.
+    pub(crate) state_has_work: bool,
+    pub(crate) pace_wanted: Duration,
+}
+
+impl Payloads for PayloadBuilder<'_> {
+    fn has_work(&self, unfinalized: &[&Block]) -> bool {
+        self.state_has_work || self.batches.pool.has_waiting(self.now, unfinalized) || {
+            let chain = self.ledger.unexecuted_batches(unfinalized);
+            self.streams.has_messages(&chain) || self.new_draw(&chain).is_some()
+        }
+    }
+
+    fn has_room(&self, height: Height) -> bool {
+        self.ledger.has_executed_payloads_through(height.minus(EXECUTION_WINDOW))
+            && self.unsigned_heights <= UNSIGNED_HEIGHTS_MAX
+    }
+
+    fn pace_wanted(&self) -> Duration {
+        self.pace_wanted
+    }
+
+    fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload {
+        let chain = self.ledger.unexecuted_batches(unfinalized);
+
+        // Streams go first: they finish calls that were accepted already.
+        let (spans, parcels): (Vec<_>, Vec<_>) =
+            self.streams.pick(now, &chain, BATCH_BYTES_MAX * 3 / 4).into_iter().unzip();
+        let draw = self.new_draw(&chain);
+        let (mut batches, mut bytes_max) = (Vec::new(), BLOCK_BYTES_MAX);
+        if !parcels.is_empty() || draw.is_some() {
+            let batch = Batch::seal(self.batches.sealer.next_salt(now), &[], &parcels, draw.as_slice());
+            bytes_max = bytes_max.saturating_sub(batch.size());
+            batches.push(batch.id());
+            self.streams.note_carried(batch.id(), spans);
+            self.batches.spread(now, batch, self.out);
+        }
+
+        batches.extend(self.batches.pool.pick(now, unfinalized, bytes_max));
+        Payload { batches, gas: BLOCK_GAS_MAX }
+    }
+
+    fn check(&mut self, now: Time, block: &Block, voters: NodeSet) -> Validity {
+        // Calls that a block has no gas for must be stored, which costs more than running them.
+        if block.payload.gas != BLOCK_GAS_MAX {
+            return Validity::Invalid;
+        }
+        match self.batches.pool.check(now, block, voters) {
+            Availability::Held => Validity::Valid,
+            Availability::Pending => Validity::Pending,
+            Availability::Invalid => Validity::Invalid,
+        }
+    }
+
+    fn omits_calls(&self, block: &Block, unfinalized: &[&Block], sent_by: Time) -> bool {
+        self.batches.pool.is_omitted_from(block, unfinalized, sent_by)
+    }
+}
+
+impl PayloadBuilder<'_> {
+    fn new_draw(&self, chain: &[BatchId]) -> Option<Draw> {
+        let mut batches = chain.iter().filter_map(|id| self.batches.pool.get(*id));
+        self.draws.ready().filter(|draw| !batches.any(|batch| batch.draws().contains(draw)))
+    }
+}
