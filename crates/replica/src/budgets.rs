@@ -1,10 +1,11 @@
 //! Rule A4. How much each peer may make this node do. It covers every kind of message.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_consensus::Message;
 use tess_peers::RateLimiter;
-use tess_protocol::{Batch, NodeIndex, Time};
+use tess_protocol::{Batch, NodeId, NodeIndex, Time};
 
 use crate::PeerMessage;
 
@@ -15,6 +16,10 @@ const WORK_NS_PER_S: u64 = 100_000_000;
 const ANSWER_BYTES_PER_S: u64 = 8_000_000;
 /// For how long an unused budget is saved up, and how far a peer may overdraw before its messages are dropped.
 const BURST: Duration = Duration::from_millis(500);
+
+/// Rule L5. The same for what a node of another subnet sends unasked, which for an honest one is about one request in
+/// each of its turns as maker. It is small because each of the other subnets may have f liars.
+const OTHER_SUBNET_WORK: RateLimiter = RateLimiter::new(2_000_000, Duration::from_secs(2));
 
 /// The price of waking up for a message, and of reading and hashing each of its bytes.
 const MESSAGE_NS: u64 = 40_000;
@@ -62,6 +67,22 @@ impl PeerBudgets {
     /// From when more of the peer's messages should be read.
     pub(crate) fn ready_at(&self, peer: NodeIndex) -> Time {
         self.0.get(usize::from(peer.0)).map_or(Time::NEVER, |budget| budget.work.ready_at())
+    }
+}
+
+/// A budget for the work of each node of another subnet. One that has used it up is not read from for a while.
+#[derive(Default)]
+pub(crate) struct OtherSubnetBudgets(BTreeMap<NodeId, RateLimiter>);
+
+impl OtherSubnetBudgets {
+    /// Charges for reading a message of this size.
+    pub(crate) fn charge(&mut self, now: Time, from: NodeId, bytes: usize) {
+        self.0.entry(from).or_insert(OTHER_SUBNET_WORK).spend(now, MESSAGE_NS + BYTE_NS * bytes as u64);
+    }
+
+    /// From when more of the node's messages should be read.
+    pub(crate) fn ready_at(&self, node: NodeId) -> Time {
+        self.0.get(&node).map_or(Time(0), RateLimiter::ready_at)
     }
 }
 

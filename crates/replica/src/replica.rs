@@ -17,7 +17,7 @@ use tess_streams::{Endorser, StreamReceiver, StreamSender};
 
 use crate::admission::Admission;
 use crate::batches::Batches;
-use crate::budgets::PeerBudgets;
+use crate::budgets::{OtherSubnetBudgets, PeerBudgets};
 use crate::catch_up::CatchUp;
 use crate::certifier::Certifier;
 use crate::draws::Draws;
@@ -63,6 +63,7 @@ pub struct Replica {
     certified_at: Option<Time>,
     snapshot_server: SnapshotServer,
     budgets: PeerBudgets,
+    other_subnet_budgets: OtherSubnetBudgets,
     /// As of the last poll.
     phase: Phase,
     is_straggling: bool,
@@ -148,7 +149,11 @@ impl Core for Replica {
     }
 
     fn ready_for(&self, peer: NodeId) -> Time {
-        if peer.subnet == self.me.subnet { self.budgets.ready_at(peer.index) } else { Time(0) }
+        if peer.subnet == self.me.subnet {
+            self.budgets.ready_at(peer.index)
+        } else {
+            self.other_subnet_budgets.ready_at(peer)
+        }
     }
 
     fn status(&self, now: Time) -> Status {
@@ -242,6 +247,7 @@ impl Replica {
             certified_at: None,
             snapshot_server: SnapshotServer::new(me.index),
             budgets: PeerBudgets::new(subnet.members.len()),
+            other_subnet_budgets: OtherSubnetBudgets::default(),
             phase: Phase::Behind,
             is_straggling: false,
             tallies: Tallies::default(),

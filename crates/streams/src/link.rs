@@ -88,6 +88,10 @@ impl Link {
         chain
     }
 
+    pub(crate) fn has_credit(&self) -> bool {
+        self.credit > 0
+    }
+
     /// Uses up one credit. Returns false if there is none, in which case the slice must be dropped unread.
     pub(crate) fn take_credit(&mut self) -> bool {
         self.credit.checked_sub(1).map(|left| self.credit = left).is_some()

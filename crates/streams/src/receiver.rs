@@ -9,7 +9,7 @@ use tess_routing::{SliceSpan, StreamHead};
 
 use crate::StreamMessage;
 use crate::endorsement::are_genuine;
-use crate::link::Held;
+use crate::link::{Held, Link};
 use crate::progress::Progress;
 use crate::source::Source;
 
@@ -51,6 +51,14 @@ impl StreamReceiver {
             has_news: false,
             messages: Vec::new(),
         }
+    }
+
+    /// Whether `node` has credit for a certified slice.
+    pub fn has_asked(&self, node: NodeId) -> bool {
+        self.sources
+            .get(&node.subnet)
+            .and_then(|source| source.links.get(&node.index))
+            .is_some_and(Link::has_credit)
     }
 
     /// Takes a certified slice from another subnet's node. One that was not asked for is dropped unread.

@@ -10,12 +10,19 @@ use crate::job::StateTask;
 impl Replica {
     /// A node of another subnet is heard only on the subject of streams. Rule L5 bounds what it can cause.
     pub(super) fn on_other_subnet(&mut self, now: Time, from: NodeId, message: PeerMessage) {
-        let PeerMessage::Stream(message) = message else { return };
+        let bytes = borsh::object_length(&message).unwrap_or(0);
         match message {
-            StreamMessage::Request(request) => self.stream_sender.requested(from, request),
-            StreamMessage::Slice(slice) => self.stream_receiver.receive(now, from, slice),
-            StreamMessage::Probe => self.stream_receiver.probed(now, from),
+            // Credit bounds the slices that were asked for, so they are not charged.
+            PeerMessage::Stream(StreamMessage::Slice(slice)) if self.stream_receiver.has_asked(from) => {
+                return self.stream_receiver.receive(now, from, slice);
+            }
+            PeerMessage::Stream(StreamMessage::Request(request)) => {
+                self.stream_sender.requested(from, request)
+            }
+            PeerMessage::Stream(StreamMessage::Probe) => self.stream_receiver.probed(now, from),
+            _ => {}
         }
+        self.other_subnet_budgets.charge(now, from, bytes);
     }
 
     pub(super) fn run_streams(&mut self, now: Time) {

@@ -1,0 +1,3 @@
+//! One replica by itself, fed by hand. Whole subnets are tested in `crates/sim`.
+
+mod other_subnets;
