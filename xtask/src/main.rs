@@ -49,7 +49,7 @@ fn main() -> anyhow::Result<()> {
         Task::Sim(words) => programs::become_search("tess-sim", words),
         Task::Fuzz(words) => programs::become_search("tess-fuzz", words),
         Task::GasSearch(words) => programs::become_search("tess-gas-search", words),
-        Task::Drill(words) => programs::become_program("gatehouse-drills", words),
+        Task::Drill(words) => programs::drill(words),
         Task::Peers(words) => programs::become_program("gatehouse-peers", words),
         Task::Gauntlet(words) => programs::become_beside("gatehouse-gauntlet", &["gatehouse-onsale"], words),
         Task::Demo(words) => programs::onsale_with_pages("demo", words),

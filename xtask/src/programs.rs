@@ -3,6 +3,7 @@
 use std::env;
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 
@@ -28,6 +29,16 @@ pub(crate) fn onsale_with_pages(task: &str, words: Words) -> Result<()> {
     onsale(task, words)
 }
 
+/// One drill plays the TypeScript client, which has to be built first.
+pub(crate) fn drill(words: Words) -> Result<()> {
+    let mut command = prepare("gatehouse-drills", &[])?;
+    if words.words.iter().any(|word| word == "browsers") {
+        web::build_with_chromium()?;
+        command.env("PATH", web::path()?);
+    }
+    Err(command.args(words.words).exec()).context("cannot start gatehouse-drills")
+}
+
 /// For the programs that search for bugs, and so keep their assertions.
 pub(crate) fn become_search(package: &str, Words { words }: Words) -> Result<()> {
     let mut command = cargo::command("run --profile sim --package");
@@ -40,10 +51,15 @@ pub(crate) fn become_program(package: &str, words: Words) -> Result<()> {
 
 /// Replaces this process, so that signals and the exit code are the program's own. It may run the nodes and `others`.
 pub(crate) fn become_beside(package: &str, others: &[&str], Words { words }: Words) -> Result<()> {
+    Err(prepare(package, others)?.args(words).exec()).with_context(|| format!("cannot start {package}"))
+}
+
+/// Builds the program, the nodes and `others`, and returns the command that runs it.
+fn prepare(package: &str, others: &[&str]) -> Result<Command> {
     let packages = ["tess", "tess-rogue", package].into_iter().chain(others.iter().copied());
     cargo::run(cargo::command("build --release").args(packages.flat_map(|name| ["--package", name])))?;
     let programs = cargo::programs("release")?;
     let mut command = cargo::program(programs.join(package), "");
-    command.env(cargo::BINARIES, programs).args(words).current_dir(env::current_dir()?);
-    Err(command.exec()).with_context(|| format!("cannot start {package}"))
+    command.env(cargo::BINARIES, programs).current_dir(env::current_dir()?);
+    Ok(command)
 }

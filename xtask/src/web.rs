@@ -23,12 +23,17 @@ pub(crate) fn build() -> Result<()> {
     cargo::run(&mut npm("run --silent build")?)
 }
 
-pub(crate) fn test() -> Result<()> {
+pub(crate) fn build_with_chromium() -> Result<()> {
     build()?;
-    cargo::run(&mut npm("run --silent check")?)?;
     if env::var_os("CHROMIUM").is_none() && !works("chromium") {
         install(&["chromium"]).context("CHROMIUM may name a browser that is installed elsewhere")?;
     }
+    Ok(())
+}
+
+pub(crate) fn test() -> Result<()> {
+    build_with_chromium()?;
+    cargo::run(&mut npm("run --silent check")?)?;
     // The tests run `tess` and the shop. Asked for like this, they are the builds that the Rust tests already made.
     cargo::run(&mut cargo::command("build --workspace --bins --tests"))?;
     cargo::run(&mut npm("test --silent")?)
@@ -44,7 +49,8 @@ fn private_node() -> PathBuf {
     cargo::root().join("target/node")
 }
 
-fn path() -> Result<std::ffi::OsString> {
+/// A `PATH` on which Node.js is recent enough, once `build` has run.
+pub(crate) fn path() -> Result<std::ffi::OsString> {
     let usual = env::var_os("PATH").unwrap_or_default();
     Ok(env::join_paths(
         [private_node().join("node_modules/.bin")].into_iter().chain(env::split_paths(&usual)),

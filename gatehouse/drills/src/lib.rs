@@ -7,8 +7,10 @@ mod archive;
 mod bad_disks;
 mod big_state;
 mod blackout;
+mod browsers;
 mod ceremony;
 mod comebacks;
+mod distance;
 mod drill;
 mod far_behind;
 mod figures;
@@ -17,14 +19,17 @@ mod gauges;
 mod greedy_tenant;
 mod neighbour;
 mod nodes;
+mod player;
 mod slow_execution;
 mod slow_subnet;
 mod soak;
+mod watchers;
 mod weak_makers;
 
 use anyhow::Result;
 pub use drill::{Drill, Form};
 pub use figures::Figures;
+pub use watchers::serve_as_subscribers;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Name {
@@ -50,6 +55,10 @@ pub enum Name {
     SlowSubnet,
     /// A neighbour and its clients take all that they can
     GreedyTenant,
+    /// 200 TypeScript clients, 10 of them in Chromium, beside a sale with lying nodes and gateways
+    Browsers,
+    /// 50,000 subscribers of one busy seat map
+    Watchers,
 }
 
 impl Name {
@@ -67,6 +76,8 @@ impl Name {
             Self::SlowExecution => slow_execution::run(drill),
             Self::SlowSubnet => slow_subnet::run(drill),
             Self::GreedyTenant => greedy_tenant::run(drill),
+            Self::Browsers => browsers::run(drill),
+            Self::Watchers => watchers::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;
         Ok(figures)

@@ -16,6 +16,7 @@ import { launchChromium } from "./chromium.ts";
 const PATIENCE_MS = 120_000;
 const CALL_WITH_PASS = 4;
 const TARGET = resolve(import.meta.dirname, "../../..", process.env.CARGO_TARGET_DIR ?? "target");
+export const BINARIES = process.env.TESS_BINARIES ?? join(TARGET, "debug");
 
 export class Festival {
   url!: string;
@@ -29,7 +30,7 @@ export class Festival {
 
   constructor() {
     const words = ["shop", "--subnets=1", "--nodes=13", "--crowd=0", "--seconds=1200", `--out=${this.#out}`];
-    const env = { TESS_BINARIES: join(TARGET, "debug"), ...process.env };
+    const env = { ...process.env, TESS_BINARIES: BINARIES };
     this.#shop = spawn(join(env.TESS_BINARIES, "gatehouse-onsale"), words, {
       env,
       stdio: ["pipe", "pipe", "inherit"],

@@ -64,3 +64,8 @@ fn slow_subnet() {
 fn greedy_tenant() {
     passes(Name::GreedyTenant);
 }
+
+#[test]
+fn watchers() {
+    passes(Name::Watchers);
+}

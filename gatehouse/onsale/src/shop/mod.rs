@@ -104,9 +104,14 @@ impl Shop {
         &self.users[user as usize]
     }
 
+    /// For a client in another program.
+    pub fn user_key(&self, user: u32) -> SecretKey {
+        derive_key(self.seed, "user", user)
+    }
+
     /// This user, with no memory of anything.
     pub(crate) fn new_user(&self, user: u32) -> Client {
-        Client::newcomer(derive_key(self.seed, "user", user))
+        Client::newcomer(self.user_key(user))
     }
 
     pub fn cell(&self, cell: Cell) -> CellId {

@@ -1,0 +1,8 @@
+//! Plays some of the subscribers of `cargo xtask drill watchers`, which starts it.
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> anyhow::Result<()> {
+    gatehouse_drills::serve_as_subscribers()
+}
