@@ -96,7 +96,13 @@ impl Shell {
     ) -> Result<()> {
         loop {
             self.poll(&links, &mut workers)?;
-            let wait = self.core.borrow().deadline().since(self.clock.now()).min(SLEEP_MAX);
+            let wait = self
+                .core
+                .borrow()
+                .deadline()
+                .since(self.clock.now())
+                .min(SLEEP_MAX)
+                .min(self.api.sleep_max());
             tokio::select! {
                 biased;
                 () = stop.notified() => break,

@@ -33,6 +33,8 @@ pub(super) struct Inbox {
 struct Queue {
     inputs: VecDeque<(Input, usize)>,
     bytes: usize,
+    /// Whether the core's thread has promised to look again soon, so that calls need not wake it.
+    is_watched: bool,
 }
 
 /// What requests count for in a queue.
@@ -43,8 +45,9 @@ pub(super) fn queued_bytes(requests: &[Request]) -> usize {
 impl Inbox {
     /// Moves `inputs` into the inbox, and returns whether it is full.
     pub(super) fn push(&self, inputs: &mut Vec<Input>) -> bool {
-        let is_news = !inputs.is_empty();
         let mut queue = lock(&self.queue);
+        let mut wakes_core =
+            !inputs.is_empty() && !queue.is_watched || inputs.iter().any(is_answered_at_once);
         for input in inputs.drain(..) {
             let bytes = match &input {
                 Input::Requests(_, requests) => queued_bytes(requests),
@@ -54,15 +57,16 @@ impl Inbox {
             queue.inputs.push_back((input, bytes));
         }
         let is_full = queue.bytes >= FULL_BYTES;
+        wakes_core |= queue.bytes >= TAKE_BYTES;
         drop(queue);
-        if is_news {
+        if wakes_core {
             self.filled.notify_one();
         }
         is_full
     }
 
-    /// The next inputs, and whether there are more.
-    pub(super) fn take(&self) -> (Vec<Input>, bool) {
+    /// The next inputs, and whether there are more. `is_watched` promises that this will soon be called again.
+    pub(super) fn take(&self, is_watched: impl FnOnce(&[Input]) -> bool) -> (Vec<Input>, bool) {
         self.filled.notified().now_or_never();
         let (mut queue, mut inputs) = (lock(&self.queue), Vec::new());
         let before = queue.bytes;
@@ -75,6 +79,13 @@ impl Inbox {
         if before >= FULL_BYTES && queue.bytes < FULL_BYTES {
             self.has_room.notify_one();
         }
+        queue.is_watched = is_watched(&inputs);
         (inputs, !queue.inputs.is_empty())
     }
+}
+
+/// A call waits for the next batch anyway, and nothing waits for a close.
+fn is_answered_at_once(input: &Input) -> bool {
+    let is_call = |request: &Request| matches!(request, Request::Call(_) | Request::CallWithPass(..));
+    matches!(input, Input::Requests(_, requests) if !requests.iter().all(is_call))
 }

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tess_protocol::api::Response;
@@ -32,6 +32,9 @@ use crate::wire::Wire;
 /// For partly read requests and unwritten responses, over all clients.
 const MEMORY_BYTES_MAX: usize = 256 << 20;
 
+/// While calls keep coming, the core's thread takes them when it is awake anyway, but at least this often.
+const WATCH_INTERVAL: Duration = Duration::from_millis(15);
+
 type Samples = Vec<(&'static str, u64)>;
 
 /// What the core's thread sends to the API's.
@@ -49,6 +52,8 @@ pub(crate) struct ApiLink {
     inbox: Arc<Inbox>,
     /// Whether the last [`Self::take_inputs`] left some behind.
     has_more: Cell<bool>,
+    /// When the core's thread will look at the inbox without being woken.
+    next_look: Cell<Option<Instant>>,
 }
 
 /// Dropping it closes the port and every connection, and waits for the thread to end.
@@ -77,7 +82,12 @@ pub(crate) fn start(
 ) -> Result<(ApiLink, ApiThread)> {
     let (listener, inbox) = (listener.into_std()?, Arc::new(Inbox::default()));
     let (sender, receiver) = mpsc::unbounded_channel();
-    let link = ApiLink { sender: sender.clone(), inbox: inbox.clone(), has_more: Cell::new(false) };
+    let link = ApiLink {
+        sender: sender.clone(),
+        inbox: inbox.clone(),
+        has_more: Cell::new(false),
+        next_look: Cell::new(None),
+    };
     let serve = move || {
         let runtime =
             runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
@@ -109,8 +119,18 @@ impl ApiLink {
         if self.has_more.get() { task::yield_now().await } else { self.inbox.filled.notified().await }
     }
 
+    /// The longest that the core's thread may sleep before it takes inputs again.
+    pub(crate) fn sleep_max(&self) -> Duration {
+        self.next_look.get().map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()))
+    }
+
     pub(crate) fn take_inputs(&self) -> Vec<Input> {
-        let (inputs, has_more) = self.inbox.take();
+        let now = Instant::now();
+        let (inputs, has_more) = self.inbox.take(|inputs| {
+            let unexpired = self.next_look.get().filter(|at| now < *at);
+            self.next_look.set(if inputs.is_empty() { unexpired } else { Some(now + WATCH_INTERVAL) });
+            self.next_look.get().is_some()
+        });
         self.has_more.set(has_more);
         inputs
     }
