@@ -34,6 +34,8 @@ pub(crate) struct Scheduler {
     virtual_time: Cell<u128>,
     round_used: Cell<Duration>,
     slice_began: Cell<Option<Instant>>,
+    /// Work that the running task has asked others to do.
+    surcharge: Cell<Duration>,
     is_paused: Cell<bool>,
     changed: Notify,
 }
@@ -69,7 +71,12 @@ impl Scheduler {
 
     /// Whether the running task has used up its turn.
     pub(crate) fn is_slice_over(&self) -> bool {
-        self.slice_began.get().is_some_and(|began| began.elapsed() >= TIME_SLICE)
+        self.slice_began.get().is_some_and(|began| began.elapsed() + self.surcharge.get() >= TIME_SLICE)
+    }
+
+    /// Charges the running task for work that will be done elsewhere.
+    pub(crate) fn add_surcharge(&self, work: Duration) {
+        self.surcharge.update(|surcharge| surcharge + work);
     }
 
     fn has_time(&self) -> bool {
@@ -104,9 +111,10 @@ impl Scheduler {
     fn run_slice<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
         let began = Instant::now();
         self.slice_began.set(Some(began));
+        self.surcharge.take();
         let polled = poll();
         self.slice_began.set(None);
-        self.round_used.update(|used| used + began.elapsed());
+        self.round_used.update(|used| used + began.elapsed() + self.surcharge.get());
         polled
     }
 }
@@ -139,7 +147,8 @@ impl Account {
                 // The wall clock would charge a connection for the time that the thread was not running.
                 let before = thread_cpu_time();
                 let polled = scheduler.run_slice(poll);
-                self.next_start = start + (thread_cpu_time() - before).as_nanos() * u128::from(cost_factor);
+                let used = thread_cpu_time() - before + scheduler.surcharge.get();
+                self.next_start = start + used.as_nanos() * u128::from(cost_factor);
                 self.return_ticket();
                 polled
             }

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -18,12 +19,16 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control
 
 use self::decoder::{Decoder, Message};
 use crate::requests::{BadMessage, Screened};
+use crate::scheduler::Scheduler;
 use crate::server::Client;
 use crate::session::{HEADER_ROOM, Outgoing, Session};
 use crate::table::MemoryCharge;
 use crate::transport::Socket;
 
 const READ_BYTES: usize = 16 << 10;
+
+/// What the service is taken to spend on a request. Reading one can take a thirtieth of that.
+const REQUEST_COST: Duration = Duration::from_micros(1);
 
 /// How long a client gets to read why it was closed.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,7 +55,14 @@ struct WebSocket {
     socket: Socket,
     session: Session,
     decoder: Decoder,
-    decoder_charge: MemoryCharge,
+    scheduler: Rc<Scheduler>,
+    /// Messages, with their lengths, that cost more than the turn in which they came. They are passed on in the next, so
+    /// that a connection pays before it makes work for others, and many new ones cannot each have a full frame for free.
+    deferred: Vec<(Screened, usize)>,
+    /// Why the socket must close, once the deferred messages have been passed on.
+    closing: Option<Close>,
+    /// For the decoder's buffers and the deferred messages.
+    read_charge: MemoryCharge,
     /// The answer to the newest ping. Older ones need none, so pings cannot pile up.
     pong: Option<Vec<u8>>,
     /// What is left of the frame that is being written.
@@ -67,23 +79,22 @@ pub(crate) async fn serve(
         socket,
         session: Session::open(client, &uri),
         decoder: Decoder::default(),
-        decoder_charge: MemoryCharge::new(&client.connection, 0),
+        scheduler: client.connection.table.scheduler.clone(),
+        deferred: Vec::new(),
+        closing: None,
+        read_charge: MemoryCharge::new(&client.connection, 0),
         pong: None,
         unwritten: Bytes::new(),
     };
-    let first = websocket.receive(&already_read);
+    websocket.receive(&already_read);
     drop((uri, already_read));
-    let end = match first {
-        Ok(()) => poll_fn(|cx| websocket.poll(cx)).await,
-        Err(close) => End::Close(close),
-    };
-    let close = match end {
+    let close = match poll_fn(|cx| websocket.poll(cx)).await {
         End::Lost(error) => return Err(error),
         End::Close(close) => close,
     };
-    let WebSocket { socket, session, unwritten, mut decoder_charge, decoder, .. } = websocket;
-    drop((session, decoder));
-    decoder_charge.set(unwritten.len());
+    let WebSocket { socket, session, unwritten, mut read_charge, decoder, deferred, .. } = websocket;
+    drop((session, decoder, deferred));
+    read_charge.set(unwritten.len());
     Box::pin(time::timeout(CLOSE_TIMEOUT, close.send(socket, unwritten))).await?
 }
 
@@ -100,26 +111,45 @@ impl WebSocket {
 
     fn poll_read(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
         let mut space = [MaybeUninit::uninit(); READ_BYTES];
-        loop {
+        for (screened, bytes) in std::mem::take(&mut self.deferred) {
+            self.session.submit(screened, bytes);
+        }
+        self.read_charge.set(self.decoder.memory_bytes());
+        while self.deferred.is_empty() {
+            if let Some(close) = self.closing.take() {
+                return Poll::Ready(Err(End::Close(close)));
+            }
             let mut buffer = ReadBuf::uninit(&mut space);
             ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer)).map_err(End::Lost)?;
             if buffer.filled().is_empty() {
                 return Poll::Ready(Err(End::Lost(io::ErrorKind::UnexpectedEof.into())));
             }
-            self.receive(buffer.filled()).map_err(End::Close)?;
+            self.receive(buffer.filled());
         }
+        cx.waker().wake_by_ref();
+        Poll::Pending
     }
 
-    fn receive(&mut self, bytes: &[u8]) -> Result<(), Close> {
-        self.decoder.feed(bytes, |message| {
+    fn receive(&mut self, bytes: &[u8]) {
+        let fed = self.decoder.feed(bytes, |message| {
             match message {
-                Message::Binary(message) => self.session.submit(Screened::decode(message)?, message.len()),
+                Message::Binary(message) => {
+                    let screened = Screened::decode(message)?;
+                    self.scheduler.add_surcharge(REQUEST_COST * screened.requests.len() as u32);
+                    if self.scheduler.is_slice_over() {
+                        self.deferred.push((screened, message.len()));
+                    } else {
+                        self.session.submit(screened, message.len());
+                    }
+                }
                 Message::Ping(payload) => self.pong = Some([&[0; HEADER_ROOM], payload].concat()),
             }
             Ok(())
-        })?;
-        self.decoder_charge.set(self.decoder.memory_bytes());
-        Ok(())
+        });
+        self.closing = fed.err();
+        let deferred =
+            self.deferred.iter().map(|(screened, bytes)| bytes + size_of_val(&screened.requests[..]));
+        self.read_charge.set(self.decoder.memory_bytes() + deferred.sum::<usize>());
     }
 
     fn poll_write(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
