@@ -17,6 +17,9 @@ use crate::scheduler::Scheduler;
 /// How many places each reserved address has. Its further connections compete like anyone's.
 const RESERVED_PLACES: u32 = 64;
 
+/// The places of all reserved addresses together, so that a long list of them cannot use up the process's files.
+const RESERVED_MAX: usize = 1024;
+
 /// How many times more time a reserved connection gets than all the connections of any other address.
 const RESERVED_WEIGHT: u32 = 16;
 
@@ -49,7 +52,7 @@ pub struct Limits {
 pub struct ConnectionTable {
     limits: Limits,
     pub(crate) scheduler: Rc<Scheduler>,
-    reserved: RefCell<BTreeSet<IpAddr>>,
+    reserved: BTreeSet<IpAddr>,
     /// One map for each [`Class`], by the connections' numbers.
     classes: [RefCell<BTreeMap<u64, Rc<Connection>>>; 4],
     sources: RefCell<BTreeMap<IpAddr, Rc<Source>>>,
@@ -93,7 +96,7 @@ pub struct Connection {
 impl ConnectionTable {
     pub fn new(limits: Limits) -> Rc<Self> {
         Rc::new(Self {
-            reserved: RefCell::new(limits.reserved.iter().map(IpAddr::to_canonical).collect()),
+            reserved: limits.reserved.iter().map(IpAddr::to_canonical).collect(),
             limits,
             scheduler: Scheduler::start(),
             classes: Default::default(),
@@ -114,11 +117,6 @@ impl ConnectionTable {
 
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes.get()
-    }
-
-    /// Adds an address to [`Limits::reserved`].
-    pub fn reserve(&self, address: IpAddr) {
-        self.reserved.borrow_mut().insert(address.to_canonical());
     }
 
     /// Runs `serve` for each new connection as a task of its own, until that ends or the connection is evicted.
@@ -151,7 +149,8 @@ impl ConnectionTable {
     }
 
     fn admit(self: &Rc<Self>, address: SocketAddr) -> Rc<Connection> {
-        let is_reserved = self.reserved.borrow().contains(&address.ip().to_canonical());
+        let is_reserved = self.reserved.contains(&address.ip().to_canonical())
+            && self.class(Class::Reserved).borrow().len() < RESERVED_MAX;
         let taken = self.sources.borrow().get(&source_of(address)).map_or(0, |source| source.reserved.get());
         let class = if is_reserved && taken < RESERVED_PLACES { Class::Reserved } else { self.make_room() };
         let source = self.sources.borrow_mut().entry(source_of(address)).or_default().clone();

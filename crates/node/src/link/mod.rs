@@ -8,6 +8,7 @@ mod session;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,12 +36,7 @@ const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
-const HANDSHAKE_LIMITS: Limits = Limits {
-    connections_max: 512,
-    memory_bytes_max: usize::MAX,
-    idle_before_eviction: Duration::ZERO,
-    reserved: Vec::new(),
-};
+const HANDSHAKES_MAX: usize = 512;
 
 /// Two connections made within this time of each other mean that both ends dialled at once.
 const RACE: Duration = Duration::from_secs(1);
@@ -61,8 +57,6 @@ struct Shared {
     network: Arc<Network>,
     me: NodeId,
     greeter: Greeter,
-    /// Incoming connections that have yet to prove whose they are. Addresses that peers have used are reserved.
-    handshakes: Rc<ConnectionTable>,
     peers: RefCell<BTreeMap<NodeId, Rc<Peer>>>,
 }
 
@@ -94,9 +88,7 @@ impl Links {
         let (me, listed) = (identity.node, network.clone());
         let greeter =
             Greeter::new(network.id, me, &identity.link, move |node| Some(listed.member(node)?.link))?;
-        let handshakes = ConnectionTable::new(HANDSHAKE_LIMITS);
-        let links =
-            Self(Rc::new(Shared { shell, network, me, greeter, handshakes, peers: RefCell::default() }));
+        let links = Self(Rc::new(Shared { shell, network, me, greeter, peers: RefCell::default() }));
         for neighbour in links.0.network.nodes().filter(|node| node.subnet == me.subnet) {
             links.peer(neighbour);
         }
@@ -183,7 +175,15 @@ impl Links {
                 }
             }
         };
-        self.0.handshakes.clone().accept(listener, handshake).await;
+        let addresses = self.0.network.subnets.iter().flat_map(|subnet| &subnet.members);
+        let addresses = addresses.filter_map(|member| member.addresses.peer.parse::<SocketAddr>().ok());
+        let limits = Limits {
+            connections_max: HANDSHAKES_MAX,
+            memory_bytes_max: usize::MAX,
+            idle_before_eviction: Duration::ZERO,
+            reserved: addresses.map(|address| address.ip()).collect(),
+        };
+        ConnectionTable::new(limits).accept(listener, handshake).await;
     }
 
     async fn answer(&self, socket: TcpStream) -> Result<()> {
@@ -195,9 +195,6 @@ impl Links {
 
     /// A new connection replaces the old, which may lead to a machine that is gone, unless it lost a race.
     fn adopt(&self, peer: &Rc<Peer>, stream: Stream, dialler: NodeId) {
-        if let Ok(address) = stream.get_ref().0.get_ref().peer_addr() {
-            self.0.handshakes.reserve(address.ip());
-        }
         let replaced = Rc::new(Notify::new());
         let task = task::spawn_local(self.clone().converse(peer.clone(), stream, replaced.clone()));
         let wins_races = dialler == self.0.me.min(peer.id);
