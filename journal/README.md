@@ -9,6 +9,6 @@ One page for each decision: the problem and how we knew, the options with their 
 | Routing | [nonces](nonces.md), [quotas](quotas.md), [streams](streams.md), [a slow subnet](slow-subnet.md) |
 | Execution | [the sandbox](sandbox.md), [sharing a block](scheduling.md), [slow execution](slow-execution.md), [a greedy neighbour](fairness.md) |
 | State | [the trie](state-trie.md), [one kind of proof](one-proof.md), [checkpoints](checkpoints.md), [snapshots](snapshots.md), [catching up](catch-up.md), [when replicas disagree](disagreement.md) |
-| Running it | [the shell](shell.md), [gateways](gateway.md), [versions](versions.md), [keys without a dealer](key-generation.md) |
+| Running it | [the shell](shell.md), [budgets for connections](connections.md), [a thread for clients](proof-thread.md), [gateways](gateway.md), [versions](versions.md), [keys without a dealer](key-generation.md) |
 | Using it | [Gatehouse's cells](gatehouse-layout.md), [the driver](onsale-driver.md), [the browser's client](browser-client.md), [the client policy](client-policy.md), [the first five minutes](first-five-minutes.md) |
 | Looking for bugs | [the checker](checker.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [a review](review.md), [checking the promises](promise-check.md), [tests that were changed](changed-tests.md) |
