@@ -30,8 +30,6 @@ mod timing;
 mod tree;
 mod vote;
 
-use std::time::Duration;
-
 use tess_protocol::{Block, Height, NodeSet, Payload, Time};
 
 pub use beacon::Term;
@@ -56,9 +54,6 @@ pub trait Payloads {
 
     /// Rule M4. Whether this node has kept up well enough to take on a payload at `height`.
     fn has_room(&self, height: Height) -> bool;
-
-    /// The time between blocks that this node would like, if it is short of CPU.
-    fn pace_wanted(&self) -> Duration;
 
     /// Not called when the block must be empty.
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload;

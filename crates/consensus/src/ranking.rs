@@ -1,10 +1,9 @@
 //! Rules B2 and B3: the beacon's order, with the makers that f + 1 others suspect moved to the end.
 //!
 //! The opinions are read from the chain being extended, so all nodes that extend one block agree on the ranks.
-//! Among f + 1 makers one is honest, so liars alone can neither demote an honest maker nor slow the pace.
+//! Among f + 1 makers one is honest, so liars alone cannot demote an honest maker.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use tess_protocol::{Block, NodeIndex, NodeSet, Opinion, Rank};
 
@@ -46,13 +45,6 @@ pub fn demoted(block: &Block, faults: usize) -> NodeSet {
     let mut accused: Vec<_> = named.iter().filter(|node| accusers(*node) > faults).collect();
     accused.sort_by_key(|node| Reverse(accusers(*node)));
     accused.into_iter().take(faults).collect()
-}
-
-/// Rule M1. The longest pace that f + 1 makers have asked for, as of `block`.
-pub(crate) fn pace_asked_for(block: &Block, faults: usize) -> Duration {
-    let askers = |pace_ms| block.opinions.iter().filter(|opinion| opinion.pace_ms >= pace_ms).count();
-    let paces = block.opinions.iter().map(|opinion| opinion.pace_ms);
-    Duration::from_millis(paces.filter(|pace_ms| askers(*pace_ms) > faults).max().unwrap_or(0).into())
 }
 
 /// Rule B3. The opinions that a child of `parent` by `maker` must repeat: those of other makers that have not lapsed.

@@ -12,8 +12,6 @@ const RANK_DELAY_MAX: Duration = Duration::from_millis(500);
 pub struct Timing {
     /// From one block to the next while there is work. May be zero.
     pub busy_pace: Duration,
-    /// How far the busy pace may stretch while nodes are short of CPU.
-    pub stretched_pace: Duration,
     /// From one block to the next while there is no work.
     pub idle_pace: Duration,
     /// The least that each rank waits for the one before it.
@@ -24,7 +22,6 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             busy_pace: Duration::from_millis(50),
-            stretched_pace: Duration::from_millis(140),
             idle_pace: Duration::from_millis(1500),
             rank_delay: Duration::from_millis(75),
         }

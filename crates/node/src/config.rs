@@ -168,7 +168,6 @@ impl Pace {
         let usual = Timing::default();
         Timing {
             busy_pace: self.busy_ms.map_or(usual.busy_pace, Duration::from_millis),
-            stretched_pace: self.busy_ms.map_or(usual.stretched_pace, Duration::from_millis),
             idle_pace: self.idle_ms.map_or(usual.idle_pace, Duration::from_millis),
             rank_delay: self.rank_delay_ms.map_or(usual.rank_delay, Duration::from_millis),
         }

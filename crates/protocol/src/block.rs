@@ -20,7 +20,7 @@ impl Payload {
     }
 }
 
-/// What a maker said, in its latest block, about how rounds are going. It counts only where f + 1 makers agree.
+/// What a maker said, in its latest block, about the other makers. It counts only where f + 1 makers agree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Opinion {
     pub maker: NodeIndex,
@@ -28,8 +28,6 @@ pub struct Opinion {
     pub height: Height,
     /// At most f nodes that the maker would rank last.
     pub suspects: NodeSet,
-    /// The time between blocks that the maker asks for because it is short of CPU; otherwise zero.
-    pub pace_ms: u8,
 }
 
 /// The default block is the genesis of every subnet.

@@ -42,6 +42,11 @@ impl Admission {
         self.calls.has_calls()
     }
 
+    /// Whether signatures are being checked, so that there will be more calls to take in a moment.
+    pub(crate) fn is_checking(&self) -> bool {
+        self.calls.is_checking()
+    }
+
     /// The calls for the next batch, all with good signatures. The last may pass `bytes_max`, but they fit in a batch.
     pub(crate) fn take(&mut self, now: Time, bytes_max: usize) -> Vec<SignedCall> {
         let calls = self.calls.take(now, bytes_max);

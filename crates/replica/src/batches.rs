@@ -37,8 +37,9 @@ impl Batches {
         }
     }
 
+    /// A batch waits for a check that is under way, whose calls would otherwise wait a whole round.
     fn next_seal(&self, admission: &Admission) -> Time {
-        if admission.has_calls() { self.sealer.next_at() } else { Time::NEVER }
+        if admission.has_calls() && !admission.is_checking() { self.sealer.next_at() } else { Time::NEVER }
     }
 
     /// Sends everyone a batch of this node's own, whose signatures it has checked.

@@ -1,7 +1,5 @@
 //! What goes into this node's blocks, and whether another's block deserves its vote.
 
-use std::time::Duration;
-
 use tess_consensus::{Payloads, Validity};
 use tess_ingress::Availability;
 use tess_protocol::limits::{BATCH_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
@@ -31,7 +29,6 @@ pub(crate) struct PayloadBuilder<'a> {
     pub(crate) unsigned_heights: u64,
     /// Whether messages or timers wait in the state for a block to run in.
     pub(crate) state_has_work: bool,
-    pub(crate) pace_wanted: Duration,
 }
 
 impl Payloads for PayloadBuilder<'_> {
@@ -45,10 +42,6 @@ impl Payloads for PayloadBuilder<'_> {
     fn has_room(&self, height: Height) -> bool {
         self.ledger.has_executed_payloads_through(height.minus(EXECUTION_WINDOW))
             && self.unsigned_heights <= UNSIGNED_HEIGHTS_MAX
-    }
-
-    fn pace_wanted(&self) -> Duration {
-        self.pace_wanted
     }
 
     fn make(&mut self, now: Time, unfinalized: &[&Block]) -> Payload {

@@ -97,7 +97,7 @@ impl Core for Replica {
         self.batches.seal_if_due(now, &mut self.admission, &mut self.out);
         self.run_consensus(now);
         let (due, period) = (self.consensus.next_proposal_due(), self.consensus.period());
-        self.batches.sealer.expect_block(due, period, self.peers.round_trip());
+        self.batches.sealer.expect_blocks(due, period, self.peers.round_trip());
         self.run_streams(now);
         if !self.catch_up.is_syncing() {
             self.execute(now);

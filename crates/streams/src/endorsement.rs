@@ -111,7 +111,7 @@ impl Endorser {
         Some(endorsed)
     }
 
-    /// How many executed heights are waiting for an endorsement. Rule H4 counts them as lag, or liars could help the
+    /// How many executed heights are waiting for an endorsement. Rule M4 bounds them, or liars could help the
     /// quicker nodes to leave behind an honest one whose signature the streams need.
     pub fn unendorsed_heights(&self) -> u64 {
         self.waiting.len() as u64

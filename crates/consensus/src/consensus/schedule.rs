@@ -33,20 +33,14 @@ impl RoundClock {
 
 impl Consensus {
     /// When the next block will probably be made, if there is work by then. It may be in the past.
-    pub fn next_proposal_due(&self) -> Option<Time> {
+    pub fn next_proposal_due(&self) -> Time {
         let last_sent = self.clock.voted_block_sent.unwrap_or(self.clock.parent_sent);
-        self.recovery.is_done().then(|| last_sent + self.period())
+        last_sent + self.period()
     }
 
     /// The time between blocks while there is work: the pace, or a round trip if that is longer.
     pub fn period(&self) -> Duration {
-        self.pace().max(self.round_trip.mean)
-    }
-
-    /// Rule M1. The busy pace after the block that this node would extend.
-    fn pace(&self) -> Duration {
-        let asked_for = ranking::pace_asked_for(self.tree.tip_block(), self.committee.faults);
-        asked_for.min(self.timing.stretched_pace).max(self.timing.busy_pace)
+        self.timing.busy_pace.max(self.round_trip.mean)
     }
 
     /// Rule T1. Liars can keep only their own rounds from being finalized. A longer run than f of such rounds means
@@ -77,11 +71,11 @@ impl Consensus {
         let RoundClock { entered, parent_sent, work_since, .. } = self.clock;
         let mut opens = parent_sent + self.timing.idle_pace;
         if let Some(work_since) = work_since {
-            opens = opens.min(work_since.max(parent_sent + self.pace()));
+            opens = opens.min(work_since.max(parent_sent + self.timing.busy_pace));
         }
         // If the votes to finalize fell short, only another round can make up for it.
         if self.notarized() > self.finalized() {
-            opens = opens.min(entered + self.usual_rank_delay().max(self.pace()));
+            opens = opens.min(entered + self.usual_rank_delay().max(self.timing.busy_pace));
         }
         self.clock.opens = opens.max(entered);
     }
@@ -164,19 +158,16 @@ impl Consensus {
 
     /// Rule B3. The opinions for this node's block on `parent`. It suspects those who have failed most of late, and
     /// if they are fewer than f, those who have ever equivocated.
-    pub(super) fn opinions_after(&self, parent: &Block, pace_wanted: Duration) -> Vec<Opinion> {
+    pub(super) fn opinions_after(&self, parent: &Block) -> Vec<Opinion> {
         let (maker, failing) = (self.committee.me, self.makers.suspects(self.now));
         let worst_first = self.makers.best_first(self.now, failing, 0).into_iter().rev();
         let equivocators = self.evidence.keys().copied().filter(|liar| !failing.contains(*liar));
         let suspects = worst_first.chain(equivocators).filter(|suspect| *suspect != maker);
         let suspects: NodeSet = suspects.take(self.committee.faults).collect();
 
-        let is_stretched = pace_wanted.min(self.timing.stretched_pace) > self.timing.busy_pace;
-        let pace_ms = if is_stretched { pace_wanted.as_millis().try_into().unwrap_or(u8::MAX) } else { 0 };
-
         let mut opinions = ranking::inherited(parent, maker, &self.committee);
-        if !suspects.is_empty() || is_stretched {
-            opinions.push(Opinion { maker, height: parent.height.next(), suspects, pace_ms });
+        if !suspects.is_empty() {
+            opinions.push(Opinion { maker, height: parent.height.next(), suspects });
         }
         opinions
     }

@@ -126,7 +126,7 @@ impl Consensus {
             parent: tip.1,
             maker: self.committee.me,
             time: self.time(self.now).max(parent.time + TICK),
-            opinions: self.opinions_after(parent, payloads.pace_wanted()),
+            opinions: self.opinions_after(parent),
             payload,
             version: tess_protocol::PROTOCOL_VERSION,
         };

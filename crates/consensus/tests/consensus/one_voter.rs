@@ -76,7 +76,7 @@ fn backs_after(tamper: fn(&mut Block, &Block), mut stage: Stage) -> bool {
 /// An opinion in the name of the node `offset` places after the block's maker, which suspects so many nodes.
 fn opinion(block: &Block, offset: u8, suspects: u8) -> Opinion {
     let (maker, suspects) = (NodeIndex((block.maker.0 + offset) % 4), (0..suspects).map(NodeIndex).collect());
-    Opinion { maker, height: block.height, suspects, pace_ms: 0 }
+    Opinion { maker, height: block.height, suspects }
 }
 
 #[test]

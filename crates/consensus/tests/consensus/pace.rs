@@ -156,22 +156,6 @@ fn a_call_at_any_moment_of_an_idle_round_waits_for_the_busy_pace_at_most() {
 }
 
 #[test]
-fn the_pace_stretches_when_five_nodes_ask_but_not_when_four_do() {
-    let mut net = Net::busy(13);
-    let mut heights_with = |askers: usize| {
-        for (node, process) in net.processes.iter_mut().enumerate() {
-            process.pace_wanted = if node < askers { ms(100) } else { ms(0) };
-        }
-        net.run(secs(4));
-        heights_in(&mut net, secs(2))
-    };
-
-    assert!(heights_with(4) >= 37);
-    assert!(heights_with(9) <= 20);
-    assert!(heights_with(0) >= 37);
-}
-
-#[test]
 fn timers_follow_a_long_round_trip() {
     let mut net = Net::busy(13);
     net.processes.iter_mut().for_each(|process| process.delay = ms(60));

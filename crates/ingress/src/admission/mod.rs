@@ -165,6 +165,11 @@ impl<C: Copy + Ord> Admission<C> {
         self.queue.shed(now, &mut self.refusals);
     }
 
+    /// Whether a check of signatures has started and not finished.
+    pub fn is_checking(&self) -> bool {
+        self.unverified.is_checking()
+    }
+
     /// Whether a verified call waits. [`Admission::take`] may still return none, while the subnet is overloaded.
     pub fn has_calls(&self) -> bool {
         !self.queue.is_empty()

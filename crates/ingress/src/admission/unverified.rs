@@ -116,6 +116,10 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
         }
     }
 
+    pub(super) fn is_checking(&self) -> bool {
+        self.is_checking
+    }
+
     /// A check that is not full starts just in time for the next batch, so that there is one check a round.
     pub(super) fn next_check(&self, next_take: Time) -> Time {
         if self.is_checking || self.calls == 0 {

@@ -13,48 +13,45 @@ const BACKLOG_BYTES_MAX: usize = 384 << 10;
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
-    sealed_at: Time,
     /// When the block was due that the last batch was in time for.
     sealed_for: Time,
-    /// When the next block is due, and when a batch must leave to be in it.
-    next_block: Option<(Time, Time)>,
+    /// When the next block after that is due.
+    due: Time,
     period: Duration,
+    /// How long before a block a batch must leave.
+    lead: Duration,
     last_salted: Time,
 }
 
 impl Sealer {
     /// For the batches that `author` seals.
     pub fn new(author: NodeIndex) -> Self {
-        let never = Time::default();
-        Self {
-            author,
-            sealed_at: never,
-            sealed_for: never,
-            next_block: None,
-            period: INTERVAL_MIN,
-            last_salted: never,
-        }
+        let (sealed_for, due, lead, last_salted) = Default::default();
+        Self { author, sealed_for, due, period: INTERVAL_MIN, lead, last_salted }
     }
 
-    /// Takes consensus's forecast of when the next block is `due`, and of the `period` between blocks.
-    pub fn expect_block(&mut self, due: Option<Time>, period: Duration, round_trip: RoundTrip) {
-        // Late costs a round and early only the difference, so the batch leaves half a timeout ahead.
-        self.next_block = due.map(|due| (due, due - round_trip.timeout() / 2));
-        self.period = period;
+    /// Takes consensus's forecast that blocks will be made at `due`, and every `period` from then on.
+    ///
+    /// Over long distances a batch must leave before the last block has even arrived, so it aims at a later one.
+    pub fn expect_blocks(&mut self, due: Time, period: Duration, round_trip: RoundTrip) {
+        self.period = period.max(INTERVAL_MIN);
+        // Late costs a period and early only the difference, so a longer period deserves a wider margin.
+        let margin = self.period.saturating_sub(round_trip.mean) / 4;
+        self.lead = (round_trip.timeout() / 2).max(round_trip.mean / 2 + 2 * round_trip.deviation + margin);
+        let served = (self.sealed_for + self.period / 2).since(due).div_duration_f64(self.period).ceil();
+        self.due = due + self.period.mul_f64(served);
     }
 
-    /// When to seal the next batch, if calls are waiting. If no block comes, it is a period after the last.
+    /// When to seal the next batch, if calls are waiting.
     pub fn next_at(&self) -> Time {
-        let in_time = self.next_block.filter(|(due, _)| *due > self.sealed_for).map(|(_, leaves)| leaves);
-        in_time.unwrap_or(self.sealed_at + self.period).max(self.sealed_at + INTERVAL_MIN)
+        self.due - self.lead
     }
 
     /// Starts a batch, and returns how many bytes of calls it may have beside an unfinalized `backlog`.
     pub fn begin(&mut self, now: Time, backlog: usize) -> usize {
-        self.sealed_at = now;
-        if let Some((due, _)) = self.next_block.filter(|(_, leaves)| *leaves <= now) {
-            self.sealed_for = due;
-        }
+        let missed = now.since(self.next_at()).div_duration_f64(self.period).floor();
+        self.sealed_for = self.due + self.period.mul_f64(missed);
+        self.due = self.sealed_for + self.period;
         BACKLOG_BYTES_MAX.saturating_sub(backlog).min(BACKLOG_BYTES_MAX / 2)
     }
 

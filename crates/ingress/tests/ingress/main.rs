@@ -2,6 +2,7 @@ mod admission;
 mod node;
 mod overload;
 mod pool;
+mod sealer;
 
 use tess_crypto::SecretKey;
 use tess_protocol::{Call, CellId, NetworkId, Nonce, SignedCall, SubnetId, TenantId, Time};

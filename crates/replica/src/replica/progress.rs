@@ -18,7 +18,6 @@ impl Replica {
             now,
             unsigned_heights: uncertified.max(self.endorser.unendorsed_heights()),
             state_has_work: self.consensus.time(now) >= self.state_wakes_at,
-            pace_wanted: std::time::Duration::ZERO,
             batches: &mut self.batches,
             streams: &mut self.stream_receiver,
             draws: &self.draws,

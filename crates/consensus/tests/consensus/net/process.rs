@@ -38,7 +38,6 @@ pub(crate) struct Process {
     pub(crate) is_throttled: bool,
     pub(crate) has_lost_its_batches: bool,
     pub(crate) clock_ahead: Duration,
-    pub(crate) pace_wanted: Duration,
     /// It is never told of calls, but learns of those that it is asked to check.
     pub(crate) is_uninformed: bool,
     calls_known: usize,
@@ -59,7 +58,6 @@ impl Process {
             is_throttled: false,
             has_lost_its_batches: false,
             clock_ahead: Duration::ZERO,
-            pace_wanted: Duration::ZERO,
             is_uninformed: false,
             calls_known: 0,
             peers: None,
@@ -127,7 +125,6 @@ impl Process {
             done: self.state.calls_done,
             lie: self.lie,
             is_empty: self.has_lost_its_batches,
-            pace_wanted: self.pace_wanted,
         };
         let consensus = self.consensus.as_mut().expect("only running nodes wake");
         consensus.set_wall_clock(now, now + self.clock_ahead);
@@ -174,7 +171,6 @@ struct Pool<'a> {
     done: usize,
     lie: Option<Lie>,
     is_empty: bool,
-    pace_wanted: Duration,
 }
 
 impl Pool<'_> {
@@ -186,10 +182,6 @@ impl Pool<'_> {
 impl Payloads for Pool<'_> {
     fn has_room(&self, _: Height) -> bool {
         true
-    }
-
-    fn pace_wanted(&self) -> Duration {
-        self.pace_wanted
     }
 
     fn omits_calls(&self, block: &Block, unfinalized: &[&Block], sent_by: Time) -> bool {

@@ -1,0 +1,35 @@
+//! A node that always has calls waiting, and hears of each block half a round trip after it is made.
+
+use std::time::Duration;
+
+use tess_ingress::Sealer;
+use tess_peers::RoundTrip;
+use tess_protocol::NodeIndex;
+
+use crate::START;
+
+/// For each of the last 20 batches, how many milliseconds before the next block it reaches the maker.
+fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
+    let ms = Duration::from_millis;
+    let round_trip = RoundTrip { mean: ms(round_trip_ms), deviation: ms(1) };
+    let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0)), Vec::new());
+    for tick in round_trip_ms..40 * period_ms {
+        let (now, last_block) = (START + ms(tick), (tick - round_trip_ms / 2) / period_ms * period_ms);
+        sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), round_trip);
+        if now >= sealer.next_at() {
+            sealer.begin(now, 0);
+            margins.push(period_ms - (tick + round_trip_ms / 2) % period_ms);
+        }
+    }
+    assert!((38..=41).contains(&margins.len()), "one batch a round, not {}", margins.len());
+    margins.split_off(margins.len() - 20)
+}
+
+#[test]
+fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
+    for (round_trip_ms, forecast_ms, margin_ms) in [(30, 50, 5..=16), (30, 120, 20..=35), (150, 150, 5..=16)]
+    {
+        let margins = margins(round_trip_ms, forecast_ms, forecast_ms + 3);
+        assert!(margins.iter().all(|margin| margin_ms.contains(margin)), "{round_trip_ms} ms: {margins:?}");
+    }
+}
