@@ -67,11 +67,6 @@ impl Endorser {
 
     /// Takes the result of executing a block, and returns the signature that this node should send to its peers.
     pub fn executed(&mut self, header: Header, heads: &[(SubnetId, StreamHead)]) -> Signature {
-        if crate::certificates::are_used() {
-            self.waiting.insert(header.height, (header, heads.to_vec()));
-            self.forget_through(header.height.minus(HEIGHT_WINDOW));
-            return Signature([0; 64]);
-        }
         let signature = self.key.sign(Endorsement::NAMESPACE, &header.message(self.network));
         self.executed = header.height;
         self.forget_through(header.height.minus(HEIGHT_WINDOW));
@@ -91,9 +86,6 @@ impl Endorser {
 
     /// Takes a peer's signature, which is checked only if it is needed.
     pub fn receive(&mut self, from: NodeIndex, header: Header, signature: Signature) {
-        if crate::certificates::are_used() {
-            return;
-        }
         let is_awaited = self.waiting.contains_key(&header.height);
         if is_awaited || (1..=HEIGHT_WINDOW).contains(&header.height.above(self.executed)) {
             let tally = self.tallies.entry(header.height).or_default();
@@ -117,14 +109,6 @@ impl Endorser {
         self.endorsed = endorsed.endorsement.header.height;
         self.forget_through(self.endorsed);
         Some(endorsed)
-    }
-
-    /// In the trial of certificates, returns the state that `certificate` is for.
-    pub fn certified(&mut self, certificate: &tess_protocol::Certificate) -> Option<EndorsedState> {
-        let is_used = crate::certificates::are_used();
-        let (_, heads) = self.waiting.get(&certificate.header.height).filter(|_| is_used)?.clone();
-        self.forget_through(certificate.header.height);
-        Some(EndorsedState { endorsement: Arc::new(crate::certificates::wrap(certificate)), heads })
     }
 
     /// How many executed heights are waiting for an endorsement. Rule M4 bounds them, or liars could help the
@@ -170,9 +154,6 @@ pub(crate) fn are_genuine<'a>(
     network: &Network,
     endorsements: impl IntoIterator<Item = &'a Endorsement>,
 ) -> bool {
-    if crate::certificates::are_used() {
-        return crate::certificates::are_genuine(network, endorsements);
-    }
     let mut batch = SignatureBatch::new();
     for Endorsement { header, signers, signatures } in endorsements {
         let Some(subnet) = network.subnet(header.subnet) else { return false };

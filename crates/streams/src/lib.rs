@@ -13,7 +13,6 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![warn(missing_docs)]
 
-mod certificates;
 mod endorsement;
 mod link;
 mod message;

@@ -189,15 +189,14 @@ const DOUBLINGS: [usize; 5] = [2, 3, 9, 32, 16];
 /// Whether the product of these pairings is one. No point may be at infinity.
 ///
 /// This is blst's loop over precomputed lines, run for all pairs at once so that they share its squarings.
-pub(super) fn pairings_cancel<'a>(pairs: impl IntoIterator<Item = (Point, &'a Lines)>) -> bool {
+pub(super) fn pairings_cancel<const N: usize>(pairs: [(Point, &Lines); N]) -> bool {
     // blst scales its lines so that they are evaluated at (-2x, 2y).
-    let pairs = pairs.into_iter().map(|(Point(blst_p1_affine { mut x, mut y }), lines)| {
+    let pairs = pairs.map(|(Point(blst_p1_affine { mut x, mut y }), lines)| {
         unsafe { blst_fp_add(&raw mut x, &raw const x, &raw const x) };
         unsafe { blst_fp_cneg(&raw mut x, &raw const x, true) };
         unsafe { blst_fp_add(&raw mut y, &raw const y, &raw const y) };
         ([x, y], lines)
     });
-    let pairs: Vec<_> = pairs.collect();
     let squares_first = DOUBLINGS.iter().flat_map(|&doublings| (0..=doublings).map(|step| step > 0));
     let mut product = blst_fp12::default();
     for (step, squares_first) in iter::once(false).chain(squares_first).enumerate() {

@@ -11,7 +11,7 @@ mod verifier;
 
 pub use combiner::{Combiner, Shares};
 pub use group::{Group, SecretShare, deal};
-pub use verifier::{Verifier, verify_all};
+pub use verifier::Verifier;
 
 use crate::newtype::bytes_newtype;
 

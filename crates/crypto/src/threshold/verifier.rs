@@ -1,13 +1,11 @@
 //! Checks signatures.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use super::curve::{Lines, Point, pairings_cancel};
 use super::group::Message;
 use super::{Error, GroupKey, Signature};
-use crate::hash::hash_parts;
 use crate::meter::{self, Operation};
 use crate::{memo, stand_in};
 
@@ -62,37 +60,4 @@ impl fmt::Debug for Verifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Verifier({:?})", self.key)
     }
-}
-
-/// Whether every one of these signatures is valid, for about one pairing per distinct key.
-#[must_use]
-pub fn verify_all(claims: &[(&Verifier, &[u8], &Signature)]) -> bool {
-    if claims.len() < 2 || memo::is_enabled() {
-        return claims.iter().all(|(verifier, message, signature)| verifier.verify(message, signature));
-    }
-    // Without weights that the sender cannot foresee, two wrong signatures could cancel.
-    let parts =
-        claims.iter().flat_map(|&(verifier, message, signature)| [&verifier.key.0, message, &signature.0]);
-    let mut weights = hash_parts("tessellate bls batch", parts).finalize_xof();
-
-    let mut signatures = Vec::with_capacity(claims.len());
-    let mut messages_by_key = BTreeMap::new();
-    for (verifier, message, signature) in claims {
-        let Some(signature) = point_of(signature) else { return false };
-        let mut weight = [0; 16];
-        weights.fill(&mut weight);
-        signatures.push((signature, weight));
-        let (_, messages) = messages_by_key.entry(&verifier.key).or_insert((&*verifier.lines, Vec::new()));
-        messages.push((Message::new(message).point(), weight));
-    }
-    let keys = messages_by_key.values().map(|(lines, messages)| (Point::weighted_sum(messages), *lines));
-    pairings_cancel(keys.chain([against_generator(Point::weighted_sum(&signatures))]))
-}
-
-fn point_of(signature: &Signature) -> Option<Point> {
-    Point::decompress(&signature.0).filter(Point::is_in_g1)
-}
-
-fn against_generator<'a>(signature: Point) -> (Point, &'a Lines) {
-    (signature.negated_if(true), Lines::of_generator())
 }

@@ -111,10 +111,6 @@ impl Replica {
         let height = certificate.header.height;
         tracing::debug!(%height, age = ?self.consensus.time(now).since(certificate.header.time), "certified");
         self.certified_at = Some(now);
-        if let Some(state) = self.endorser.certified(&certificate) {
-            self.stream_sender.endorsed(now, state);
-            self.run_streams(now);
-        }
         let history_moved = self.retention.certified(now, certificate, &mut self.out);
         if history_moved {
             self.forget_below(self.retention.history_from());
