@@ -21,16 +21,15 @@ impl Forge {
     fn broadcast(&self, message: PeerMessage, effects: &mut Vec<Effect>) {
         effects.push(Effect::Send { subnet: self.identity.node.subnet, to: self.peers, message });
     }
+}
 
-    /// The same call with its client's next nonce, in that client's name but under this node's signature.
-    fn sequel(&self, call: &SignedCall) -> Option<SignedCall> {
-        let (network, cell, nonce) = (call.network(), call.cell(), call.nonce().next());
-        let own = Call { network, cell, nonce, method: call.method(), args: call.args() };
-        let mut bytes = own.sign(&self.identity.voting).ok()?.bytes().to_vec();
-        bytes[size_of_val(&call.signature())..][..size_of_val(&call.sender())]
-            .copy_from_slice(&call.sender().0);
-        SignedCall::parse(bytes.into()).ok()
-    }
+/// The same call with its client's next nonce, in that client's name but under the forger's signature.
+pub(crate) fn sequel(call: &SignedCall, forger: &Identity) -> Option<SignedCall> {
+    let (network, cell, nonce) = (call.network(), call.cell(), call.nonce().next());
+    let own = Call { network, cell, nonce, method: call.method(), args: call.args() };
+    let mut bytes = own.sign(&forger.voting).ok()?.bytes().to_vec();
+    bytes[size_of_val(&call.signature())..][..size_of_val(&call.sender())].copy_from_slice(&call.sender().0);
+    SignedCall::parse(bytes.into()).ok()
 }
 
 impl Tamper for Forge {
@@ -53,7 +52,7 @@ impl Tamper for Forge {
     fn effect(&mut self, mut effect: Effect, effects: &mut Vec<Effect>) {
         match &mut effect {
             Effect::Send { to, message: PeerMessage::Batch(batch), .. } if *to == self.peers => {
-                if let Some(forged) = batch.calls().last().and_then(|call| self.sequel(call)) {
+                if let Some(forged) = batch.calls().last().and_then(|call| sequel(call, &self.identity)) {
                     let forgery = Arc::new(Batch::seal(0, &[forged], &[], &[]));
                     self.forgery = Some(forgery.id());
                     self.broadcast(PeerMessage::Batch(forgery.clone()), effects);

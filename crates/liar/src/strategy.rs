@@ -9,34 +9,82 @@ pub struct Strategy {
     pub refuses_fetches: bool,
     /// Votes for every block on sight, without its data, and at once to finalize the coalition's blocks.
     pub votes_on_sight: bool,
+    /// Attests to every batch on sight, forged or not.
+    pub attests_on_sight: bool,
+    /// Sends the victims another block than the rest.
+    pub equivocates: bool,
+    pub victims: Victims,
     pub spread: Spread,
     pub payload: OwnPayload,
+    /// What is in the batches of `spread` and `payload`.
+    pub contents: Contents,
     pub dating: Dating,
     pub flood: Option<Flood>,
     /// The first rule that matches a message and a recipient decides what becomes of it.
     pub rules: [Option<Rule>; RULES_MAX],
+    /// Lies and behaves by turns, so as to win back its reputation. `None` lies all the time.
+    pub cycle: Option<Cycle>,
 }
 
 /// How many rules a strategy may have.
 pub const RULES_MAX: usize = 3;
 
-/// Who is shown the batches that the coalition makes up.
+/// How the coalition chooses the f honest nodes that it singles out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victims {
+    /// Those with the lowest indices.
+    Fixed,
+    /// Others every few heights.
+    Rotating,
+    /// Those whose votes have been arriving last.
+    Slowest,
+    /// Those whose votes have been arriving first.
+    Fastest,
+    /// Those who rank best in the current round.
+    BestRanked,
+}
+
+/// Who is shown the batches that the coalition makes up, in the hope that honest makers name them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Spread {
     /// It makes up none.
     Nothing,
     /// Each honest maker gets batches that nobody else has, and new ones as soon as it has named those.
     OnePerMaker,
-    /// Everyone gets them but the victims, who must fetch them once they are finalized.
-    AllButVictims,
+    /// A steady stream, to these nodes. The others must fetch them.
+    To(Audience),
 }
 
 /// What a liar's own blocks name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnPayload {
     Honest,
+    /// The honest batches, but no gas to run them with.
+    WithoutGas,
+    Empty,
     /// One batch that everyone holds and no client wants, so that the maker does not look mute.
     Worthless,
+    /// Batches that it makes up with the block. Only this audience is sent them, or served them.
+    MadeUp(Audience),
+}
+
+/// What a made-up batch holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contents {
+    pub calls: Calls,
+    pub count: u16,
+}
+
+/// The calls in a made-up batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Calls {
+    /// Well signed, and to a cell that does not exist.
+    Idle,
+    /// Idle but for the last, which is forged in the name of a real client, with that client's next nonce.
+    OneForged,
+    AllForged,
+    /// Well signed, from new keys, and to the coalition's [`crate::CostlyCall`].
+    Costly,
 }
 
 /// The time that a liar gives its own blocks.
@@ -45,15 +93,31 @@ pub enum Dating {
     Honest,
     /// A microsecond after the parent.
     Earliest,
+    /// This much later than is true, or earlier.
+    Shifted {
+        ms: i16,
+    },
 }
 
 /// Messages that a liar sends only to make work for the honest nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flood {
-    /// 40,000 empty batches a second, of 27 bytes each.
+pub struct Flood {
+    pub of: Junk,
+    /// Of the full rate that [`Junk`] gives.
+    pub percent: u8,
+}
+
+/// What a flood is made of, and how much of it each liar sends each honest node at the full rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Junk {
+    /// 40,000 a second, of 27 bytes each.
     EmptyBatches,
-    /// Ten valid batches of 1 MB a second, each of which repeats one call.
+    /// Ten valid batches of 1 MB a second.
     LargeBatches,
+    /// 4,000 well-signed votes a second, for blocks that do not exist.
+    Votes,
+    /// 400 a second of each kind of request: for batches, blocks, certificates, snapshots and their pieces.
+    Requests,
 }
 
 /// What to do with some kinds of message on their way to some honest nodes.
@@ -82,11 +146,14 @@ pub enum Kind {
     Other,
 }
 
-/// Some of the honest nodes. The victims are f of them.
+/// Some of the honest nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Audience {
     All,
+    Nobody,
+    OneVictim,
     Victims,
+    /// With the liars, these just make a quorum.
     AllButVictims,
 }
 
@@ -94,64 +161,21 @@ pub enum Audience {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Withhold,
-    Delay { ms: u16 },
-    Repeat { copies: u16 },
+    Delay {
+        ms: u16,
+    },
+    Repeat {
+        copies: u8,
+    },
+    /// Sends copies in its place, each with one bit changed. Most then have a false signature.
+    Garble {
+        copies: u8,
+    },
 }
 
-const fn withhold(kinds: &'static [Kind]) -> Option<Rule> {
-    Some(Rule { kinds, to: Audience::All, action: Action::Withhold })
-}
-
-impl Strategy {
-    /// Does what an honest node does. The others are written as changes to it.
-    pub const HONEST: Self = Self {
-        drops_calls: false,
-        refuses_fetches: false,
-        votes_on_sight: false,
-        spread: Spread::Nothing,
-        payload: OwnPayload::Honest,
-        dating: Dating::Honest,
-        flood: None,
-        rules: [None; RULES_MAX],
-    };
-
-    /// Makes honest makers lose their rounds, by having them name batches that their voters cannot get. The liars'
-    /// blocks win instead, and carry no client's call.
-    pub const CAPTURE: Self = Self {
-        drops_calls: true,
-        refuses_fetches: true,
-        votes_on_sight: true,
-        spread: Spread::OnePerMaker,
-        payload: OwnPayload::Worthless,
-        rules: [withhold(&[Kind::Fetch, Kind::Attestation]), None, None],
-        ..Self::HONEST
-    };
-
-    /// Hinders honest makers as [`Self::CAPTURE`] does, but makes no blocks and finalizes nothing.
-    pub const STALL: Self = Self {
-        payload: OwnPayload::Honest,
-        rules: [
-            withhold(&[Kind::Fetch, Kind::Attestation]),
-            withhold(&[Kind::Proposal, Kind::FinalizeVote, Kind::Beacon, Kind::Sync]),
-            None,
-        ],
-        ..Self::CAPTURE
-    };
-
-    /// [`Self::CAPTURE`], with blocks that do not advance block time.
-    pub const FREEZE: Self = Self { dating: Dating::Earliest, ..Self::CAPTURE };
-
-    /// Signs no headers, so that a certificate needs every honest node, and hides batches from f of those.
-    pub const WITHHOLD: Self = Self {
-        refuses_fetches: true,
-        spread: Spread::AllButVictims,
-        rules: [withhold(&[Kind::Certification]), None, None],
-        ..Self::HONEST
-    };
-
-    /// Keeps the thread that votes busy with tiny messages.
-    pub const FLOOD: Self = Self { flood: Some(Flood::EmptyBatches), ..Self::HONEST };
-
-    /// Fills links, pools and blocks with valid calls that do nothing.
-    pub const STUFF: Self = Self { flood: Some(Flood::LargeBatches), ..Self::HONEST };
+/// The lengths of a strategy's turns at lying and at behaving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cycle {
+    pub lying_ms: u16,
+    pub behaving_ms: u16,
 }

@@ -8,6 +8,8 @@ use tess_protocol::Time;
 /// A node drops what has waited this long to be sent.
 const URGENT_LIFETIME: Duration = Duration::from_secs(2);
 const BULK_LIFETIME: Duration = Duration::from_secs(10);
+/// A message that fits in one packet is not slowed by other links.
+const SMALL_BYTES: usize = 1_400;
 
 /// One message on its way from one node to another.
 #[derive(Clone, Copy)]
@@ -27,29 +29,31 @@ pub(crate) struct Transfer {
 /// A message keeps the share that it had when it was sent.
 #[derive(Default)]
 pub(crate) struct Bandwidth {
-    /// When each busy link will be idle, by sender, receiver and whether it is the bulk lane.
-    busy: BTreeMap<(usize, usize, bool), Time>,
+    /// When each link will be idle, by sender, receiver and whether it is the bulk lane.
+    idle_at: BTreeMap<(usize, usize, bool), Time>,
 }
 
 impl Bandwidth {
     /// When the last byte leaves, or `None` if the message would wait so long that its sender drops it.
     pub(crate) fn carry(&mut self, now: Time, mbit_s: u32, transfer: Transfer) -> Option<Time> {
         let Transfer { from, to, bytes, is_bulk, copies, is_sender_unlimited } = transfer;
-        self.busy.retain(|_, idle_at| *idle_at > now);
         let link = (from, to, is_bulk);
-        let start = self.busy.get(&link).copied().unwrap_or(now);
+        let start = self.idle_at.get(&link).map_or(now, |idle_at| now.max(*idle_at));
         if start.since(now) > if is_bulk { BULK_LIFETIME } else { URGENT_LIFETIME } {
             return None;
         }
-        let others = || self.busy.keys().filter(|other| **other != link);
-        let sending = match is_sender_unlimited {
-            true => 1,
-            false => copies.max(1 + others().filter(|other| other.0 == from).count()),
-        };
-        let receiving = 1 + others().filter(|other| other.1 == to).count();
+        let (mut sending, mut receiving) = (1, 1);
+        if bytes > SMALL_BYTES {
+            self.idle_at.retain(|_, idle_at| *idle_at > now);
+            for other in self.idle_at.keys().filter(|other| **other != link) {
+                sending += usize::from(other.0 == from);
+                receiving += usize::from(other.1 == to);
+            }
+        }
+        let sending = if is_sender_unlimited { 1 } else { sending.max(copies) };
         let bits = (bytes * 8 * sending.max(receiving)) as u64;
         let end = start + Duration::from_micros(bits.div_ceil(mbit_s.into()));
-        self.busy.insert(link, end);
+        self.idle_at.insert(link, end);
         Some(end)
     }
 }

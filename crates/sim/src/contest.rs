@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use tess_failpoints::Failpoint;
 use tess_liar::Strategy;
 use tess_protocol::{Height, NodeIndex, Time};
 
@@ -23,6 +24,8 @@ pub struct Contest {
     /// Chooses the liars and the network's jitter.
     pub seed: u64,
     pub duration: Duration,
+    /// A fix that is taken out, to show that the contest would notice.
+    pub failpoint: Option<Failpoint>,
 }
 
 /// What the clients and one honest node saw of a [`Contest`].
@@ -41,15 +44,16 @@ pub struct Waits {
 impl Contest {
     /// Four liars of thirteen, for ten seconds.
     pub fn new(strategy: Strategy) -> Self {
-        Self { strategy, nodes: 13, liars: 4, seed: 0, duration: Duration::from_secs(10) }
+        Self { strategy, nodes: 13, liars: 4, seed: 0, duration: Duration::from_secs(10), failpoint: None }
     }
 
     /// # Panics
     /// If the liars break a promise of safety.
     pub fn run(&self) -> Waits {
-        let Self { strategy, nodes, liars, seed, duration } = *self;
-        let mut sim = Sim::new(Setup { nodes, seed, real_signatures: false, ..Setup::default() });
+        let Self { strategy, nodes, liars, seed, duration, failpoint } = *self;
+        let mut sim = Sim::new(Setup { nodes, seed, failpoint, real_signatures: false, ..Setup::default() });
         let cell = sim.install_probe(0, 1);
+        sim.install_costly_cell(0);
         let mut order: Vec<_> = (0..usize::from(nodes)).collect();
         Rng::with_seed(seed).shuffle(&mut order);
         let (coalition, honest) = order.split_at(liars.into());

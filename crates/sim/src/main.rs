@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use tess_sim::{Control, Finding, Passed, search};
+use tess_sim::{Contest, Control, Evolution, Finding, Passed, Score, Strategy, describe, search};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,10 +29,16 @@ struct Options {
     /// Break a rule on purpose, to see that some seeds then fail
     #[arg(long)]
     control: Option<Control>,
+    /// Search instead for the strategies of four liars that make clients wait longest, trying as many as `--seeds`
+    #[arg(long)]
+    search: bool,
 }
 
+/// The longest that liars may make the 99th percentile of calls wait.
+const P99_MAX: Duration = Duration::from_millis(600);
+
 fn main() -> ExitCode {
-    let Options { seeds, first_seed, jobs, trace, control } = Options::parse();
+    let Options { seeds, first_seed, jobs, trace, control, search: is_for_strategies } = Options::parse();
     match trace {
         Some(level) => {
             tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).init()
@@ -41,6 +47,14 @@ fn main() -> ExitCode {
         None => std::panic::set_hook(Box::new(|_| {})),
     }
     let threads = jobs.or(available_parallelism().ok()).map_or(1, usize::from);
+    if is_for_strategies {
+        let contest = Contest {
+            seed: first_seed,
+            failpoint: control.and_then(Control::failpoint),
+            ..Contest::new(Strategy::HONEST)
+        };
+        return search_for_strategies(Evolution::new(contest, threads), seeds as usize);
+    }
     let control_option = control.and_then(|control| control.to_possible_value());
     let control_option =
         control_option.map_or(String::new(), |name| format!(" --control {}", name.get_name()));
@@ -70,6 +84,28 @@ fn main() -> ExitCode {
     show_spread("the longest pause in finalizing", &passed, |trial| trial.longest_pause);
     show_spread("until all serve and are answered", &passed, |trial| trial.recovered_in);
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn search_for_strategies(mut evolution: Evolution, strategies: usize) -> ExitCode {
+    let start = Instant::now();
+    while evolution.tried() < strategies {
+        let worst = evolution.advance().result.as_ref().map(|waits| format!("a p99 of {:.2?}", waits.p99));
+        let worst = worst.unwrap_or("a broken promise".into());
+        println!(
+            "{} strategies tried in {:.0?}; the worst gives {worst}",
+            evolution.tried(),
+            start.elapsed()
+        );
+    }
+    let worst = evolution.worst_simplified(5);
+    for Score { contest, result } in &worst {
+        println!("\nseed {}: {}", contest.seed, describe(&contest.strategy));
+        match result {
+            Ok(waits) => println!("{waits:.2?}"),
+            Err(message) => println!("{message:.3000}"),
+        }
+    }
+    if worst.iter().all(|score| score.p99() <= P99_MAX) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn show_spread(what: &str, passed: &[(u64, Passed)], wait: impl Fn(&Passed) -> Duration) {

@@ -12,7 +12,7 @@ use tess_protocol::api::Phase;
 use tess_protocol::{Height, SubnetId};
 
 use crate::setup::pick;
-use crate::{Lane, Lie, Sim, Weather};
+use crate::{Lane, Lie, Sim, Weather, strategies};
 
 /// A clock that is further ahead is set right when its node is healed.
 pub(crate) const SKEW_TOLERATED: Duration = Duration::from_millis(90);
@@ -38,14 +38,15 @@ enum Fault {
     Damage,
     Miscompute,
     Lie,
+    Collude,
     Twin,
 }
 
-const FAULTS: [Fault; 17] = {
+const FAULTS: [Fault; 18] = {
     use Fault::*;
     [
         Kill, PowerCut, Pause, FullDisk, Partition, Isolate, Delay, Slow, Skew, Weather, SaveDisk, Wipe,
-        Rewind, Damage, Miscompute, Lie, Twin,
+        Rewind, Damage, Miscompute, Lie, Collude, Twin,
     ]
 };
 
@@ -76,6 +77,11 @@ impl Nemesis {
         let share = pick(&mut rng, &[0.15, 0.3, 0.5, 1.0]);
         let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rng.f64() < share).collect();
         kinds.push(pick(&mut rng, &FAULTS));
+        // One kind stands for all the strategies there are, so it gets more seeds than the others.
+        kinds.extend(rng.bool().then_some(Fault::Collude));
+        if kinds.contains(&Fault::Collude) {
+            sim.install_costly_cell(0);
+        }
         let (gap_ms_max, span_ms_max) =
             (pick(&mut rng, &[400, 2_000, 6_000]), pick(&mut rng, &[500, 4_000, 25_000]));
         tracing::info!(?kinds, gap_ms_max, span_ms_max);
@@ -140,7 +146,13 @@ impl Nemesis {
         let (all, faults) = (nodes.len(), faults(sim));
         if !matches!(
             fault,
-            Fault::Wipe | Fault::Rewind | Fault::Damage | Fault::Miscompute | Fault::Lie | Fault::Twin
+            Fault::Wipe
+                | Fault::Rewind
+                | Fault::Damage
+                | Fault::Miscompute
+                | Fault::Lie
+                | Fault::Collude
+                | Fault::Twin
         ) {
             let any = self.rng.usize(1..=all);
             nodes.truncate(pick(&mut self.rng, &[1, 1, faults.max(1), faults.max(1), any, all]));
@@ -193,6 +205,11 @@ impl Nemesis {
                     );
                 }
             }
+            Fault::Collude => {
+                let strategy = strategies::draw_light(&mut self.rng);
+                tracing::info!("strategy: {}", strategies::describe(&strategy));
+                sim.collude(&self.taint(sim, &nodes, Some(Taint::Active)), strategy);
+            }
             Fault::Twin => {
                 self.taint(sim, &nodes, Some(Taint::Active)).into_iter().for_each(|node| _ = sim.twin(node))
             }
@@ -213,7 +230,7 @@ impl Nemesis {
             Fault::Delay => sim.delay([node], Duration::ZERO),
             Fault::Slow => sim.nodes[node].slowness.clear(),
             // Half of them go on to the end.
-            Fault::Lie | Fault::Twin if self.rng.bool() => {
+            Fault::Lie | Fault::Collude | Fault::Twin if self.rng.bool() => {
                 sim.kill(sim.nodes[node].twin);
                 sim.heal([node]);
                 self.tainted.entry(node).and_modify(|taint| {

@@ -86,13 +86,14 @@ impl Node {
     pub(crate) fn conduct(&self) -> Conduct {
         Conduct {
             keeps_promises: !self.is_two_faced,
-            computes_truly: !matches!(self.lie, Some(Lie::Corrupt | Lie::Echo)) && !self.may_diverge,
+            computes_truly: !matches!(self.lie, Some(Lie::Corrupt | Lie::Echo | Lie::Adaptive(_)))
+                && !self.may_diverge,
         }
     }
 
     /// An adaptive liar may have any machine and any link, so it is charged for neither.
     pub(crate) fn pays(&self) -> bool {
-        !matches!(self.lie, Some(Lie::Adaptive { .. }))
+        !matches!(self.lie, Some(Lie::Adaptive(_)))
     }
 
     pub(crate) fn reaches(&self, other: &Self) -> bool {

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_client::dispatch::{Done, Job};
 use tess_client::{Client, Error, Reading, Receipt};
 use tess_crypto::{Hash, SecretKey};
+use tess_liar::CostlyCall;
 use tess_protocol::api::Status;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
@@ -22,6 +23,15 @@ static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/probe");
     tess_build::build_cell(source).expect("the probe cell builds")
 });
+
+/// Uses about a million gas. A `memory.grow` that fails costs far more gas than time, which keeps the simulator quick.
+const COSTLY_CELL: &str = r#"(module (memory 1)
+    (global (export "__heap_base") i32 (i32.const 1024))
+    (func (export "call:burn") (result i64) (local $turns i32)
+        (loop
+            (drop (memory.grow (i32.const -1)))
+            (br_if 0 (i32.ne (i32.const 200) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
+        (i64.const 1)))"#;
 
 /// An answer that may not have come yet.
 pub struct Ticket<T>(Arc<OnceLock<Result<T, Error>>>);
@@ -52,10 +62,20 @@ impl Sim {
 
     /// Creates a probe, the cell that does whatever it is told.
     pub fn install_probe(&mut self, subnet: u16, number: u32) -> CellId {
+        self.install(subnet, number, &PROBE)
+    }
+
+    /// Creates a cell with which liars can fill the subnet's execution.
+    pub(crate) fn install_costly_cell(&mut self, subnet: u16) {
+        let cell = self.install(subnet, 99, &wat::parse_str(COSTLY_CELL).expect("the text is a module"));
+        self.costly_calls.insert(cell.subnet, CostlyCall { cell, method: "burn" });
+    }
+
+    fn install(&mut self, subnet: u16, number: u32, module: &[u8]) -> CellId {
         let (operator, manager) =
             (self.operator.clone(), CellId::manager(SubnetId(subnet), TenantId::OPERATOR));
-        let create = Create { number, name: None, module: Hash::of(&PROBE), args: Vec::new() };
-        for (method, args) in [(manager::DEPLOY, PROBE.clone()), (manager::CREATE, encode(&create))] {
+        let create = Create { number, name: None, module: Hash::of(module), args: Vec::new() };
+        for (method, args) in [(manager::DEPLOY, module.to_vec()), (manager::CREATE, encode(&create))] {
             let call = self.sign(&operator, manager, method, &args);
             let ticket = self.send(&operator, call);
             assert!(matches!(self.wait(&ticket).verdict, Verdict::Replied(_)), "{:?}", ticket.answer());

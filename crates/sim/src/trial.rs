@@ -36,6 +36,19 @@ pub enum Control {
     FiveLiars,
 }
 
+impl Control {
+    /// The rule that every node breaks, if that is what it takes.
+    pub fn failpoint(self) -> Option<Failpoint> {
+        match self {
+            Self::LoweredQuorum => Some(Failpoint::LoweredQuorum),
+            Self::NoFinalizationRule => Some(Failpoint::NoFinalizationRule),
+            Self::NoSyncBeforeVoting => Some(Failpoint::NoSyncBeforeVoting),
+            Self::NoDeduplication => Some(Failpoint::NoDeduplication),
+            Self::FiveLiars => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Passed {
     /// Of every message between nodes, and when it was sent.
@@ -53,13 +66,9 @@ pub struct Passed {
 pub fn trial(seed: u64, control: Option<Control>) -> Passed {
     let mut rng = Rng::with_seed(seed);
     let mut setup = Setup::draw(&mut rng);
-    match control {
-        Some(Control::LoweredQuorum) => setup.failpoint = Some(Failpoint::LoweredQuorum),
-        Some(Control::NoFinalizationRule) => setup.failpoint = Some(Failpoint::NoFinalizationRule),
-        Some(Control::NoSyncBeforeVoting) => setup.failpoint = Some(Failpoint::NoSyncBeforeVoting),
-        Some(Control::NoDeduplication) => setup.failpoint = Some(Failpoint::NoDeduplication),
-        Some(Control::FiveLiars) => (setup.subnets, setup.nodes) = (1, 13),
-        None => {}
+    setup.failpoint = control.and_then(Control::failpoint);
+    if control == Some(Control::FiveLiars) {
+        (setup.subnets, setup.nodes) = (1, 13);
     }
     tracing::info!(?setup);
     let mut sim = Sim::new(setup);

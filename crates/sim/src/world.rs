@@ -9,7 +9,7 @@ use tess_client::dispatch::Dispatcher;
 use tess_client::{Client, Verifier};
 use tess_crypto::{Hash, SecretKey};
 use tess_failpoints::Failpoint;
-use tess_liar::Liar;
+use tess_liar::{CostlyCall, Liar};
 use tess_protocol::api::Response;
 use tess_protocol::{Addresses, Network, NodeId, SubnetId, Time, encode};
 use tess_replica::{Config, ConnectionId, Effect};
@@ -32,6 +32,8 @@ pub struct Sim {
     pub(crate) nodes: Vec<Node>,
     pub(crate) operator: Client,
     pub(crate) dispatchers: Vec<Dispatcher>,
+    /// What each subnet's liars may call to fill its execution.
+    pub(crate) costly_calls: BTreeMap<SubnetId, CostlyCall>,
     pub(crate) observer: Observer,
     pub(crate) meddler: Option<Meddler>,
     /// By time, then by order of scheduling.
@@ -73,6 +75,7 @@ impl Sim {
             operator: Client::newcomer(operator),
             dispatchers: network.subnet_ids().filter_map(dispatcher).collect(),
             observer: Observer::new(&network),
+            costly_calls: BTreeMap::new(),
             meddler: None,
             digest: Hash::default(),
             agenda: BTreeMap::new(),

@@ -37,12 +37,12 @@ impl Spreader {
                     }
                 }
             }
-            Spread::AllButVictims => {
-                let victims = member.victims();
-                for victim in victims.iter().take(2) {
-                    let holders = member.everyone().without(victim);
-                    for batch in self.seal_pair(member, holders) {
-                        member.show(member.everyone().minus(victims), &batch);
+            Spread::To(audience) => {
+                let shown_to = member.audience(audience).union(member.coalition);
+                let fetchers = member.honest.minus(shown_to).iter().chain([member.me()]);
+                for fetcher in fetchers.take(if is_small(member) { 2 } else { 1 }) {
+                    for batch in self.seal_pair(member, member.everyone().without(fetcher)) {
+                        member.show(shown_to, &batch);
                     }
                 }
             }
@@ -84,24 +84,31 @@ impl Spreader {
             order.take_while(|holder| member.coalition.contains(*holder)).count()
         };
         let start = (0..holders.len().min(16)).max_by_key(liars_from).unwrap_or(0);
+        let contents = member.strategy.contents;
         let pair = [false, true].map(|as_decoy| {
-            loop {
-                let batch = member.seal_worthless();
-                if usize::from(batch.id().0.0[0] % 16) == start && is_decoy(&batch) == as_decoy {
-                    break batch;
-                }
+            let mut batch = member.make_up(contents);
+            while is_small(member)
+                && (usize::from(batch.id().0.0[0] % 16), is_decoy(&batch)) != (start, as_decoy)
+            {
+                batch = member.seal(batch.calls());
             }
+            batch
         });
         self.add_decoy(pair[1].clone());
         pair
     }
 
     fn add_decoy(&mut self, decoy: Arc<Batch>) {
-        self.decoys.push_back(decoy);
+        self.decoys.extend((decoy.calls().len() == 1).then_some(decoy));
         if self.decoys.len() > DECOYS_MAX {
             self.decoys.pop_front();
         }
     }
+}
+
+/// Only small batches are cheap enough to seal again and again, or to keep many of.
+fn is_small(member: &Member) -> bool {
+    member.strategy.contents.count == 1
 }
 
 fn is_decoy(batch: &Batch) -> bool {

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal};
-use tess_protocol::{Batch, BatchId, Block, BlockHash, Height, NodeIndex, NodeSet, Time};
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::{Batch, BatchId, Block, BlockHash, Height, NodeIndex, NodeSet, Payload, Time};
 use tess_replica::PeerMessage;
 
 use super::member::Member;
-use crate::{Dating, OwnPayload};
+use crate::{Audience, Calls, Contents, Dating, OwnPayload};
 
-/// How many blocks are remembered, of others' and of this liar's own.
+/// How many blocks are remembered, and how many of this liar's own with their batches.
 const BLOCKS_MAX: usize = 256;
+const OWN_BLOCKS_MAX: usize = 16;
 /// A batch that has waited this long for a block is replaced, since honest nodes may have dropped it.
 const RENEWAL: Duration = Duration::from_secs(5);
 
@@ -29,14 +31,16 @@ pub(super) struct Maker {
 struct Replacement {
     original: BlockHash,
     proposal: Proposal,
+    /// The made-up batches that it names, and who may have them.
     batches: Vec<Arc<Batch>>,
+    served_to: NodeSet,
 }
 
 impl Maker {
     pub(super) fn tick(&mut self, member: &mut Member) {
         let is_prepared = self.prepared.as_ref().is_some_and(|(at, _)| member.now.since(*at) < RENEWAL);
         if member.strategy.payload == OwnPayload::Worthless && !is_prepared {
-            let batch = member.seal_worthless();
+            let batch = member.make_up(Contents { calls: Calls::Idle, count: 1 });
             member.show(member.everyone(), &batch);
             self.prepared = Some((member.now, batch));
         }
@@ -67,7 +71,8 @@ impl Maker {
         let strategy = member.strategy;
         match message {
             Message::Proposal(proposal) if proposal.block.maker == member.me() => {
-                if (strategy.payload, strategy.dating) != (OwnPayload::Honest, Dating::Honest) {
+                let is_honest = (strategy.payload, strategy.dating) == (OwnPayload::Honest, Dating::Honest);
+                if !is_honest || self.made.contains_key(&proposal.block.height) {
                     *proposal = self.replace(member, &proposal.block);
                 }
                 self.note(&proposal.block);
@@ -85,7 +90,8 @@ impl Maker {
 
     /// A liar wants its own blocks to win, so it serves what they name even if it serves nothing else.
     pub(super) fn serve(&self, member: &mut Member, to: NodeIndex, wanted: &[BatchId]) {
-        let named = self.made.values().flat_map(|made| &made.batches);
+        let named =
+            self.made.values().filter(|made| made.served_to.contains(to)).flat_map(|made| &made.batches);
         for batch in named.filter(|batch| wanted.contains(&batch.id())) {
             member.send(NodeSet::only(to), PeerMessage::Batch(batch.clone()));
         }
@@ -95,25 +101,65 @@ impl Maker {
         if let Some(made) = self.made.get(&original.height) {
             return made.proposal.clone();
         }
-        let (mut block, mut batches) = (original.clone(), Vec::new());
-        if member.strategy.payload == OwnPayload::Worthless {
-            self.tick(member);
-            batches.extend(self.prepared.take().map(|(_, batch)| batch));
-            block.payload.batches = batches.iter().map(|batch| batch.id()).collect();
-        }
+        let mut block = original.clone();
+        let (batches, served_to) = self.change_payload(member, &mut block.payload);
         let parent_time = self.times.get(&(block.height.minus(1), block.parent));
-        if let (Dating::Earliest, Some(parent_time)) = (member.strategy.dating, parent_time) {
-            block.time = *parent_time + Duration::from_micros(1);
+        if let Some(earliest) = parent_time.map(|time| *time + Duration::from_micros(1)) {
+            block.time = match member.strategy.dating {
+                Dating::Honest => block.time,
+                Dating::Earliest => earliest,
+                Dating::Shifted { ms } => {
+                    earliest.max(Time(block.time.0.saturating_add_signed(i64::from(ms) * 1000)))
+                }
+            };
         }
         if member.strategy.votes_on_sight {
             member.vote(Ballot::finalize(block.height, block.hash()));
         }
         let proposal = Proposal::sign(block, &member.identity);
-        let made = Replacement { original: original.hash(), proposal: proposal.clone(), batches };
+        let made = Replacement { original: original.hash(), proposal: proposal.clone(), batches, served_to };
         self.made.insert(original.height, made);
-        if self.made.len() > BLOCKS_MAX {
+        if self.made.len() > OWN_BLOCKS_MAX {
             self.made.pop_first();
         }
         proposal
+    }
+
+    /// Returns the batches that it has made up for the payload, and who may have them.
+    fn change_payload(&mut self, member: &mut Member, payload: &mut Payload) -> (Vec<Arc<Batch>>, NodeSet) {
+        let (mut batches, mut shown_to) = (Vec::new(), member.everyone());
+        match member.strategy.payload {
+            OwnPayload::Honest => {}
+            OwnPayload::WithoutGas => payload.gas = 0,
+            OwnPayload::Empty => *payload = Payload::default(),
+            OwnPayload::Worthless => {
+                self.tick(member);
+                batches.extend(self.prepared.take().map(|(_, batch)| batch));
+            }
+            OwnPayload::MadeUp(audience) => {
+                // Two of the largest fill a block.
+                batches.extend([(); 2].map(|()| member.make_up(member.strategy.contents)));
+                shown_to = member.audience(audience).union(member.coalition);
+                batches.iter().for_each(|batch| member.show(shown_to, batch));
+                payload.gas = BLOCK_GAS_MAX;
+            }
+        }
+        if !batches.is_empty() {
+            payload.batches = batches.iter().map(|batch| batch.id()).collect();
+        }
+        (batches, shown_to)
+    }
+
+    /// Sends the victims a rival to this liar's own block, and returns who is left to get the block itself.
+    pub(super) fn equivocate(&self, member: &mut Member, to: NodeSet, message: &Message) -> NodeSet {
+        let Message::Proposal(Proposal { block, .. }) = message else { return to };
+        if !member.strategy.equivocates || block.maker != member.me() {
+            return to;
+        }
+        let rest = to.minus(member.audience(Audience::Victims));
+        let rival = Block { time: block.time + Duration::from_micros(1), ..block.clone() };
+        let rival = Message::Proposal(Proposal::sign(rival, &member.identity));
+        member.send_by_rules(to.minus(rest), PeerMessage::Consensus(rival));
+        rest
     }
 }

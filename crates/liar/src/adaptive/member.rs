@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tess_consensus::{Ballot, Message};
-use tess_protocol::{
-    Batch, Call, CellId, Identity, NodeId, NodeIndex, NodeSet, Nonce, SignedCall, SubnetId, TenantId, Time,
-};
+use tess_protocol::{Batch, Identity, NodeId, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
 use tess_replica::{Effect, Input, PeerMessage};
 
-use crate::Strategy;
+use super::view::View;
+use crate::{Audience, Coalition, CostlyCall, Strategy};
 
 /// One member of a coalition. Every part of the liar acts through it.
 pub(super) struct Member {
+    /// What it follows at the moment, which is [`Strategy::HONEST`] during a turn at behaving.
     pub(super) strategy: Strategy,
     pub(super) identity: Identity,
     /// All the liars, this one included.
@@ -24,15 +24,17 @@ pub(super) struct Member {
     pub(super) inputs: Vec<Input>,
     /// Messages that a rule holds back, by when they are due.
     pub(super) delayed: BTreeMap<Time, Vec<(NodeSet, PeerMessage)>>,
-    /// A well-signed call to a cell that does not exist.
-    pub(super) idle_call: SignedCall,
-    batches_sealed: u64,
+    pub(super) view: View,
+    pub(super) costly_call: Option<CostlyCall>,
+    /// Well-signed calls to a cell that does not exist, made as they are first needed.
+    pub(super) idle_calls: Vec<SignedCall>,
+    /// Rises with each thing that must be unique.
+    pub(super) counter: u64,
 }
 
 impl Member {
-    pub(super) fn new(strategy: Strategy, coalition: NodeSet, identity: Identity, peers: NodeSet) -> Self {
-        let cell = CellId { subnet: identity.node.subnet, tenant: TenantId(0), number: 999_999 };
-        let call = Call { network: identity.network, cell, nonce: Nonce(0), method: "x", args: &[] };
+    pub(super) fn new(coalition: Coalition, identity: Identity, peers: NodeSet) -> Self {
+        let Coalition { members: coalition, strategy, costly_call } = coalition;
         Self {
             strategy,
             coalition: coalition.union(NodeSet::only(identity.node.index)),
@@ -41,8 +43,10 @@ impl Member {
             effects: Vec::new(),
             inputs: Vec::new(),
             delayed: BTreeMap::new(),
-            idle_call: call.sign(&identity.voting).expect("the call is within the limits"),
-            batches_sealed: 0,
+            view: View::default(),
+            costly_call,
+            idle_calls: Vec::new(),
+            counter: 0,
             identity,
         }
     }
@@ -64,9 +68,17 @@ impl Member {
         self.coalition.iter().next() == Some(self.me())
     }
 
-    /// The f honest nodes that the coalition singles out.
-    pub(super) fn victims(&self) -> NodeSet {
-        self.honest.iter().take((self.everyone().len() - 1) / 3).collect()
+    pub(super) fn audience(&self, audience: Audience) -> NodeSet {
+        let victims =
+            |count| self.view.in_order(self.honest, self.strategy.victims).into_iter().take(count).collect();
+        let faults = (self.everyone().len() - 1) / 3;
+        match audience {
+            Audience::All => self.honest,
+            Audience::Nobody => NodeSet::EMPTY,
+            Audience::OneVictim => victims(1),
+            Audience::Victims => victims(faults),
+            Audience::AllButVictims => self.honest.minus(victims(faults)),
+        }
     }
 
     /// Notes the time, and sends what has been delayed until now.
@@ -89,6 +101,12 @@ impl Member {
         }
     }
 
+    /// Sends a message to nobody. A vote that is withheld can still turn up in a quorum, so a simulator that counts
+    /// the votes itself must know of it.
+    pub(super) fn disclose(&mut self, message: PeerMessage) {
+        self.effects.push(Effect::Send { subnet: self.subnet(), to: NodeSet::EMPTY, message });
+    }
+
     pub(super) fn vote(&mut self, ballot: Ballot) {
         let vote = Message::Vote(ballot.sign(&self.identity));
         self.send_by_rules(self.everyone(), PeerMessage::Consensus(vote));
@@ -97,21 +115,12 @@ impl Member {
     /// Sends a batch, and also gives it to the replica inside if this node is among the recipients.
     pub(super) fn show(&mut self, to: NodeSet, batch: &Arc<Batch>) {
         self.send(to, PeerMessage::Batch(batch.clone()));
+        if self.strategy.attests_on_sight {
+            self.send_by_rules(self.everyone(), PeerMessage::Attest(vec![batch.id()]));
+        }
         if let Some(index) = self.honest.iter().next().filter(|_| to.contains(self.me())) {
             let from = NodeId { subnet: self.subnet(), index };
             self.inputs.push(Input::Peer(from, PeerMessage::Batch(batch.clone())));
         }
-    }
-
-    /// A batch that differs from every other that any liar has sealed, under this strategy or an earlier one.
-    pub(super) fn seal(&mut self, calls: &[SignedCall]) -> Arc<Batch> {
-        self.batches_sealed = (self.batches_sealed + 1).max(self.now.0);
-        Arc::new(Batch::seal(u64::from(self.me().0) << 56 | self.batches_sealed, calls, &[], &[]))
-    }
-
-    /// A valid batch that no client wants.
-    pub(super) fn seal_worthless(&mut self) -> Arc<Batch> {
-        let call = self.idle_call.clone();
-        self.seal(&[call])
     }
 }

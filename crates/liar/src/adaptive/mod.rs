@@ -2,51 +2,66 @@
 
 mod batches;
 mod blocks;
+mod contents;
 mod flood;
 mod member;
 mod rules;
+mod view;
 
 use std::time::Duration;
 
 use tess_consensus::Message;
-use tess_protocol::api::Request;
-use tess_protocol::{Identity, NodeIndex, NodeSet, Time};
+use tess_protocol::api::{Request, Status};
+use tess_protocol::{Height, Identity, NodeIndex, NodeSet, Time};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use self::batches::Spreader;
 use self::blocks::Maker;
 use self::flood::Flooder;
 use self::member::Member;
-use crate::{Strategy, Tamper};
+use crate::{Coalition, Cycle, Strategy, Tamper, Victims};
 
 /// How often a liar acts of its own accord, floods aside.
 const TICK: Duration = Duration::from_millis(60);
 
 /// Routes inputs and effects to the parts that carry out a strategy.
 pub(crate) struct Adaptive {
+    strategy: Strategy,
     member: Member,
     spreader: Spreader,
     maker: Maker,
     flooder: Flooder,
     next_tick: Time,
+    /// The height after which the ranks were last looked up.
+    ranked_at: Height,
 }
 
 impl Adaptive {
-    pub(crate) fn new(strategy: Strategy, coalition: NodeSet, identity: Identity, peers: NodeSet) -> Self {
+    pub(crate) fn new(coalition: Coalition, identity: Identity, peers: NodeSet) -> Self {
         Self {
-            member: Member::new(strategy, coalition, identity, peers),
+            strategy: coalition.strategy,
+            member: Member::new(coalition, identity, peers),
             spreader: Spreader::default(),
             maker: Maker::default(),
             flooder: Flooder::default(),
             next_tick: Time(0),
+            ranked_at: Height::GENESIS,
         }
     }
 
     /// Returns whether the honest replica inside may see the message.
     fn on_peer(&mut self, from: NodeIndex, message: &PeerMessage) -> bool {
         let member = &mut self.member;
+        if member.honest.contains(from) {
+            member.view.learn(from, message);
+        }
         match message {
-            PeerMessage::Batch(batch) => self.spreader.on_batch(member, from, batch),
+            PeerMessage::Batch(batch) => {
+                self.spreader.on_batch(member, from, batch);
+                if member.strategy.attests_on_sight {
+                    member.send_by_rules(member.everyone(), PeerMessage::Attest(vec![batch.id()]));
+                }
+            }
             PeerMessage::FetchBatches(wanted) => {
                 self.maker.serve(member, from, wanted);
                 if member.strategy.refuses_fetches {
@@ -84,9 +99,14 @@ impl Tamper for Adaptive {
 
     fn effect(&mut self, effect: Effect, effects: &mut Vec<Effect>) {
         match effect {
-            Effect::Send { subnet, to, mut message } if subnet == self.member.subnet() => {
+            Effect::Send { subnet, mut to, mut message } if subnet == self.member.subnet() => {
                 if let PeerMessage::Consensus(message) = &mut message {
+                    let original = message.clone();
                     self.maker.rewrite(&mut self.member, message);
+                    if *message != original {
+                        self.member.disclose(PeerMessage::Consensus(original));
+                    }
+                    to = self.maker.equivocate(&mut self.member, to, message);
                 }
                 self.member.send_by_rules(to, message);
                 effects.append(&mut self.member.effects);
@@ -95,9 +115,21 @@ impl Tamper for Adaptive {
         }
     }
 
-    fn tick(&mut self, now: Time, effects: &mut Vec<Effect>) -> Vec<Input> {
+    fn tick(&mut self, now: Time, status: &dyn Fn() -> Status, effects: &mut Vec<Effect>) -> Vec<Input> {
         let member = &mut self.member;
         member.advance(now);
+        if let Some(Cycle { lying_ms, behaving_ms }) = self.strategy.cycle {
+            let is_lying =
+                now.0 / 1000 % (u64::from(lying_ms) + u64::from(behaving_ms)).max(1) < lying_ms.into();
+            member.strategy = if is_lying { self.strategy } else { Strategy::HONEST };
+        }
+        if member.strategy.victims == Victims::BestRanked && self.ranked_at != member.view.height {
+            // The ranks of the next round are known as soon as the replica inside has entered it.
+            let round = status().rounds.pop().filter(|round| round.height > member.view.height);
+            if let Some(round) = round {
+                (member.view.ranking, self.ranked_at) = (round.ranking, member.view.height);
+            }
+        }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             // A silent peer would be passed over by those who look for batches.

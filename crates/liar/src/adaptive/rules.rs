@@ -1,13 +1,14 @@
-//! Applies a strategy's rules: for each message and each honest recipient, send, delay, withhold or repeat.
+//! Applies a strategy's rules: for each message and each honest recipient, send, delay, withhold, repeat or garble.
 
 use std::time::Duration;
 
 use tess_consensus::{Message, Step};
-use tess_protocol::NodeSet;
+use tess_crypto::Hash;
+use tess_protocol::{NodeSet, decode, encode};
 use tess_replica::PeerMessage;
 
 use super::member::Member;
-use crate::{Action, Audience, Kind};
+use crate::{Action, Kind};
 
 impl Member {
     /// The rest of the coalition always gets the message at once.
@@ -24,17 +25,22 @@ impl Member {
                     self.delayed.entry(due).or_default().push((matched, message.clone()));
                 }
                 Action::Repeat { copies } => (0..copies).for_each(|_| self.send(matched, message.clone())),
+                Action::Garble { copies } => {
+                    let garbled: Vec<_> = (0..copies).filter_map(|_| self.garble(&message)).collect();
+                    garbled.into_iter().for_each(|copy| self.send(matched, copy));
+                }
             }
         }
-        self.send(to, message);
+        if to.is_empty() { self.disclose(message) } else { self.send(to, message) }
     }
 
-    fn audience(&self, audience: Audience) -> NodeSet {
-        match audience {
-            Audience::All => self.honest,
-            Audience::Victims => self.victims(),
-            Audience::AllButVictims => self.honest.minus(self.victims()),
-        }
+    /// Every other copy is changed in its last 32 bytes, where most messages have a signature.
+    fn garble(&mut self, message: &PeerMessage) -> Option<PeerMessage> {
+        let (mut bytes, draw) = (encode(message), Hash::of(&encode(&self.unique())).0);
+        let span = if draw[0] & 1 == 0 { bytes.len().min(32) } else { bytes.len() };
+        let position = bytes.len() - 1 - usize::from(u16::from_le_bytes([draw[1], draw[2]])) % span;
+        bytes[position] ^= 1 << (draw[3] % 8);
+        decode(&bytes).ok()
     }
 }
 

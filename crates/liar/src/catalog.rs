@@ -1,0 +1,71 @@
+//! The strategies that have names, because each once made clients wait. Real nodes play these.
+
+use crate::{
+    Action, Audience, Calls, Contents, Dating, Flood, Junk, Kind, OwnPayload, RULES_MAX, Rule, Spread,
+    Strategy, Victims,
+};
+
+const fn withhold(kinds: &'static [Kind]) -> Option<Rule> {
+    Some(Rule { kinds, to: Audience::All, action: Action::Withhold })
+}
+
+impl Strategy {
+    /// Does what an honest node does. The others are written as changes to it.
+    pub const HONEST: Self = Self {
+        drops_calls: false,
+        refuses_fetches: false,
+        votes_on_sight: false,
+        attests_on_sight: false,
+        equivocates: false,
+        victims: Victims::Fixed,
+        spread: Spread::Nothing,
+        payload: OwnPayload::Honest,
+        contents: Contents { calls: Calls::Idle, count: 1 },
+        dating: Dating::Honest,
+        flood: None,
+        rules: [None; RULES_MAX],
+        cycle: None,
+    };
+
+    /// Makes honest makers lose their rounds, by having them name batches that their voters cannot get. The liars'
+    /// blocks win instead, and carry no client's call.
+    pub const CAPTURE: Self = Self {
+        drops_calls: true,
+        refuses_fetches: true,
+        votes_on_sight: true,
+        spread: Spread::OnePerMaker,
+        payload: OwnPayload::Worthless,
+        rules: [withhold(&[Kind::Fetch, Kind::Attestation]), None, None],
+        ..Self::HONEST
+    };
+
+    /// Hinders honest makers as [`Self::CAPTURE`] does, but makes no blocks and finalizes nothing.
+    pub const STALL: Self = Self {
+        payload: OwnPayload::Honest,
+        rules: [
+            withhold(&[Kind::Fetch, Kind::Attestation]),
+            withhold(&[Kind::Proposal, Kind::FinalizeVote, Kind::Beacon, Kind::Sync]),
+            None,
+        ],
+        ..Self::CAPTURE
+    };
+
+    /// [`Self::CAPTURE`], with blocks that do not advance block time.
+    pub const FREEZE: Self = Self { dating: Dating::Earliest, ..Self::CAPTURE };
+
+    /// Signs no headers, so that a certificate needs every honest node, and hides batches from f of those.
+    pub const WITHHOLD: Self = Self {
+        refuses_fetches: true,
+        spread: Spread::To(Audience::AllButVictims),
+        rules: [withhold(&[Kind::Certification]), None, None],
+        ..Self::HONEST
+    };
+
+    /// Keeps the thread that votes busy with tiny messages.
+    pub const FLOOD: Self =
+        Self { flood: Some(Flood { of: Junk::EmptyBatches, percent: 100 }), ..Self::HONEST };
+
+    /// Fills links, pools and blocks with valid calls that do nothing.
+    pub const STUFF: Self =
+        Self { flood: Some(Flood { of: Junk::LargeBatches, percent: 100 }), ..Self::HONEST };
+}
