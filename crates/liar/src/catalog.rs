@@ -1,8 +1,8 @@
 //! The strategies that have names, because each once made clients wait. Real nodes play these.
 
 use crate::{
-    Action, Audience, Calls, Contents, Dating, Flood, Junk, Kind, OwnPayload, RULES_MAX, Rule, Spread,
-    Strategy, Victims,
+    Action, Audience, Calls, Contents, Dating, Flood, Heartbeats, Junk, Kind, OwnPayload, RULES_MAX, Rule,
+    Spread, Strategy, Victims,
 };
 
 const fn withhold(kinds: &'static [Kind]) -> Option<Rule> {
@@ -17,6 +17,8 @@ impl Strategy {
         votes_on_sight: false,
         attests_on_sight: false,
         equivocates: false,
+        slanders: false,
+        heartbeats: Heartbeats::Honest,
         victims: Victims::Fixed,
         spread: Spread::Nothing,
         payload: OwnPayload::Honest,

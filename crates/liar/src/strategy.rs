@@ -5,14 +5,17 @@
 pub struct Strategy {
     /// Accepts clients' calls and drops them.
     pub drops_calls: bool,
-    /// Answers no request for a batch, except to send a duplicate that makes the asker slower to ask.
+    /// Answers no request for a batch, unless its own block needs that to win.
     pub refuses_fetches: bool,
     /// Votes for every block on sight, without its data, and at once to finalize the coalition's blocks.
     pub votes_on_sight: bool,
-    /// Attests to every batch on sight, forged or not.
+    /// Acknowledges every batch on sight and attests to it, forged or not.
     pub attests_on_sight: bool,
     /// Sends the victims another block than the rest.
     pub equivocates: bool,
+    /// Says in its blocks that the victims should rank last, and that the pace should be the slowest.
+    pub slanders: bool,
+    pub heartbeats: Heartbeats,
     pub victims: Victims,
     pub spread: Spread,
     pub payload: OwnPayload,
@@ -28,6 +31,22 @@ pub struct Strategy {
 
 /// How many rules a strategy may have.
 pub const RULES_MAX: usize = 3;
+
+/// What a liar's heartbeats claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heartbeats {
+    Honest,
+    /// That it is this much further away than it is, or nearer.
+    Distance {
+        ms: i16,
+    },
+    /// That it is next door and far away by turns.
+    Jitter,
+    /// That its wall clock is this far ahead, or behind.
+    Clock {
+        ms: i32,
+    },
+}
 
 /// How the coalition chooses the f honest nodes that it singles out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +68,7 @@ pub enum Victims {
 pub enum Spread {
     /// It makes up none.
     Nothing,
-    /// Each honest maker gets batches that nobody else has, and new ones as soon as it has named those.
+    /// Each honest maker gets a batch that nobody else has, and a new one as soon as it has named that.
     OnePerMaker,
     /// A steady stream, to these nodes. The others must fetch them.
     To(Audience),
@@ -64,8 +83,10 @@ pub enum OwnPayload {
     Empty,
     /// One batch that everyone holds and no client wants, so that the maker does not look mute.
     Worthless,
-    /// Batches that it makes up with the block. Only this audience is sent them, or served them.
+    /// Batches that it makes up with the block. Only this audience is sent them. The others must ask.
     MadeUp(Audience),
+    /// The same, ahead of the honest batches, so that the maker does not seem to leave calls out.
+    Padded(Audience),
 }
 
 /// What a made-up batch holds.
@@ -83,7 +104,7 @@ pub enum Calls {
     /// Idle but for the last, which is forged in the name of a real client, with that client's next nonce.
     OneForged,
     AllForged,
-    /// Well signed, from new keys, and to the coalition's [`crate::CostlyCall`].
+    /// Well signed, from a new key, and to the coalition's [`crate::CostlyCall`].
     Costly,
 }
 
@@ -137,7 +158,10 @@ pub enum Kind {
     Beacon,
     /// Chains of blocks, and the questions and answers by which nodes compare their positions.
     Sync,
+    Heartbeat,
+    /// Spread or served.
     Batch,
+    Acknowledgement,
     Attestation,
     /// Requests for batches.
     Fetch,

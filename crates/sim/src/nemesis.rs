@@ -1,7 +1,7 @@
 //! Breaks things at random, within what the promises allow.
 //!
 //! Any number of nodes may be stopped, slowed or cut off. At most f of a subnet are *tainted* at once: lying,
-//! twinned, miscomputing, or back from an old disk and not yet past the rounds that they may have forgotten.
+//! twinned, on a clock that has jumped, miscomputing, or back from an old disk and not yet past the rounds that they may have forgotten.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -39,14 +39,15 @@ enum Fault {
     Miscompute,
     Lie,
     Collude,
+    ClockJump,
     Twin,
 }
 
-const FAULTS: [Fault; 18] = {
+const FAULTS: [Fault; 19] = {
     use Fault::*;
     [
         Kill, PowerCut, Pause, FullDisk, Partition, Isolate, Delay, Slow, Skew, Weather, SaveDisk, Wipe,
-        Rewind, Damage, Miscompute, Lie, Collude, Twin,
+        Rewind, Damage, Miscompute, Lie, Collude, ClockJump, Twin,
     ]
 };
 
@@ -152,6 +153,7 @@ impl Nemesis {
                 | Fault::Miscompute
                 | Fault::Lie
                 | Fault::Collude
+                | Fault::ClockJump
                 | Fault::Twin
         ) {
             let any = self.rng.usize(1..=all);
@@ -210,6 +212,10 @@ impl Nemesis {
                 tracing::info!("strategy: {}", strategies::describe(&strategy));
                 sim.collude(&self.taint(sim, &nodes, Some(Taint::Active)), strategy);
             }
+            Fault::ClockJump => {
+                let seconds = pick(&mut self.rng, &[-86_400, -30, -2, 2, 30, 3_600, 86_400]);
+                sim.jump_clock(self.taint(sim, &nodes, Some(Taint::Active)), seconds);
+            }
             Fault::Twin => {
                 self.taint(sim, &nodes, Some(Taint::Active)).into_iter().for_each(|node| _ = sim.twin(node))
             }
@@ -230,7 +236,7 @@ impl Nemesis {
             Fault::Delay => sim.delay([node], Duration::ZERO),
             Fault::Slow => sim.nodes[node].slowness.clear(),
             // Half of them go on to the end.
-            Fault::Lie | Fault::Collude | Fault::Twin if self.rng.bool() => {
+            Fault::Lie | Fault::Collude | Fault::ClockJump | Fault::Twin if self.rng.bool() => {
                 sim.kill(sim.nodes[node].twin);
                 sim.heal([node]);
                 self.tainted.entry(node).and_modify(|taint| {

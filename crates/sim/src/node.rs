@@ -37,6 +37,8 @@ pub(crate) struct Node {
     pub(crate) delay: Duration,
     /// How far its clock is ahead.
     pub(crate) skew: Duration,
+    /// How far its wall clock has jumped besides, either way, in microseconds.
+    pub(crate) jump_us: i64,
 }
 
 pub(crate) struct Process {
@@ -80,6 +82,7 @@ impl Node {
             isolated: false,
             delay: Duration::ZERO,
             skew: Duration::ZERO,
+            jump_us: 0,
         }
     }
 
@@ -94,6 +97,10 @@ impl Node {
     /// An adaptive liar may have any machine and any link, so it is charged for neither.
     pub(crate) fn pays(&self) -> bool {
         !matches!(self.lie, Some(Lie::Adaptive(_)))
+    }
+
+    pub(crate) fn wall_clock(&self, now: Time) -> Time {
+        Time((now + self.skew).0.saturating_add_signed(self.jump_us))
     }
 
     pub(crate) fn reaches(&self, other: &Self) -> bool {

@@ -68,6 +68,8 @@ impl Sim {
     /// Creates a cell with which liars can fill the subnet's execution.
     pub(crate) fn install_costly_cell(&mut self, subnet: u16) {
         let cell = self.install(subnet, 99, &wat::parse_str(COSTLY_CELL).expect("the text is a module"));
+        // Routing goes by what a cell's messages have cost so far.
+        self.call::<()>(cell, "burn", &());
         self.costly_calls.insert(cell.subnet, CostlyCall { cell, method: "burn" });
     }
 

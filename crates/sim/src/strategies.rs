@@ -2,8 +2,8 @@
 
 use fastrand::Rng;
 use tess_liar::{
-    Action, Audience, Calls, Contents, Cycle, Dating, Flood, Junk, Kind, OwnPayload, Rule, Spread, Strategy,
-    Victims,
+    Action, Audience, Calls, Contents, Cycle, Dating, Flood, Heartbeats, Junk, Kind, OwnPayload, Rule,
+    Spread, Strategy, Victims,
 };
 
 use crate::setup::pick;
@@ -24,12 +24,14 @@ macro_rules! fields {
     };
 }
 
-pub(crate) const FIELDS: [Field; 15] = fields![
+pub(crate) const FIELDS: [Field; 17] = fields![
     drops_calls,
     refuses_fetches,
     votes_on_sight,
     attests_on_sight,
     equivocates,
+    slanders,
+    heartbeats,
     victims,
     spread,
     payload,
@@ -45,7 +47,20 @@ pub(crate) const FIELDS: [Field; 15] = fields![
 const AUDIENCES: [Audience; 5] =
     [Audience::All, Audience::All, Audience::OneVictim, Audience::Victims, Audience::AllButVictims];
 
-const KINDS: [&[Kind]; 14] = {
+const HEARTBEATS: [Heartbeats; 7] = {
+    use Heartbeats::*;
+    [
+        Distance { ms: -28 },
+        Distance { ms: 20 },
+        Distance { ms: 900 },
+        Jitter,
+        Clock { ms: 450 },
+        Clock { ms: 86_400_000 },
+        Clock { ms: -86_400_000 },
+    ]
+};
+
+const KINDS: [&[Kind]; 16] = {
     use Kind::*;
     [
         &[Proposal],
@@ -57,6 +72,8 @@ const KINDS: [&[Kind]; 14] = {
         &[Attestation],
         &[Fetch],
         &[Certification],
+        &[Heartbeat],
+        &[Acknowledgement],
         &[NotarizeVote, FinalizeVote],
         &[Proposal, Batch],
         &[Attestation, Certification],
@@ -67,7 +84,9 @@ const KINDS: [&[Kind]; 14] = {
             FinalizeVote,
             Beacon,
             Sync,
+            Heartbeat,
             Batch,
+            Acknowledgement,
             Attestation,
             Fetch,
             Certification,
@@ -127,15 +146,25 @@ fn draw_every_lie(rng: &mut Rng) -> Strategy {
         votes_on_sight: true,
         attests_on_sight: true,
         equivocates: rng.bool(),
+        slanders: true,
+        heartbeats: pick(rng, &HEARTBEATS),
         victims: pick(rng, &[Rotating, Slowest, Fastest, BestRanked]),
         spread: if rng.bool() { Spread::OnePerMaker } else { Spread::To(pick(rng, &AUDIENCES)) },
         payload: pick(
             rng,
-            &[WithoutGas, Empty, Worthless, MadeUp(audience), MadeUp(audience), MadeUp(Audience::Nobody)],
+            &[
+                WithoutGas,
+                Empty,
+                Worthless,
+                MadeUp(audience),
+                Padded(audience),
+                Padded(Audience::All),
+                Padded(Audience::Nobody),
+            ],
         ),
         contents: Contents {
             calls: pick(rng, &[Idle, OneForged, AllForged, Costly]),
-            count: pick(rng, &[1, 1, 200, 1_000, 8_000]),
+            count: pick(rng, &[1, 100, 480, 2_000, 3_000]),
         },
         dating: pick(rng, &[Dating::Earliest, Dating::Shifted { ms: shift_ms }]),
         // Floods are slow to simulate.

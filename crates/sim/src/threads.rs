@@ -78,7 +78,7 @@ impl Sim {
     /// Feeds the replica what has come, and polls it once.
     fn take_turn(&mut self, number: usize) {
         let node = &mut self.nodes[number];
-        let (id, now, wall, pays) = (node.identity.node, self.now, self.now + node.skew, node.pays());
+        let (id, now, wall, pays) = (node.identity.node, self.now, node.wall_clock(self.now), node.pays());
         let Some(process) = node.process.as_mut().filter(|process| !process.is_busy) else { return };
         let inbox = &mut process.inbox;
         if inbox.has_input() {

@@ -148,7 +148,8 @@ fn finalized(sim: &Sim, subnet: SubnetId) -> Height {
 fn timely_from(sim: &Sim) -> Time {
     let lead = |subnet: SubnetId| {
         let nodes = &sim.nodes[members(sim, subnet.0)];
-        let unreliable = nodes.iter().filter(|node| node.skew > SKEW_TOLERATED || node.is_two_faced);
+        let unreliable =
+            nodes.iter().filter(|node| node.skew > SKEW_TOLERATED || node.is_two_faced || node.jump_us != 0);
         nodes.iter().map(|node| node.skew).max().filter(|_| unreliable.count() > faults(sim))
     };
     sim.now() + sim.network.subnet_ids().filter_map(lead).max().unwrap_or_default() - BLOCK_AGE_MAX

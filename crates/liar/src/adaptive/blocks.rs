@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal};
-use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, BatchId, Block, BlockHash, Height, NodeIndex, NodeSet, Payload, Time};
+use tess_protocol::limits::{BLOCK_CALLS_MAX, BLOCK_GAS_MAX};
+use tess_protocol::{Batch, BatchId, Block, BlockHash, Height, NodeIndex, NodeSet, Opinion, Payload, Time};
 use tess_replica::PeerMessage;
 
 use super::member::Member;
@@ -71,7 +71,8 @@ impl Maker {
         let strategy = member.strategy;
         match message {
             Message::Proposal(proposal) if proposal.block.maker == member.me() => {
-                let is_honest = (strategy.payload, strategy.dating) == (OwnPayload::Honest, Dating::Honest);
+                let is_honest = (strategy.payload, strategy.dating) == (OwnPayload::Honest, Dating::Honest)
+                    && !strategy.slanders;
                 if !is_honest || self.made.contains_key(&proposal.block.height) {
                     *proposal = self.replace(member, &proposal.block);
                 }
@@ -90,10 +91,11 @@ impl Maker {
 
     /// A liar wants its own blocks to win, so it serves what they name even if it serves nothing else.
     pub(super) fn serve(&self, member: &mut Member, to: NodeIndex, wanted: &[BatchId]) {
-        let named =
-            self.made.values().filter(|made| made.served_to.contains(to)).flat_map(|made| &made.batches);
-        for batch in named.filter(|batch| wanted.contains(&batch.id())) {
-            member.send(NodeSet::only(to), PeerMessage::Batch(batch.clone()));
+        let is_wanted = |batch: &&Arc<Batch>| wanted.contains(&batch.id());
+        let made = self.made.values().find(|made| made.batches.iter().any(|batch| is_wanted(&batch)));
+        if let Some(made) = made.filter(|made| made.served_to.contains(to)) {
+            let batches = made.batches.iter().filter(is_wanted).cloned().collect();
+            member.send(NodeSet::only(to), PeerMessage::Batches(batches));
         }
     }
 
@@ -112,6 +114,11 @@ impl Maker {
                     earliest.max(Time(block.time.0.saturating_add_signed(i64::from(ms) * 1000)))
                 }
             };
+        }
+        if member.strategy.slanders {
+            let (maker, suspects) = (member.me(), member.audience(Audience::Victims));
+            block.opinions.retain(|opinion| opinion.maker != maker);
+            block.opinions.push(Opinion { maker, height: block.height, suspects, pace_ms: u8::MAX });
         }
         if member.strategy.votes_on_sight {
             member.vote(Ballot::finalize(block.height, block.hash()));
@@ -136,16 +143,21 @@ impl Maker {
                 self.tick(member);
                 batches.extend(self.prepared.take().map(|(_, batch)| batch));
             }
-            OwnPayload::MadeUp(audience) => {
-                // Two of the largest fill a block.
-                batches.extend([(); 2].map(|()| member.make_up(member.strategy.contents)));
+            OwnPayload::MadeUp(audience) | OwnPayload::Padded(audience) => {
+                // Two of the largest fill a block, but for some room for the honest batches.
+                let Contents { calls, count } = member.strategy.contents;
+                let count = count.min((BLOCK_CALLS_MAX * 9 / 20) as u16);
+                batches.extend([(); 2].map(|()| member.make_up(Contents { calls, count })));
                 shown_to = member.audience(audience).union(member.coalition);
                 batches.iter().for_each(|batch| member.show(shown_to, batch));
-                payload.gas = BLOCK_GAS_MAX;
             }
         }
         if !batches.is_empty() {
-            payload.batches = batches.iter().map(|batch| batch.id()).collect();
+            if !matches!(member.strategy.payload, OwnPayload::Padded(_)) {
+                payload.batches.clear();
+            }
+            payload.batches.splice(..0, batches.iter().map(|batch| batch.id()));
+            payload.gas = BLOCK_GAS_MAX;
         }
         (batches, shown_to)
     }

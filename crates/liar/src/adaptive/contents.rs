@@ -11,8 +11,6 @@ use crate::{Calls, Contents};
 
 /// This many calls without arguments just fit in a batch.
 pub(super) const CALLS_MAX: u16 = 8_000;
-/// Each needs a new key, which takes time to make. This many are more than a block has gas for.
-const COSTLY_CALLS_MAX: usize = 200;
 
 impl Member {
     /// A batch that differs from every other that any liar has sealed, under this strategy or an earlier one.
@@ -25,10 +23,10 @@ impl Member {
         let calls = match (contents.calls, self.costly_call) {
             (Calls::Costly, Some(costly)) => {
                 let (network, method) = (self.identity.network, costly.method);
-                let call = Call { network, cell: costly.cell, nonce: Nonce(0), method, args: &[] };
-                let new_key = |_| SecretKey::from_seed(Hash::of(&encode(&self.unique())).0);
-                let keys = (0..count.min(COSTLY_CALLS_MAX)).map(new_key);
-                keys.filter_map(|key| call.sign(&key).ok()).collect()
+                let key = SecretKey::from_seed(Hash::of(&encode(&self.unique())).0);
+                let call =
+                    |nonce| Call { network, cell: costly.cell, nonce: Nonce(nonce), method, args: &[] };
+                (0..count as u64).filter_map(|nonce| call(nonce).sign(&key).ok()).collect()
             }
             (Calls::Idle | Calls::Costly, _) => self.idle_calls(count).to_vec(),
             (Calls::AllForged, _) => self.idle_calls(count).iter().filter_map(spoil).collect(),

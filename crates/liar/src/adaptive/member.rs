@@ -63,11 +63,6 @@ impl Member {
         self.honest.union(self.coalition)
     }
 
-    /// Whether this is the member that does what only one of them should.
-    pub(super) fn leads(&self) -> bool {
-        self.coalition.iter().next() == Some(self.me())
-    }
-
     pub(super) fn audience(&self, audience: Audience) -> NodeSet {
         let victims =
             |count| self.view.in_order(self.honest, self.strategy.victims).into_iter().take(count).collect();
@@ -112,13 +107,26 @@ impl Member {
         self.send_by_rules(self.everyone(), PeerMessage::Consensus(vote));
     }
 
+    /// Says that it holds the batch and has found it valid, if the strategy is to.
+    pub(super) fn vouch_for(&mut self, batch: &Batch) {
+        if self.strategy.attests_on_sight {
+            self.send_by_rules(self.everyone(), PeerMessage::Acknowledge(vec![batch.id()]));
+            self.send_by_rules(self.everyone(), PeerMessage::Attest(vec![batch.id()]));
+        }
+    }
+
     /// Sends a batch, and also gives it to the replica inside if this node is among the recipients.
     pub(super) fn show(&mut self, to: NodeSet, batch: &Arc<Batch>) {
         self.send(to, PeerMessage::Batch(batch.clone()));
-        if self.strategy.attests_on_sight {
-            self.send_by_rules(self.everyone(), PeerMessage::Attest(vec![batch.id()]));
-        }
-        if let Some(index) = self.honest.iter().next().filter(|_| to.contains(self.me())) {
+        self.vouch_for(batch);
+        if let Some(index) = self
+            .coalition
+            .without(self.me())
+            .iter()
+            .chain(self.honest.iter())
+            .next()
+            .filter(|_| to.contains(self.me()))
+        {
             let from = NodeId { subnet: self.subnet(), index };
             self.inputs.push(Input::Peer(from, PeerMessage::Batch(batch.clone())));
         }

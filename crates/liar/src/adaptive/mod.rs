@@ -10,7 +10,7 @@ mod view;
 
 use std::time::Duration;
 
-use tess_consensus::Message;
+use tess_consensus::{Heartbeat, Message};
 use tess_protocol::api::{Request, Status};
 use tess_protocol::{Height, Identity, NodeIndex, NodeSet, Time};
 use tess_replica::{Effect, Input, PeerMessage};
@@ -19,7 +19,7 @@ use self::batches::Spreader;
 use self::blocks::Maker;
 use self::flood::Flooder;
 use self::member::Member;
-use crate::{Coalition, Cycle, Strategy, Tamper, Victims};
+use crate::{Coalition, Cycle, Heartbeats, Strategy, Tamper, Victims};
 
 /// How often a liar acts of its own accord, floods aside.
 const TICK: Duration = Duration::from_millis(60);
@@ -56,16 +56,10 @@ impl Adaptive {
             member.view.learn(from, message);
         }
         match message {
-            PeerMessage::Batch(batch) => {
-                self.spreader.on_batch(member, from, batch);
-                if member.strategy.attests_on_sight {
-                    member.send_by_rules(member.everyone(), PeerMessage::Attest(vec![batch.id()]));
-                }
-            }
+            PeerMessage::Batch(batch) if batch.has_only_calls() => member.vouch_for(batch),
             PeerMessage::FetchBatches(wanted) => {
-                self.maker.serve(member, from, wanted);
                 if member.strategy.refuses_fetches {
-                    self.spreader.send_duplicates(member, from, wanted);
+                    self.maker.serve(member, from, wanted);
                     return false;
                 }
             }
@@ -103,7 +97,10 @@ impl Tamper for Adaptive {
                 if let PeerMessage::Consensus(message) = &mut message {
                     let original = message.clone();
                     self.maker.rewrite(&mut self.member, message);
-                    if *message != original {
+                    if let Message::Heartbeat(heartbeat) = message {
+                        falsify(&mut self.member, heartbeat);
+                    }
+                    if *message != original && !matches!(original, Message::Heartbeat(_)) {
                         self.member.disclose(PeerMessage::Consensus(original));
                     }
                     to = self.maker.equivocate(&mut self.member, to, message);
@@ -132,8 +129,6 @@ impl Tamper for Adaptive {
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            // A silent peer would be passed over by those who look for batches.
-            member.send(member.honest, PeerMessage::Attest(Vec::new()));
             self.spreader.tick(member);
             self.maker.tick(member);
         }
@@ -145,4 +140,17 @@ impl Tamper for Adaptive {
     fn deadline(&self) -> Time {
         self.next_tick.min(self.member.deadline()).min(self.flooder.deadline(&self.member))
     }
+}
+
+/// An echo that is older makes the round trip seem longer.
+fn falsify(member: &mut Member, heartbeat: &mut Heartbeat) {
+    let shift = |time: Time, ms: i64| Time(time.0.saturating_add_signed(ms * 1000));
+    let further_ms = match member.strategy.heartbeats {
+        Heartbeats::Honest => return,
+        Heartbeats::Clock { ms } => return heartbeat.wall = shift(heartbeat.wall, ms.into()),
+        Heartbeats::Distance { ms } => ms.into(),
+        Heartbeats::Jitter if member.view.height.0.is_multiple_of(2) => -25,
+        Heartbeats::Jitter => 25,
+    };
+    heartbeat.echoes.iter_mut().for_each(|echo| *echo = shift(*echo, -further_ms));
 }
