@@ -9,7 +9,8 @@ use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
-    CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
+    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, TENANT_CONGESTED_GAS,
+    TENANT_CONGESTED_MESSAGES,
 };
 use crate::layout::{self, Rows, decode_row};
 use crate::{Account, CellRow, Message, Router};
@@ -22,6 +23,10 @@ impl GasEstimate {
     pub(crate) fn note(&mut self, gas: u64) {
         let average = if self.0 == 0 { gas } else { (7 * u64::from(self.0) + gas) / 8 };
         self.0 = average.try_into().unwrap_or(u32::MAX);
+    }
+
+    pub(crate) fn get(self) -> u64 {
+        self.0.into()
     }
 }
 
@@ -52,7 +57,7 @@ impl Backlogs {
         if row.stored() == 0 && !self.cells.contains_key(&cell) {
             return;
         }
-        let gas = row.stored() * u64::from(row.message_gas.0);
+        let gas = row.stored() * row.message_gas.get();
         let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
         let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
         *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
@@ -74,6 +79,12 @@ impl Router {
         let cell = |number| CellId { subnet: self.here, tenant, number };
         let (first, _) = self.backlogs.cells.range(cell(*numbers.start())..).next()?;
         (*first <= cell(*numbers.end())).then_some(*first)
+    }
+
+    /// Rule U2. How much expected gas of the tenant's calls the next block accepts.
+    pub(crate) fn gas_accepted_max(&self, tenant: TenantId) -> u64 {
+        let backlog = self.backlogs.tenant_gas.get(&tenant).copied().unwrap_or(0);
+        ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
     }
 
     pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {

@@ -30,6 +30,11 @@ pub const CELL_CONGESTED_GAS: u64 = 3 * BLOCK_GAS_MAX;
 pub const TENANT_CONGESTED_MESSAGES: u64 = TENANT_INBOX_MAX / 4;
 pub const TENANT_CONGESTED_GAS: u64 = 6 * BLOCK_GAS_MAX;
 
+/// How much expected gas of one tenant's calls a block accepts: the first, less the tenant's backlog, but never less
+/// than the second. The second is below what a block runs, so the backlog shrinks whatever a maker puts in its blocks.
+pub const ACCEPTED_GAS_MAX: u64 = BLOCK_GAS_MAX * 3 / 2;
+pub const ACCEPTED_GAS_MIN: u64 = BLOCK_GAS_MAX / 2;
+
 /// How many cells of one chain may be waiting for an answer.
 pub const WAY_BACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.

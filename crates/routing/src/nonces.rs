@@ -71,6 +71,12 @@ impl Traffic {
         if self.cells[slot.0].waiting() >= CELL_INBOX_MAX || account.usage.waiting >= TENANT_INBOX_MAX {
             return Err(Rejection::Overloaded);
         }
+        // A lying node's batches have not been through admission. Makers put each author's first bytes ahead of any
+        // author's later ones, so the calls that this turns away are those of whoever sent most.
+        let gas_accepted = self.gas_accepted.get(&cell.tenant).copied().unwrap_or(0);
+        if !cell.is_manager() && gas_accepted >= self.router.gas_accepted_max(cell.tenant) {
+            return Err(Rejection::Overloaded);
+        }
 
         if added_bytes > 0 {
             self.reserve_guest_nonce(call, added_bytes)?;
@@ -90,6 +96,9 @@ impl Traffic {
     fn accept(&mut self, slot: Slot, call: SignedCall) {
         let to = self.id(slot);
         self.charge(to.tenant, ROW_GAS);
+        if !to.is_manager() {
+            *self.gas_accepted.entry(to.tenant).or_default() += self.row(slot).message_gas.get();
+        }
         let receipt = self.outcomes.accept(call.id(), self.row(slot).summary.seq);
         self.router.ledger.calls_accepted += 1;
         let way_back = WayBack { steps: Vec::new(), client: Some(receipt) };

@@ -43,6 +43,8 @@ pub struct Traffic {
     pub(crate) turned_away: Vec<(CallId, Rejection)>,
     pub(crate) undecodable: Vec<(SubnetId, u64)>,
     pub(crate) gas_used: u64,
+    /// The gas that each tenant's calls are expected to take, of those accepted in this block.
+    pub(crate) gas_accepted: BTreeMap<TenantId, u64>,
     pub(crate) loads: BTreeMap<TenantId, TenantLoad>,
 }
 
@@ -93,6 +95,7 @@ impl Traffic {
             turned_away: Vec::new(),
             undecodable: Vec::new(),
             gas_used: 0,
+            gas_accepted: BTreeMap::new(),
             loads: BTreeMap::new(),
         }
     }

@@ -117,9 +117,30 @@ fn a_few_costly_calls_congest_a_cell_and_then_its_tenant() {
     let summary = net.block(0).summary;
     assert_eq!((summary.congested, summary.congested_tenants), (vec![costly], vec![]));
 
-    (0..30).for_each(|_| _ = net.send(BOB, costly, &[Spin]));
-    (0..30).for_each(|_| _ = net.send(BOB, cheap, &[]));
-    assert_eq!(net.block(0).summary.congested_tenants, [SHOP]);
+    // Now that their cost is known, a block accepts only four of them.
+    let congested_tenants = (0..30 / 4).map(|_| {
+        (0..4).for_each(|_| _ = net.send(BOB, costly, &[Spin]));
+        (0..4).for_each(|_| _ = net.send(BOB, cheap, &[]));
+        net.block(0).summary.congested_tenants
+    });
+    assert_eq!(congested_tenants.last().unwrap(), [SHOP]);
+}
+
+#[test]
+fn blocks_full_of_calls_cannot_congest_a_tenant_that_gets_their_gas() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    net.run(cell, &[Burn(BLOCK_GAS_MAX / 10)]);
+
+    for block in 0..10 {
+        let first = net.send(BOB, cell, &[Burn(BLOCK_GAS_MAX / 10)]);
+        for stranger in 0..20 {
+            net.submit(&net.sign(50 + 20 * block + stranger, cell, 0, &[Burn(BLOCK_GAS_MAX / 10)]));
+        }
+        let summary = net.block(0).summary;
+        assert_eq!((summary.congested, summary.congested_tenants), (vec![], vec![]));
+        assert_eq!(net.rejection(first), None);
+    }
 }
 
 #[test]

@@ -60,19 +60,21 @@ impl Pool {
         if let Some(oldest) = (0..offers.len()).min_by_key(|place| self.held[&offers[*place].2.id()].since) {
             offers[..=oldest].rotate_right(1);
         }
-        for (_, source, batch) in offers {
+        for (given, source, batch) in offers {
             let fits = bytes + batch.size() <= bytes_max
                 && calls + batch.calls().len() <= BLOCK_CALLS_MAX
                 && picked.len() < BLOCK_BATCHES_MAX - 1;
             // An author's batches stay in order, because a client's nonces usually rise from one to the next.
             if fits && !passed_over.contains(&source) {
                 (bytes, calls) = (bytes + batch.size(), calls + batch.calls().len());
-                picked.push(batch.id());
+                picked.push((given, batch.id()));
             } else {
                 passed_over.push(source);
             }
         }
-        picked
+        // Routing turns away a block's last calls if it has no gas for them, and those should be the largest source's.
+        picked.sort_by_key(|(given, _)| *given);
+        picked.into_iter().map(|(_, id)| id).collect()
     }
 
     /// Rule B4. Whether `block` leaves out a batch that this node sealed before `sealed_by`, and most other authors'
