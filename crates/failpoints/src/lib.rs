@@ -26,6 +26,12 @@ pub enum Failpoint {
     NoSyncBeforeVoting,
     /// A stream's slices run as often as they arrive.
     NoDeduplication,
+    /// A batch that is fetched for a finalized block, or read from the log, is taken to be valid.
+    FinalizedBatchesUnchecked,
+    /// A voter asks other voters for a block's batches, and not its maker.
+    MakerNotAsked,
+    /// A block accepts calls however much gas they will take.
+    UnboundedAcceptance,
     /// Compiling a module and making an instance cost no gas.
     FreeLoading,
     /// A read or a write costs the same at any depth of the trie.

@@ -5,6 +5,10 @@ use crate::{
     Spread, Strategy, Victims,
 };
 
+/// The largest batches that a maker names before a quorum has acknowledged them, and the largest that it names at all.
+const LARGEST_UNACKNOWLEDGED: Contents = Contents { calls: Calls::Idle, count: 480 };
+const LARGEST_NAMED: Contents = Contents { calls: Calls::Idle, count: 2_000 };
+
 const fn withhold(kinds: &'static [Kind]) -> Option<Rule> {
     Some(Rule { kinds, to: Audience::All, action: Action::Withhold })
 }
@@ -37,6 +41,7 @@ impl Strategy {
         votes_on_sight: true,
         spread: Spread::OnePerMaker,
         payload: OwnPayload::Worthless,
+        contents: LARGEST_UNACKNOWLEDGED,
         rules: [withhold(&[Kind::Fetch, Kind::Attestation]), None, None],
         ..Self::HONEST
     };
@@ -59,6 +64,7 @@ impl Strategy {
     pub const WITHHOLD: Self = Self {
         refuses_fetches: true,
         spread: Spread::To(Audience::AllButVictims),
+        contents: LARGEST_UNACKNOWLEDGED,
         rules: [withhold(&[Kind::Certification]), None, None],
         ..Self::HONEST
     };
@@ -68,6 +74,67 @@ impl Strategy {
         Self { flood: Some(Flood { of: Junk::EmptyBatches, percent: 100 }), ..Self::HONEST };
 
     /// Fills links, pools and blocks with valid calls that do nothing.
-    pub const STUFF: Self =
-        Self { flood: Some(Flood { of: Junk::LargeBatches, percent: 100 }), ..Self::HONEST };
+    pub const STUFF: Self = Self {
+        flood: Some(Flood { of: Junk::LargeBatches, percent: 100 }),
+        spread: Spread::To(Audience::All),
+        contents: LARGEST_NAMED,
+        ..Self::HONEST
+    };
+
+    /// Fills execution, with calls that have not been through admission.
+    pub const FILL: Self = Self {
+        spread: Spread::To(Audience::All),
+        payload: OwnPayload::Padded(Audience::All),
+        contents: Contents { calls: Calls::Costly, count: 480 },
+        ..Self::HONEST
+    };
+
+    /// Pads its own blocks with forged calls. Nobody attests to those, so every node must check them for itself.
+    pub const PAD: Self = Self {
+        payload: OwnPayload::Padded(Audience::All),
+        contents: Contents { calls: Calls::AllForged, count: 3_000 },
+        ..Self::HONEST
+    };
+
+    /// Gets large batches acknowledged that the victims lack, and casts no votes, so every maker must send them.
+    pub const CHOKE: Self = Self {
+        spread: Spread::To(Audience::AllButVictims),
+        contents: LARGEST_NAMED,
+        rules: [
+            withhold(&[Kind::NotarizeVote, Kind::FinalizeVote, Kind::Attestation, Kind::Certification]),
+            None,
+            None,
+        ],
+        ..Self::HONEST
+    };
+
+    /// Gets honest makers ranked last. It accuses them, and has them name many small batches that nobody else holds.
+    pub const SLANDER: Self = Self {
+        refuses_fetches: true,
+        slanders: true,
+        victims: Victims::Slowest,
+        spread: Spread::To(Audience::OneVictim),
+        rules: [
+            Some(Rule {
+                kinds: &[Kind::NotarizeVote, Kind::FinalizeVote],
+                to: Audience::All,
+                action: Action::Delay { ms: 256 },
+            }),
+            Some(Rule { kinds: &[Kind::Heartbeat], to: Audience::AllButVictims, action: Action::Withhold }),
+            None,
+        ],
+        ..Self::HONEST
+    };
+
+    /// Slows the rounds. It seems far away, asks for the slowest pace, and sends its blocks just in time.
+    pub const DAWDLE: Self = Self {
+        slanders: true,
+        heartbeats: Heartbeats::Distance { ms: 900 },
+        rules: [
+            Some(Rule { kinds: &[Kind::Proposal], to: Audience::All, action: Action::Delay { ms: 60 } }),
+            None,
+            None,
+        ],
+        ..Self::HONEST
+    };
 }

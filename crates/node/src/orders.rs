@@ -59,4 +59,7 @@ pub enum Lie {
     Withhold,
     Flood,
     Stuff,
+    Pad,
+    Choke,
+    Slander,
 }

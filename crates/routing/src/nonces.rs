@@ -1,5 +1,6 @@
 //! Lets each client's calls through to each cell once, and in nonce order.
 
+use tess_failpoints::Failpoint;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::NONCES_AHEAD_MAX;
 use tess_protocol::{Nonce, SignedCall, keys};
@@ -74,7 +75,10 @@ impl Traffic {
         // A lying node's batches have not been through admission. Makers put each author's first bytes ahead of any
         // author's later ones, so the calls that this turns away are those of whoever sent most.
         let gas_accepted = self.gas_accepted.get(&cell.tenant).copied().unwrap_or(0);
-        if !cell.is_manager() && gas_accepted >= self.router.gas_accepted_max(cell.tenant) {
+        if !cell.is_manager()
+            && gas_accepted >= self.router.gas_accepted_max(cell.tenant)
+            && !Failpoint::UnboundedAcceptance.is_set()
+        {
             return Err(Rejection::Overloaded);
         }
 

@@ -32,6 +32,10 @@ pub enum Control {
     NoFinalizationRule,
     NoSyncBeforeVoting,
     NoDeduplication,
+    FinalizedBatchesUnchecked,
+    /// This one and the next cost only time, so it takes `--search` to notice them.
+    MakerNotAsked,
+    UnboundedAcceptance,
     /// Five of thirteen equivocate.
     FiveLiars,
 }
@@ -44,6 +48,9 @@ impl Control {
             Self::NoFinalizationRule => Some(Failpoint::NoFinalizationRule),
             Self::NoSyncBeforeVoting => Some(Failpoint::NoSyncBeforeVoting),
             Self::NoDeduplication => Some(Failpoint::NoDeduplication),
+            Self::FinalizedBatchesUnchecked => Some(Failpoint::FinalizedBatchesUnchecked),
+            Self::MakerNotAsked => Some(Failpoint::MakerNotAsked),
+            Self::UnboundedAcceptance => Some(Failpoint::UnboundedAcceptance),
             Self::FiveLiars => None,
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_failpoints::Failpoint;
 use tess_peers::{FirstTry, Peers};
 use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};
 use tess_protocol::{Batch, BatchId, Block, Height, NodeIndex, NodeSet, Time};
@@ -50,10 +51,14 @@ impl Pool {
         }
         let is_complete = held.len() == ids.len();
         if !is_complete {
+            ids.iter().for_each(|id| _ = self.held.entry(*id).and_modify(|held| held.is_named = true));
             self.keep_needs(|_, need| need.is_finalized || need.height.next() >= block.height);
             let first_try =
                 if block.maker == self.me { FirstTry::Several } else { FirstTry::Peer(block.maker) };
-            self.fetch(now, block, voters, first_try, false);
+            match Failpoint::MakerNotAsked.is_set() {
+                false => self.fetch(now, block, voters, first_try, false),
+                true => self.fetch(now, block, voters.without(block.maker), FirstTry::Any, false),
+            }
         }
         match slices.first().map_or(Validity::Valid, |id| self.check_here(*id, NodeSet::EMPTY)) {
             Validity::Invalid => Availability::Invalid,

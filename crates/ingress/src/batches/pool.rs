@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use tess_failpoints::Failpoint;
 use tess_peers::{Fetcher, PeerHealth};
 use tess_protocol::{Batch, BatchId, Block, Height, NodeIndex, NodeSet, Subnet, Time};
 
@@ -62,6 +63,9 @@ pub(super) struct Held {
     /// The nodes that say they have checked it and found it valid.
     pub(super) attesters: NodeSet,
     pub(super) validity: Validity,
+    /// Whether a block that this node has been asked to vote for names it. A flood then cannot push it out, or its
+    /// author could take such batches back one by one, and make an honest maker serve each in a round trip of its own.
+    pub(super) is_named: bool,
     pinned_for: Option<Height>,
 }
 
@@ -128,8 +132,21 @@ impl Pool {
             self.enqueue(source, batch.clone());
         }
         let (holders, attesters, validity) = (NodeSet::only(self.me), NodeSet::EMPTY, Validity::Unknown);
-        self.held
-            .insert(id, Held { batch, source, since: now, holders, attesters, validity, pinned_for: None });
+        let is_trusted = (is_finalized || source.is_none()) && Failpoint::FinalizedBatchesUnchecked.is_set();
+        let validity = if is_trusted { Validity::Valid } else { validity };
+        self.held.insert(
+            id,
+            Held {
+                batch,
+                source,
+                since: now,
+                holders,
+                attesters,
+                validity,
+                is_named: false,
+                pinned_for: None,
+            },
+        );
     }
 
     fn enqueue(&mut self, source: Source, batch: Arc<Batch>) {
@@ -140,7 +157,7 @@ impl Pool {
             && let Some(oldest) = queue.batches.pop_front()
         {
             queue.bytes -= oldest.size();
-            if self.held.get(&oldest.id()).is_some_and(|held| held.pinned_for.is_none()) {
+            if self.held.get(&oldest.id()).is_some_and(|held| held.pinned_for.is_none() && !held.is_named) {
                 self.held.remove(&oldest.id());
             }
         }

@@ -75,6 +75,19 @@ fn a_flood_of_batches_pushes_out_only_its_senders_own_and_is_never_checked() {
 }
 
 #[test]
+fn an_author_cannot_take_back_one_batch_of_a_block_while_another_is_fetched() {
+    let (mut pool, _) = node();
+    let (shown, hidden) = (spread(&mut pool, LIAR, 0..1, 1)[0], batch_of(1));
+    let block = block_of(&[shown, hidden.id()]);
+    assert_eq!(pool.check(START, &block, NodeSet::only(MAKER)), Availability::Pending);
+
+    spread(&mut pool, LIAR, 2..100, 16);
+    pool.served(START, MAKER, vec![hidden]);
+
+    assert_eq!(pool.check(START, &block, NodeSet::only(MAKER)), Availability::Held);
+}
+
+#[test]
 fn a_batch_that_was_voted_for_outlasts_a_flood_until_its_height_is_forgotten() {
     let (mut pool, _) = node();
     let voted = spread(&mut pool, LIAR, 0..1, 1)[0];

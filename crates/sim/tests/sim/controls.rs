@@ -2,9 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use tess_sim::{Control, search};
+use tess_sim::{Contest, Control, Evolution, Failpoint, Strategy, describe, search};
 
 use crate::seeds::cores;
+use crate::stories::SECOND;
 
 fn assert_caught(control: Control, promise: &str) {
     let mut is_caught = false;
@@ -33,6 +34,34 @@ fn voting_before_the_sync_is_caught() {
 #[test]
 fn running_a_slice_twice_is_caught() {
     assert_caught(Control::NoDeduplication, "messages:");
+}
+
+#[test]
+fn trusting_a_batch_because_it_was_finalized_is_caught() {
+    assert_caught(Control::FinalizedBatchesUnchecked, "agreement:");
+}
+
+/// Starting from random strategies, the search must find one that keeps calls out, and that needs the fix to be gone.
+fn assert_found_by_the_search(failpoint: Failpoint) {
+    let template =
+        Contest { nodes: 4, liars: 1, failpoint: Some(failpoint), ..Contest::new(Strategy::HONEST) };
+    let mut evolution = Evolution::new(template, cores().min(4));
+    let worst = (0..10).map(|_| evolution.advance().clone()).find(|worst| worst.p99() > 3 * SECOND);
+    let worst = worst.expect("no strategy made calls wait");
+    println!("after {} strategies: {}", evolution.tried(), describe(&worst.contest.strategy));
+
+    assert!(worst.result.is_ok(), "{worst:?}");
+    assert!(Contest { failpoint: None, ..worst.contest }.run().p99 < worst.p99() / 2);
+}
+
+#[test]
+fn the_search_finds_that_voters_do_not_ask_the_maker() {
+    assert_found_by_the_search(Failpoint::MakerNotAsked);
+}
+
+#[test]
+fn the_search_finds_that_liars_can_congest_a_tenant() {
+    assert_found_by_the_search(Failpoint::UnboundedAcceptance);
 }
 
 #[test]

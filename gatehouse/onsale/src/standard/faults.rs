@@ -13,7 +13,10 @@ use crate::trace::World;
 const SECOND_US: u64 = 1_000_000;
 const LIES: [Lie; 3] = [Lie::Equivocate, Lie::Mute, Lie::Corrupt];
 /// The strategies that made waits longest. One is never dropped or weakened, even once it does no more harm.
-const STRATEGIES: [Lie; 6] = [Lie::Capture, Lie::Stall, Lie::Freeze, Lie::Withhold, Lie::Flood, Lie::Stuff];
+const STRATEGIES: [Lie; 9] = {
+    use Lie::*;
+    [Capture, Stall, Freeze, Withhold, Flood, Stuff, Pad, Choke, Slander]
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Schedule {
@@ -72,9 +75,12 @@ impl Schedule {
                 victims.chunks(1).zip(lies.map(script)).collect()
             }
             Self::Adaptive => {
+                // The first strategy meets nodes that suspect nothing yet, so each subnet has an order of its own.
+                let mut strategies = STRATEGIES;
+                rng.shuffle(&mut strategies);
                 let turn_us = (end - start) / STRATEGIES.len() as u64;
                 let turns =
-                    (0..).zip(STRATEGIES).map(|(turn, how)| (start + turn * turn_us, Fault::Lie { how }));
+                    (0..).zip(strategies).map(|(turn, how)| (start + turn * turn_us, Fault::Lie { how }));
                 vec![(victims, turns.chain([(end, Fault::Heal)]).collect())]
             }
             Self::Chaos => {
