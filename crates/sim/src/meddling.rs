@@ -8,6 +8,7 @@ use tess_replica::PeerMessage;
 
 use crate::Sim;
 use crate::bandwidth::Transfer;
+use crate::threads::Happening;
 
 /// A message on its way out of a node.
 pub struct Sending {
@@ -37,13 +38,14 @@ impl Sim {
         self.meddler = Some(Box::new(meddler));
     }
 
-    /// Sends a message that the node itself would not.
+    /// Sends a message that the node itself would not. The receiver is fed it whatever is left of the sender's budget,
+    /// so that a story tests the replica's own bounds.
     pub fn inject(&mut self, from: usize, to: usize, message: &PeerMessage) {
         let node = &self.nodes[from];
         self.observer.sent(self.now, node.identity.node, node.conduct(), message);
         let (encoded, is_bulk) = (Arc::new(encode(message)), message.is_bulk());
         let transfer =
             Transfer { from, to, bytes: encoded.len(), is_bulk, copies: 1, is_sender_unlimited: true };
-        self.transmit(transfer, &encoded, Duration::ZERO);
+        self.transmit(transfer, &encoded, Duration::ZERO, Happening::Injected);
     }
 }

@@ -133,8 +133,11 @@ impl Nemesis {
             sim.kill(sim.nodes[node].twin);
             sim.heal([node]);
             sim.resume([node]);
-            if sim.nodes[node].skew > SKEW_TOLERATED || sim.nodes[node].disk_fails {
+            if sim.nodes[node].skew > SKEW_TOLERATED {
                 sim.unskew([node]);
+            }
+            if sim.nodes[node].disk_fails {
+                sim.kill([node]);
             }
             sim.start([node]);
         }

@@ -3,7 +3,7 @@
 //! A thread does a turn's work at once, and is then busy for as long as that [costs]. What it has done is seen only
 //! when the turn ends, and what arrives meanwhile waits for the next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +19,13 @@ use crate::{Sim, costs};
 const SPINS_MAX: u32 = 3;
 /// How much of one peer's the replica reads in a turn, as a real node does.
 const TURN_BYTES: usize = 64 << 10;
+const UNREAD_MESSAGES_MAX: usize = 10_000;
 
 /// What can happen to one process.
 pub(crate) enum Happening {
     Peer(NodeId, Arc<Vec<u8>>),
+    /// Fed to the replica even if its sender is over budget.
+    Injected(NodeId, Arc<Vec<u8>>),
     Requests(Vec<Request>),
     Wake,
     /// With what the node could be held to when the turn began.
@@ -35,6 +38,8 @@ pub(crate) enum Happening {
 #[derive(Default)]
 pub(crate) struct Inbox {
     peers: BTreeMap<NodeId, VecDeque<Arc<Vec<u8>>>>,
+    /// The peers from which a story has injected messages that still wait.
+    forced: BTreeSet<NodeId>,
     requests: Vec<Vec<Request>>,
     done: Vec<Done>,
     /// Whether some of `done` is the log's.
@@ -43,8 +48,22 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    fn has_input(&self) -> bool {
-        !(self.peers.is_empty() && self.requests.is_empty() && self.done.is_empty())
+    /// When the replica will next read from one of the peers whose messages wait.
+    fn readable_at(&self, core: &impl Core) -> Time {
+        self.peers
+            .keys()
+            .map(|peer| if self.forced.contains(peer) { Time(0) } else { core.ready_for(*peer) })
+            .min()
+            .unwrap_or(Time::NEVER)
+    }
+
+    /// A sender whose messages are not being read drops the oldest once too many wait.
+    fn receive(&mut self, from: NodeId, bytes: Arc<Vec<u8>>) {
+        let messages = self.peers.entry(from).or_default();
+        messages.push_back(bytes);
+        if messages.len() > UNREAD_MESSAGES_MAX {
+            messages.pop_front();
+        }
     }
 }
 
@@ -56,7 +75,11 @@ impl Sim {
             return frozen.push(happening);
         }
         match happening {
-            Happening::Peer(from, bytes) => process.inbox.peers.entry(from).or_default().push_back(bytes),
+            Happening::Peer(from, bytes) => process.inbox.receive(from, bytes),
+            Happening::Injected(from, bytes) => {
+                process.inbox.forced.insert(from);
+                process.inbox.peers.entry(from).or_default().push_back(bytes);
+            }
             Happening::Requests(requests) => process.inbox.requests.push(requests),
             Happening::Wake if self.now < process.wake_at && process.wake_at != Time::NEVER => return,
             Happening::Wake => (process.wake_at, process.inbox.is_alarm_due) = (Time::NEVER, true),
@@ -81,10 +104,11 @@ impl Sim {
         let (id, now, wall, pays) = (node.identity.node, self.now, node.wall_clock(self.now), node.pays());
         let Some(process) = node.process.as_mut().filter(|process| !process.is_busy) else { return };
         let inbox = &mut process.inbox;
-        if inbox.has_input() {
+        if inbox.readable_at(&process.core) <= now || !inbox.requests.is_empty() || !inbox.done.is_empty() {
             process.spins = 0;
         } else if !inbox.is_alarm_due {
-            return;
+            let readable_at = inbox.readable_at(&process.core);
+            return self.wake_by(number, readable_at);
         }
         inbox.is_alarm_due = false;
         // The client and the other nodes share this thread, and so its count of signatures.
@@ -94,9 +118,11 @@ impl Sim {
         let is_log_idle = !take(&mut inbox.has_synced) && !process.lanes[&Lane::Log].is_busy;
         let mut cost = costs::TURN;
         inbox.peers.retain(|from, messages| {
-            cost += costs::SYSTEM_CALL;
             let mut read = 0;
-            while let Some(bytes) = messages.pop_front_if(|_| read < TURN_BYTES) {
+            while let Some(bytes) = messages.pop_front_if(|_| {
+                read < TURN_BYTES && (inbox.forced.contains(from) || process.core.ready_for(*from) <= now)
+            }) {
+                cost += if read == 0 { costs::SYSTEM_CALL } else { Duration::ZERO };
                 read += bytes.len();
                 cost += costs::of_message(bytes.len());
                 let message = decode(&bytes).expect("a node decodes what another encodes");
@@ -107,6 +133,7 @@ impl Sim {
             }
             !messages.is_empty()
         });
+        inbox.forced.retain(|peer| inbox.peers.contains_key(peer));
         for requests in inbox.requests.drain(..) {
             cost += costs::SYSTEM_CALL + costs::of_message(0) * requests.len() as u32;
             process.core.handle(now, Input::Requests(process.life, requests));
@@ -128,7 +155,12 @@ impl Sim {
         let wake_at = process.core.deadline().max(self.now);
         process.spins = if wake_at == self.now { process.spins + 1 } else { 0 };
         assert!(process.spins <= SPINS_MAX, "rest: node {number} keeps naming a deadline that has passed");
-        if wake_at < process.wake_at {
+        self.wake_by(number, wake_at);
+    }
+
+    fn wake_by(&mut self, number: usize, wake_at: Time) {
+        if let Some(process) = self.nodes[number].process.as_mut().filter(|process| wake_at < process.wake_at)
+        {
             process.wake_at = wake_at;
             self.schedule_for(number, wake_at, Happening::Wake);
         }

@@ -209,7 +209,7 @@ impl Sim {
                             copies: to.len(),
                             is_sender_unlimited,
                         };
-                        self.transmit(transfer, &bytes, held_for);
+                        self.transmit(transfer, &bytes, held_for, Happening::Peer);
                     }
                 }
             }
@@ -233,7 +233,13 @@ impl Sim {
         }
     }
 
-    pub(crate) fn transmit(&mut self, transfer: Transfer, bytes: &Arc<Vec<u8>>, held_for: Duration) {
+    pub(crate) fn transmit(
+        &mut self,
+        transfer: Transfer,
+        bytes: &Arc<Vec<u8>>,
+        held_for: Duration,
+        happening: fn(NodeId, Arc<Vec<u8>>) -> Happening,
+    ) {
         let Transfer { from, to, .. } = transfer;
         let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
         if !is_lost
@@ -241,7 +247,7 @@ impl Sim {
             && let Some(sent) = self.bandwidth.carry(self.now, self.setup.weather.link_mbit_s, transfer)
         {
             let arrival = self.arrival(sent, (Some(from), Some(to), transfer.is_bulk)) + held_for;
-            self.schedule_for(to, arrival, Happening::Peer(self.nodes[from].identity.node, bytes.clone()));
+            self.schedule_for(to, arrival, happening(self.nodes[from].identity.node, bytes.clone()));
         }
     }
 

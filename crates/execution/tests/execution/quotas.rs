@@ -112,9 +112,14 @@ fn an_answer_gets_into_a_full_inbox_and_frees_a_full_quota() {
     net.block(0);
 
     net.gas = 0;
-    let crowd: Vec<_> = (0..=CELL_INBOX_MAX).map(|_| net.send(BOB, wallet, &[])).collect();
+    for _ in 0..CELL_INBOX_MAX / 256 {
+        let crowd: Vec<_> = (0..256).map(|_| net.send(BOB, wallet, &[])).collect();
+        net.block(0);
+        assert_eq!(net.rejection(crowd[255]), None);
+    }
+    let one_too_many = net.send(BOB, wallet, &[]);
     net.block(0);
-    assert_eq!(net.rejection(crowd[crowd.len() - 1]), Some(Rejection::Overloaded));
+    assert_eq!(net.rejection(one_too_many), Some(Rejection::Overloaded));
     net.gas = u64::MAX;
     net.block(1);
     net.gas = 0;

@@ -118,7 +118,7 @@ fn a_few_costly_calls_congest_a_cell_and_then_its_tenant() {
     assert_eq!((summary.congested, summary.congested_tenants), (vec![costly], vec![]));
 
     // Now that their cost is known, a block accepts only four of them.
-    let congested_tenants = (0..30 / 4).map(|_| {
+    let congested_tenants = (0..10).map(|_| {
         (0..4).for_each(|_| _ = net.send(BOB, costly, &[Spin]));
         (0..4).for_each(|_| _ = net.send(BOB, cheap, &[]));
         net.block(0).summary.congested_tenants
