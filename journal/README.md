@@ -11,4 +11,4 @@ One page for each decision: the problem and how we knew, the options with their 
 | State | [the trie](state-trie.md), [one kind of proof](one-proof.md), [checkpoints](checkpoints.md), [snapshots](snapshots.md), [catching up](catch-up.md), [when replicas disagree](disagreement.md) |
 | Running it | [the shell](shell.md), [budgets for connections](connections.md), [a thread for clients](proof-thread.md), [gateways](gateway.md), [versions](versions.md), [keys without a dealer](key-generation.md) |
 | Using it | [Gatehouse's cells](gatehouse-layout.md), [the driver](onsale-driver.md), [the browser's client](browser-client.md), [the client policy](client-policy.md), [the first five minutes](first-five-minutes.md) |
-| Looking for bugs | [the checker](checker.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [a review](review.md), [checking the promises](promise-check.md), [tests that were changed](changed-tests.md) |
+| Looking for bugs | [the checker](checker.md), [the simulator](simulator.md), [liars that adapt](adaptive-liars.md), [fuzzing](fuzzing.md), [a review](review.md), [checking the promises](promise-check.md), [tests that were changed](changed-tests.md) |

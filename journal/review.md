@@ -36,7 +36,8 @@ These three were reasoned about and fixed, and have no test of their own:
 
 ## Accepted
 
-All of these were reasoned about, and none was run.
+All of these were reasoned about, and none was run. The first three have since been run and bounded: see
+[liars that adapt](adaptive-liars.md).
 
 - **Liars who can fill execution by themselves can starve clients.** They can hold the lag between 6 and 12, where honest
   makers make empty blocks and are benched for it. Memory and lag stay bounded and finalization goes on, but few honest

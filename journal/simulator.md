@@ -94,6 +94,5 @@ slower than that is still served by the rule for 16 unfinalized heights.
 
 ## Not covered
 
-Links have no bandwidth and workers no cost per byte, so overload is left to the drills. There is one tenant.
-A forging liar does not vote for its forgeries, so one story scripts liars that do; it fails if f attestations suffice.
-No liar floods the pool, so 11 is tested on one voter alone.
+There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.
+[Liars that adapt](adaptive-liars.md) tells what that hid, and what has changed.

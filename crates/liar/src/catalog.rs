@@ -126,7 +126,7 @@ impl Strategy {
         ..Self::HONEST
     };
 
-    /// Slows the rounds. It seems far away, asks for the slowest pace, and sends its blocks just in time.
+    /// Slows the rounds. It seems far away, accuses honest makers, and sends its blocks just in time.
     pub const DAWDLE: Self = Self {
         slanders: true,
         heartbeats: Heartbeats::Distance { ms: 900 },

@@ -13,7 +13,7 @@ pub struct Strategy {
     pub attests_on_sight: bool,
     /// Sends the victims another block than the rest.
     pub equivocates: bool,
-    /// Says in its blocks that the victims should rank last, and that the pace should be the slowest.
+    /// Says in its blocks that the victims should rank last.
     pub slanders: bool,
     pub heartbeats: Heartbeats,
     pub victims: Victims,

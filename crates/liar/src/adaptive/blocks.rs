@@ -118,7 +118,7 @@ impl Maker {
         if member.strategy.slanders {
             let (maker, suspects) = (member.me(), member.audience(Audience::Victims));
             block.opinions.retain(|opinion| opinion.maker != maker);
-            block.opinions.push(Opinion { maker, height: block.height, suspects, pace_ms: u8::MAX });
+            block.opinions.push(Opinion { maker, height: block.height, suspects });
         }
         if member.strategy.votes_on_sight {
             member.vote(Ballot::finalize(block.height, block.hash()));

@@ -57,11 +57,9 @@ impl Adaptive {
         }
         match message {
             PeerMessage::Batch(batch) if batch.has_only_calls() => member.vouch_for(batch),
-            PeerMessage::FetchBatches(wanted) => {
-                if member.strategy.refuses_fetches {
-                    self.maker.serve(member, from, wanted);
-                    return false;
-                }
+            PeerMessage::FetchBatches(wanted) if member.strategy.refuses_fetches => {
+                self.maker.serve(member, from, wanted);
+                return false;
             }
             PeerMessage::Consensus(Message::Chain(chain)) => {
                 chain.blocks.iter().for_each(|block| _ = self.maker.note(block))

@@ -52,3 +52,20 @@ fn four_liars_cannot_stop_block_time() {
 fn four_liars_cannot_hold_up_certificates_by_hiding_batches() {
     assert_harmless(Contest::new(Strategy::WITHHOLD));
 }
+
+#[test]
+fn four_liars_cannot_get_honest_makers_ranked_last() {
+    assert_harmless(Contest::new(Strategy::SLANDER));
+}
+
+#[test]
+fn four_liars_cannot_slow_the_rounds_much() {
+    assert_harmless(Contest::new(Strategy::DAWDLE));
+}
+
+/// Every block then takes as long as a full one does, so waits are long. But no call is left waiting.
+#[test]
+fn four_liars_cannot_starve_clients_by_filling_execution() {
+    let waits = Contest::new(Strategy::FILL).run();
+    assert!(waits.p99 <= 2 * SECOND, "{waits:?}");
+}

@@ -1,0 +1,96 @@
+# Liars that adapt
+
+A review showed that four lying nodes could keep every call out of a subnet, with a few kilobytes a second of valid
+messages. Ten thousand seeds had passed. There were three reasons: the simulator's four liars each followed one script
+and acted alone, its messages and work cost nothing, and neither it nor the checker judged how long clients waited while
+liars were at work. One real run with 52,527 unanswered calls passed the checker.
+
+All figures are from a 32-core Xeon VM that was shared with other work. Simulated waits do not depend on that.
+
+## A strategy is data
+
+| Option | For | Against |
+|---|---|---|
+| One more scripted liar for each attack | simple | finds only what someone has thought of |
+| An attacker that controls the simulator's network | the strongest | cannot run on real nodes, and breaks the assumption of a timely network under which waits are promised |
+| **A record of independent choices, carried out by a wrapper around an honest replica** | a seed can draw it, a search can vary it, and real nodes run the same code | limited to the choices that the record has |
+
+A [strategy](../crates/liar/src/strategy.rs) says who is shown which made-up batches, what the liars' own blocks hold,
+what their heartbeats and opinions claim, what they flood with, and whether each kind of message to each group of honest
+nodes is sent, delayed, withheld, repeated or garbled. The liars choose their victims from what they hear: the slowest,
+the fastest or the best ranked. They hear the same broadcasts, so they need no channel of their own.
+
+## The simulator charges for work
+
+Each node has a thread for the replica and one for each worker. A turn is charged for its signatures, messages, bytes and
+gas, at [measured prices](../crates/sim/src/costs.rs), and its effects appear when it ends. Each node has a network card of
+480 Mbit/s, or another speed in a storm. Adaptive liars pay for neither. Charging the real time that a turn took was
+rejected, because a seed would no longer give one history. The price is that a slow data structure does not show: the old
+pool's 256 look-ups for each empty batch were seen only on real nodes, which is why those play the flood too.
+
+Signatures are counted inside `tess-crypto`, so the replica needed no hooks for it. The liars fill execution with a cell
+that calls `memory.grow` in vain, which costs much gas and little real time.
+
+## The search
+
+`cargo xtask sim --search --seeds N` plays N strategies, each for 5 s against 13 nodes and 100 calls a second, and ranks
+them by the p99 of the clients' waits. Each generation of 32 is one third new and two thirds varied from the worst 16.
+At the end it takes out of the worst five each lie that adds less than a tenth. It is never told of the known attacks.
+
+- On the code before the fix, its first 32 strategies held the review's attack, and it reduced that to two choices: show
+  each maker a batch of its own, and refuse to serve it. No call was answered.
+- Two controls in `cargo xtask test` take a fix out, and demand that the search finds a p99 over 3 s that goes away when the
+  fix is back. A third has the ordinary seeds catch a node that trusts a batch because it was finalized.
+
+## What it found in the new design
+
+**Liars could keep a tenant congested.** Their batches have not been through admission. With well-signed calls they filled
+the tenant's inbox, and honest nodes then refused its real clients: p99 4.6 s of a 5 s contest.
+
+| Option | |
+|---|---|
+| Makers cap each author near the median author | not built: it does nothing about the liars' own blocks |
+| Turn calls away once the tenant's backlog passes a fixed size | not built: one costly cell would then close all of its tenant's cells |
+| **A block accepts one and a half blocks' gas of a tenant's calls less its backlog, and half a block's at least** | p99 4.6 s still, until the next change |
+| **and the block lists each author's first bytes before any author's later ones** | p99 0.8 to 1.2 s |
+
+The wrong guess was that the makers' order was already fair. The oldest batch went first, and that was always a liar's.
+The rule goes by what a cell's messages have cost so far, so a first burst at a handler that is far costlier than its
+cell's usual still gets in. Any stranger can send that burst too.
+
+**Liars could make an honest maker serve its block in many round trips.** A trace showed three in a row. Voters lost batches
+of the block from their bounded queues while they fetched the others. A block's batches now stay while it is fetched.
+
+**What is left.** These are p99 waits in ms in the simulator, over three seeds of 5 s. Without liars it is 180.
+
+| Strategy | p99 | |
+|---|---|---|
+| `WITHHOLD` | 250 to 270 | |
+| `DAWDLE` | 320 to 340 | |
+| `SLANDER` | 510 to 560 | |
+| `CAPTURE`, `STALL`, `FREEZE` | 720 to 760 | 350 to 440 if they pass calls on. The rest is the client's wait before it asks another replica, which has been shortened since |
+| `CHOKE` | 500 to 840 | makers name large batches that f voters lack |
+| `PAD` | 770 to 840 | nobody holds a block full of forgeries against its maker |
+| `STUFF` | 900 to 1,030 | honest blocks are filled to 6,000 calls |
+| `FILL` | 1,140 to 1,170 | every block takes 150 ms to execute |
+
+The last four miss the aim of 600 ms. They share a cause: a liar may have a full block's work done in every round.
+
+## On real nodes
+
+`onsale --subnets 2 --scale 0.1 --faults adaptive`, hold's p99 in its worst window: **40,465 ms** at `b14bb6e`, before the
+fix (seed 1401). The checker of that day reported only the stall. Today's also reports six silences of 9 to 14 s.
+
+## Switches that break safety
+
+Tests break rules on purpose, and those switches were in the real program. They are now
+[failpoints](../crates/failpoints/src/lib.rs). A cargo feature alone would leak into `tess` whenever it is built beside the
+simulator. A `--cfg` flag with its own target folder would compile every library twice. So a failpoint needs both a feature
+and debug assertions, which no release build has. The test node needs none: it miscomputes by wrapping a worker.
+
+## Not covered
+
+- Liars do not attack streams or snapshots adaptively. The scripted liars and the stories do that.
+- They cannot make a block before the replica inside them would, or one on another parent.
+- Real nodes do not play `FILL`: the checker would rightly report calls that no buyer made.
+- The search measures one subnet under a light load.
