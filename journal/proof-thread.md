@@ -41,9 +41,15 @@ anyway, so the core now takes calls when it is awake for something else. With th
 the noise between builds. Of the new thread's 540 wake-ups, about 330 are the timers of the emulated delay, which a real network does not need.
 A profile of it is flat, with 40% in the kernel.
 
-An earlier run on the machine at a load average of 57 missed the target with both builds. There the new one, without the last step, used
-more CPU (241 against 214) and had slower holds and faster looks. We did not find out whether that was chance. A thread that is
-preempted while it holds the trie does delay a block, so this should be measured again with 104 nodes.
+**When cores are short, we do not know.** A thread that is preempted while it holds the trie does delay a block. All the runs below
+missed the target with both builds, and they disagree. This must be measured again, with 104 nodes on a quiet machine.
+
+| Conditions | Median hold before, ms | After |
+|---|---|---|
+| a load average of 57; after is without the last step | 1,307 | 1,669 |
+| four cores each; the runs filled the disk, and only one of six kept its nodes to the end | 363 | 2,212 and 2,646 |
+| four cores each, at a load average of 125 | 11,898 | 10,089 |
+| the same, at 140 | 5,874 | 4,101 |
 
 ## Subscriptions
 
