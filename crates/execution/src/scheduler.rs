@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use tess_protocol::{CellId, TenantId};
-use tess_routing::{Account, Router, Slot, Traffic};
+use tess_routing::{Router, Slot, Traffic};
 
 use crate::runner::Runner;
 
@@ -88,13 +88,13 @@ impl Scheduler {
     fn begin_turn(&mut self, traffic: &mut Traffic) -> Option<Slot> {
         self.list_woken(traffic, None);
         loop {
-            let Reverse((strain, tenant)) = self.ready.pop()?;
+            let Reverse((_, tenant)) = self.ready.pop()?;
             let line = self.lines.get_mut(&tenant)?;
             // Rule G3. What routing charged it must not by itself cost a tenant its turn.
             // One whose messages are only being refused is not held back, since others may be waiting for that.
             let account = traffic.account(tenant);
             let is_owed_a_turn = (!line.has_had_a_turn && account.began_rested) || account.runs_nothing();
-            if self.someone_is_waiting && strain >= Account::FULL_STRAIN && !is_owed_a_turn {
+            if self.someone_is_waiting && account.is_over_assurance() && !is_owed_a_turn {
                 continue;
             }
             line.has_had_a_turn = true;

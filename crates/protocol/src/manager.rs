@@ -52,7 +52,7 @@ pub struct Quotas {
     pub cell_calls_in_flight: u32,
     /// Unanswered calls from all of its cells to one subnet.
     pub calls_in_flight: u32,
-    /// Gas a block, on average, that the tenant may use even while others wait for the block to end.
+    /// Gas for each eighth of a second, on average, that the tenant may use even while others wait for a block to end.
     pub assured_gas: u64,
 }
 

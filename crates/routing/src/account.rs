@@ -1,13 +1,16 @@
 //! What a tenant may use of this subnet, and what it does use.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Controls, Tenant};
-use tess_protocol::{Height, PassPolicy, Time};
+use tess_protocol::{Height, PassPolicy, SubnetId, Time};
 
 use crate::backlogs::GasEstimate;
 use crate::bounds::{
-    GAS_MEMORY_BLOCKS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR, STREAM_BLOCK_BYTES,
+    ASSURED_GAS_PERIOD, GAS_MEMORY_PERIODS, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR,
+    STREAM_BLOCK_BYTES,
 };
 use crate::quotas::Unanswered;
 
@@ -19,8 +22,10 @@ pub struct Account {
     pub usage: Usage,
     /// Whether it began this block under [`Account::FULL_STRAIN`].
     pub began_rested: bool,
-    /// What it has put in streams in this block.
-    streamed_bytes: u64,
+    /// Its `recent_gas` when this block began.
+    earlier_gas: u64,
+    /// What it has put in each stream in this block.
+    streamed_bytes: BTreeMap<SubnetId, u64>,
 }
 
 /// One row, written once by each block that does anything for the tenant.
@@ -39,20 +44,30 @@ pub struct Usage {
     pub(crate) unanswered: Unanswered,
     /// Stands in for the estimate of a cell that has yet to run.
     pub(crate) message_gas: GasEstimate,
-    /// Fades with each block.
+    /// Fades with running time.
     pub(crate) recent_gas: u64,
     /// The costliest recent message. It fades too.
     pub(crate) peak_gas: u64,
     /// The last block that did anything for the tenant.
     pub(crate) active_at: Height,
+    /// The running time of that block.
+    pub(crate) faded_at: Time,
 }
 
 impl Account {
-    /// [`Account::strain`] of a tenant that has used exactly its assured gas in every block.
+    /// [`Account::strain`] of a tenant that has used exactly its assured gas for a long time.
     pub const FULL_STRAIN: u64 = 1 << 20;
 
     pub(crate) fn new(terms: Tenant, controls: Controls, usage: Usage) -> Self {
-        Self { terms, pass_policy: None, controls, usage, began_rested: true, streamed_bytes: 0 }
+        Self {
+            terms,
+            pass_policy: None,
+            controls,
+            usage,
+            began_rested: true,
+            earlier_gas: 0,
+            streamed_bytes: BTreeMap::new(),
+        }
     }
 
     /// Rule G9. Whether it is suspended, and has no gas left to finish its chains.
@@ -66,18 +81,22 @@ impl Account {
     }
 
     fn recent_gas_max(&self) -> u64 {
-        self.terms.quotas.assured_gas.saturating_mul(GAS_MEMORY_BLOCKS).max(1)
+        self.terms.quotas.assured_gas.saturating_mul(GAS_MEMORY_PERIODS.into()).max(1)
+    }
+
+    /// Rule G3. Whether it has used more than it is assured, either lately or in this block alone. Without the second
+    /// test, a tenant that had been idle could spend a second's worth in one block, while others waited for its end.
+    pub fn is_over_assurance(&self) -> bool {
+        let in_this_block = self.usage.recent_gas - self.earlier_gas;
+        self.strain() >= Self::FULL_STRAIN || in_this_block >= self.terms.quotas.assured_gas
     }
 
     /// Rule G7. Counts bytes that go into a stream, and returns how many of them are beyond the tenant's part.
-    pub(crate) fn stream(&mut self, bytes: u64) -> u64 {
-        self.streamed_bytes += bytes;
-        match self.terms.quotas.assured_gas {
-            BLOCK_GAS_MAX.. => 0,
-            assured => {
-                self.streamed_bytes.saturating_sub(STREAM_BLOCK_BYTES * assured / BLOCK_GAS_MAX).min(bytes)
-            }
-        }
+    pub(crate) fn stream(&mut self, to: SubnetId, bytes: u64) -> u64 {
+        let streamed = self.streamed_bytes.entry(to).or_default();
+        *streamed += bytes;
+        let part = self.terms.quotas.assured_gas.saturating_mul(STREAM_BLOCK_BYTES) / BLOCK_GAS_MAX;
+        streamed.saturating_sub(part).min(bytes)
     }
 
     /// Rule Q5. Whether the tenant's storage would be within its quota with `added` bytes more.
@@ -105,14 +124,22 @@ impl Account {
 
     /// Gas that was used beyond the assured share while nobody else wanted it is not held against the tenant.
     /// A single message that overshot it is, since nobody could be asked once it had started.
-    pub(crate) fn wake(&mut self, height: Height) {
-        let blocks = height.above(self.usage.active_at).min(32 * GAS_MEMORY_BLOCKS);
-        let fade = |gas: u64| (0..blocks).fold(gas, |gas, _| gas - gas.div_ceil(GAS_MEMORY_BLOCKS));
+    ///
+    /// Over a time `t`, gas fades to `memory / (memory + t)` of itself. With that factor a steady rate of use comes
+    /// to the same strain however fast blocks come. A slow block counts as one period, because a memory of only
+    /// a block or two could not even out messages of different sizes.
+    pub(crate) fn wake(&mut self, height: Height, running: Time) {
+        let memory = (ASSURED_GAS_PERIOD * GAS_MEMORY_PERIODS).as_micros();
+        let blocks = u128::from(height.above(self.usage.active_at));
+        let elapsed =
+            running.since(self.usage.faded_at).as_micros().min(blocks * ASSURED_GAS_PERIOD.as_micros());
+        let fade = |gas: u64| (u128::from(gas) * memory / (memory + elapsed)) as u64;
         let remembered = self.recent_gas_max().saturating_add(self.usage.peak_gas);
         self.usage.recent_gas = fade(self.usage.recent_gas.min(remembered));
         self.usage.peak_gas = fade(self.usage.peak_gas);
-        self.usage.active_at = height;
-        self.streamed_bytes = 0;
+        (self.usage.active_at, self.usage.faded_at) = (height, running);
+        self.earlier_gas = self.usage.recent_gas;
+        self.streamed_bytes.clear();
         self.began_rested = self.strain() < Self::FULL_STRAIN;
     }
 }

@@ -47,8 +47,10 @@ pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;
 
-/// About how many blocks back a tenant's use of gas is remembered.
-pub const GAS_MEMORY_BLOCKS: u64 = 8;
+/// A tenant's `assured_gas` is for this much running time. So its part of the CPU does not follow the pace of blocks.
+pub const ASSURED_GAS_PERIOD: Duration = Duration::from_millis(125);
+/// About how far back a tenant's use of gas is remembered, in those periods.
+pub const GAS_MEMORY_PERIODS: u32 = 8;
 
 /// Looking at a call: its cell and its nonce.
 pub const LOOKUP_GAS: u64 = 1_000;
@@ -58,7 +60,8 @@ pub const ROW_BYTE_GAS: u64 = 4;
 /// A byte that travels with a certificate, in a stream or an outcome. Every replica stores, hashes and sends
 /// it, and a stream carries so much a block and no more.
 pub const CERTIFIED_BYTE_GAS: u64 = 64;
-/// About what a stream carries in a block. A tenant's part of it is the part of a block's gas that it is assured.
+/// About what a stream carries in a block. A tenant's part of each stream is its `assured_gas` as a part of
+/// [`BLOCK_GAS_MAX`].
 pub const STREAM_BLOCK_BYTES: u64 = 512 * KIB;
 /// For each byte past that part. A whole block's gas buys only a quarter of what a stream carries.
 pub const EXCESS_BYTE_GAS: u64 = 1_024;

@@ -139,7 +139,7 @@ impl Traffic {
     pub fn account(&mut self, tenant: TenantId) -> &mut Account {
         let account = self.router.accounts.get_mut(&tenant).expect("only admitted tenants' cells are opened");
         if account.usage.active_at != self.height {
-            account.wake(self.height);
+            account.wake(self.height, self.router.ledger.running);
         }
         account
     }
@@ -206,22 +206,23 @@ impl Traffic {
     /// Rule G4. In a stream, each step of the way back is paid for by the tenant that pushed it, and the rest of the
     /// message by `sender`. Otherwise a caller could run up its callee's bill with a large context.
     fn send(&mut self, sender: TenantId, message: Message) {
-        if self.router.destination(message.to.subnet) == self.router.here {
+        let to = self.router.destination(message.to.subnet);
+        if to == self.router.here {
             return self.deliver(message);
         }
         let mut others_bytes = 0;
         for (tenant, bytes) in message.step_bytes().filter(|(tenant, _)| *tenant != sender) {
             others_bytes += bytes;
-            self.charge_stream(tenant, bytes);
+            self.charge_stream(tenant, to, bytes);
         }
         let bytes = self.route(message);
-        self.charge_stream(sender, bytes - others_bytes);
+        self.charge_stream(sender, to, bytes - others_bytes);
     }
 
     /// A tenant without an account here has paid for the same bytes on their way in, so only the block is charged.
-    fn charge_stream(&mut self, tenant: TenantId, bytes: u64) {
+    fn charge_stream(&mut self, tenant: TenantId, to: SubnetId, bytes: u64) {
         if self.router.account(tenant).is_some() {
-            let excess = self.account(tenant).stream(bytes);
+            let excess = self.account(tenant).stream(to, bytes);
             self.charge(tenant, bytes * CERTIFIED_BYTE_GAS + excess * EXCESS_BYTE_GAS);
         } else {
             self.gas_used += bytes * CERTIFIED_BYTE_GAS;

@@ -1,5 +1,7 @@
 //! Gas is shared between tenants, then cells, and the greedy do not make others wait.
 
+use std::time::Duration;
+
 use probe::Op::{Add, Burn, Flood, Forward, Put, Spin};
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::Quotas;
@@ -47,6 +49,33 @@ fn so_does_one_that_floods_the_very_cell_that_others_are_calling() {
         (0..10).for_each(|_| _ = net.send(BOB, rival, &[Flood(ask(shop, &[], 0), 100)]));
     });
     assert!(gas < BLOCK_GAS_MAX / 2, "{gas}");
+}
+
+#[test]
+fn a_greedy_tenant_gets_the_same_gas_a_second_at_a_faster_pace_and_cannot_save_it_up_for_one_block() {
+    for pace in [50, 125].map(Duration::from_millis) {
+        let mut net = Net::of(1);
+        let (shop, [rival, _]) = neighbours(&mut net);
+        let assured_gas = 2_000_000;
+        net.admit(RIVAL, Quotas { assured_gas, ..Quotas::default() });
+        net.wait(20);
+        (0..800).for_each(|_| _ = net.send(BOB, rival, &[Burn(100_000)]));
+        net.gas = 0;
+        net.block(0);
+        net.wait(20);
+
+        net.gas = BLOCK_GAS_MAX;
+        let mut gas = Vec::new();
+        for _ in 0..4_000 / pace.as_millis() {
+            net.now = net.now + pace - BLOCK_INTERVAL;
+            net.send(ALICE, shop, &[Add(1)]);
+            gas.push(net.block(0).gas_used);
+        }
+
+        let last_second: u64 = gas[gas.len() * 3 / 4..].iter().sum();
+        assert!((5 * assured_gas..11 * assured_gas).contains(&last_second), "{pace:?}: {gas:?}");
+        assert!(gas.iter().all(|gas| *gas < assured_gas + 600_000), "{pace:?}: {gas:?}");
+    }
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub(crate) struct Args {
     /// Unanswered calls from all of its cells to one subnet
     #[arg(long, value_name = "CALLS")]
     calls_in_flight: Option<u32>,
-    /// The gas a block that it gets even while other tenants wait
+    /// The gas for each eighth of a second that it gets even while other tenants wait
     #[arg(long, value_name = "GAS")]
     assured_gas: Option<u64>,
 }
