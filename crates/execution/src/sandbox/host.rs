@@ -11,7 +11,7 @@ use super::gas;
 use super::message::{Outgoing, Timer, at_most, trapped};
 use super::validate::{PAGE_BYTES, PAGES_MAX};
 
-/// The world of one running cell. Sizes have been checked and gas taken before any of these is called.
+/// The world of one running cell. Sizes have been checked before any of these is called.
 ///
 /// Reads must see the handler's own writes. The host keeps all changes aside, and drops them unless the
 /// ending [commits](super::Ending::commits). An `Err` stops the handler, and becomes its ending.
@@ -88,6 +88,8 @@ pub(super) struct State<H> {
     pub(super) exports: Option<(Memory, Global)>,
     /// What the host has written to. The module keeps its own record.
     pub(super) dirty: Dirty,
+    /// Gas that host calls have used, and that has not been taken from the counter yet.
+    pub(super) host_gas: u64,
     pub(super) limiter: Limiter,
 }
 
@@ -113,17 +115,13 @@ struct Crossing<'a, H> {
     memory: &'a mut [u8],
     dirty: &'a mut Dirty,
     host: &'a mut H,
-    gas_left: Gas,
+    /// What this call has cost so far.
+    gas: u64,
 }
 
-struct Gas(i64);
-
-impl Gas {
-    fn take(&mut self, fixed: u64, each: u64, bytes: usize) -> Result<(), Failure> {
-        self.0 -= (fixed + each * bytes as u64) as i64;
-        if self.0 < 0 { Err(Failure::OutOfGas) } else { Ok(()) }
-    }
-}
+/// Reaching the gas counter through the engine costs more than a cached read, so host calls leave it alone until
+/// they have used this much. A handler can therefore run this far past its gas, and is then undone all the same.
+const UNCOUNTED_GAS_MAX: u64 = 100_000;
 
 impl<H: Host> Crossing<'_, H> {
     fn make<R>(
@@ -131,89 +129,91 @@ impl<H: Host> Crossing<'_, H> {
         call: impl FnOnce(&mut Crossing<H>) -> Result<R, Failure>,
     ) -> wasmtime::Result<R> {
         let (memory, counter) = caller.data().exports.expect("there are no start functions");
-        let gas_left = Gas(counter.get(&mut caller).unwrap_i64());
         let (memory, state) = memory.data_and_store_mut(&mut caller);
-        let mut crossing = Crossing {
-            memory,
-            dirty: &mut state.dirty,
-            host: state.host.as_mut().expect("a handler is running"),
-            gas_left,
-        };
-        let result = crossing.gas_left.take(gas::HOST_CALL, 0, 0).and_then(|()| call(&mut crossing));
-        let Gas(gas_left) = crossing.gas_left;
-        counter.set(&mut caller, Val::I64(gas_left))?;
+        let host = state.host.as_mut().expect("a handler is running");
+        let mut crossing = Crossing { memory, dirty: &mut state.dirty, host, gas: gas::HOST_CALL };
+        let result = call(&mut crossing);
+        state.host_gas += crossing.gas;
+        if state.host_gas >= UNCOUNTED_GAS_MAX {
+            let used = std::mem::take(&mut state.host_gas) as i64;
+            let gas_left = counter.get(&mut caller).unwrap_i64() - used;
+            counter.set(&mut caller, Val::I64(gas_left))?;
+            if gas_left < 0 {
+                return Err(Failure::OutOfGas.into());
+            }
+        }
         Ok(result?)
     }
 
     /// The value's length, or -1. The value is written only if it fits.
     fn get(&mut self, key: u32, key_len: u32, out: u32, room: u32) -> Result<i32, Failure> {
         let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
-        self.gas_left.take(gas::READ, gas::BYTE, key.len())?;
+        self.gas += gas::READ + gas::BYTE * key.len() as u64;
         let mut len = -1;
         if let Some(value) = self.host.get(key) {
-            self.gas_left.take(0, gas::BYTE, value.len())?;
+            self.gas += gas::BYTE * value.len() as u64;
             write_if_it_fits(self.memory, self.dirty, out, room, [value, &[]])?;
             len = value.len() as i32;
         }
-        self.charge_for_read().map(|()| len)
+        self.gas += gas::of_read_depth(self.host.last_access().levels);
+        Ok(len)
     }
 
     /// The key's length above the value's, or -1. The value and then the key are written only if both fit.
     fn next(&mut self, from: u32, from_len: u32, out: u32, room: u32) -> Result<i64, Failure> {
         // One byte more than a key, so that a range can go on after the longest.
         let from = read_key(self.memory, from, from_len, CELL_KEY_BYTES_MAX + 1)?;
-        self.gas_left.take(gas::READ, gas::BYTE, from.len())?;
+        self.gas += gas::READ + gas::BYTE * from.len() as u64;
         let mut lens = -1;
         if let Some((key, value)) = self.host.next(from) {
-            self.gas_left.take(0, gas::BYTE, key.len() + value.len())?;
+            self.gas += gas::BYTE * (key.len() + value.len()) as u64;
             write_if_it_fits(self.memory, self.dirty, out, room, [value, key])?;
             lens = (key.len() as i64) << 32 | value.len() as i64;
         }
-        self.charge_for_read().map(|()| lens)
+        self.gas += gas::of_read_depth(self.host.last_access().levels);
+        Ok(lens)
     }
 
     fn put(&mut self, key: u32, key_len: u32, value: u32, value_len: u32) -> Result<(), Failure> {
         let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
         let value = read(self.memory, value, value_len)?;
         at_most(CELL_VALUE_BYTES_MAX, "a value", value)?;
-        self.gas_left.take(gas::WRITE, gas::WRITTEN_BYTE, key.len() + value.len())?;
+        self.gas += gas::WRITE + gas::WRITTEN_BYTE * (key.len() + value.len()) as u64;
         let result = self.host.put(key, value);
-        self.charge_for_write(value.len()).and(result)
+        self.charge_for_write(value.len());
+        result
     }
 
     fn delete(&mut self, key: u32, key_len: u32) -> Result<(), Failure> {
         let key = read_key(self.memory, key, key_len, CELL_KEY_BYTES_MAX)?;
-        self.gas_left.take(gas::WRITE, gas::BYTE, key.len())?;
+        self.gas += gas::WRITE + gas::BYTE * key.len() as u64;
         self.host.delete(key);
-        self.charge_for_write(0)
-    }
-
-    fn charge_for_read(&mut self) -> Result<(), Failure> {
-        self.gas_left.take(gas::of_read_depth(self.host.last_access().levels), 0, 0)
+        self.charge_for_write(0);
+        Ok(())
     }
 
     /// A write pays for the larger of the old value and the new, since one of them is hashed and saved.
-    fn charge_for_write(&mut self, paid_bytes: usize) -> Result<(), Failure> {
+    fn charge_for_write(&mut self, paid_bytes: usize) {
         let Access { levels, replaced_bytes } = self.host.last_access();
         let unpaid_bytes =
             if Failpoint::FreeOldValues.is_set() { 0 } else { replaced_bytes.saturating_sub(paid_bytes) };
-        self.gas_left.take(gas::of_write_depth(levels), gas::WRITTEN_BYTE, unpaid_bytes)
+        self.gas += gas::of_write_depth(levels) + gas::WRITTEN_BYTE * unpaid_bytes as u64;
     }
 
     fn send(&mut self, call: u32, len: u32) -> Result<u32, Failure> {
         let call = read(self.memory, call, len)?;
-        self.gas_left.take(gas::SEND, gas::WRITTEN_BYTE, call.len())?;
+        self.gas += gas::SEND + gas::WRITTEN_BYTE * call.len() as u64;
         Ok(self.host.send(Outgoing::parse(call)?).into())
     }
 
     fn has_room(&mut self, subnet: u32) -> Result<u32, Failure> {
-        self.gas_left.take(gas::READ, 0, 0)?;
+        self.gas += gas::READ;
         Ok(u16::try_from(subnet).is_ok_and(|subnet| self.host.has_room(SubnetId(subnet))).into())
     }
 
     fn set_timer(&mut self, timer: u32, len: u32) -> Result<(), Failure> {
         let timer = read(self.memory, timer, len)?;
-        self.gas_left.take(gas::SEND, gas::WRITTEN_BYTE, timer.len())?;
+        self.gas += gas::SEND + gas::WRITTEN_BYTE * timer.len() as u64;
         self.host.set_timer(Timer::parse(timer)?)
     }
 
@@ -229,7 +229,7 @@ impl<H: Host> Crossing<'_, H> {
 
     fn text(&mut self, text: u32, len: u32) -> Result<String, Failure> {
         let text = read(self.memory, text, len.min(TEXT_BYTES_MAX as u32))?;
-        self.gas_left.take(gas::LOG, gas::WRITTEN_BYTE, text.len())?;
+        self.gas += gas::LOG + gas::WRITTEN_BYTE * text.len() as u64;
         Ok(String::from_utf8_lossy(text).into_owned())
     }
 }

@@ -44,7 +44,8 @@ impl Outline {
 impl<H: Host> Instance<H> {
     pub(super) fn new(linker: &Linker<State<H>>, module: Arc<Compiled>) -> wasmtime::Result<Self> {
         let dirty = Dirty::none(module.outline.memory_bytes);
-        let mut store = Store::new(engine(), State { host: None, exports: None, dirty, limiter: Limiter });
+        let mut store =
+            Store::new(engine(), State { host: None, exports: None, dirty, host_gas: 0, limiter: Limiter });
         store.limiter(|state| &mut state.limiter);
         let instance = linker.instantiate(&mut store, &module.code)?;
         let enter = instance.get_typed_func(&mut store, ENTER)?;
@@ -73,6 +74,7 @@ impl<H: Host> Instance<H> {
         let host = self.store.data_mut().host.take().expect("it was put there above");
 
         let (memory, state) = self.memory.data_and_store_mut(&mut self.store);
+        gas += std::mem::take(&mut state.host_gas);
         gas += match (memory.len() - self.module.outline.memory_bytes) / PAGE_BYTES {
             0 => state.dirty.restore(memory, &self.image) as u64 / gas::BULK_BYTES_PER_GAS,
             new_pages => gas::PAGE * new_pages as u64,
