@@ -11,8 +11,12 @@ use crate::leaf::{Leaf, Spares};
 use crate::position::Position;
 use crate::store::Place;
 
-/// The arena grows a chunk at a time, since moving all of it would hold up a block.
-const CHUNK_NODES: usize = 1024;
+/// How many vacant nodes are added at a time.
+const GROWTH_NODES: usize = 1024;
+/// Moving a large arena would hold up a block. So at this size it reserves address space for twice what its budget
+/// has room for. That takes no memory until it is used.
+const RESERVING_FROM_NODES: usize = 1 << 16;
+const RESERVED_NODES_MAX: usize = 1 << 26;
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
 const VACANT_LOOKAHEAD: usize = 24;
 
@@ -103,9 +107,9 @@ impl Node {
 }
 
 pub(crate) struct Arena {
-    chunks: Vec<Box<[Node; CHUNK_NODES]>>,
+    nodes: Vec<Node>,
     /// Apart from the nodes, because reads and writes of warm ones never need them.
-    places: Vec<Box<[Place; CHUNK_NODES]>>,
+    places: Vec<Place>,
     vacant: Vec<NodeId>,
     releasing: VecDeque<NodeId>,
     pub(crate) spares: Spares,
@@ -123,7 +127,7 @@ pub(crate) struct Arena {
 impl Default for Arena {
     fn default() -> Self {
         Self {
-            chunks: Vec::new(),
+            nodes: Vec::new(),
             places: Vec::new(),
             vacant: Vec::new(),
             releasing: VecDeque::new(),
@@ -164,25 +168,30 @@ impl Arena {
 
     #[cold]
     fn grow(&mut self) -> NodeId {
-        let first = self.capacity() as u32;
-        self.chunks.push(Box::new(std::array::from_fn(|_| Node::new(Body::Vacant))));
-        self.places.push(Box::new([Place::default(); CHUNK_NODES]));
-        self.vacant.extend((first + 1..first + CHUNK_NODES as u32).rev().map(NodeId));
-        NodeId(first)
+        let (first, end) = (self.capacity(), self.capacity() + GROWTH_NODES);
+        if first == RESERVING_FROM_NODES {
+            let room = (self.budget_bytes / size_of::<Node>() * 2).min(RESERVED_NODES_MAX);
+            // Without the space, they grow by moving.
+            _ = (self.nodes.try_reserve(room), self.places.try_reserve(room));
+        }
+        self.nodes.resize_with(end, || Node::new(Body::Vacant));
+        self.places.resize(end, Place::default());
+        self.vacant.extend((first as u32 + 1..end as u32).rev().map(NodeId));
+        NodeId(first as u32)
     }
 
     #[inline]
     pub(crate) fn prefetch(&self, NodeId(index): NodeId) {
-        prefetch_index(&*self.chunks[index as usize / CHUNK_NODES], index as usize % CHUNK_NODES);
+        prefetch_index(&self.nodes, index as usize);
     }
 
     pub(crate) fn prefetch_with_place(&self, id @ NodeId(index): NodeId) {
         self.prefetch(id);
-        prefetch_index(self.places[index as usize / CHUNK_NODES].as_slice(), index as usize % CHUNK_NODES);
+        prefetch_index(&self.places, index as usize);
     }
 
     pub(crate) fn capacity(&self) -> usize {
-        self.chunks.len() * CHUNK_NODES
+        self.nodes.len()
     }
 
     pub(crate) fn advance_hand(&mut self) -> NodeId {
@@ -212,11 +221,11 @@ impl Arena {
 
     /// Of a node that is saved or being written.
     pub(crate) fn place(&self, NodeId(index): NodeId) -> Place {
-        self.places[index as usize / CHUNK_NODES][index as usize % CHUNK_NODES]
+        self.places[index as usize]
     }
 
     pub(crate) fn set_place(&mut self, NodeId(index): NodeId, place: Place) {
-        self.places[index as usize / CHUNK_NODES][index as usize % CHUNK_NODES] = place;
+        self.places[index as usize] = place;
     }
 
     /// Tells without reading the disk.
@@ -271,13 +280,13 @@ impl Index<NodeId> for Arena {
 
     #[inline]
     fn index(&self, NodeId(index): NodeId) -> &Node {
-        &self.chunks[index as usize / CHUNK_NODES][index as usize % CHUNK_NODES]
+        &self.nodes[index as usize]
     }
 }
 
 impl IndexMut<NodeId> for Arena {
     #[inline]
     fn index_mut(&mut self, NodeId(index): NodeId) -> &mut Node {
-        &mut self.chunks[index as usize / CHUNK_NODES][index as usize % CHUNK_NODES]
+        &mut self.nodes[index as usize]
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! One descent is a chain of cache misses, each waiting for the one before. Several descents in step wait together.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::arena::{Arena, Body, Branch, NodeId};
@@ -22,7 +21,9 @@ pub struct Foresight {
     /// The keys, end to end.
     bytes: Vec<u8>,
     keys: Vec<Range<usize>>,
-    walkers: VecDeque<Walker>,
+    /// Those at the level that is being read, and those at the next.
+    walkers: Vec<Walker>,
+    deeper: Vec<Walker>,
 }
 
 /// Takes some keys down as one, for as long as they agree.
@@ -47,44 +48,47 @@ impl Foresight {
         let last = self.keys.last().map_or(&[][..], |last| &self.bytes[last.clone()]);
         let is_family =
             key.first_chunk::<FAMILY_BYTES>().is_some_and(|stem| last.first_chunk() == Some(stem));
-        match self.walkers.back_mut() {
+        match self.walkers.last_mut() {
             Some(walker) if is_family => (walker.end, walker.shared) = (first + 1, FAMILY_BYTES as u16),
             _ => {
                 let (at, shared) = (NodeId::default(), key.len() as u16);
-                self.walkers.push_back(Walker { at, first, end: first + 1, shared, forks: 0 });
+                self.walkers.push(Walker { at, first, end: first + 1, shared, forks: 0 });
             }
         }
         self.keys.push(start..self.bytes.len());
     }
 
     fn fetch(&mut self, nodes: &Arena, root: NodeId) {
-        let Self { bytes, keys, walkers } = self;
+        let Self { bytes, keys, walkers, deeper } = self;
         walkers.iter_mut().for_each(|walker| walker.at = root);
-        while let Some(walker) = walkers.pop_front() {
-            let Branch { position, children } = match &nodes[walker.at].body {
-                Body::Branch(branch) => *branch,
-                Body::Leaf(leaf) if walker.forks == 0 => {
-                    leaf.prefetch();
+        while !walkers.is_empty() {
+            for walker in walkers.drain(..) {
+                let Branch { position, children } = match &nodes[walker.at].body {
+                    Body::Branch(branch) => *branch,
+                    Body::Leaf(leaf) if walker.forks == 0 => {
+                        leaf.prefetch();
+                        continue;
+                    }
+                    _ => continue,
+                };
+                // A write needs the sibling too, for its count and its hash.
+                children.iter().for_each(|child| nodes.prefetch(*child));
+                if position.byte() < walker.shared.into() {
+                    let key = &bytes[keys[walker.first as usize].clone()];
+                    deeper.push(Walker { at: children[position.side(key)], ..walker });
                     continue;
                 }
-                _ => continue,
-            };
-            // A write needs the sibling too, for its count and its hash.
-            children.iter().for_each(|child| nodes.prefetch(*child));
-            if position.byte() < walker.shared.into() {
-                let key = &bytes[keys[walker.first as usize].clone()];
-                walkers.push_back(Walker { at: children[position.side(key)], ..walker });
-                continue;
-            }
-            for first in walker.first..walker.end {
-                let key = &bytes[keys[first as usize].clone()];
-                let alone = Walker { first, end: first + 1, shared: key.len() as u16, ..walker };
-                if position.byte() < key.len() {
-                    walkers.push_back(Walker { at: children[position.side(key)], ..alone });
-                } else if walker.forks < FORKS_MAX {
-                    walkers.extend(children.map(|at| Walker { at, forks: walker.forks + 1, ..alone }));
+                for first in walker.first..walker.end {
+                    let key = &bytes[keys[first as usize].clone()];
+                    let alone = Walker { first, end: first + 1, shared: key.len() as u16, ..walker };
+                    if position.byte() < key.len() {
+                        deeper.push(Walker { at: children[position.side(key)], ..alone });
+                    } else if walker.forks < FORKS_MAX {
+                        deeper.extend(children.map(|at| Walker { at, forks: walker.forks + 1, ..alone }));
+                    }
                 }
             }
+            std::mem::swap(walkers, deeper);
         }
         bytes.clear();
         keys.clear();

@@ -19,6 +19,7 @@ impl Position {
     }
 
     /// The first bit at which two keys differ, unless they agree as far as any stored key can go.
+    #[inline]
     pub(crate) fn parting(a: &[u8], b: &[u8]) -> Option<Self> {
         let byte = shared_bytes(a, b);
         let differing = nine_bits(a, byte) ^ nine_bits(b, byte);
@@ -48,14 +49,18 @@ impl Position {
 /// The length of the prefix that two keys have in common.
 #[inline]
 pub(crate) fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
-    let mut shared = 0;
-    for (a, b) in a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0) {
-        match u64::from_be_bytes(*a) ^ u64::from_be_bytes(*b) {
-            0 => shared += 8,
-            differing => return shared + differing.leading_zeros() as usize / 8,
+    let len = a.len().min(b.len());
+    let word = |key: &[u8], at: usize| key[at..].first_chunk().map_or(0, |word| u64::from_be_bytes(*word));
+    let Some(last) = len.checked_sub(8) else { return a.iter().zip(b).take_while(|(a, b)| a == b).count() };
+    // The last word may overlap the one before it.
+    let mut at = 0;
+    loop {
+        match word(a, at) ^ word(b, at) {
+            0 if at == last => return len,
+            0 => at = last.min(at + 8),
+            differing => return at + differing.leading_zeros() as usize / 8,
         }
     }
-    shared + a[shared..].iter().zip(&b[shared..]).take_while(|(a, b)| a == b).count()
 }
 
 #[inline]

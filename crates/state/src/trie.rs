@@ -67,19 +67,23 @@ impl Trie {
     pub(crate) fn descend(&mut self, mut id: NodeId, key: &[u8]) -> Result<NodeId, Error> {
         if self.nodes.path_top.replace(id) != Some(id) {
             self.path.clear();
+            key.clone_into(&mut self.path_key);
         } else if let Some(parting) = Position::parting(&self.path_key, key) {
-            self.path.truncate(self.path.partition_point(|step| step.branch.position < parting));
+            let shared = self.path.iter().rposition(|step| step.branch.position < parting);
+            self.path.truncate(shared.map_or(0, |last| last + 1));
+            key.clone_into(&mut self.path_key);
         }
-        key.clone_into(&mut self.path_key);
         id = self.path.last().map_or(id, |step| step.branch.children[step.side]);
-        while let Some(branch) = self.open(id)? {
-            let side = branch.position.side(key);
-            // A write needs the sibling for its count, and a witness for its hash.
-            self.nodes.prefetch(branch.children[1 - side]);
-            self.path.push(Step { id, branch, side });
-            id = branch.children[side];
+        let known_levels = self.path.len();
+        loop {
+            id = follow_branches(&self.nodes, &mut self.path, id, key);
+            if self.open(id)?.is_none() {
+                break;
+            }
         }
-        self.nodes.leaf(id).prefetch();
+        if self.path.len() > known_levels {
+            self.nodes.leaf(id).prefetch();
+        }
         self.levels_descended += self.path.len() as u64;
         Ok(id)
     }
@@ -147,4 +151,18 @@ impl Trie {
             self.nodes.release(id);
         }
     }
+}
+
+/// Goes down towards `key` for as long as the branches are in memory, and adds them to `path`. This is the
+/// hottest loop of execution. As a function of its own, it keeps all that it needs in registers.
+#[inline(never)]
+fn follow_branches(nodes: &Arena, path: &mut Vec<Step>, mut id: NodeId, key: &[u8]) -> NodeId {
+    while let Body::Branch(branch) = &nodes[id].body {
+        // A write needs the sibling for its count, and a witness for its hash.
+        branch.children.iter().for_each(|child| nodes.prefetch(*child));
+        let side = branch.position.side(key);
+        path.push(Step { id, branch: *branch, side });
+        id = branch.children[side];
+    }
+    id
 }
