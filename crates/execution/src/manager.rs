@@ -19,6 +19,7 @@ use crate::world::storage_is_full;
 
 const MANAGER_GAS: u64 = 20_000;
 /// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
+const DEPLOYMENT_GAS: u64 = 100_000;
 const DEPLOYED_BYTE_GAS: u64 = 40;
 /// Decoding a manager's arguments.
 const ARGUMENT_BYTE_GAS: u64 = 1;
@@ -92,7 +93,7 @@ impl Runner<'_> {
 
     fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
         let traffic = self.traffic();
-        traffic.charge(tenant, wasm.len() as u64 * DEPLOYED_BYTE_GAS);
+        traffic.charge(tenant, DEPLOYMENT_GAS + wasm.len() as u64 * DEPLOYED_BYTE_GAS);
         let module = Hash::of(wasm);
         let key = keys::module(tenant, &module);
         if traffic.state.get(&key).is_none() {

@@ -17,7 +17,7 @@ use crate::sandbox::Sandbox;
 use crate::world::World;
 
 /// What compiling all resident modules may cost. It bounds their machine code, and a replica's time to start.
-const RESIDENT_GAS_MAX: u64 = 16_000_000_000;
+const RESIDENT_GAS_MAX: u64 = 20_000_000_000;
 /// Each has a file open and a few mappings.
 const RESIDENT_MODULES_MAX: usize = 2_048;
 /// How many modules are read from the state at a time, to be compiled side by side.

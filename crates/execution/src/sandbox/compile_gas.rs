@@ -9,13 +9,13 @@ use super::gas::converts_float;
 pub(super) const MODULE_MAX: u64 = 40_000_000;
 
 /// Setting up the compiler, the functions that we add, and mapping the code.
-const MODULE: u64 = 1_200_000;
+const MODULE: u64 = 1_600_000;
 /// Parsing, copying and hashing, for code and data alike.
 const BYTE: u64 = 8;
 /// The engine compiles an adapter for each type, and for each function in the table.
 const ADAPTER: u64 = 60_000;
 const ADAPTED_PARAMETER: u64 = 4_000;
-const FUNCTION: u64 = 6_000;
+const FUNCTION: u64 = 12_000;
 const LOCAL: u64 = 40;
 pub(super) const HANDLER: u64 = 2_000;
 pub(super) const DATA_SEGMENT: u64 = 30_000;
@@ -38,17 +38,17 @@ pub(super) fn of_function(locals: u32) -> u64 {
 pub(super) fn of_instruction(operator: &Operator, height: u32) -> u64 {
     use Operator::*;
     let fixed = match operator {
-        MemoryCopy { .. } | MemoryFill { .. } => 6_000,
+        MemoryCopy { .. } | MemoryFill { .. } => 7_000,
         MemoryGrow { .. } | CallIndirect { .. } => 2_600,
         BrTable { targets } => 600 + 160 * u64::from(targets.len()),
-        Loop { .. } => 1_200,
+        Loop { .. } => 1_600,
         _ if converts_float(operator) || divides(operator) => 600,
-        _ if is_store(operator) => 1_000,
+        _ if is_store(operator) => 1_300,
         If { .. } | Else | BrIf { .. } | Call { .. } => 600,
         _ if computes_float(operator) => 400,
         Block { .. } | End | Br { .. } | Return => 200,
         LocalGet { .. } | I32Const { .. } | I64Const { .. } | Nop | Drop => 80,
-        _ => 120,
+        _ => 150,
     };
     fixed + 2 * u64::from(height)
 }

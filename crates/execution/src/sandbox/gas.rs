@@ -61,7 +61,9 @@ pub(super) fn of(operator: &Operator, height: u16) -> u64 {
     use Operator::*;
     match operator {
         MemoryGrow { .. } => 5_000,
-        MemoryCopy { .. } | MemoryFill { .. } => 20,
+        // A short fill is a masked vector store, which takes 130 ns on a page that has never been written.
+        MemoryFill { .. } => 100,
+        MemoryCopy { .. } => 20,
         CallIndirect { .. } | BrTable { .. } => 16,
         // Denormal numbers leave the processor's fast path.
         F32Mul | F32Div | F32Sqrt | F64Mul | F64Div | F64Sqrt | F32DemoteF64 => 64,
