@@ -29,7 +29,8 @@ The dispatcher was written for a client that trusts its own requests. A gateway'
 - A read names a least height. One that names a height in the future makes every replica say `Stale`. So a gateway never
   asks for a height that it has not seen, and gives that reader `Stale` itself.
 - A page with few entries was a lie, and its replica was ignored for 5 s. But deep keys fill an honest witness with
-  branches. Now it is the witness that must be large. A liar can pad one, so a short page is still a strike.
+  branches. We first judged a page by the size of its witness instead. A liar can pad one, though, and a reader could no
+  longer rely on any range but the first. Now replicas never break off before 16 KiB of entries, and the rule is as it was.
 
 Calls with early nonces still cost an honest replica strikes, since it is silent about them. When hardly any replica is
 trusted the dispatcher uses all, so this can take away a gateway's scores, and cannot take away its replicas.

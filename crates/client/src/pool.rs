@@ -127,14 +127,14 @@ impl ConnectionPool {
         }
         client.see(cell.subnet, self.verifier().newest(cell.subnet));
 
-        // Each key has a read of its own, because only a read's first range is sure to be answered.
-        let read = |key: &[u8]| self.read(Some(client), cell.subnet, vec![KeyRange::only(key)]);
-        let (row, nonce) =
-            tokio::try_join!(read(&keys::cell(cell)), read(&keys::nonce(cell, &client.public())))?;
-        if row.pages[0].entries.is_empty() && !cell.is_manager() {
-            return Err(Error::UnknownCell { cell, height: row.certificate.header.height });
+        // A manager always exists, and a lagging replica still serves the operator's nonce if that is all it is asked.
+        let mut ranges = vec![KeyRange::only(keys::nonce(cell, &client.public()))];
+        ranges.extend((!cell.is_manager()).then(|| KeyRange::only(keys::cell(cell))));
+        let Reading { certificate, pages, .. } = self.read(Some(client), cell.subnet, ranges).await?;
+        if pages.get(1).is_some_and(|row| row.entries.is_empty()) {
+            return Err(Error::UnknownCell { cell, height: certificate.header.height });
         }
-        let next = nonce.pages[0].entries.first().map_or(Ok(Nonce(0)), |(_, value)| decode(value))?;
+        let next = pages[0].entries.first().map_or(Ok(Nonce(0)), |(_, value)| decode(value))?;
         client.skip_to(cell, next);
         Ok(())
     }

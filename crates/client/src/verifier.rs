@@ -23,7 +23,7 @@ const HEIGHTS_REMEMBERED: usize = 256;
 pub struct Verifier {
     network: Arc<Network>,
     subnets: Vec<SubnetKey>,
-    checks_signatures: bool,
+    checks_proofs: bool,
 }
 
 #[derive(Debug)]
@@ -53,8 +53,6 @@ pub struct Receipt {
 }
 
 /// Ranges of a subnet's state at the certificate's height: a page for each, in the order asked.
-///
-/// The first page has an entry or is complete. Any other may have broken off before it proved anything.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
     pub certificate: Certificate,
@@ -71,16 +69,6 @@ pub struct Page {
     pub rest: Option<KeyRange>,
 }
 
-impl Reading {
-    /// Whether it breaks off after few of the keys and values that were asked for.
-    pub(crate) fn breaks_off_early(&self) -> bool {
-        self.pages.iter().position(|page| page.rest.is_some()).is_some_and(|unfinished| {
-            let entries = self.pages[..=unfinished].iter().flat_map(|page| &page.entries);
-            entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() < PAGE_BYTES_MIN
-        })
-    }
-}
-
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Result<Self, Malformed> {
         network.validate()?;
@@ -93,13 +81,13 @@ impl Verifier {
                 newest: AtomicU64::new(0),
             })
         });
-        Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network, checks_signatures: true })
+        Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network, checks_proofs: true })
     }
 
-    /// A verifier that believes every certificate, and so **proves nothing**. It is only for a gateway that stands
-    /// behind its operator's own gateway, which has checked the signature, and whose clients check it again.
-    pub fn trusting_certificates(network: Arc<Network>) -> Result<Self, Malformed> {
-        Ok(Self { checks_signatures: false, ..Self::new(network)? })
+    /// A verifier that believes every certificate and witness, and so **proves nothing**. It is only for a gateway that stands
+    /// behind its operator's own gateway, which has checked them, and whose clients check them again.
+    pub fn trusting(network: Arc<Network>) -> Result<Self, Malformed> {
+        Ok(Self { checks_proofs: false, ..Self::new(network)? })
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -123,7 +111,7 @@ impl Verifier {
         }
         let _turn = subnet.checking.lock();
         if !is_known() {
-            if self.checks_signatures
+            if self.checks_proofs
                 && !subnet.key.verify(&header.message(self.network.id), &certificate.signature)
             {
                 return Err(Invalid::Signature);
@@ -154,10 +142,12 @@ impl Verifier {
         };
         let pages: Vec<_> = ranges.iter().map(page).collect();
 
-        let shows_nothing = pages.first().is_some_and(|page| page.entries.is_empty() && page.rest.is_some());
-        let breaks_off = pages.iter().any(|page| page.rest.is_some());
-        if shows_nothing || breaks_off && proof.witness.len() < PAGE_BYTES_MIN {
-            return Err(Invalid::Incomplete);
+        // Without this rule a liar could keep a reader turning empty pages.
+        if let Some(unfinished) = pages.iter().position(|page| page.rest.is_some()) {
+            let entries = pages[..=unfinished].iter().flat_map(|page| &page.entries);
+            if entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() < PAGE_BYTES_MIN {
+                return Err(Invalid::Incomplete);
+            }
         }
         Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone() })
     }
@@ -182,7 +172,7 @@ impl Verifier {
     }
 
     fn check(&self, subnet: SubnetId, witness: &Witness, certificate: &Certificate) -> Result<(), Invalid> {
-        if witness.root() != certificate.header.root {
+        if self.checks_proofs && witness.root() != certificate.header.root {
             return Err(Invalid::Root);
         }
         self.certificate(subnet, certificate)

@@ -87,7 +87,7 @@ impl Calls {
         for outcomes in self.outcomes.chunk_by_mut(is_same_proof) {
             outcomes.sort_unstable_by(|a, b| (a.session, &a.chunk_key).cmp(&(b.session, &b.chunk_key)));
             let Proof { certificate, witness } = &outcomes[0].proof;
-            let pruner = Pruner::new(witness).expect("the pool has verified it");
+            let pruner = Pruner::new(witness).expect("the pool has found outcomes in it");
             for own in outcomes.chunk_by(|a, b| a.session == b.session) {
                 let Some(session) = clients.sessions.get_mut(&own[0].session) else { continue };
                 own.iter().filter(|it| it.is_last).for_each(|it| _ = session.calls.remove(&it.call));

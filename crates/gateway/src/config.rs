@@ -59,7 +59,7 @@ pub struct Limits {
 }
 
 fn default_linger_ms() -> u16 {
-    5
+    8
 }
 
 fn default_drain_s() -> u16 {

@@ -14,12 +14,13 @@ use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{Height, SignedCall, SubnetId};
 use tess_server::{Server, Service, SessionId};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::budget::{Budget, Permit};
 use crate::calls::{Calls, Unchecked};
 use crate::clients::{Clients, Session};
 use crate::metrics::{Counters, exposition};
+use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
 use crate::subscriptions::Subscriptions;
 use crate::upstream::{Event, Selection, Upstream};
@@ -99,8 +100,8 @@ impl Gateway {
         Rc::new(Self { state: RefCell::new(state), has_requests: Notify::new() })
     }
 
-    /// Takes a turn whenever there is something to do, but at most once in `linger`. It never returns.
-    pub(crate) async fn run(&self, mut events: mpsc::UnboundedReceiver<Event>, linger: Duration) {
+    /// Takes a turn whenever there is something to do, at the end of the thread's burst of work. It never returns.
+    pub(crate) async fn run(&self, mut events: mpsc::UnboundedReceiver<Event>, pacer: &Pacer) {
         let (mut gathered, mut next_probe) = (Vec::new(), Instant::now());
         loop {
             let deadline = self.state.borrow().deadline().map_or(next_probe, |due| due.min(next_probe));
@@ -109,6 +110,7 @@ impl Gateway {
                 () = self.has_requests.notified() => {}
                 () = sleep_until(deadline.into()) => {}
             }
+            pacer.others_have_run().await;
             gathered.extend(std::iter::from_fn(|| events.try_recv().ok()));
             let now = Instant::now();
             self.state.borrow_mut().turn(now, gathered.drain(..));
@@ -116,7 +118,6 @@ impl Gateway {
                 self.state.borrow_mut().probe(now);
                 next_probe = now + PROBE_INTERVAL;
             }
-            sleep(linger).await;
         }
     }
 

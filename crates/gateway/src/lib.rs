@@ -13,6 +13,7 @@ mod clients;
 mod config;
 mod gateway;
 mod metrics;
+mod pacer;
 mod process;
 mod reads;
 mod subscriptions;

@@ -18,6 +18,7 @@ use tokio::task;
 use tokio::time::{sleep, timeout};
 
 use crate::gateway::Gateway;
+use crate::pacer::Pacer;
 use crate::upstream::Upstream;
 use crate::{Config, Interceptor};
 
@@ -55,11 +56,19 @@ pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()>
     let config = Config::read(&args.config)?;
     tess_node::start_logging(&config.log)?;
     tess_node::exit_on_panic();
-    let runtime = runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
-    runtime.block_on(operate(&config, args.supervised, Rc::new(interceptor)))
+    let pacer = Arc::new(Pacer::new(Duration::from_millis(config.linger_ms.into())));
+    let (mut builder, on_park) = (runtime::Builder::new_current_thread(), pacer.clone());
+    let runtime =
+        builder.enable_all().on_thread_park(move || on_park.on_idle()).build_local(LocalOptions::default())?;
+    runtime.block_on(operate(&config, args.supervised, pacer, Rc::new(interceptor)))
 }
 
-async fn operate(config: &Config, is_supervised: bool, interceptor: Rc<dyn Interceptor>) -> Result<()> {
+async fn operate(
+    config: &Config,
+    is_supervised: bool,
+    pacer: Arc<Pacer>,
+    interceptor: Rc<dyn Interceptor>,
+) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let network = Arc::new(tess_node::read_network(&config.network)?);
     let tls = config.api_tls.as_ref().map(|files| tls_acceptor(&files.certificate, &files.key));
@@ -84,8 +93,8 @@ async fn operate(config: &Config, is_supervised: bool, interceptor: Rc<dyn Inter
         let answer = async move |request: hyper::Request<_>| admin_page(&gateway, request.uri().path());
         task::spawn_local(serve_admin(bind(address, "admin").await?, answer));
     }
-    let (turns, linger) = (gateway.clone(), Duration::from_millis(config.linger_ms.into()));
-    task::spawn_local(async move { turns.run(events, linger).await });
+    let turns = gateway.clone();
+    task::spawn_local(async move { turns.run(events, &pacer).await });
     tracing::info!(address = config.listen.api, connections_max, "serving");
 
     tokio::select! {

@@ -27,7 +27,7 @@ pub(crate) struct Selection {
     pub(crate) ranges: Vec<KeyRange>,
 }
 
-/// Something that the pool has to report. Every proof in it has been verified.
+/// Something that the pool has to report. Every proof in it has been verified, here or by a trusted gateway.
 pub(crate) enum Event {
     Outcome(Outcome),
     /// A call has ended without a last verdict. With no rejection, its time ran out.
@@ -64,8 +64,7 @@ impl Upstream {
         network: Arc<Network>,
         config: &UpstreamConfig,
     ) -> Result<(Self, mpsc::UnboundedReceiver<Event>), Malformed> {
-        let verifier =
-            if config.trusted { Verifier::trusting_certificates(network) } else { Verifier::new(network) };
+        let verifier = if config.trusted { Verifier::trusting(network) } else { Verifier::new(network) };
         let sources = match &config.gateways[..] {
             [] => tess_client::Upstream::FewReplicas,
             gateways => tess_client::Upstream::Gateways(gateways.to_vec()),

@@ -49,6 +49,8 @@ pub fn tls_acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, TlsEr
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)?;
+    // The library remembers 256 sessions, so under load nobody could resume one, and tickets would only cost time.
+    config.send_tls13_tickets = 0;
     config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())
 }

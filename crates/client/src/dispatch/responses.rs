@@ -144,12 +144,7 @@ impl Dispatcher {
         let Some(mut pending) = self.pending.remove(&tag) else { return Ok(()) };
         // A read of many pages cannot keep up with a busy user, so it is judged by when it was asked for.
         if is_newest || !matches!(at, ReadAt::Newest { .. }) {
-            // A liar can pad a witness to make every page short, so short pages move the reader on.
-            if reading.breaks_off_early() {
-                self.health.missed(pending.work.kind(), from);
-            } else {
-                self.answered(now, from, &pending);
-            }
+            self.answered(now, from, &pending);
             if let Work::Read { done, .. } = pending.work {
                 done(Ok(reading));
             }

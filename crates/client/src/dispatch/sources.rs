@@ -28,15 +28,14 @@ impl Sources {
         Self { active: all.faults + 1, first: (seed % all.count as u64) as usize, ..all }
     }
 
-    /// Gateways that get past faulty replicas themselves. One of them may be down, if there is another.
+    /// Gateways that get past faulty replicas themselves, so one at a time is enough.
     pub fn gateways(count: usize, seed: u64) -> Self {
-        let faults = usize::from(count > 1);
-        Self { count, faults, active: faults + 1, first: (seed % count as u64) as usize, are_gateways: true }
+        Self { count, faults: 0, active: 1, first: (seed % count as u64) as usize, are_gateways: true }
     }
 
     /// How many must give the same rejection of a relayed call before it is passed on. The caller does not take it
     /// as final, so this only has to keep one faulty replica from costing every caller a retry.
     pub(super) fn rejections_to_relay(&self) -> usize {
-        if self.are_gateways { 1 } else { 2.min(self.faults + 1) }
+        2.min(self.faults + 1)
     }
 }

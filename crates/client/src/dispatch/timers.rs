@@ -134,7 +134,9 @@ impl Dispatcher {
             return 0;
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
-        if !is_overtaken && self.pending.len() > self.subscriptions + FEW_REQUESTS {
+        // With one source in use, no answer from another can show that the subnet works.
+        let can_compare = self.sources.active > 1 && self.pending.len() > self.subscriptions + FEW_REQUESTS;
+        if can_compare && !is_overtaken {
             return (waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into();
         }
         pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));

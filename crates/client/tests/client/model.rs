@@ -12,7 +12,7 @@ use tess_crypto::threshold::{self, SecretShare};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::api::{Read, Rejection, Request, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::limits::READ_BYTES_MAX;
+use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::*;
 use tess_state::State;
 
@@ -91,7 +91,7 @@ impl Chain {
 
     pub(crate) fn prove(&mut self, height: Height, ranges: &[KeyRange]) -> Proof {
         let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
-        let witness = self.state.witness(height.0, &bounds, READ_BYTES_MAX).unwrap().into();
+        let witness = self.state.page(height.0, &bounds, READ_BYTES_MAX, PAGE_BYTES_MIN).unwrap().into();
         Proof { certificate: self.certificates[height.0 as usize - 1], witness }
     }
 }

@@ -65,7 +65,7 @@ fn an_honest_witness_that_deep_keys_fill_with_branches_is_no_lie() {
     let proof = chain.prove(chain.height(), &ranges);
     let pages = chain.verifier.reading(SUBNET, &proof, &ranges).unwrap().pages;
 
-    assert!(pages[0].entries.len() == 1 && pages[2].rest.is_some());
+    assert!(proof.witness.len() > limits::READ_BYTES_MAX && pages.iter().all(|page| page.entries.len() == 1));
 }
 
 #[test]

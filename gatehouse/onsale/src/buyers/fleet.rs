@@ -14,6 +14,8 @@ const FIRST_PORT: u16 = 7200;
 /// With more gateways than this, they ask two upstream ones, which alone ask the replicas.
 const DIRECT_GATEWAYS_MAX: usize = 3;
 const UPSTREAM_GATEWAYS: usize = 2;
+/// An upstream gateway gets many requests in each frame already.
+const UPSTREAM_LINGER_MS: u16 = 5;
 const READY_WITHIN: Duration = Duration::from_secs(240);
 
 /// Dropping it stops the gateways, and deletes their folders.
@@ -39,10 +41,12 @@ impl Fleet {
         let host = private_host()?;
         let dir = folder.path().join("gateways").join(&host);
         let tls = ApiTls { certificate: dir.join("certificate.pem"), key: dir.join("key.pem") };
-        let certified = rcgen::generate_simple_self_signed([host.clone()])?;
+        // The usual kind on the web. The library's default is P-384, whose signatures cost ten times as much.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate = rcgen::CertificateParams::new([host.clone()])?.self_signed(&key)?;
         fs::create_dir_all(&dir)?;
-        fs::write(&tls.certificate, certified.cert.pem())?;
-        fs::write(&tls.key, certified.signing_key.serialize_pem())?;
+        fs::write(&tls.certificate, certificate.pem())?;
+        fs::write(&tls.key, key.serialize_pem())?;
 
         let total = count + if count > DIRECT_GATEWAYS_MAX { UPSTREAM_GATEWAYS } else { 0 };
         let addresses: Vec<_> =
@@ -55,6 +59,7 @@ impl Fleet {
                 config.upstream.trusted = total > count;
             } else {
                 // As `docs/operations.md` advises.
+                config.linger_ms = UPSTREAM_LINGER_MS;
                 config.listen.reserved = vec![[127, 0, 0, 1].into()];
                 (config.limits.requests_a_connection, config.limits.subscriptions_a_connection) =
                     (16_384, 1_024);
