@@ -25,12 +25,17 @@ impl Default for Options {
     }
 }
 
+/// Over all subnets. The more replicas are in use, the smaller the share of requests that a faulty one can hold up.
+const REPLICAS_IN_USE_MIN: usize = 128;
+
 /// Whom a pool sends its requests to.
 #[derive(Clone, Debug)]
 pub enum Upstream {
     AllReplicas,
     /// A few replicas of each subnet at a time, in rotation. It costs a busy pool and the replicas fewer frames.
     FewReplicas,
+    /// All replicas of a small network. In a large one, as many of each subnet as the traffic fills frames for.
+    ReplicasByTraffic,
     /// The operator's own gateways, each as `host:port` or `https://host:port`. There are 1 to 64. Their proofs are
     /// verified, but their rejections are believed, and a question for one replica goes to the gateway of that number.
     Gateways(Vec<String>),
@@ -75,6 +80,14 @@ impl ConnectionPool {
             let (sources, urls) = match upstream {
                 Upstream::AllReplicas => (Sources::all_replicas(subnet), replicas()),
                 Upstream::FewReplicas => (Sources::few_replicas(subnet, random.hash_one(id)), replicas()),
+                Upstream::ReplicasByTraffic => (
+                    Sources::replicas_by_traffic(
+                        subnet,
+                        random.hash_one(id),
+                        REPLICAS_IN_USE_MIN / network.subnets.len(),
+                    ),
+                    replicas(),
+                ),
                 Upstream::Gateways(addresses) => {
                     let urls = addresses.iter().map(|address| format!("{}?subnet={id}", socket_url(address)));
                     (Sources::gateways(addresses.len(), random.hash_one(id)), urls.collect())

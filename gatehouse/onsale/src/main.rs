@@ -13,6 +13,7 @@ use gatehouse_onsale::buyers::{self, Buyers, Setup};
 use gatehouse_onsale::report::plot::{self, Plot};
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
+use tess_client::Upstream;
 use tess_cluster::Pace;
 
 #[global_allocator]
@@ -116,6 +117,19 @@ struct Tuning {
     /// How long requests gather before they are sent together.
     #[arg(long)]
     linger_ms: Option<u64>,
+    /// Which replicas of a subnet each of the driver's threads uses.
+    #[arg(long, value_enum, default_value_t)]
+    replicas: Replicas,
+}
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum Replicas {
+    /// 128 over all subnets, or one for every 400 events a second if that is more.
+    #[default]
+    ByTraffic,
+    /// f + 1, in rotation.
+    Few,
+    All,
 }
 
 /// One machine's place in a plan.
@@ -202,7 +216,12 @@ impl Tuning {
     fn sale_options(&self, progress: Progress) -> sale::Options {
         let usual = sale::Options::default();
         let linger = self.linger_ms.map_or(usual.linger, Duration::from_millis);
-        sale::Options { linger, progress, ..usual }
+        let upstream = match self.replicas {
+            Replicas::ByTraffic => Upstream::ReplicasByTraffic,
+            Replicas::Few => Upstream::FewReplicas,
+            Replicas::All => Upstream::AllReplicas,
+        };
+        sale::Options { linger, upstream, progress, ..usual }
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_protocol::{NodeIndex, NodeSet, Time};
 
-use super::Sources;
+use super::sources::{Active, Sources};
 
 /// Each miss adds a strike and each timely answer halves them, so an honest replica's odd miss is forgotten.
 const STRIKES_DOUBTED: u8 = 3;
@@ -15,6 +15,11 @@ const PROBE_EVERY: u32 = 256;
 const SHUN: Duration = Duration::from_secs(5);
 /// How often one of the sources that get new requests is replaced by the next, which evens out their load.
 const ROTATION: Duration = Duration::from_secs(10);
+/// With [`Active::ByTraffic`], one more source is used for this many requests in a window: 400 a second.
+const REQUESTS_A_SOURCE: usize = 100;
+const TRAFFIC_WINDOW: Duration = Duration::from_millis(250);
+/// How long at least f + 1 sources stay in use after a request was overdue.
+const WIDENING: Duration = Duration::from_secs(2);
 
 /// A replica may serve reads and swallow calls, so the two are judged apart.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,6 +32,9 @@ pub(super) struct Health {
     sources: Sources,
     /// The first source of the ring that gets new requests now.
     first: usize,
+    /// The requests of the last window and of this one, and when this one ends.
+    traffic: ([usize; 2], Time),
+    wide_until: Option<Time>,
     everyone: NodeSet,
     unreachable: NodeSet,
     shunned: NodeSet,
@@ -48,6 +56,8 @@ impl Health {
         Self {
             sources,
             first: sources.first,
+            traffic: Default::default(),
+            wide_until: None,
             everyone: (0..nodes as u8).map(NodeIndex).collect(),
             unreachable: NodeSet::EMPTY,
             shunned: NodeSet::EMPTY,
@@ -85,6 +95,20 @@ impl Health {
             (self.sources.first + (now.0 / ROTATION.as_micros() as u64) as usize) % self.sources.count;
         let is_serving_time = |replica: &NodeIndex| self.shunned_until[usize::from(replica.0)] > now;
         self.shunned = self.shunned.iter().filter(is_serving_time).collect();
+    }
+
+    pub(super) fn count_request(&mut self, now: Time) {
+        let ([last, current], ends) = &mut self.traffic;
+        if now >= *ends {
+            (*last, *current, *ends) = (*current, 0, now + TRAFFIC_WINDOW);
+        }
+        *current += 1;
+        self.wide_until.take_if(|until| *until <= now);
+    }
+
+    /// A request is overdue. All the sources in use may be faulty, so enough are used for a while that one is honest.
+    pub(super) fn widen(&mut self, now: Time) {
+        self.wide_until = Some(now + WIDENING);
     }
 
     pub(super) fn is_shunned(&self, replica: NodeIndex) -> bool {
@@ -135,11 +159,18 @@ impl Health {
 
     /// The trusted sources that get new requests: the next few around the ring.
     fn active(&self, trusted: NodeSet) -> NodeSet {
-        if trusted.len() <= self.sources.active {
+        let count = match (self.sources.active, self.traffic.0) {
+            (Active::Fixed(count), _) => count,
+            (Active::ByTraffic(least), [last, current]) => {
+                let widened = self.wide_until.map_or(0, |_| self.sources.faults + 1);
+                least.max(widened).max(last.max(current) / REQUESTS_A_SOURCE)
+            }
+        };
+        if trusted.len() <= count {
             return trusted;
         }
         let is_ahead = |source: &NodeIndex| usize::from(source.0) >= self.first;
-        trusted.iter().filter(is_ahead).chain(trusted.iter()).take(self.sources.active).collect()
+        trusted.iter().filter(is_ahead).chain(trusted.iter()).take(count).collect()
     }
 
     fn score(&mut self, kind: Kind, replica: NodeIndex, change: impl Fn(u8) -> u8) {

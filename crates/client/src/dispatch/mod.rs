@@ -87,7 +87,7 @@ impl Dispatcher {
             jobs: 0,
             outboxes: vec![Vec::new(); sources.count],
             health: Health::new(sources),
-            paces: [Pace::new(millis(250), millis(100)), Pace::new(millis(50), millis(50))],
+            paces: [Pace::new(millis(250), millis(70)), Pace::new(millis(50), millis(50))],
             budgets: Default::default(),
             floor: Lagged::new(FRESHNESS_LAG),
             floor_sampled: Time::default(),
@@ -172,6 +172,7 @@ impl Dispatcher {
     fn start(&mut self, now: Time, deadline: Time, work: Work) {
         let kind = work.kind();
         self.budgets[kind as usize].earn(now);
+        self.health.count_request(now);
         let (tag, pending) = self.admit(now, deadline, work);
         match self.health.probe(kind).filter(|_| pending.exact_height().is_none()) {
             Some(doubted) => self.send(now, tag, pending, NodeSet::only(doubted)),

@@ -29,8 +29,9 @@ impl Pace {
         self.answered.raise(now, serial);
     }
 
+    /// Waits that are long are also far apart, so the margin grows with the median once that is large.
     pub(super) fn patience(&self) -> Duration {
-        self.median * 3 / 2 + self.slack
+        self.median + self.slack.max(self.median / 3)
     }
 
     /// Whether a request made after this one was answered a while ago. If so the subnet is working, and a request

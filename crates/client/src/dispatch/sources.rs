@@ -9,28 +9,48 @@ pub struct Sources {
     /// How many of them a request must be able to get past.
     pub(super) faults: usize,
     /// How many of them get new requests at any one time.
-    pub(super) active: usize,
+    pub(super) active: Active,
     /// Which of them is the first of those, until they rotate.
     pub(super) first: usize,
     pub(super) are_gateways: bool,
 }
 
+/// How many sources get new requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Active {
+    Fixed(usize),
+    /// As many as the traffic can fill frames for, and at least this many.
+    ByTraffic(usize),
+}
+
 impl Sources {
     pub fn all_replicas(subnet: &Subnet) -> Self {
         let count = subnet.members.len();
-        Self { count, faults: subnet.faults(), active: count, first: 0, are_gateways: false }
+        Self { count, faults: subnet.faults(), active: Active::Fixed(count), first: 0, are_gateways: false }
     }
 
     /// New requests go to f + 1 replicas at a time, which makes frames fewer and fuller. One of those is honest, and
     /// its answers are the evidence on which the others' requests are hedged.
     pub fn few_replicas(subnet: &Subnet, seed: u64) -> Self {
         let all = Self::all_replicas(subnet);
-        Self { active: all.faults + 1, first: (seed % all.count as u64) as usize, ..all }
+        Self { active: Active::Fixed(all.faults + 1), first: (seed % all.count as u64) as usize, ..all }
+    }
+
+    /// New requests go to `least` replicas, and to more as they become many. So a client that spreads its traffic over
+    /// many subnets does not send a frame for every request.
+    pub fn replicas_by_traffic(subnet: &Subnet, seed: u64, least: usize) -> Self {
+        Self { active: Active::ByTraffic(least.max(1)), ..Self::few_replicas(subnet, seed) }
     }
 
     /// Gateways that get past faulty replicas themselves, so one at a time is enough.
     pub fn gateways(count: usize, seed: u64) -> Self {
-        Self { count, faults: 0, active: 1, first: (seed % count as u64) as usize, are_gateways: true }
+        Self {
+            count,
+            faults: 0,
+            active: Active::Fixed(1),
+            first: (seed % count as u64) as usize,
+            are_gateways: true,
+        }
     }
 
     /// How many must give the same rejection of a relayed call before it is passed on. The caller does not take it

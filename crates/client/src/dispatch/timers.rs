@@ -14,7 +14,7 @@ use crate::Trouble;
 /// With no more requests than this there is little to compare a wait with, and too few to overload anyone.
 const FEW_REQUESTS: usize = 16;
 /// How many times its patience a request waits while the whole subnet is slow.
-const STALL_FACTOR: u32 = 4;
+const STALL_FACTOR: u32 = 6;
 /// How long an accepted call waits for its last verdict from a replica that seems well.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(1500);
 /// An outage teaches long waits, and each copy doubles them. A call that a replica has lost must not sit them out,
@@ -134,8 +134,10 @@ impl Dispatcher {
             return 0;
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
-        // With one source in use, no answer from another can show that the subnet works.
-        let can_compare = self.sources.active > 1 && self.pending.len() > self.subscriptions + FEW_REQUESTS;
+        self.health.widen(now);
+        // Only one gateway is in use, so no answer from another can show that the subnet works.
+        let can_compare =
+            !self.sources.are_gateways && self.pending.len() > self.subscriptions + FEW_REQUESTS;
         if can_compare && !is_overtaken {
             return (waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into();
         }

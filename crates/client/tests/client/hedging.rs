@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_client::dispatch::Sources;
 use tess_client::{Client, Error, Reading, Receipt, Trouble};
 use tess_protocol::api::{Rejection, Request};
 use tess_protocol::{Height, Verdict};
@@ -181,7 +182,7 @@ fn the_last_verdict_comes_from_another_replica_when_the_first_fails() {
 #[test]
 fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
     for fault in faults() {
-        let mut model = Model::with_few_replicas();
+        let mut model = Model::with_sources(Sources::few_replicas);
         let mut crowd = Crowd::warm(&mut model);
         crowd.press(&mut model, ms(100));
         assert!(model.sent.iter().all(|(to, _)| to.0 < 5));
@@ -192,5 +193,24 @@ fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
 
         let (calls, reads) = (p99(&crowd.calls), p99(&crowd.reads));
         assert!(calls < ms(1000) && reads < ms(500), "{fault:?}: calls {calls:?}, reads {reads:?}");
+    }
+}
+
+#[test]
+fn sparse_traffic_goes_to_one_replica_and_gets_past_its_failure() {
+    for fault in faults() {
+        let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+        let mut calls = Vec::new();
+        for number in 0..1500 {
+            if number == 600 {
+                assert!(model.sent.iter().all(|(to, _)| to.0 == 0));
+                model.make(0..4, fault.clone());
+            }
+            calls.push(model.call(&user(number)));
+            model.run(ms(3));
+        }
+        model.run(ms(4000));
+
+        assert!(p99(&calls) < ms(1000), "{fault:?}: {:?}", p99(&calls));
     }
 }

@@ -179,10 +179,10 @@ impl Model {
         }
     }
 
-    /// The client uses replicas 0 to 4 at first, as a gateway might.
-    pub(crate) fn with_few_replicas() -> Self {
+    /// The client's choice of replicas starts from number 0.
+    pub(crate) fn with_sources(sources: fn(&Subnet, u64) -> Sources) -> Self {
         let model = Self::new();
-        let sources = Sources::few_replicas(&model.chain.verifier.network().subnets[0], 0);
+        let sources = sources(&model.chain.verifier.network().subnets[0], 0);
         Self { dispatcher: Dispatcher::with_sources(model.chain.verifier.clone(), SUBNET, sources), ..model }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
-use tess_client::ConnectionPool;
+use tess_client::{ConnectionPool, Upstream};
 use tess_protocol::Time;
 use tokio::sync::oneshot;
 
@@ -43,7 +43,7 @@ impl<'a> Director<'a> {
         lanes: &'a [Arc<Ledger>],
         unheard: &'a [Unheard],
     ) -> Self {
-        let pool = sale.pool();
+        let pool = sale.pool(&Upstream::AllReplicas);
         let watch = Watch::new(&pool, notes.clone(), sale.cluster.clone());
         let sends_calls = !matches!(role, Role::Supervisor(_));
         let logs = if sale.script.has_unheard_calls && sends_calls { unheard } else { &[] };

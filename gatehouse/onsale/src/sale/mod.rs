@@ -20,7 +20,7 @@ use director::Director;
 pub(crate) use lane::Lane;
 pub(crate) use ledger::{Counts, Ledger};
 pub use part::Part;
-use tess_client::ConnectionPool;
+use tess_client::{ConnectionPool, Upstream};
 use tess_cluster::Cluster;
 use tess_protocol::SubnetId;
 use tokio::runtime::{self, LocalOptions};
@@ -44,6 +44,9 @@ const WARM_UP: Duration = Duration::from_millis(1_500);
 const EVENTS_PER_S_A_LANE: u64 = 12_000;
 /// Real clients have processors of their own, and do not queue behind the nodes for one.
 const LANE_NICENESS: i32 = -10;
+/// On one machine, whoever writes to a socket pays for waking its reader, which no real gateway does for its buyers. A
+/// player that naps is seldom waiting on its sockets. The naps count as wait.
+const PLAYER_NAP: Duration = Duration::from_micros(800);
 
 pub struct Sale<'a> {
     pub shop: &'a Shop,
@@ -57,6 +60,8 @@ pub struct Sale<'a> {
 pub struct Options {
     /// How long requests for one subnet gather before they are sent together. It is part of every wait.
     pub linger: Duration,
+    /// Which replicas the lanes use, unless they play separate buyers.
+    pub upstream: Upstream,
     pub part: Part,
     /// When the first event is due, if not as soon as possible. The drivers of all parts must agree on it.
     pub start: Option<SystemTime>,
@@ -77,7 +82,13 @@ pub(crate) enum Role<'a> {
 impl Default for Options {
     fn default() -> Self {
         let (part, start, progress) = Default::default();
-        Self { linger: Duration::from_millis(10), part, start, progress }
+        Self {
+            linger: Duration::from_millis(10),
+            upstream: Upstream::ReplicasByTraffic,
+            part,
+            start,
+            progress,
+        }
     }
 }
 
@@ -138,12 +149,14 @@ impl Sale<'_> {
                 let ((tell, told), unheard, playing) = (oneshot::channel(), &unheard, playing.subscribe());
                 let tell = move || _ = tell.send(());
                 let run = move || match role {
-                    Role::Pool => {
-                        run_lane(playing, self.play_pooled(self.lanes()[lane], ledger.clone(), unheard, tell))
-                    }
+                    Role::Pool => run_lane(
+                        playing,
+                        Duration::ZERO,
+                        self.play_pooled(self.lanes()[lane], ledger.clone(), unheard, tell),
+                    ),
                     Role::Supervisor(buyers) => buyers.supervise(lane, start, ledger, tell),
                     Role::Player(player) => {
-                        run_lane(playing, player.play(self, ledger.clone(), unheard, tell))
+                        run_lane(playing, PLAYER_NAP, player.play(self, ledger.clone(), unheard, tell))
                     }
                 };
                 threads.push(thread::Builder::new().name(format!("lane-{lane}")).spawn_scoped(scope, run)?);
@@ -200,7 +213,7 @@ impl Sale<'_> {
         unheard: &[Unheard],
         sent: impl FnOnce(),
     ) -> Result<()> {
-        let transport = Pooled { shop: self.shop, pool: self.pool() };
+        let transport = Pooled { shop: self.shop, pool: self.pool(&self.options.upstream) };
         transport.connect(share.0, WARM_UP / 2).await;
         Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.0.0)]).play().await?;
         sent();
@@ -208,25 +221,33 @@ impl Sale<'_> {
     }
 
     /// It never gives up on a request: the director decides when the sale is over.
-    fn pool(&self) -> ConnectionPool {
+    fn pool(&self, upstream: &Upstream) -> ConnectionPool {
         let timeout = Duration::from_micros(self.script.end_us) + Duration::from_secs(3_600);
-        ConnectionPool::sharing(
+        ConnectionPool::with_upstream(
             self.shop.verifier.clone(),
+            upstream,
             tess_client::Options { linger: self.options.linger, timeout },
         )
     }
 }
 
-/// Gives this thread to `play`, which goes on listening for answers until `playing` closes.
-fn run_lane(mut playing: signal::Receiver<()>, play: impl Future<Output = Result<()>>) -> Result<()> {
+/// Gives this thread to `play`, which goes on listening for answers until `playing` closes. It sleeps for
+/// `nap` whenever it has nothing to do, before it looks at its sockets.
+fn run_lane(
+    mut playing: signal::Receiver<()>,
+    nap: Duration,
+    play: impl Future<Output = Result<()>>,
+) -> Result<()> {
     // Most users may not do this. The report shows how late the lanes were either way.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LANE_NICENESS);
-    runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?.block_on(
-        async {
-            tokio::select! {
-                failed = play => failed,
-                _ = playing.changed() => Ok(()),
-            }
-        },
-    )
+    let mut builder = runtime::Builder::new_current_thread();
+    if !nap.is_zero() {
+        builder.on_thread_park(move || thread::sleep(nap));
+    }
+    builder.enable_all().build_local(LocalOptions::default())?.block_on(async {
+        tokio::select! {
+            failed = play => failed,
+            _ = playing.changed() => Ok(()),
+        }
+    })
 }
