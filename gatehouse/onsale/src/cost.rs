@@ -14,20 +14,21 @@ pub(crate) fn process_cpu() -> Duration {
     cpu(ClockId::ProcessCPUTime)
 }
 
-/// The CPU time of one unbatched verification: the median of some rounds, since one may be interrupted.
+/// The CPU time of one unbatched verification: the least of many short samples, since whatever else runs on
+/// the same core only adds to it.
 pub(crate) fn yardstick() -> Duration {
-    const ROUND: u32 = 200;
+    const ROUND: u32 = 25;
     let (key, message) = (SigningKey::from_bytes(&[7; 32]), [9; 32]);
     let (public, signature) = (key.verifying_key(), key.sign(&message));
-    let mut rounds = [(); 15].map(|()| {
+    let rounds = [(); 60].map(|()| {
+        std::thread::sleep(Duration::from_millis(2));
         let before = cpu(ClockId::ThreadCPUTime);
         for _ in 0..ROUND {
             assert!(black_box(&public).verify(black_box(&message), black_box(&signature)).is_ok());
         }
         (cpu(ClockId::ThreadCPUTime) - before) / ROUND
     });
-    rounds.sort_unstable();
-    rounds[rounds.len() / 2]
+    rounds.into_iter().min().unwrap_or_default()
 }
 
 fn cpu(clock: ClockId) -> Duration {

@@ -55,7 +55,7 @@ impl Health {
         let scores = Scores { strikes: vec![0; nodes], doubted: NodeSet::EMPTY, requests: 0 };
         Self {
             sources,
-            first: sources.first,
+            first: (sources.seed % sources.count as u64) as usize,
             traffic: Default::default(),
             wide_until: None,
             everyone: (0..nodes as u8).map(NodeIndex).collect(),
@@ -91,8 +91,8 @@ impl Health {
 
     /// Rotates the active sources, and ends the shunning of those whose time is over.
     pub(super) fn advance(&mut self, now: Time) {
-        self.first =
-            (self.sources.first + (now.0 / ROTATION.as_micros() as u64) as usize) % self.sources.count;
+        let rotations = now.0 / ROTATION.as_micros() as u64;
+        self.first = (self.sources.seed.wrapping_add(rotations) % self.sources.count as u64) as usize;
         let is_serving_time = |replica: &NodeIndex| self.shunned_until[usize::from(replica.0)] > now;
         self.shunned = self.shunned.iter().filter(is_serving_time).collect();
     }
@@ -149,7 +149,7 @@ impl Health {
         let (trusted, usable) = (self.trusted(kind), self.usable());
         for tier in [self.active(trusted).minus(tried), trusted.minus(tried), usable.minus(tried), usable] {
             while chosen.len() < count
-                && let Some(replica) = favourite(tier.minus(chosen), affinity)
+                && let Some(replica) = favourite(tier.minus(chosen), affinity ^ self.sources.seed)
             {
                 chosen.insert(replica);
             }

@@ -10,8 +10,9 @@ pub struct Sources {
     pub(super) faults: usize,
     /// How many of them get new requests at any one time.
     pub(super) active: Active,
-    /// Which of them is the first of those, until they rotate.
-    pub(super) first: usize,
+    /// Decides which are used first, and which of those a user is given. If pools chose alike, a request that its
+    /// sender hedges to another gateway would meet the same faulty replica again.
+    pub(super) seed: u64,
     pub(super) are_gateways: bool,
 }
 
@@ -26,14 +27,14 @@ pub(super) enum Active {
 impl Sources {
     pub fn all_replicas(subnet: &Subnet) -> Self {
         let count = subnet.members.len();
-        Self { count, faults: subnet.faults(), active: Active::Fixed(count), first: 0, are_gateways: false }
+        Self { count, faults: subnet.faults(), active: Active::Fixed(count), seed: 0, are_gateways: false }
     }
 
     /// New requests go to f + 1 replicas at a time, which makes frames fewer and fuller. One of those is honest, and
     /// its answers are the evidence on which the others' requests are hedged.
     pub fn few_replicas(subnet: &Subnet, seed: u64) -> Self {
         let all = Self::all_replicas(subnet);
-        Self { active: Active::Fixed(all.faults + 1), first: (seed % all.count as u64) as usize, ..all }
+        Self { active: Active::Fixed(all.faults + 1), seed, ..all }
     }
 
     /// New requests go to `least` replicas, and to more as they become many. So a client that spreads its traffic over
@@ -44,13 +45,7 @@ impl Sources {
 
     /// Gateways that get past faulty replicas themselves, so one at a time is enough.
     pub fn gateways(count: usize, seed: u64) -> Self {
-        Self {
-            count,
-            faults: 0,
-            active: Active::Fixed(1),
-            first: (seed % count as u64) as usize,
-            are_gateways: true,
-        }
+        Self { count, faults: 0, active: Active::Fixed(1), seed, are_gateways: true }
     }
 
     /// How many must give the same rejection of a relayed call before it is passed on. The caller does not take it
