@@ -74,7 +74,7 @@ impl Calls {
                     clients.counters.forged_calls += 1;
                     clients.respond(id, &Response::NotAccepted(call.id(), Rejection::BadSignature));
                 } else if let Entry::Vacant(entry) = session.calls.entry(call.id()) {
-                    entry.insert(permit);
+                    entry.insert((call.signature(), permit));
                     upstream.relay(id, call, pass, session.cancel.token());
                 }
             }

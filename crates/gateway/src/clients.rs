@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use tess_client::CancelOnDrop;
+use tess_crypto::Signature;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::{CallId, SubnetId};
 use tess_server::{Server, SessionId};
@@ -44,7 +45,7 @@ pub(crate) struct Session {
     pub(crate) subnet: SubnetId,
     pub(crate) account: Account,
     /// The calls that have gone upstream and have no last verdict yet.
-    pub(crate) calls: HashMap<CallId, Permit>,
+    pub(crate) calls: HashMap<CallId, (Signature, Permit)>,
     pub(crate) cancel: CancelOnDrop,
     pub(crate) has_forged: bool,
 }

@@ -237,6 +237,11 @@ impl State {
     /// Returns the refusal, if there is one.
     fn admit_call(&mut self, session: SessionId, call: SignedCall, pass: Option<Bytes>) -> Option<Response> {
         self.clients.counters.calls += 1;
+        // A repeat needs no room. To refuse it would make its sender give up on the original.
+        let under_way = self.clients.sessions[&session].calls.get(&call.id());
+        if under_way.is_some_and(|(signature, _)| *signature == call.signature()) {
+            return None;
+        }
         let permit = if call.network() == self.upstream.network().id {
             self.permit(session, call.cell().subnet, 1 + call.bytes().len() / CALL_BYTES_A_REQUEST)
         } else {

@@ -114,7 +114,8 @@ async fn a_forgery_stops_at_the_gateway_and_a_reply_shows_only_its_own_chunk() {
     let crowd: Vec<_> = (2..200).map(|number| Request::Call(net.sign_add(&user(number), 1))).collect();
     let mut other = outer.connect().await.unwrap();
     tokio::join!(other.send(&crowd), async { socket.send(&[Request::Call(real.clone())]).await });
-    let [Response::Outcomes(proof)] = &socket.receive(1).await[..] else { panic!() };
+    let answers = socket.receive(1).await;
+    let [Response::Outcomes(proof)] = &answers[..] else { panic!("{answers:?}") };
     let verifier = net.pool.verifier();
     assert_eq!(verifier.receipts(SUBNET, proof, |call| call == real.id()).unwrap().len(), 1);
     let shown: usize = verifier.witness(SUBNET, proof).unwrap().entries().map(|(_, value)| value.len()).sum();
@@ -199,7 +200,8 @@ async fn a_full_gateway_refuses_and_a_stopping_one_finishes_what_it_has_begun() 
     assert!(matches!(front.connect().await, Err(Error::Http(refusal)) if refusal.status() == 503));
 
     net.suffer(ALL, Fault::Pause);
-    busy.send(&[Request::Call(net.sign_add(&user(1), 1))]).await;
+    let call = [Request::Call(net.sign_add(&user(1), 1))];
+    busy.send(&call).await;
     eventually("the call to arrive", async || (front.metric("calls_total") == 1).then_some(())).await;
     front.process.terminate().unwrap();
     assert!(
@@ -207,6 +209,9 @@ async fn a_full_gateway_refuses_and_a_stopping_one_finishes_what_it_has_begun() 
     );
     assert!(front.metric("ready") == 0 && front.connect().await.is_err());
 
+    // A repeat of a call that is under way is not a new request, and is not refused.
+    busy.send(&call).await;
+    eventually("the repeat to arrive", async || (front.metric("calls_total") == 2).then_some(())).await;
     net.suffer(ALL, Fault::Resume);
     assert!(matches!(busy.receive(1).await[..], [Response::Outcomes(_)]));
     let exit = eventually("the gateway to stop", async || front.process.exit()).await;
