@@ -9,9 +9,9 @@ is another signature to check and another entry in a batch. A timer cannot tell 
 
 ## What the client does
 
-**It hedges on evidence.** A request is overdue after 1.5 times the median wait plus a slack (100 ms for calls, 50 for
-reads). It is sent again only if a request made *after* it was answered at least that slack ago. Then the subnet works
-and this replica does not. The idea is that of TCP's RACK. Without such evidence it waits four times as long, and goes
+**It hedges on evidence.** A request is overdue after the median wait plus a slack (70 ms for calls, 50 for reads; the
+older figures below had 1.5 medians, and 100 ms for calls). It is sent again only if a request made *after* it was answered at least that slack ago. Then the subnet works
+and this replica does not. The idea is that of TCP's RACK. Without such evidence it waits six times as long, and goes
 to one more replica. A client with 16 requests or fewer has nothing to compare with and can overload nobody, so it goes
 by the timer.
 
@@ -77,6 +77,19 @@ needs the fan-out. All three, and the switch for scores, are in `f413734`. Only 
   without end, at a pairing each. A proof is now checked only if it speaks of a call that is waiting.
 - Patience follows the median up to 4.6 s. When the machine starved the client itself (9 s spent waiting for a core in a
   10 s run), the median was over a second, and with four nodes frozen the worst read took 22 s.
+
+## With rounds of 50 ms
+
+A call's median fell to 156 ms, and its p99 is 30 ms more. One and a half medians and 100 ms was then twice the usual wait,
+and a call that met a mute replica took over 600 ms. A call is now overdue 70 ms after the median, and a read 50 ms after, or
+a third of the median if that is more. The evidence must be as old. A stall waits six times that, which is as long as before.
+
+**Fewer replicas for each of many subnets.** A driver that spreads a thin stream over 13 replicas sends a frame for each
+request. So the on-sale's pools use 128 replicas over all subnets, or one for every 400 requests a second if that is more. Up
+to nine subnets nothing changes. If those in use are all faulty, no answer shows that the subnet works, so an overdue request
+widens the set to f + 1 for 2 s. On the model (blocks of 100 ms, 333 calls/s, one replica in use, and it and the next three
+failing) p99 was 269 ms if they died, 884 if they paused and 943 if they swallowed, against 269, 481 and 612 with all 13 in use
+at 1,000 calls/s. It has not been run on a large network.
 
 ## Reads never go back
 
