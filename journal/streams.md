@@ -1,5 +1,7 @@
 # Streams, and what they cost among 76 subnets
 
+The f + 1 signatures and the lanes on this page have since been [replaced](stream-credit.md). The maker still carries the streams.
+
 **The problem.** Every subnet has a stream to every other, and under an even load each stream has a slice in each round.
 The first design paid for each stream in each round, however little it carried: 13 parcels packed, sent and received,
 and a pairing at the maker and then at every voter, both on the round's critical path. A prototype had checked 75

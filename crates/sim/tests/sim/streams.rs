@@ -1,4 +1,4 @@
-//! Streams between whole subnets. See `journal/streams.md`.
+//! Streams between whole subnets. See `journal/stream-credit.md`.
 
 use std::cell::RefCell;
 use std::rc::Rc;
