@@ -27,7 +27,7 @@ worst-window p99 of a hold in ms, and the replicas' cores.
 At 12,000 calls a second the window alone gave 577, and a pace of 120 gave 801. So we kept the window and removed the rest.
 
 The price is CPU. With the window alone, a machine uses all that it has before rounds stretch. An operator who wants to leave some idle sets
-`busy_ms`. These runs also predate a wider margin for sealing at long paces ([naming-batches.md](naming-batches.md)), which may narrow the gap.
+`busy_ms`. The longer paces also suffer from batches that miss their block ([naming-batches.md](naming-batches.md)), so the comparison should be repeated once that is fixed.
 
 ## What the simulator found
 

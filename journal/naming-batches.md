@@ -72,8 +72,10 @@ duplicate costs about 10 µs, so now only a call that has an outcome is left out
 
 ## Wrong guesses
 
-- We expected to need the maker's wait for late batches. At 50 ms a fixed margin does as well. At a pace of 120 ms on a crowded
-  machine it did not: holds were 480 ms against the old code's 390, because a late batch loses a longer round. The margin now grows with the period.
+- We removed the maker's wait for late batches, since at 50 ms a fixed margin does as well. At a pace of 120 ms on a crowded
+  machine it does not: about 7% of batches miss their block, and holds were 480 ms against the old code's 390. A wider margin did
+  nothing (486). Timing batches by the last block's date, and not by when a busy node saw it, took 25 ms off the median and
+  left the p99 at 470. The rest seems to be authors whose own timers fire late. This is still open.
 - At a 150 ms round trip the first version sealed when the last block arrived, which is already too late for the next. Holds
   were 873 ms. A batch now aims at whichever block it can still reach.
 - A node takes its own batches for valid. The fuzzer's stand-in for signatures did not cover batch verification, so the other

@@ -1,6 +1,6 @@
 //! What a node has seen and signed at one height.
 
-use tess_protocol::{BlockHash, NodeIndex, Time};
+use tess_protocol::{Block, BlockHash, NodeIndex, Time};
 
 use crate::tally::Tally;
 use crate::{Ballot, Proposal, Step};
@@ -35,6 +35,11 @@ impl Round {
 
     pub(crate) fn made_by(&self, maker: NodeIndex) -> impl Iterator<Item = &Candidate> {
         self.candidates.iter().filter(move |candidate| candidate.proposal.block.maker == maker)
+    }
+
+    /// The first block that this node voted for. One of its own making is here only once it is on disk.
+    pub(crate) fn first_voted_for(&self) -> Option<&Block> {
+        Some(&self.candidate(*self.promises.backed.first()?)?.proposal.block)
     }
 
     /// Rule N3.

@@ -33,9 +33,15 @@ impl RoundClock {
 
 impl Consensus {
     /// When the next block will probably be made, if there is work by then. It may be in the past.
+    ///
+    /// A busy node sees the last block late, so the block's date is believed too, within half a period.
     pub fn next_proposal_due(&self) -> Time {
-        let last_sent = self.clock.voted_block_sent.unwrap_or(self.clock.parent_sent);
-        last_sent + self.period()
+        let promised = self.rounds.get(&self.round()).and_then(|round| round.first_voted_for());
+        let (last, sent) = match (promised, self.clock.voted_block_sent) {
+            (Some(block), Some(sent)) => (block, sent),
+            _ => (self.tree.tip_block(), self.clock.parent_sent),
+        };
+        self.clocks.when(last.time).clamp(sent - self.period() / 2, sent) + self.period()
     }
 
     /// The time between blocks while there is work: the pace, or a round trip if that is longer.

@@ -35,9 +35,8 @@ impl Sealer {
     /// Over long distances a batch must leave before the last block has even arrived, so it aims at a later one.
     pub fn expect_blocks(&mut self, due: Time, period: Duration, round_trip: RoundTrip) {
         self.period = period.max(INTERVAL_MIN);
-        // Late costs a period and early only the difference, so a longer period deserves a wider margin.
-        let margin = self.period.saturating_sub(round_trip.mean) / 4;
-        self.lead = (round_trip.timeout() / 2).max(round_trip.mean / 2 + 2 * round_trip.deviation + margin);
+        // Late costs a period and early only the difference, so the lead is half a timeout.
+        self.lead = round_trip.timeout() / 2;
         let served = (self.sealed_for + self.period / 2).since(due).div_duration_f64(self.period).ceil();
         self.due = due + self.period.mul_f64(served);
     }

@@ -27,9 +27,8 @@ fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
 
 #[test]
 fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
-    for (round_trip_ms, forecast_ms, margin_ms) in [(30, 50, 5..=16), (30, 120, 20..=35), (150, 150, 5..=16)]
-    {
+    for (round_trip_ms, forecast_ms) in [(30, 50), (30, 120), (150, 150)] {
         let margins = margins(round_trip_ms, forecast_ms, forecast_ms + 3);
-        assert!(margins.iter().all(|margin| margin_ms.contains(margin)), "{round_trip_ms} ms: {margins:?}");
+        assert!(margins.iter().all(|margin| (5..=16).contains(margin)), "{round_trip_ms} ms: {margins:?}");
     }
 }
