@@ -3,13 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use gatehouse_onsale::record::Entry;
+use gatehouse_onsale::report::first_row_ms;
 use gatehouse_onsale::trace::{Line, Trace};
-use gatehouse_onsale::{Progress, Report, Script, Stage, Standard, conclude, sale};
+use gatehouse_onsale::{Progress, Record, Report, Script, Stage, Standard, conclude, sale};
 use tess_cluster::{Fault, Scheduled};
 use tess_protocol::SubnetId;
 
 use crate::Figures;
+use crate::gauges::Span;
 
+/// A node's default memory budget, and 1 GiB more.
+pub(crate) const MEMORY_MIB_MAX: f64 = 1536.0;
 /// 3,000 calls/s and 6,000 reads/s.
 const SCALE_A_SUBNET: f64 = 0.05;
 /// 30 calls/s and 60 reads/s. Other tests run beside a short drill.
@@ -19,6 +24,15 @@ pub struct Drill {
     pub out: PathBuf,
     pub form: Form,
     pub progress: Progress,
+    pub choices: Choices,
+}
+
+/// The flags that only some drills have.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Choices {
+    /// For `overload`: takes this as R, in calls a second, and does not search for it.
+    #[arg(long)]
+    pub rate: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +49,7 @@ impl Drill {
 
     /// A drill within this one, with a folder of its own, for a drill that needs several sales.
     pub fn act(&self, name: &str) -> Self {
-        Self { out: self.out.join(name), ..*self }
+        Self { out: self.out.join(name), choices: self.choices.clone(), ..*self }
     }
 
     pub fn figures(&self) -> Figures {
@@ -91,6 +105,17 @@ impl Drill {
         let (script, stage) = self.stage(trace, |_| {})?;
         stage.play(&script, &self.sale_options(), |_| Ok(()))?;
         self.conclude(stage, figures)
+    }
+
+    /// How near the worst op's p99 came to that `row` of the target, in percent, among the events due in that span.
+    pub(crate) fn percent_of_row(&self, row: u64, span: &Span) -> Result<f64> {
+        let is_within =
+            |entry: &Entry| entry.due_us().is_some_and(|due_us| span.contains(&(due_us as f64 / 1e6)));
+        let report = Report::of_those(&Record::within(&self.out), is_within)?;
+        let percents = report.ops.iter().filter(|(_, op)| op.count > 0).map(|(kind, op)| {
+            100.0 * op.waits.p99_ms.ms().unwrap_or(f64::INFINITY) / (row * first_row_ms(*kind)) as f64
+        });
+        Ok(percents.fold(0.0, f64::max))
     }
 
     /// A line for [`Trace::with`].

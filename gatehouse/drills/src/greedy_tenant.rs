@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
-use gatehouse_onsale::record::Entry;
-use gatehouse_onsale::report::first_row_ms;
 use gatehouse_onsale::sale::Clock;
-use gatehouse_onsale::{Record, Report};
 use probe::{Message, Op};
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::manager::{Create, Quotas};
@@ -96,21 +93,10 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     figures.add("most memory", memory / 1e6, "MB");
     for (index, ((name, _), effort)) in attacks.iter().zip(efforts).enumerate() {
         figures.add(format!("{name}: tried"), effort as f64, "").in_full().at_least(1.0);
-        figures.add(format!("{name}: worst wait"), strain(drill, turn(index))?, "% of it");
+        figures.add(format!("{name}: worst wait"), drill.percent_of_row(2, &turn(index))?, "% of it");
     }
-    figures.add("all at once: worst wait", strain(drill, together)?, "% of it");
+    figures.add("all at once: worst wait", drill.percent_of_row(2, &together)?, "% of it");
     Ok(figures)
-}
-
-/// How near the worst op came to the second row, in percent, among the events due in that span.
-fn strain(drill: &Drill, span: Span) -> Result<f64> {
-    let is_within =
-        |entry: &Entry| entry.due_us().is_some_and(|due_us| span.contains(&(due_us as f64 / 1e6)));
-    let report = Report::of_those(&Record::within(&drill.out), is_within)?;
-    let percents = report.ops.iter().map(|(kind, op)| {
-        100.0 * op.waits.p99_ms.ms().unwrap_or(f64::INFINITY) / (2 * first_row_ms(*kind)) as f64
-    });
-    Ok(percents.fold(0.0, f64::max))
 }
 
 struct Assault<'a> {

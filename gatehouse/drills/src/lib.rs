@@ -20,6 +20,7 @@ mod greedy_tenant;
 mod neighbour;
 mod nodes;
 mod player;
+mod overload;
 mod slow_execution;
 mod slow_subnet;
 mod soak;
@@ -27,7 +28,7 @@ mod watchers;
 mod weak_makers;
 
 use anyhow::Result;
-pub use drill::{Drill, Form};
+pub use drill::{Choices, Drill, Form};
 pub use figures::Figures;
 pub use watchers::serve_as_subscribers;
 
@@ -59,6 +60,8 @@ pub enum Name {
     Browsers,
     /// 50,000 subscribers of one busy seat map
     Watchers,
+    /// People offer one subnet twice the highest rate that it carries
+    Overload,
 }
 
 impl Name {
@@ -78,6 +81,7 @@ impl Name {
             Self::GreedyTenant => greedy_tenant::run(drill),
             Self::Browsers => browsers::run(drill),
             Self::Watchers => watchers::run(drill),
+            Self::Overload => overload::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;
         Ok(figures)

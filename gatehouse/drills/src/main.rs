@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use gatehouse_drills::{Drill, Form, Name};
+use gatehouse_drills::{Choices, Drill, Form, Name};
 use gatehouse_onsale::Progress;
 
 #[global_allocator]
@@ -21,12 +21,14 @@ struct Command {
     /// Runs the small form that the tests run, in which speed is not judged.
     #[arg(long)]
     short: bool,
+    #[command(flatten)]
+    choices: Choices,
 }
 
 fn main() -> ExitCode {
-    let Command { name, out, short } = Command::parse();
+    let Command { name, out, short, choices } = Command::parse();
     let form = if short { Form::Short } else { Form::Full };
-    let drill = Drill { out, form, progress: Progress::for_stderr() };
+    let drill = Drill { out, form, progress: Progress::for_stderr(), choices };
     let figures = name.run(&drill);
     drill.progress.clear();
     match figures {

@@ -5,7 +5,8 @@ use gatehouse_onsale::Progress;
 
 fn passes(name: Name) {
     let out = tempfile::tempdir().unwrap();
-    let drill = Drill { out: out.path().to_owned(), form: Form::Short, progress: Progress::Hidden };
+    let (out, choices) = (out.path().to_owned(), Default::default());
+    let drill = Drill { out, form: Form::Short, progress: Progress::Hidden, choices };
     let figures = name.run(&drill).unwrap();
     assert!(figures.are_met(), "{figures}");
 }
@@ -58,6 +59,11 @@ fn slow_execution() {
 #[test]
 fn slow_subnet() {
     passes(Name::SlowSubnet);
+}
+
+#[test]
+fn overload() {
+    passes(Name::Overload);
 }
 
 #[test]

@@ -56,6 +56,11 @@ impl Default for Standard {
 }
 
 impl Standard {
+    /// Of people. They read twice as often.
+    pub fn calls_per_s(&self) -> f64 {
+        CALLS_PER_S * self.scale
+    }
+
     pub fn world(&self) -> World {
         let scaled = |count: u32| (f64::from(count) * self.scale).round() as u32;
         World {
