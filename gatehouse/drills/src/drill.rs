@@ -33,6 +33,9 @@ pub struct Choices {
     /// For `overload`: takes this as R, in calls a second, and does not search for it.
     #[arg(long)]
     pub rate: Option<f64>,
+    /// For `hostile`: plays only this attack. It may be given more than once.
+    #[arg(long = "attack", value_name = "NAME")]
+    pub attacks: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,7 +29,7 @@ const FRAME_REQUESTS_MAX: u64 = 128;
 const FRAMES_QUEUED_MAX: usize = 32;
 const REDIAL: Duration = Duration::from_millis(500);
 
-/// Aimed at the neighbour's cells on subnet 0, through each of its nodes in turn.
+/// Aimed at subnet 0, through each of its nodes in turn, and at the neighbour's cells unless the load says otherwise.
 #[derive(Clone)]
 pub(crate) struct Flood {
     /// Keys are derived from it, so no two floods of a sale may share one.
@@ -54,6 +54,8 @@ pub(crate) enum Load {
     BadSignatures,
     /// Of as much of a cell as one answer may hold.
     Reads,
+    /// Whatever this makes of each request's number. None is sent again.
+    Made(Arc<dyn Fn(u64) -> Result<Request> + Send + Sync>),
 }
 
 #[derive(Default)]
@@ -81,7 +83,7 @@ struct Pouring {
     verifier: Arc<Verifier>,
     callers: u64,
     idle: VecDeque<Caller>,
-    under_way: HashMap<CallId, Caller>,
+    under_way: HashMap<CallId, Option<Caller>>,
     heard: Heard,
 }
 
@@ -137,6 +139,13 @@ impl Pouring {
             Load::Calls(ops) => (&ops[..], 0),
             Load::FreshKeys | Load::BadSignatures => (&cheap[..], 0),
             Load::NonceGaps => (&cheap[..], 1),
+            Load::Made(make) => {
+                let request = make(self.heard.sent)?;
+                if let Request::Call(call) | Request::CallWithPass(call, _) = &request {
+                    self.under_way.insert(call.id(), None);
+                }
+                return Ok(request);
+            }
             Load::Reads => {
                 let all = KeyRange::under(keys::cell_data(Neighbour::cell(SUBNET.0, self.heard.sent), &[]));
                 return Ok(Request::Read(0, Read { height_min: Height::GENESIS, ranges: vec![all] }));
@@ -154,7 +163,7 @@ impl Pouring {
             // The signature stays well formed, so that only a full check can tell.
             call = SignedCall::parse([call.bytes(), &b"!"[..]].concat().into())?;
         }
-        self.under_way.insert(call.id(), caller);
+        self.under_way.insert(call.id(), Some(caller));
         Ok(Request::Call(call))
     }
 
@@ -193,7 +202,7 @@ impl Pouring {
     }
 
     fn settle(&mut self, call: CallId, next: impl Fn(Nonce) -> Nonce) {
-        if let (Some(caller), Load::Calls(_)) = (self.under_way.remove(&call), &self.flood.of) {
+        if let (Some(Some(caller)), Load::Calls(_)) = (self.under_way.remove(&call), &self.flood.of) {
             self.idle.push_back(Caller { nonce: next(caller.nonce), ..caller });
         }
     }

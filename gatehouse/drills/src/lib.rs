@@ -15,15 +15,21 @@ mod drill;
 mod far_behind;
 mod figures;
 mod flood;
+mod forgery;
+mod fresh_keys;
 mod gauges;
 mod greedy_tenant;
+mod hostile;
+mod hostile_tenant;
+mod many_modules;
 mod neighbour;
 mod nodes;
-mod player;
 mod overload;
+mod player;
 mod slow_execution;
 mod slow_subnet;
 mod soak;
+mod stranger;
 mod watchers;
 mod weak_makers;
 
@@ -62,6 +68,12 @@ pub enum Name {
     Watchers,
     /// People offer one subnet twice the highest rate that it carries
     Overload,
+    /// Strangers and tenants attack a subnet in turn, and the operator suspends each tenant
+    Hostile,
+    /// A neighbour calls a thousand different modules of 100 KB in turn
+    ManyModules,
+    /// New keys, forgeries and false passes flood a tenant that requires passes
+    FreshKeys,
 }
 
 impl Name {
@@ -82,6 +94,9 @@ impl Name {
             Self::Browsers => browsers::run(drill),
             Self::Watchers => watchers::run(drill),
             Self::Overload => overload::run(drill),
+            Self::Hostile => hostile::run(drill),
+            Self::ManyModules => many_modules::run(drill),
+            Self::FreshKeys => fresh_keys::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;
         Ok(figures)

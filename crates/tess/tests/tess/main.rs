@@ -12,6 +12,7 @@ mod hosts;
 mod limits;
 mod net;
 mod partitions;
+mod passes;
 mod repairs;
 mod site;
 mod subnet;

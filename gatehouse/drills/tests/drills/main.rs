@@ -67,6 +67,21 @@ fn overload() {
 }
 
 #[test]
+fn hostile() {
+    passes(Name::Hostile);
+}
+
+#[test]
+fn many_modules() {
+    passes(Name::ManyModules);
+}
+
+#[test]
+fn fresh_keys() {
+    passes(Name::FreshKeys);
+}
+
+#[test]
 fn greedy_tenant() {
     passes(Name::GreedyTenant);
 }
