@@ -9,8 +9,8 @@ use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{
-    Block, CallId, CellId, FinalizedBlock, Height, Network, PassPolicy, SubnetId, TenantId, TenantLoad, Time,
-    keys,
+    Block, CallId, CellId, FinalizedBlock, Height, Network, Nonce, PassPolicy, SubnetId, TenantId,
+    TenantLoad, Time, keys,
 };
 use tess_routing::layout::Rows;
 use tess_routing::{Routed, Router, StreamHead, Traffic};
@@ -39,6 +39,8 @@ pub struct Summary {
     /// With their owners. The operator is always among them.
     pub tenants: Vec<(TenantId, PublicKey)>,
     pub assured_gas: Vec<(TenantId, u64)>,
+    /// Each owner's next nonce for its manager.
+    pub owner_nonces: Vec<(TenantId, Nonce)>,
     pub pass_policies: Vec<(TenantId, PassPolicy)>,
     /// A subnet that is left out has the default head.
     pub streams: Vec<(SubnetId, StreamHead)>,
@@ -140,6 +142,10 @@ impl Executor {
 
     fn summarize(&self, router: &Router, state: &mut State, block: Block) -> Summary {
         let mut tenants: Vec<_> = router.accounts().map(|(id, account)| (id, account.terms.owner)).collect();
+        let nonce = |(id, owner): &(TenantId, PublicKey)| {
+            Some((*id, state.read(&keys::nonce(CellId::manager(self.subnet, *id), owner))?))
+        };
+        let owner_nonces = tenants.iter().filter_map(nonce).collect();
         if tenants.is_empty() {
             tenants.push((TenantId::OPERATOR, self.network.operator));
         }
@@ -152,6 +158,7 @@ impl Executor {
                 .collect(),
             tenants,
             assured_gas: router.accounts().map(|(id, it)| (id, it.terms.quotas.assured_gas)).collect(),
+            owner_nonces,
             pass_policies: router.accounts().filter_map(|(id, it)| Some((id, it.pass_policy?))).collect(),
             streams: router.streams().collect(),
             congested: router.congested_cells().collect(),

@@ -5,23 +5,27 @@ use std::time::Duration;
 
 use tess_execution::{Executed, Summary};
 use tess_ingress::{CheckedCalls, Refusal, TenantTerms};
+use tess_peers::RoundTrip;
 use tess_protocol::api::Rejection;
-use tess_protocol::{CallId, CellId, Height, SignedCall, TenantId, Time};
+use tess_protocol::{BatchId, CallId, CellId, Nonce, SignedCall, TenantId, Time};
 
 use crate::ConnectionId;
 use crate::job::VerifierTask;
 use crate::outbox::Outbox;
+use crate::pending_requests::PendingRequests;
 
-/// The times of this many finalized blocks are kept. A longer backlog looks no worse to the controller.
-const FINALIZED_MAX: usize = 64;
+/// The times of this many batches are kept. Only a subnet that has stopped has more on their way.
+const SEALED_MAX: usize = 256;
+/// About how many round trips a batch needs from its sealing to its finalization, when nothing holds it up.
+const ROUND_TRIPS_TO_FINALIZE: u32 = 3;
 
 /// Holds clients' calls from their arrival until the batcher takes them.
 pub(crate) struct Admission {
     calls: tess_ingress::Admission<ConnectionId>,
     /// Calls that the batcher has taken, whose connections do not wait for the outcome yet.
     taken: Vec<(CallId, ConnectionId)>,
-    /// When each block that waits for execution was finalized.
-    finalized: VecDeque<(Height, Time)>,
+    /// This node's batches that have not been executed, and when each was sealed.
+    sealed: VecDeque<(BatchId, Time)>,
     congested_cells: BTreeSet<CellId>,
     congested_tenants: BTreeSet<TenantId>,
 }
@@ -31,7 +35,7 @@ impl Admission {
         Self {
             calls: tess_ingress::Admission::new(nodes, seed),
             taken: Vec::new(),
-            finalized: VecDeque::new(),
+            sealed: VecDeque::new(),
             congested_cells: BTreeSet::new(),
             congested_tenants: BTreeSet::new(),
         }
@@ -48,10 +52,13 @@ impl Admission {
     }
 
     /// The calls for the next batch, all with good signatures. The last may pass `bytes_max`, but they fit in a batch.
-    pub(crate) fn take(&mut self, now: Time, bytes_max: usize) -> Vec<SignedCall> {
-        let calls = self.calls.take(now, bytes_max);
-        self.taken.extend(calls.iter().map(|(call, connection)| (call.id(), *connection)));
-        calls.into_iter().map(|(call, _)| call).collect()
+    ///
+    /// A call that has been executed while it waited is left out (rule A3), and its connection is told the outcome.
+    pub(crate) fn take(&mut self, now: Time, bytes_max: usize, pending: &PendingRequests) -> Vec<SignedCall> {
+        let taken = self.calls.take(now, bytes_max, |call| pending.knows(call));
+        let all = taken.calls.iter().chain(&taken.executed);
+        self.taken.extend(all.map(|(call, connection)| (call.id(), *connection)));
+        taken.calls.into_iter().map(|(call, _)| call).collect()
     }
 
     /// Counts the calls of a peer's valid batch against their senders.
@@ -65,11 +72,15 @@ impl Admission {
     }
 
     pub(crate) fn follow(&mut self, now: Time, summary: &Summary) {
-        let terms = |owner| TenantTerms { owner, weight: 0, pass_policy: None };
+        let terms =
+            |owner| TenantTerms { owner, owner_nonce: Nonce::default(), weight: 0, pass_policy: None };
         let mut tenants: BTreeMap<_, _> =
             summary.tenants.iter().map(|(id, owner)| (*id, terms(*owner))).collect();
         for (id, assured_gas) in &summary.assured_gas {
             tenants.entry(*id).and_modify(|terms| terms.weight = *assured_gas);
+        }
+        for (id, nonce) in &summary.owner_nonces {
+            tenants.entry(*id).and_modify(|terms| terms.owner_nonce = *nonce);
         }
         for (id, policy) in &summary.pass_policies {
             tenants.entry(*id).and_modify(|terms| terms.pass_policy = Some(*policy));
@@ -79,19 +90,26 @@ impl Admission {
         self.congested_tenants = summary.congested_tenants.iter().copied().collect();
     }
 
-    pub(crate) fn finalized(&mut self, now: Time, height: Height) {
-        if self.finalized.len() == FINALIZED_MAX {
-            self.finalized.pop_front();
+    /// Notes the batch that the last calls taken went into.
+    pub(crate) fn sealed(&mut self, now: Time, batch: BatchId) {
+        if self.sealed.len() == SEALED_MAX {
+            self.sealed.pop_front();
         }
-        self.finalized.push_back((height, now));
+        self.sealed.push_back((batch, now));
     }
 
-    /// `took` is the time of the execution itself, without the wait for it.
-    pub(crate) fn executed(&mut self, now: Time, took: Duration, executed: &Executed) {
-        let height = executed.summary.block.height;
-        while self.finalized.pop_front_if(|(finalized, _)| *finalized < height).is_some() {}
-        let delay = self.finalized.front().map_or(took, |(_, at)| now.since(*at));
+    /// Rule V3. The delay is how long this node's oldest batch has waited, less what the network needs in any case.
+    /// `took` is the time of the block's execution alone.
+    pub(crate) fn executed(&mut self, now: Time, took: Duration, round_trip: RoundTrip, executed: &Executed) {
+        let waited = self.sealed.front().map_or(Duration::ZERO, |(_, at)| now.since(*at));
+        let delay = waited.saturating_sub(ROUND_TRIPS_TO_FINALIZE * round_trip.mean);
         self.calls.executed(now, delay, took, &executed.loads);
+
+        // Blocks take a node's batches in order, so any that are older than one in this block have been lost.
+        let batches = &executed.summary.block.payload.batches;
+        if let Some(last) = self.sealed.iter().rposition(|(batch, _)| batches.contains(batch)) {
+            self.sealed.drain(..=last);
+        }
     }
 
     pub(crate) fn waiting_calls(&self) -> usize {

@@ -10,6 +10,7 @@ use crate::PeerMessage;
 use crate::admission::Admission;
 use crate::job::{Entry, VerifierTask};
 use crate::outbox::Outbox;
+use crate::pending_requests::PendingRequests;
 
 /// Seals this node's batches, and sends the messages and jobs that the pool asks for.
 pub(crate) struct Batches {
@@ -25,14 +26,21 @@ impl Batches {
     }
 
     /// Rule A2.
-    pub(crate) fn seal_if_due(&mut self, now: Time, admission: &mut Admission, out: &mut Outbox) {
+    pub(crate) fn seal_if_due(
+        &mut self,
+        now: Time,
+        admission: &mut Admission,
+        pending: &PendingRequests,
+        out: &mut Outbox,
+    ) {
         if now < self.next_seal(admission) {
             return;
         }
         let bytes_max = self.sealer.begin(now, self.pool.own_backlog());
-        let calls = if bytes_max > 0 { admission.take(now, bytes_max) } else { Vec::new() };
+        let calls = if bytes_max > 0 { admission.take(now, bytes_max, pending) } else { Vec::new() };
         if !calls.is_empty() {
             let batch = Batch::seal(self.sealer.next_salt(now), &calls, &[], &[]);
+            admission.sealed(now, batch.id());
             self.spread(now, batch, out);
         }
     }

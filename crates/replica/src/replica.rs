@@ -94,7 +94,7 @@ impl Core for Replica {
         if !self.catch_up.is_syncing() {
             self.certify(now);
         }
-        self.batches.seal_if_due(now, &mut self.admission, &mut self.out);
+        self.batches.seal_if_due(now, &mut self.admission, &self.pending, &mut self.out);
         self.run_consensus(now);
         let (due, period) = (self.consensus.next_proposal_due(), self.consensus.period());
         self.batches.sealer.expect_blocks(due, period, self.peers.round_trip());

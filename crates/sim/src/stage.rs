@@ -56,6 +56,10 @@ impl Sim {
         Self::new(Setup { subnets, nodes, ..Setup::default() })
     }
 
+    pub fn operator(&self) -> Client {
+        self.operator.clone()
+    }
+
     pub fn new_client(&mut self) -> Client {
         Client::newcomer(SecretKey::from_seed(Hash::of(&self.rng.u64(..).to_le_bytes()).0))
     }

@@ -23,7 +23,7 @@ use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
 use tess_peers::RateLimiter;
 use tess_protocol::api::Rejection;
-use tess_protocol::{CallId, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode};
+use tess_protocol::{CallId, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode};
 use unverified::UnverifiedCalls;
 
 /// A call that has waited this long at one stage is refused, because another replica may have room for it.
@@ -37,6 +37,8 @@ const GUEST_BURST: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub struct TenantTerms {
     pub owner: PublicKey,
+    /// The owner's next nonce for its manager.
+    pub owner_nonce: Nonce,
     /// Tenants that all want more than there is share the subnet in proportion to this.
     pub weight: u64,
     pub pass_policy: Option<PassPolicy>,
@@ -48,6 +50,14 @@ pub struct Refusal<C> {
     pub connection: C,
     pub call: CallId,
     pub why: Rejection,
+}
+
+/// Calls that have left the queue, with their connections.
+pub struct Taken<C> {
+    /// For the batch.
+    pub calls: Vec<(SignedCall, C)>,
+    /// Copies of calls that were executed while these waited. They take nothing from anyone's share.
+    pub executed: Vec<(SignedCall, C)>,
 }
 
 /// Decides which of the calls that clients send to this node go into its batches, and in which order.
@@ -105,8 +115,12 @@ impl<C: Copy + Ord> Admission<C> {
         let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
         let is_owner = || call.sender() == terms.owner;
         let (standing, pass) = match (terms.pass_policy, pass) {
-            _ if cell.is_manager() && is_owner() => (Standing::Owner, None),
-            _ if cell.is_manager() => return Err(Rejection::NotOwner),
+            _ if cell.is_manager() && !is_owner() => return Err(Rejection::NotOwner),
+            // An owner's calls go first, so anyone who has kept its old ones could otherwise hold up all others.
+            _ if cell.is_manager() && call.nonce() < terms.owner_nonce => {
+                return Err(Rejection::NonceUsed { next: terms.owner_nonce });
+            }
+            _ if cell.is_manager() => (Standing::Owner, None),
             (None, _) => (Standing::Client, None),
             _ if is_owner() => (Standing::Client, None),
             (Some(policy), Some(pass)) => (Standing::Client, Some(self.claimed_pass(now, policy, pass)?)),
@@ -180,10 +194,10 @@ impl<C: Copy + Ord> Admission<C> {
         self.unverified.len() + self.queue.len()
     }
 
-    /// The calls for the next batch, with their connections. It stops at the call that reaches `bytes_max`, which may
+    /// The calls for the next batch. It stops at the call that reaches `bytes_max`, which may
     /// therefore pass it, so that a large call neither starves nor blocks others. The calls always fit in a batch.
-    pub fn take(&mut self, now: Time, bytes_max: usize) -> Vec<(SignedCall, C)> {
-        self.queue.take(now, bytes_max)
+    pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken<C> {
+        self.queue.take(now, bytes_max, is_executed)
     }
 
     /// Counts the calls of a peer's valid batch against their senders.
@@ -191,8 +205,8 @@ impl<C: Copy + Ord> Admission<C> {
         self.queue.observe(calls);
     }
 
-    /// Takes the measurements of a block: the `delay` from its finalization until it had been executed, how long the
-    /// execution itself `took`, and whose the work was.
+    /// Takes the measurements of a block: the `delay` for which this node's sealed calls have queued, how long the
+    /// block's execution `took`, and whose the work was.
     pub fn executed(
         &mut self,
         now: Time,

@@ -18,7 +18,7 @@ use tess_peers::RateLimiter;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::{TenantId, TenantLoad, Time};
 
-/// The delay from finalization to execution at which the gain is 1.
+/// The delay of sealed calls at which the gain is 1.
 const DELAY_TARGET: Duration = Duration::from_millis(100);
 /// This much more delay halves the gain. It is about the time that a change of rate takes to show in the delay, because
 /// a steeper gain makes the rate oscillate.
@@ -38,7 +38,7 @@ const CALL_TIME_MAX: Duration = Duration::from_nanos(MESSAGE_GAS_MAX);
 /// Every tenant's fair share is at least this, so that its owner can always reach its manager.
 const FAIR_SHARE_MIN: f64 = 0.01;
 
-/// Measures the delay of execution and each tenant's part in it, and sets a rate for each tenant.
+/// Measures each tenant's use of the subnet, and turns the delay into a rate for each tenant.
 pub(super) struct OverloadController {
     nodes: usize,
     weights: BTreeMap<TenantId, u64>,

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
-use tess_protocol::{SignedCall, TenantId, TenantLoad, Time};
+use tess_protocol::{CallId, SignedCall, TenantId, TenantLoad, Time};
 
 use super::check::Verified;
 use super::overload::OverloadController;
 use super::usage::Usage;
-use super::{BYTES_MAX, Refusal, WAIT_MAX};
+use super::{BYTES_MAX, Refusal, Taken, WAIT_MAX};
 
 /// A batch with this many bytes of calls still has room for the largest call, and for all their lengths.
 const TAKEN_BYTES_MAX: usize = (BATCH_BYTES_MAX - MODULE_BYTES_MAX) / 8 * 7;
@@ -133,13 +133,18 @@ impl<C: Copy> Queue<C> {
         self.usage.age(now);
     }
 
-    pub(super) fn take(&mut self, now: Time, bytes_max: usize) -> Vec<(SignedCall, C)> {
+    pub(super) fn take(
+        &mut self,
+        now: Time,
+        bytes_max: usize,
+        is_executed: impl Fn(CallId) -> bool,
+    ) -> Taken<C> {
         let controller = &mut self.controller;
         let first_turn = |(tenant, queue): (&TenantId, &TenantQueue<C>)| {
             Some(Reverse((queue.finish(controller.weight(*tenant))?, *tenant, controller.call_time(*tenant))))
         };
         let mut turns: BinaryHeap<_> = self.tenants.iter().filter_map(first_turn).collect();
-        let (mut taken, mut bytes) = (Vec::new(), 0);
+        let (mut taken, mut bytes) = (Taken { calls: Vec::new(), executed: Vec::new() }, 0);
         while bytes < bytes_max.min(TAKEN_BYTES_MAX)
             && let Some(Reverse((finish, tenant, call_time))) = turns.pop()
             && let Some(queue) = self.tenants.get_mut(&tenant)
@@ -148,14 +153,17 @@ impl<C: Copy> Queue<C> {
             let size = call.call().bytes().len();
             // The owner pays for its bytes alone, because what its cells cost may be what it has come to repair.
             let time = if call.standing() == Standing::Owner { Duration::ZERO } else { call_time };
-            if !controller.try_admit(now, tenant, time, size) {
+            if is_executed(call.call().id()) {
+                taken.executed.extend(queue.pop_first().map(Verified::into_parts));
+            } else if controller.try_admit(now, tenant, time, size) {
+                self.virtual_time = self.virtual_time.max(std::mem::replace(&mut queue.start, finish));
+                taken.calls.extend(queue.pop_first().map(Verified::into_parts));
+                bytes += size;
+            } else {
                 // A tenant that its rate holds back saves up no turns meanwhile.
                 queue.start = queue.start.max(self.virtual_time);
                 continue;
             }
-            self.virtual_time = self.virtual_time.max(std::mem::replace(&mut queue.start, finish));
-            taken.extend(queue.pop_first().map(Verified::into_parts));
-            bytes += size;
             turns.extend(
                 queue.finish(controller.weight(tenant)).map(|next| Reverse((next, tenant, call_time))),
             );

@@ -31,6 +31,8 @@ pub(super) struct UnverifiedCalls<C> {
     unproven: Turns<C>,
     calls: usize,
     bytes: usize,
+    /// What the next check would cost, as far as is known. It is a whole check if the last one left calls behind.
+    next_cost: usize,
     is_checking: bool,
     started_at: Time,
     /// How long a check takes to come back, smoothed.
@@ -59,6 +61,7 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
             unproven: Turns { order: BTreeSet::new(), virtual_time: 0 },
             calls: 0,
             bytes: 0,
+            next_cost: 0,
             is_checking: false,
             started_at: Time::default(),
             turnaround: Duration::ZERO,
@@ -75,6 +78,7 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
         if connection.calls.is_empty() {
             connection.take_turn(id, &mut self.proven, &mut self.unproven);
         }
+        self.next_cost += connection.cost();
         connection.calls.push_back(call);
         connection.bytes += bytes;
         (self.calls, self.bytes) = (self.calls + 1, self.bytes + bytes);
@@ -124,7 +128,7 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
     pub(super) fn next_check(&self, next_take: Time) -> Time {
         if self.is_checking || self.calls == 0 {
             Time::NEVER
-        } else if self.calls >= CHECK_CALLS_MAX {
+        } else if self.next_cost >= CHECK_CALLS_MAX {
             self.started_at
         } else {
             let in_time = next_take - CHECK_INTERVAL_MIN.min(2 * self.turnaround);
@@ -155,14 +159,12 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
 
             if now.since(unverified.since) > WAIT_MAX {
                 refusals.push(unverified.refuse(Rejection::Overloaded));
-            } else if connection.forged > 0 {
-                *cost += FORGERY_COST;
-                check.suspect.push(unverified);
-            } else {
-                *cost += 1;
-                check.trusted.push(unverified);
+                continue;
             }
+            *cost += connection.cost();
+            if connection.is_suspect() { &mut check.suspect } else { &mut check.trusted }.push(unverified);
         }
+        self.next_cost = if self.calls > 0 { CHECK_CALLS_MAX } else { 0 };
         check
     }
 
@@ -180,6 +182,15 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
 impl<C: Copy + Ord> Connection<C> {
     fn new() -> Self {
         Self { calls: VecDeque::new(), bytes: 0, good: 0, forged: 0 }
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.forged > 0
+    }
+
+    /// What one of its calls takes of a check.
+    fn cost(&self) -> usize {
+        if self.is_suspect() { FORGERY_COST } else { 1 }
     }
 
     /// The virtual time that one of its calls takes. It grows without limit only if nearly all of them are forged, so a

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
-use tess_protocol::{Batch, NetworkId, Pass, PassPolicy, PassSubject, SignedCall, TenantId, Time};
+use tess_protocol::{Batch, NetworkId, Nonce, Pass, PassPolicy, PassSubject, SignedCall, TenantId, Time};
 
 use crate::node::{ISSUER, Node, OWNER, count, forged, key, to_manager};
 use crate::{START, call};
@@ -104,6 +104,40 @@ fn signatures_are_checked_once_a_round_just_before_the_batch() {
     assert!(node.admission.next_check(next_take) <= next_take);
     node.offer("person", &call(1, 1, 1, 100), 300);
     assert!(node.admission.next_check(next_take) <= node.now);
+}
+
+#[test]
+fn calls_that_one_check_had_no_room_for_do_not_wait_for_the_next_round() {
+    let mut node = Node::new();
+    node.offer("gateway", &forged(&call(1, 1, 0, 100)), 1);
+    node.check_once();
+    node.offer("gateway", &call(1, 1, 0, 100), 70);
+
+    node.check_once();
+
+    assert!(node.take(usize::MAX).len() < 70);
+    assert!(node.admission.next_check(node.now + Duration::from_millis(50)) <= node.now);
+}
+
+#[test]
+fn an_owners_old_calls_cannot_be_replayed_ahead_of_everyone() {
+    let mut node = Node::with(|terms| terms.owner_nonce = Nonce(1));
+
+    node.offer("replayer", &to_manager(OWNER, 1, 66_000), 1);
+
+    assert_eq!(node.refusals(), [("replayer", Rejection::NonceUsed { next: Nonce(1) })]);
+}
+
+#[test]
+fn copies_of_a_call_that_has_been_executed_meanwhile_take_no_room() {
+    let (mut node, copied) = (Node::new(), to_manager(OWNER, 1, 66_000));
+    node.offer("replayer", &copied, 100);
+    node.offer("person", &call(1, 1, 0, 100), 1);
+    node.check();
+
+    let taken = node.admission.take(node.now, 1000, |call| call == copied.id());
+
+    assert_eq!((count(&taken.calls, "person"), taken.calls.len(), taken.executed.len()), (1, 1, 100));
 }
 
 fn pass(issuer: u8, client: u8, tenant: u16, valid_until: Time) -> Pass {

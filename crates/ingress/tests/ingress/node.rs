@@ -52,7 +52,12 @@ impl Node {
 
     /// `adjust` changes the terms of tenant 1.
     pub(crate) fn with(adjust: impl FnOnce(&mut TenantTerms)) -> Self {
-        let mut terms = [TenantTerms { owner: key(OWNER).public(), weight: 1000, pass_policy: None }; 3];
+        let mut terms = [TenantTerms {
+            owner: key(OWNER).public(),
+            owner_nonce: Nonce(0),
+            weight: 1000,
+            pass_policy: None,
+        }; 3];
         adjust(&mut terms[1]);
         let mut admission = Admission::new(NODES, 0);
         admission.follow(START, START, (0..).map(TenantId).zip(terms).collect());
@@ -88,7 +93,7 @@ impl Node {
     }
 
     pub(crate) fn take(&mut self, bytes_max: usize) -> Vec<(SignedCall, Name)> {
-        self.admission.take(self.now, bytes_max)
+        self.admission.take(self.now, bytes_max, |_| false).calls
     }
 
     /// Checks all that was offered, and takes a batch at the end of the round.

@@ -39,7 +39,6 @@ impl Replica {
                         (self.consensus.time(now).since(block.time), block.payload.batches.len());
                     tracing::debug!(height = %block.height, maker = %block.maker, batches, ?age, "finalized");
                     self.batches.pool.finalized(now, &block);
-                    self.admission.finalized(now, block.height);
                     self.ledger.finalized(block);
                 }
             }
@@ -67,7 +66,7 @@ impl Replica {
     pub(super) fn on_executed(&mut self, now: Time, header: Header, executed: &Executed) {
         let took = self.ledger.executed(now, &executed.summary.block);
         tracing::debug!(height = %header.height, ?took, gas = executed.gas_used, executed.messages, "executed");
-        self.admission.executed(now, took, executed);
+        self.admission.executed(now, took, self.peers.round_trip(), executed);
         self.tallies.add("tess_execution_microseconds_total", took.as_micros() as u64);
         self.tallies.executed(executed);
 
