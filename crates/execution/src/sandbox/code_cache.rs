@@ -13,7 +13,7 @@ use wasmtime::Module;
 use super::compile::engine;
 
 const SUFFIX: &str = ".cwasm";
-/// More than the code of all the modules that a subnet keeps resident.
+/// A resident module whose file has been deleted is compiled again at the next start.
 const BYTES_MAX: u64 = 2 << 30;
 /// The folder is pruned each time that this part of its limit has been written.
 const PRUNING_DIVISOR: u64 = 32;
