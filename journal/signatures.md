@@ -43,9 +43,39 @@ combine first and verify only the result.
 | Lagrange weights as 255-bit scalars (one run) | 1,589 | 1,585 |
 | as small fractions, dividing once | 1,107 to 1,120 | 1,238 to 1,250 |
 
-Both are in the code, since the fractions overflow in large groups. A bad share fails the combination; its sender is then
-used last, and only after a check of its own. Suspicion ends after 64 good checks. Without that, a repaired node would
-cost a pairing in every round that needs it, for ever. With it, a liar buys one slow round in 65.
+Both are in the code, since the fractions overflow in large groups. 
+### A cheaper certificate
+
+With rounds of 50 ms, certification was over a third of a round's fixed cost. We kept the threshold and every check, and took
+out repeated work:
+
+- Shares travel uncompressed. That is 48 bytes more for each, and saves nine square roots.
+- A header is hashed to the curve once, and not for signing and again for checking.
+- The combined point is checked as it is, and not compressed and read back.
+- The two pairings share the squarings of their Miller loop.
+
+| Sign, combine 9 of 13, and verify | members 0 to 8 | scattered members | verify alone |
+|---|---|---|---|
+| before | 1,335 | 1,471 | 922 |
+| the first three | 1,072 | 1,222 | 925 |
+| all four | ALL4 |
+
+These are medians of one run each, on a shared Xeon VM. The rest is mostly one final exponentiation and the lines of two pairings.
+
+Reasoned about, and not built:
+
+- *No pairing when all 13 shares lie on one polynomial*, since nine of them are honest. It would cost about 350. But it must
+  wait for the slowest node, does nothing while one is down, and makes a node's own certificates depend on the fault bound.
+- *Certifying every other height* halves the cost, and adds half a round to the median wait.
+- *A thread for it* would take about 1 ms in 50 off the voting thread, and add two hand-offs to every call's wait.
+
+### Liars
+
+A bad share fails the combination, and every share is then checked alone. The first design used its sender last from then on,
+after a check of its own, until 64 good checks. A liar that was always among the first nine therefore cost a pairing at every
+height, and could add another by offering a false certificate. Now a forger's shares are left alone for 8 to 16 seconds unless
+a height is overdue, and a certificate is checked only if it was asked for. Forgers have a health record of their own: the
+shared one also counts timeouts, and waiting for nine peers that had never been late would hold up certificates.
 
 Many signatures under one key cost 296 each at eight, with random weights: a plain aggregate is cheaper, but accepts two
 signatures swapped. That check went when parcels stopped bearing certificates ([streams.md](streams.md)).

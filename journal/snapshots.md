@@ -41,8 +41,33 @@ draft soon takes over what the last one had. It does not: it takes only where it
 early takes its work with it. With the target moving seven times during a 30 MB download, four drafts fetched 42 MB and
 sixteen fetched 35. We keep sixteen, and drop the one that cost least.
 
-## Peers
+## Peers, and pacing
 
-A false piece bans a peer for the rest of the download. Two seconds of silence, or "gone", drops it until the target
-moves. A peer much slower than the median gets no more work; the median, because a liar can be the quickest by answering
-very little. The two seconds are fixed, which suits links of 100 Mbit/s and up, as 12 MiB can be on its way at once.
+The first download had its own list of sources, its own timer, and a rule about the median answer. The replica had three more
+lists beside it, for the doubted, the unanswered and the failed. It asked for 12 MiB at once and took it as fast as it came,
+and the state worker of a node that lagged ran at a low priority to make up for that.
+
+Now `Download` knows nothing of peers. It opens requests and judges responses. The replica spreads the requests with the shared
+fetcher and health record, and each source has three places, so a liar can hold up only its own. That replaces the rule about
+the median. With those of the certifier and the draws, the named constants in these files went from 28 to 16.
+
+- *A rate at the receiver alone* does nothing against a liar that asks.
+- *Dropping requests over a budget*, as for other questions, would have a node time out on honest sources, and blame them.
+- *A share of the state worker's time* would adapt by itself. But on a saturated worker each piece waits behind a block, and we
+  reckoned 45 s for 250 MB.
+- **A queue and a rate at the source**, 6 MB/s for each peer, and a cap at the receiver of what n - f - 1 sources give.
+
+Only the last was built. Four of 13 nodes came back together under 7,500 calls a second, after 25 s away, on a shared 32-core
+Xeon VM:
+
+| Load average | Download, s | Start to serving, s | Holds' p99 in each of the next three seconds, ms |
+|---|---|---|---|
+| 19 | 1.5 | 2.6 to 2.9 | 193, 190, 209; then 182 to 202 |
+| 47 | 2.5 to 2.7 | 8.8 to 10.1 | not read |
+
+Both runs still had the low priority. In the second, the replay after the download took 5 to 6 s, and one node missed its 10 s.
+We put that down to the priority, since a thread at niceness 10 gets a ninth of a contended core, and removed it.
+
+We made one mistake on the way. Once a node would adopt only snapshots newer than its own state, a liar could offer the newest
+certificate, which no honest node has pinned, and never serve it. The node would execute nothing meanwhile, and if the subnet
+needed it there would be no newer pin. So a turn ends by going back to the blocks.

@@ -209,7 +209,7 @@ impl Bench {
                         }
                     }
                     Effect::Respond(_, response) => self.hear(&response),
-                    Effect::Straggling(_) | Effect::Notice(_) => {}
+                    Effect::Notice(_) => {}
                     Effect::Work(job) => {
                         let (replica, workers) = &mut self.nodes[node];
                         let worker = workers.get_mut(&job.lane()).expect("every lane has a worker");

@@ -147,7 +147,6 @@ impl Shell {
                 }
                 Effect::Notice(notice) => for_clients.push(ForClients::Notice(notice)),
                 Effect::Work(job) => workers.assign(job),
-                Effect::Straggling(is_straggling) => workers.give_way(is_straggling),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
             }
         }

@@ -37,6 +37,8 @@ pub(crate) struct CatchUp {
     ask_at: Time,
     turns: usize,
     target: Option<Target>,
+    /// The state is wrong, so there is no going on from it.
+    needs_snapshot: bool,
 }
 
 /// The snapshot being fetched.
@@ -49,11 +51,24 @@ struct Target {
 impl CatchUp {
     pub(crate) fn new(now: Time, id: SubnetId, subnet: &Subnet) -> Self {
         let (faults, quorum) = (subnet.faults(), subnet.quorum());
-        Self { subnet: id, faults, quorum, offers: BTreeMap::new(), ask_at: now, turns: 0, target: None }
+        Self {
+            subnet: id,
+            faults,
+            quorum,
+            offers: BTreeMap::new(),
+            ask_at: now,
+            turns: 0,
+            target: None,
+            needs_snapshot: false,
+        }
     }
 
     pub(crate) fn is_syncing(&self) -> bool {
-        self.target.is_some()
+        self.target.is_some() || self.needs_snapshot
+    }
+
+    pub(crate) fn need_snapshot(&mut self) {
+        self.needs_snapshot = true;
     }
 
     /// The height of the snapshot being fetched, or 0.
@@ -63,7 +78,7 @@ impl CatchUp {
 
     /// The replica has adopted a state, by whatever means.
     pub(crate) fn finished(&mut self) {
-        self.target = None;
+        (self.target, self.needs_snapshot) = (None, false);
     }
 
     pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
@@ -148,7 +163,7 @@ impl CatchUp {
         let is_stalled = ledger.idle_since().is_some_and(|since| now.since(since) >= TIMEOUT);
         let is_useful = |Certificate { header, .. }: &&Certificate| {
             let is_far = header.time.since(ledger.executed_time()) > HISTORY;
-            header.height > ledger.executed_height() && (current.is_some() || is_stalled || is_far)
+            header.height > ledger.executed_height() && (self.is_syncing() || is_stalled || is_far)
         };
         let newest = |offers: &mut dyn Iterator<Item = &Certificate>| {
             offers.filter(is_useful).max_by_key(|offer| offer.header.height).copied()

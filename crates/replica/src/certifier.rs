@@ -90,6 +90,8 @@ pub(crate) enum Repair {
     Reexecute,
     /// Forget the state in memory, and fetch all of it from peers.
     Refetch,
+    /// Execute nothing until there is a newer snapshot, for this replica cannot execute the block as the subnet did.
+    Skip,
 }
 
 /// What a poll of the certifier found.
@@ -257,7 +259,11 @@ impl Certifier {
         let certificate = combined.or_else(|| Some(offered.find(is_true)?.1))?;
         if certificate.header != ours {
             // Rule H2. A certificate is believed over this replica's own execution.
-            let repair = if self.divergence.tried.is_none() { Repair::Reexecute } else { Repair::Refetch };
+            let repair = match self.divergence.tried {
+                None => Repair::Reexecute,
+                Some(Repair::Reexecute) => Repair::Refetch,
+                Some(Repair::Refetch | Repair::Skip) => Repair::Skip,
+            };
             tracing::error!(
                 height = %ours.height, ours = %ours.root, certified = %certificate.header.root, ?repair,
                 "this replica's state differs from the certified one; answering nothing until it is repaired"

@@ -105,10 +105,6 @@ impl Outbox {
         self.effects.push(Effect::Work(Job(task)));
     }
 
-    pub(crate) fn straggling(&mut self, is_straggling: bool) {
-        self.effects.push(Effect::Straggling(is_straggling));
-    }
-
     pub(crate) fn halt(&mut self, why: String) {
         self.effects.push(Effect::Halt(why));
     }

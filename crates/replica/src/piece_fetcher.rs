@@ -10,6 +10,9 @@ use tess_state::{SnapshotRequest, SnapshotResponse};
 
 use crate::snapshot_server::{REQUESTS_PER_SOURCE, SOURCE_BYTES_PER_S};
 
+/// Responses come in bursts, a round trip apart. The time between is not to be lost.
+const BURST: Duration = Duration::from_millis(250);
+
 /// Sends the requests of one snapshot until each has a response.
 ///
 /// Every source has the same few places for requests, so a slow or lying one holds up only its own. A request that is
@@ -35,7 +38,7 @@ impl PieceFetcher {
             sent: BTreeMap::new(),
             // A response is large, so each retry goes to one more source, and not to f + 1.
             fetcher: Fetcher::new(0),
-            rate: RateLimiter::new(SOURCE_BYTES_PER_S * (quorum as u64 - 1).max(1), Duration::ZERO),
+            rate: RateLimiter::new(SOURCE_BYTES_PER_S * (quorum as u64 - 1).max(1), BURST),
             is_paced: false,
         }
     }

@@ -66,7 +66,6 @@ pub struct Replica {
     other_subnet_budgets: OtherSubnetBudgets,
     /// As of the last poll.
     phase: Phase,
-    is_straggling: bool,
     tallies: Tallies,
     out: Outbox,
 }
@@ -123,10 +122,6 @@ impl Core for Replica {
         }
         for (peer, request) in self.snapshot_server.take_due(now) {
             self.out.state(StateTask::ServePiece(peer, request));
-        }
-        let is_straggling = self.certifier.frontier().above(self.ledger.executed_height()) >= STALE_HEIGHTS;
-        if is_straggling != std::mem::replace(&mut self.is_straggling, is_straggling) {
-            self.out.straggling(is_straggling);
         }
         self.prove(now);
         let effects = self.out.take();
@@ -249,7 +244,6 @@ impl Replica {
             budgets: PeerBudgets::new(subnet.members.len()),
             other_subnet_budgets: OtherSubnetBudgets::default(),
             phase: Phase::Behind,
-            is_straggling: false,
             tallies: Tallies::default(),
             out: Outbox::new(me, subnet.everyone()),
             consensus: Consensus::new(network.clone(), &identity, timing, base, records, now),

@@ -54,8 +54,6 @@ pub enum Effect {
     /// For the [`Proofs`] that the shell has taken.
     Notice(Notice),
     Work(Job),
-    /// Whether a quorum is well ahead of this replica, so that no call waits for its work. Sent when it changes.
-    Straggling(bool),
     /// The replica can vouch for nothing more. Show the reason and stop.
     Halt(String),
 }

@@ -22,7 +22,8 @@ pub(crate) struct SnapshotServer {
 
 struct Client {
     waiting: VecDeque<SnapshotRequest>,
-    is_being_served: bool,
+    /// When the request that is with the state worker was handed over.
+    serving_since: Option<Time>,
     rate: RateLimiter,
 }
 
@@ -35,7 +36,7 @@ impl SnapshotServer {
     pub(crate) fn receive(&mut self, from: NodeIndex, request: SnapshotRequest) {
         let client = self.clients.entry(from).or_insert_with(|| Client {
             waiting: VecDeque::new(),
-            is_being_served: false,
+            serving_since: None,
             rate: RateLimiter::new(SOURCE_BYTES_PER_S, Duration::ZERO),
         });
         if client.waiting.len() < 2 * REQUESTS_PER_SOURCE {
@@ -45,18 +46,19 @@ impl SnapshotServer {
 
     /// The requests to serve now. Each must be followed by [`SnapshotServer::served`].
     pub(crate) fn take_due(&mut self, now: Time) -> impl Iterator<Item = (NodeIndex, SnapshotRequest)> {
-        self.clients.iter_mut().filter(move |(_, client)| client.due() <= now).filter_map(|(peer, client)| {
-            client.is_being_served = true;
-            Some((*peer, client.waiting.pop_front()?))
-        })
+        self.clients.iter_mut().filter(move |(_, client)| client.due() <= now).filter_map(
+            move |(peer, client)| {
+                client.serving_since = Some(now);
+                Some((*peer, client.waiting.pop_front()?))
+            },
+        )
     }
 
     /// A small response can take as much work as a quarter of a full one, so none counts for less.
-    pub(crate) fn served(&mut self, now: Time, peer: NodeIndex, bytes: usize) {
+    pub(crate) fn served(&mut self, peer: NodeIndex, bytes: usize) {
         let Some(client) = self.clients.get_mut(&peer) else { return };
-        client.is_being_served = false;
-        if peer != self.me {
-            client.rate.spend(now, bytes.max(SNAPSHOT_RESPONSE_BYTES / 4) as u64);
+        if let Some(began) = client.serving_since.take().filter(|_| peer != self.me) {
+            client.rate.spend(began, bytes.max(SNAPSHOT_RESPONSE_BYTES / 4) as u64);
         }
     }
 
@@ -67,6 +69,10 @@ impl SnapshotServer {
 
 impl Client {
     fn due(&self) -> Time {
-        if self.is_being_served || self.waiting.is_empty() { Time::NEVER } else { self.rate.ready_at() }
+        if self.serving_since.is_some() || self.waiting.is_empty() {
+            Time::NEVER
+        } else {
+            self.rate.ready_at()
+        }
     }
 }

@@ -218,7 +218,7 @@ impl Sim {
                 let arrival = self.arrival(self.now, (Some(number), None, false));
                 self.schedule(arrival, Event::Client(id, response));
             }
-            Effect::Straggling(_) | Effect::Notice(_) => {}
+            Effect::Notice(_) => {}
             Effect::Work(job) => {
                 let lane = job.lane();
                 process.lanes.get_mut(&lane).expect("every lane has a worker").jobs.push(job);

@@ -7,15 +7,16 @@ use crate::certifier::Repair;
 use crate::job::{Entry, Origin, Restored, StateTask};
 
 impl Replica {
-    /// Rule H2. Neither repair touches the disk, because this replica cannot always know that it is the wrong one.
+    /// Rule H2. No repair touches the disk, because this replica cannot always know that it is the wrong one.
     pub(super) fn repair(&mut self, repair: Repair) {
         self.tallies.add("tess_states_distrusted_total", 1);
         self.tallies.add("tess_wrong_roots_total", 1);
         self.certified_at = None;
-        self.out.state(match repair {
-            Repair::Reexecute => StateTask::RollBack,
-            Repair::Refetch => StateTask::Reset,
-        });
+        match repair {
+            Repair::Reexecute => self.out.state(StateTask::RollBack),
+            Repair::Refetch => self.out.state(StateTask::Reset),
+            Repair::Skip => self.catch_up.need_snapshot(),
+        }
     }
 
     pub(super) fn adopt(&mut self, now: Time, restored: Restored, origin: Origin) {

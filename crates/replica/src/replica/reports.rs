@@ -37,7 +37,7 @@ impl Replica {
             }
 
             Report::PieceServed(peer, piece) => {
-                self.snapshot_server.served(now, peer, borsh::object_length(&piece).unwrap_or(0));
+                self.snapshot_server.served(peer, borsh::object_length(&piece).unwrap_or(0));
                 out.tell(peer, PeerMessage::Piece(piece));
             }
             Report::PiecesWanted(requests) => self.catch_up.want_pieces(requests),

@@ -217,3 +217,19 @@ fn a_node_that_is_cut_off_stops_serving_though_block_time_is_ahead() {
 
     assert!(sim.run_until(6 * SECOND, |sim| sim.status(1).unwrap().phase == Phase::Behind));
 }
+
+#[test]
+fn a_node_that_can_never_execute_as_the_subnet_does_waits_for_snapshots_and_does_not_spin() {
+    // So young that the node could execute every block again from the empty state.
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+
+    sim.follow_other_rules([0]);
+
+    while sim.elapsed() < 20 * SECOND {
+        add(&mut sim, cell, 1);
+    }
+    // Three ways of repair, and then one try for each pin.
+    assert!((4..=3 + 5).contains(&metric(&sim, 0, "tess_states_distrusted_total")));
+    assert!(metric(&sim, 0, "tess_snapshots_fetched_total") >= 2);
+}
