@@ -4,6 +4,7 @@ mod cargo;
 mod deny;
 mod programs;
 mod test;
+mod version;
 mod web;
 
 use clap::Parser;
@@ -18,6 +19,8 @@ enum Task {
     Test,
     /// Run only the tests of the TypeScript client and the web pages
     TestWeb,
+    /// Raise the protocol version, and record its fixture
+    RaiseVersion,
     /// Watch a small on-sale, sized to this machine; then open the shop
     Demo(Words),
     /// Open a shop with a storefront, a console and a crowd of buyers, and kill its nodes by hand
@@ -46,6 +49,7 @@ fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
+        Task::RaiseVersion => version::raise(),
         Task::Sim(words) => programs::become_search("tess-sim", words),
         Task::Fuzz(words) => programs::become_search("tess-fuzz", words),
         Task::GasSearch(words) => programs::become_search("tess-gas-search", words),

@@ -57,8 +57,8 @@ pub(crate) enum Task {
 }
 
 /// One record of the log.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Entry {
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
     Consensus(Box<Record>),
     /// A batch that a block at this height names.
     Batch(Height, Arc<Batch>),

@@ -38,7 +38,7 @@ use tess_crypto::threshold::Verifier;
 use tess_disk::{Disk, Log};
 use tess_protocol::{Identity, Network, Time, decode};
 
-pub use job::{Done, Job};
+pub use job::{Done, Entry, Job};
 pub use message::{HeaderShare, PeerMessage};
 pub use proofs::{Clients, Notice, ProofInput, Proofs, Room, needs_proof};
 pub use replica::Replica;
@@ -47,7 +47,6 @@ pub use tess_consensus::Timing;
 pub use tess_streams::{Request as StreamRequest, StreamMessage};
 pub use upgrade::UpgradeError;
 
-use job::Entry;
 use upgrade::DiskVersion;
 use workers::{CheckpointWorker, LogWorker, SharedState, StateWorker, VerifierWorker};
 

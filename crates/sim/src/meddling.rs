@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_protocol::{Identity, NodeSet, encode};
+use tess_protocol::{Identity, NodeSet, Time, encode};
 use tess_replica::PeerMessage;
 
 use crate::Sim;
@@ -12,6 +12,7 @@ use crate::threads::Happening;
 
 /// A message on its way out of a node.
 pub struct Sending {
+    pub at: Time,
     pub from: usize,
     pub to: NodeSet,
     pub message: PeerMessage,

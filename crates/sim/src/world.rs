@@ -190,7 +190,8 @@ impl Sim {
         let Some(process) = &mut node.process else { return };
         match effect {
             Effect::Send { subnet, to, message } => {
-                let mut sending = Sending { from: number, to, message, held_for: Duration::ZERO };
+                let mut sending =
+                    Sending { at: self.now, from: number, to, message, held_for: Duration::ZERO };
                 self.meddler.iter_mut().for_each(|meddler| meddler(&mut sending));
                 let Sending { to, message, held_for, .. } = sending;
                 tracing::trace!("to {to:?} of {subnet}: {:.400}", format!("{message:?}"));

@@ -24,7 +24,7 @@ fn subnet_of_13() -> (Sim, CellId) {
 fn waits_beside(mut lie: impl FnMut(&mut HeaderShare) -> bool + 'static) -> (Duration, u64) {
     let (mut sim, cell) = subnet_of_13();
     (FIRST_LIAR..13).for_each(|liar| sim.distrust(liar));
-    sim.meddle(move |Sending { from, to, message, held_for }| match message {
+    sim.meddle(move |Sending { from, to, message, held_for, .. }| match message {
         PeerMessage::HeaderShare(_) if *from < FIRST_LIAR => *held_for = SECOND / 100,
         PeerMessage::HeaderShare(signed) => *to = if lie(signed) { *to } else { Default::default() },
         _ => {}
