@@ -52,15 +52,15 @@ out repeated work:
 - Shares travel uncompressed. That is 48 bytes more for each, and saves nine square roots.
 - A header is hashed to the curve once, and not for signing and again for checking.
 - The combined point is checked as it is, and not compressed and read back.
-- The two pairings share the squarings of their Miller loop.
 
 | Sign, combine 9 of 13, and verify | members 0 to 8 | scattered members | verify alone |
 |---|---|---|---|
 | before | 1,335 | 1,471 | 922 |
-| the first three | 1,072 | 1,222 | 925 |
-| all four | ALL4 |
+| after | 1,072 | 1,222 | 925 |
+| after, and with one Miller loop for both pairings | 1,057 | 1,196 | 913 |
 
-These are medians of one run each, on a shared Xeon VM. The rest is mostly one final exponentiation and the lines of two pairings.
+These are medians of one run each, on a shared Xeon VM. We expected a tenth from sharing the Miller loop's squarings, and got
+1 or 2%, which is not worth a loop of our own. It is in a7da083, and was taken out again. What remains is mostly the pairings.
 
 Reasoned about, and not built:
 

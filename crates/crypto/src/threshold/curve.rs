@@ -6,8 +6,8 @@
 #![allow(unsafe_code)]
 
 use std::ops::{Add, Mul, Sub};
+use std::ptr;
 use std::sync::LazyLock;
-use std::{iter, ptr};
 
 use blst::*;
 use zeroize::Zeroize;
@@ -183,37 +183,13 @@ impl Lines {
     }
 }
 
-/// The runs of doublings in the Miller loop, each of which follows one addition. They spell the curve's parameter.
-const DOUBLINGS: [usize; 5] = [2, 3, 9, 32, 16];
-
 /// Whether the product of these pairings is one. No point may be at infinity.
-///
-/// This is blst's loop over precomputed lines, run for all pairs at once so that they share its squarings.
-pub(super) fn pairings_cancel<const N: usize>(pairs: [(Point, &Lines); N]) -> bool {
-    // blst scales its lines so that they are evaluated at (-2x, 2y).
-    let pairs = pairs.map(|(Point(blst_p1_affine { mut x, mut y }), lines)| {
-        unsafe { blst_fp_add(&raw mut x, &raw const x, &raw const x) };
-        unsafe { blst_fp_cneg(&raw mut x, &raw const x, true) };
-        unsafe { blst_fp_add(&raw mut y, &raw const y, &raw const y) };
-        ([x, y], lines)
-    });
-    let squares_first = DOUBLINGS.iter().flat_map(|&doublings| (0..=doublings).map(|step| step > 0));
+pub(super) fn pairings_cancel(pairs: [(Point, &Lines); 2]) -> bool {
     let mut product = blst_fp12::default();
-    for (step, squares_first) in iter::once(false).chain(squares_first).enumerate() {
-        if squares_first {
-            unsafe { blst_fp12_sqr(&raw mut product, &raw const product) };
-        }
-        for (coordinates, lines) in &pairs {
-            let mut line = lines.0[step];
-            for (coefficient, coordinate) in line.fp2[1..].iter_mut().zip(coordinates) {
-                for part in &mut coefficient.fp {
-                    let part: *mut blst_fp = part;
-                    unsafe { blst_fp_mul(part, part, coordinate) };
-                }
-            }
-            unsafe { blst_fp12_mul_by_xy00z0(&raw mut product, &raw const product, &line) };
-        }
+    for (point, lines) in pairs {
+        let mut factor = blst_fp12::default();
+        unsafe { blst_miller_loop_lines(&mut factor, lines.0.as_ptr(), &point.0) };
+        product *= factor;
     }
-    // The loop would end by conjugating. That only inverts the result, so it is one either way or neither.
     unsafe { blst_fp12_is_one(&product.final_exp()) }
 }
