@@ -14,6 +14,20 @@ out. But each change must then be sorted into the right one by hand, which is th
 one `PROTOCOL_VERSION`. The formats of the log's frames and of checkpoints keep their own numbers, as they belong to crates
 that know nothing of the protocol.
 
+## Making someone raise it
+
+- *A digest of a simulated run* changes with every timer that is tuned, and would force an upgrade for nothing.
+- *Values written by hand* for each message go stale, and say nothing of a kind that has been added.
+- **A recording.** The simulator records a few seconds of a subnet with real signatures, in which cells use every host function
+  and end in every way. Four tests hold the code to it. A sample of each kind of message, and of log record, must decode to the
+  same text, and no kind may come or go. Node 0's log must replay to the same roots. A node that only listens to the messages must
+  rank, finalize and certify alike, which would have caught the beacon's change.
+
+The recorder never overwrites the recording of the current version, so the only way on is `cargo xtask raise-version`.
+
+It does not see a change to when a node votes, to what it refuses to vote for, or to execution that the story does not reach.
+Those still need the author to raise the version. It also raises a false alarm when a message's field is renamed.
+
 ## Where to stop
 
 These were reasoned about, and only the last was built.
