@@ -61,6 +61,10 @@ Checking signatures in both tiers costs about 15 µs. Nothing else stands out.
 - **Trusting the upstream gateway** saves each of the 16 a pairing for every height of every subnet. By arithmetic that is
   0.8 of a core, or 44 µs an event. We did not run the other way.
 
+With faults there is no quiet run yet. Among other people's builds (load average over 100), `--subnets 1 --scale 0.008
+--gateways 6 --faults lie` for 34 s met the second row with every read fresh: looks 335 ms, holds 942. Two drivers on one
+machine, with `plan --buyers --scale 0.002 --faults lie`, passed the checker and missed it: looks 1,159, holds 1,432.
+
 ## What went wrong
 
 - The first run collapsed: waits of 9 s, and five connections for each buyer. The machine was shared, and the gateways got a

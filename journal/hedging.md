@@ -83,6 +83,8 @@ needs the fan-out. All three, and the switch for scores, are in `f413734`. Only 
 A call's median fell to 156 ms, and its p99 is 30 ms more. One and a half medians and 100 ms was then twice the usual wait,
 and a call that met a mute replica took over 600 ms. A call is now overdue 70 ms after the median, and a read 50 ms after, or
 a third of the median if that is more. The evidence must be as old. A stall waits six times that, which is as long as before.
+Its gain has not been measured on a quiet machine. With a load average over 100, `--subnets 1 --scale 0.05 --faults lie` gave
+holds of 773 and 1,195 ms in two runs, at medians of 310 and 269. We did not run the old timing beside them.
 
 **Fewer replicas for each of many subnets.** A driver that spreads a thin stream over 13 replicas sends a frame for each
 request. So the on-sale's pools use 128 replicas over all subnets, or one for every 400 requests a second if that is more. Up
