@@ -81,6 +81,11 @@ The last four miss the aim of 600 ms. They share a cause: a liar may have a full
 `onsale --subnets 2 --scale 0.1 --faults adaptive`, hold's p99 in its worst window: **40,465 ms** at `b14bb6e`, before the
 fix (seed 1401). The checker of that day reported only the stall. Today's also reports six silences of 9 to 14 s.
 
+At `fa2037f`, with nine strategies: **2,235 and 1,904 ms** (seeds 1402 and 1403), with every call answered and no violation.
+Both miss the target of 1 s for runs with faults. The machine had three to four runnable threads for each core, and mean
+waits before the liars began were already 130 to 230 ms. The waits were longest where `CHOKE` or `PAD` came first. In the
+first run, five of the eight healed liars took 19 to 26 s to catch up, against a target of 10.
+
 ## Switches that break safety
 
 Tests break rules on purpose, and those switches were in the real program. They are now
