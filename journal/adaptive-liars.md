@@ -76,6 +76,18 @@ of the block from their bounded queues while they fetched the others. A block's 
 
 The last four miss the aim of 600 ms. They share a cause: a liar may have a full block's work done in every round.
 
+One cure was built and left out. A maker took no more of a peer's calls than twice what the (f + 1)-th busiest author had
+waiting, or 256. On later code than the table's, with the liars' batches at their old sizes and at the new limit:
+
+| Strategy | Without the cap | With it |
+|---|---|---|
+| `STUFF` | 670 to 690 | 420 to 510 |
+| `CHOKE` | 530 to 790 | 370 to 510 |
+| `FILL` | 1,130 to 1,640 | 980 to 2,850 |
+
+It helps against two strategies and makes the worst one worse, for a reason that was not established. Its cost to one busy
+honest author was not measured.
+
 ## On real nodes
 
 `onsale --subnets 2 --scale 0.1 --faults adaptive`, hold's p99 in its worst window: **40,465 ms** at `b14bb6e`, before the
@@ -85,6 +97,17 @@ At `fa2037f`, with nine strategies: **2,235 and 1,904 ms** (seeds 1402 and 1403)
 Both miss the target of 1 s for runs with faults. The machine had three to four runnable threads for each core, and mean
 waits before the liars began were already 130 to 230 ms. The waits were longest where `CHOKE` or `PAD` came first. In the
 first run, five of the eight healed liars took 19 to 26 s to catch up, against a target of 10.
+
+## Seeds
+
+Half of the seeds now draw strategies, and clocks jump by up to a day while their nodes run. Seeds 100,000 to 101,199 passed
+on the first port. At `fa2037f`, three of seeds 200,000 to 201,199 failed:
+
+- 200,205 and 200,543: a healed subnet notarized blocks and finalized none for 5.1 s. In the first, only one node of a bare
+  quorum had room for a payload, so its blocks lost and it could not vote to finalize. The second was not traced.
+- 201,091: every clock was fast by up to 6 s, and most were set right without a restart. A block was then dated 7.8 s after
+  that moment, which is more than any clock had been ahead. The likely cause is that a node goes by its peers' last
+  heartbeats until new ones come.
 
 ## Switches that break safety
 
