@@ -1,6 +1,6 @@
 // Plays buyers for `cargo xtask drill browsers`, with the shipped client. The same code runs in Node.js and in a page.
 
-import { Cell, Client, fromHex, type NetworkFile, type Stamp } from "@tessellate/client";
+import { Cell, Client, fromHex, type NetworkFile, type Stamp, type Trouble } from "@tessellate/client";
 import { Section } from "../src/cells/section.ts";
 import { Wallet } from "../src/cells/wallet.ts";
 import { readChart } from "../src/chart.ts";
@@ -30,6 +30,7 @@ type Event = { at_ms: number } & (
 
 /** Times are since the start of the sale. An event with no answer has an `error`. */
 export interface Timing {
+  user: number;
   op: Event["op"];
   due_ms: number;
   verified_ms?: number;
@@ -41,8 +42,7 @@ export interface Timing {
 
 export interface Results {
   timings: Timing[];
-  /** How often each kind of trouble was worked around. */
-  troubles: Record<string, number>;
+  troubles: (Trouble & { user: number; at_ms: number })[];
   /** The longest that a page's own thread was busy at a stretch, or 0 if never for 50 ms. */
   longest_task_ms?: number;
   /** How much of the time a Node.js process kept its one thread busy. */
@@ -54,7 +54,7 @@ export async function play({ network, shop, visits }: Plan, startUnixMs: number)
   const startMs = performance.now() + startUnixMs - Date.now();
   const nowMs = () => performance.now() - startMs;
   const until = (atMs: number) => new Promise((wake) => setTimeout(wake, atMs - nowMs()));
-  const results: Results = { timings: [], troubles: {} };
+  const results: Results = { timings: [], troubles: [] };
 
   const visit = async ({ user, secret_key, events }: Visit) => {
     await until(events[0].at_ms);
@@ -63,11 +63,11 @@ export async function play({ network, shop, visits }: Plan, startUnixMs: number)
       isNewKey: true,
       // The shop is on this machine, so its time is this machine's.
       trustedTimeMs: Date.now(),
-      onTrouble: ({ kind }) => (results.troubles[kind] = (results.troubles[kind] ?? 0) + 1),
+      onTrouble: (trouble) => results.troubles.push({ ...trouble, user, at_ms: nowMs() }),
     });
     const time = async (event: Event, index: number) => {
       if (index > 0) await until(event.at_ms);
-      const timing: Timing = { op: event.op, due_ms: event.at_ms };
+      const timing: Timing = { user, op: event.op, due_ms: event.at_ms };
       try {
         const { subnet, height } = await perform(client, venue, user, event);
         results.timings.push({ ...timing, verified_ms: nowMs(), subnet, height });

@@ -35,11 +35,17 @@ const FRESHNESS_MS: f64 = 2_000.0;
 #[derive(Deserialize)]
 struct Results {
     timings: Vec<Timing>,
-    troubles: BTreeMap<String, u64>,
+    troubles: Vec<Trouble>,
     /// Only a page has one.
     longest_task_ms: Option<f64>,
     /// Only a Node.js process has one.
     busy_percent: Option<f64>,
+}
+
+/// Something that a client worked around.
+#[derive(Deserialize)]
+struct Trouble {
+    kind: String,
 }
 
 /// One event, in ms since the start of the sale.
@@ -84,19 +90,19 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let start = |(index, (group, place)): (_, (&[Vec<Visit>], _))| {
         let visits: Vec<_> = group.iter().flatten().collect();
         let plan = serde_json::json!({ "network": network, "shop": shop.to_json(), "visits": visits });
-        let file = std::path::absolute(drill.out.join(format!("clients-{index}.json")))?;
+        let file = std::path::absolute(drill.out.join(format!("plan-{index}.json")))?;
         std::fs::write(&file, plan.to_string())?;
         start_player(&file, place, fleet.certificate_file())
     };
     let mut players = groups.enumerate().map(start).collect::<Result<Vec<_>>>()?;
     players.iter_mut().try_for_each(Player::wait_until_ready)?;
 
-    let mut results: Vec<Results> = Vec::new();
+    let mut results = serde_json::Value::Null;
     stage.play(&script, &drill.sale_options(), |clock| {
         players.iter_mut().try_for_each(|player| player.send(&(clock.start_unix_us as f64 / 1e3)))?;
         let faults_us = standard.faults_us().expect("the sale has faults");
         fleet.suffer_faults(clock.instant(faults_us.start)..clock.instant(faults_us.end))?;
-        results = players.into_iter().map(Player::finish).collect::<Result<_>>()?;
+        results = players.into_iter().map(Player::finish::<serde_json::Value>).collect::<Result<_>>()?;
         Ok(())
     })?;
 
@@ -104,7 +110,8 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     figures.none_of("gateways that stopped", fleet.gateways().iter_mut().filter_map(Gateway::exit));
     drop(fleet);
     drill.conclude(stage, &mut figures)?;
-    judge(&results, &mut figures);
+    std::fs::write(drill.out.join("clients.json"), results.to_string())?;
+    judge(&Vec::deserialize(results)?, &mut figures);
     Ok(figures)
 }
 
@@ -156,7 +163,7 @@ fn judge(results: &[Results], figures: &mut Figures) {
 
     // A run in which no client met a bad gateway would show nothing.
     for (kind, name) in [("unreachable", "dead"), ("silent", "silent"), ("stale", "replaying")] {
-        let count: u64 = results.iter().filter_map(|results| results.troubles.get(kind)).sum();
+        let count = results.iter().flat_map(|results| &results.troubles).filter(|it| it.kind == kind).count();
         figures.add(format!("requests that met a {name} gateway"), count as f64, "").in_full().at_least(1.0);
     }
 }
