@@ -28,13 +28,13 @@ Each new height costs one pairing. Node.js 20 on the 32-core Xeon VM, shared wit
 
 | ms | first | median | download, gzipped |
 |---|---|---|---|
-| `@noble/curves`, in JavaScript | 81 | 25.9 | part of a bundle of 54 KB |
-| **`mcl-wasm`**, with both G2 points precomputed | 9, after 53 to load | 5.1 | 183 KB more |
+| `@noble/curves`, in JavaScript | 81 | 25.9 | part of a page of 54 KB |
+| **`mcl-wasm`**, with both G2 points precomputed | 9, after 53 to load | 5.1 | 191 KB, beside a page of 37 KB |
 
 We took mcl, and put it in a worker, so the download and the loading overlap with the first connection and the page never
 waits for a pairing. mcl's hash to the curve has another domain built in. So the client expands the message with noble,
 maps the two field elements with mcl, and adds them; the shared vectors hold that to the Rust side. Witnesses are still hashed,
-and calls signed, on the page's thread: a seat map takes under a millisecond, and a signature 1.5 ms. Nothing was measured on a phone.
+and calls signed, on the page's thread: in `drill browsers` no task there took 50 ms. Nothing was measured on a phone.
 
 ## A purchase whose outcome is gone
 

@@ -29,3 +29,22 @@ But a clock that is 10 s slow makes a replay of 10 s ago look fresh, until that 
 the first read would double or triple every buyer's handshakes. A page already gets the network's keys from the shop, so it
 can take the time from there too, at no cost, and count on from it with a monotonic clock. A client with nobody to ask
 compares three sources instead.
+
+## What the drill showed
+
+[`drill browsers`](../docs/drills.md#browsers) plays 200 of the shipped clients beside lying nodes and gateways. On the quiet Xeon it missed
+once (release 1,036 ms, buy 2,179) and met every limit once (hold 776 ms, buy 1,015), with the same gateways and policy. A window holds about 30
+releases, so their 99th percentile is the slowest one.
+
+In the second run, each hold, release and top-up that took over 650 ms had been hedged once for silence, and the slowest took 847 ms. A first look that met
+a replaying gateway took at most 344 ms. Both fit the table above, with a hold of 210 ms in place of 290.
+
+The table leaves out one thing. The gateways that a buyer hedges to have faulty sources of their own, and wait out a timer of their own before
+they move on. They all chose a source by the same hash of the buyer's key, so if one picked the swallower, all did, and a second copy bought
+nothing. We think that this caused the miss, but that run kept no events, so we cannot show it. The drill now keeps them, and each gateway salts
+the hash. The drill has not been run on a quiet machine since.
+
+A hedge also costs the client two handshakes. On a machine with a load average of 144, where nodes answered in tens of seconds, nearly every
+request was hedged. The Node.js processes, each with 19 clients on one thread, were then busy 98% of the time against 13% in a quiet run, and 230 of
+6,000 events got no answer in 30 s. The Chromium pages, with one client each, got all their answers. The policy backs off a request's later rounds, but
+not the first hedge of each new request. A client that has just seen its hedges gain nothing should probably wait longer; that is not built.
