@@ -129,9 +129,10 @@ test("a buyer who comes back after the outcome is gone learns that the purchase 
   await buyer.page.evaluate(() => {
     for (const button of document.querySelectorAll<HTMLElement>("#basket button")) button.click();
   });
+  // The rival's map may not have shown the hold yet, so a free seat there does not prove that it is released.
+  await buyer.page.locator("#activity li", { hasText: "Released 2A" }).waitFor();
   await rival.choose("2A");
   await rival.sees("2A", "held");
-  await buyer.page.locator("#activity li", { hasText: "Released 2A" }).waitFor();
   const started = signal();
   buyer.onResponses = (message) => void (message.includes(Buffer.from(buy!)) && started.give());
   taken.give();
