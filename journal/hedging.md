@@ -84,7 +84,9 @@ A call's median fell to 156 ms, and its p99 is 30 ms more. One and a half median
 and a call that met a mute replica took over 600 ms. A call is now overdue 70 ms after the median, and a read 50 ms after, or
 a third of the median if that is more. The evidence must be as old. A stall waits six times that, which is as long as before.
 Its gain has not been measured on a quiet machine. With a load average over 100, `--subnets 1 --scale 0.05 --faults lie` gave
-holds of 773 and 1,195 ms in two runs, at medians of 310 and 269. We did not run the old timing beside them.
+holds of 773 and 1,195 ms in two runs, at medians of 310 and 269. At a load average of 60 it gave 382 ms, at a median of 189.
+`--faults adaptive` gave 2,229 ms there, because the median itself rose to 1.5 s during the last two strategies. We did not run
+the old timing beside any of these.
 
 **Fewer replicas for each of many subnets.** A driver that spreads a thin stream over 13 replicas sends a frame for each
 request. So the on-sale's pools use 128 replicas over all subnets, or one for every 400 requests a second if that is more. Up
