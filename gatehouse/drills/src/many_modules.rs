@@ -38,7 +38,9 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         .add("the neighbour: offered", heard.sent as f64 / seconds, "calls/s")
         .in_full()
         .at_least(0.99 * per_s);
-    figures.add("the neighbour: replies", heard.replies.len() as f64 / seconds, "calls/s").at_least(0.1);
+    figures
+        .add("the neighbour: replies", heard.replies.len() as f64 / seconds, "calls/s")
+        .at_least(drill.pick(0.99 * per_s, 0.1));
     figures.add("the neighbour: told to send it again later", heard.deferred as f64, "");
     figures
         .add("the neighbour: failed or rejected", (heard.failures + heard.rejected) as f64, "")
