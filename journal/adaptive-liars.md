@@ -109,6 +109,10 @@ on the first port. At `fa2037f`, three of seeds 200,000 to 201,199 failed:
   that moment, which is more than any clock had been ahead. The likely cause is that a node goes by its peers' last
   heartbeats until new ones come.
 
+At `d2a7f46`, one of seeds 300,000 to 301,999 failed: 301,103, with 5.1 s without a finalization. It was not traced. On the
+same code `--search --seeds 192 --first-seed 7` reached a p99 of 1.92 s and broke no promise. Four of its worst five fill
+execution, and the fifth names forged batches (1.07 s).
+
 ## Switches that break safety
 
 Tests break rules on purpose, and those switches were in the real program. They are now
