@@ -37,7 +37,7 @@ fn a_call_that_was_given_up_does_not_strand_the_next() {
     model.make(ALL, Manner::Swallows);
     let lost = model.call(&alice);
     model.run(ms(1001));
-    assert!(matches!(lost.error(), Error::Unknown { .. }));
+    assert!(matches!(lost.error(), Error::Unknown { .. }) && lost.error().rejection().is_none());
 
     model.make(ALL, Manner::Honest);
     let next = model.call(&alice);

@@ -72,6 +72,11 @@ fn slow() {
 
 #[test]
 fn late_by_about_the_rank_delay() {
+    check("just late", |net| (0..4).for_each(|node| net.processes[node].delay = ms(70 + 8 * node as u64)));
+}
+
+#[test]
+fn late_by_about_two_rank_delays() {
     check("late", |net| (0..4).for_each(|node| net.processes[node].delay = ms(140 + 8 * node as u64)));
 }
 

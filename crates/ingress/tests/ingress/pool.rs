@@ -1,5 +1,6 @@
 //! Node 0 of four, and the batches that its peers send it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -200,7 +201,7 @@ fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late()
     let (mut pool, mut peers) = node();
     let batches = spread(&mut pool, LIAR, 0..2, 1);
     let (vouched, doubted) = (block_of(&batches[..1]), block_of(&batches[1..]));
-    pool.attested(LIAR, &batches);
+    pool.attested(LIAR, &batches.repeat(2));
     pool.attested(PEER, &batches[..1]);
 
     assert!(pool.gather(START, &vouched, &peers).is_some() && pool.gather(START, &doubted, &peers).is_none());
@@ -276,5 +277,7 @@ fn a_finalized_batch_is_not_asked_of_peers_that_have_failed() {
 
     assert!(pool.gather(START, &block_of(&missing), &peers).is_none());
 
-    assert_eq!(Vec::from_iter(pool.fetches(START, &mut peers).into_keys()), [PEER]);
+    let asked =
+        pool.fetches(START, &mut peers).into_iter().map(|(peer, ids)| (peer, BTreeSet::from_iter(ids)));
+    assert_eq!(Vec::from_iter(asked), [(PEER, BTreeSet::from(missing))]);
 }

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::process::Command;
 
 use futures_util::{SinkExt, StreamExt};
-use tess_client::{Client, Error};
+use tess_client::{Client, Error, Trouble};
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::*;
@@ -21,7 +21,12 @@ async fn bad_calls_are_turned_away_and_use_up_no_nonce() {
     let good =
         Call { network: net.id(), cell: net.counter, nonce: Nonce(0), method: "add", args: &encode(&9u64) };
     let rejection = async |call| match net.pool.send(&alice, call).await {
-        Err(error) => error.rejection().unwrap_or_else(|| panic!("{error}")).clone(),
+        Err(Error::Rejected(rejection)) => rejection,
+        other => panic!("{other:?}"),
+    };
+    // A call that is well formed might yet run, once the subnet's state has changed.
+    let not_accepted = async |call| match net.pool.send(&alice, call).await {
+        Err(Error::Unknown { trouble: Trouble::NotAccepted(rejection), .. }) => rejection,
         other => panic!("{other:?}"),
     };
 
@@ -34,12 +39,12 @@ async fn bad_calls_are_turned_away_and_use_up_no_nonce() {
 
     let nowhere = net.manager.cell(404);
     let astray = Call { cell: nowhere, ..good };
-    assert_eq!(rejection(astray.sign(&key(1)).unwrap()).await, Rejection::UnknownCell(nowhere));
+    assert_eq!(not_accepted(astray.sign(&key(1)).unwrap()).await, Rejection::UnknownCell(nowhere));
     let proven = net.pool.call(&Client::new(key(1)), nowhere, "add", &[]).await;
     assert!(matches!(proven, Err(Error::UnknownCell { .. })), "{proven:?}");
 
     let usurping = Call { cell: net.manager.cell(0), method: manager::DEPLOY, args: &PROBE, ..good };
-    assert_eq!(rejection(usurping.sign(&key(1)).unwrap()).await, Rejection::NotOwner);
+    assert_eq!(not_accepted(usurping.sign(&key(1)).unwrap()).await, Rejection::NotOwner);
 
     let first = net.add(&alice, 1).await;
     assert_eq!((sum(&first), first.seq), (1, 1));

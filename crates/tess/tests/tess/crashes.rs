@@ -58,7 +58,7 @@ async fn with_five_killed_a_call_gets_an_error_and_is_not_saved_until_they_retur
     net.kill(0..5);
     let stuck = net.sign_add(&alice, 10);
     let error = net.pool.with_timeout(Duration::from_secs(3)).send(&alice, stuck.clone()).await.unwrap_err();
-    assert!(matches!(error, Error::Unknown { .. }), "{error}");
+    assert!(matches!(error, Error::Unknown { .. }) && error.rejection().is_none(), "{error}");
     let mut certified = Height::GENESIS;
     for index in 5..13 {
         certified = certified.max(net.reaches(index, Height::GENESIS).await.header.height);

@@ -43,7 +43,8 @@ async fn a_firewall_can_stop_a_subnet_but_not_fork_it() {
         hosts.partition(0..6);
         let stuck = net.sign_add(&alice, 0);
         let sent = net.pool.with_timeout(Duration::from_secs(6)).send(&alice, stuck.clone()).await;
-        assert!(matches!(sent, Err(Error::Unknown { .. })), "neither side has a quorum: {sent:?}");
+        let timed_out = matches!(&sent, Err(error @ Error::Unknown { .. }) if error.rejection().is_none());
+        assert!(timed_out, "neither side has a quorum: {sent:?}");
         hosts.heal();
         let resumed = net.pool.resend(&alice, stuck).await.unwrap().certificate;
         is_over.set(true);

@@ -70,7 +70,8 @@ async fn prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum() {
     // A rule that names a metric wrongly would never fire. Those of streams need a second subnet.
     let rules = fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
     let words = rules.split(|it: char| !it.is_ascii_lowercase() && it != '_');
-    for metric in words.filter(|word| word.starts_with("tess_") && !word.starts_with("tess_stream_")) {
+    let of_streams = ["tess_stream_backlog_slices", "tess_stream_stopped"];
+    for metric in words.filter(|word| word.starts_with("tess_") && !of_streams.contains(word)) {
         sees(4, metric).await;
     }
 
