@@ -149,6 +149,11 @@ impl Consensus {
         self.clocks.time(now)
     }
 
+    /// Rule B4. `author` has sent a batch that proved invalid. As a maker it could fill its own blocks with more.
+    pub fn caught_forging(&mut self, now: Time, author: NodeIndex) {
+        self.makers.failed(now, author);
+    }
+
     /// Acts on the inputs so far, and on the time. It tells `peers` what it has learned of them.
     pub fn poll(&mut self, now: Time, payloads: &mut impl Payloads, peers: &mut Peers) -> Vec<Output> {
         (self.now, self.deadline) = (now, Time::NEVER);

@@ -117,7 +117,7 @@ impl Consensus {
 
     fn propose(&mut self, payloads: &mut impl Payloads) {
         let (tip, parent) = (self.tree.tip(), self.tree.tip_block());
-        let payload = match self.has_room_after(tip, payloads) {
+        let payload = match self.has_room_after(tip, payloads) && !self.may_be_hindering_finalization() {
             true => payloads.make(self.now, &self.tree.unfinalized(tip)),
             false => Payload::default(),
         };
@@ -229,6 +229,17 @@ impl Consensus {
     /// Rules M3 and M4. Whether a child of `parent` may carry a payload.
     pub(super) fn has_room_after(&self, parent: Place, payloads: &impl Payloads) -> bool {
         payloads.has_room(parent.0.next()) && self.is_within_bound(parent)
+    }
+
+    /// Rule M3. Whether more rounds are unfinalized than f liars and a slow vote can explain, and this node's block lost
+    /// one of them. Its peers may be refusing its payloads, and they cannot refuse an empty block.
+    fn may_be_hindering_finalization(&self) -> bool {
+        let chain = self.unfinalized();
+        let has_lost_to = |block: &&Block| {
+            block.maker != self.committee.me
+                && self.rounds.get(&block.height).is_some_and(|round| round.promises.has_proposed)
+        };
+        chain.len() > self.committee.faults + 2 && chain.iter().any(has_lost_to)
     }
 
     /// Rule M3.

@@ -189,3 +189,14 @@ fn an_equivocator_is_remembered_across_a_restart() {
 
     assert_eq!(net.node(0).liars(), NodeSet::only(NodeIndex(2)));
 }
+
+/// Its block loses whenever it ranks first, and a maker whose block has lost cannot vote to finalize the winner.
+#[test]
+fn a_bare_quorum_goes_on_finalizing_when_only_one_of_it_has_room() {
+    let mut net = Net::busy(4);
+    net.power_off([3]);
+    net.processes[1..].iter_mut().for_each(|process| process.has_room = false);
+
+    let is_stuck = |net: &mut Net| net.node(0).notarized().above(net.node(0).finalized()) > 5;
+    assert!(!net.run_until(secs(600), is_stuck));
+}

@@ -163,9 +163,17 @@ impl Pool {
         }
     }
 
+    /// Who sent a batch as its own. That is unknown for one that was fetched.
+    pub fn author(&self, id: BatchId) -> Option<NodeIndex> {
+        match self.held.get(&id)?.source? {
+            Source::Author(author) => Some(author),
+            Source::Server(_) => None,
+        }
+    }
+
     /// Whether this node sealed the batch since it started.
     pub fn is_own(&self, id: BatchId) -> bool {
-        self.held.get(&id).is_some_and(|held| held.source == Some(Source::Author(self.me)))
+        self.author(id) == Some(self.me)
     }
 
     /// The bytes of this node's own batches that are not finalized.

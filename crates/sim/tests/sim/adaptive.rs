@@ -69,3 +69,8 @@ fn four_liars_cannot_starve_clients_by_filling_execution() {
     let waits = Contest::new(Strategy::FILL).run();
     assert!(waits.p99 <= 2 * SECOND, "{waits:?}");
 }
+
+#[test]
+fn four_liars_that_pad_their_blocks_with_forgeries_lose_their_turns() {
+    assert_harmless(Contest::new(Strategy::PAD));
+}

@@ -37,6 +37,7 @@ pub(crate) struct Process {
     /// It runs for only 25 ms of each 100.
     pub(crate) is_throttled: bool,
     pub(crate) has_lost_its_batches: bool,
+    pub(crate) has_room: bool,
     pub(crate) clock_ahead: Duration,
     /// It is never told of calls, but learns of those that it is asked to check.
     pub(crate) is_uninformed: bool,
@@ -57,6 +58,7 @@ impl Process {
             delay: Duration::ZERO,
             is_throttled: false,
             has_lost_its_batches: false,
+            has_room: true,
             clock_ahead: Duration::ZERO,
             is_uninformed: false,
             calls_known: 0,
@@ -125,6 +127,7 @@ impl Process {
             done: self.state.calls_done,
             lie: self.lie,
             is_empty: self.has_lost_its_batches,
+            has_room: self.has_room,
         };
         let consensus = self.consensus.as_mut().expect("only running nodes wake");
         consensus.set_wall_clock(now, now + self.clock_ahead);
@@ -171,6 +174,7 @@ struct Pool<'a> {
     done: usize,
     lie: Option<Lie>,
     is_empty: bool,
+    has_room: bool,
 }
 
 impl Pool<'_> {
@@ -181,7 +185,7 @@ impl Pool<'_> {
 
 impl Payloads for Pool<'_> {
     fn has_room(&self, _: Height) -> bool {
-        true
+        self.has_room
     }
 
     fn omits_calls(&self, block: &Block, unfinalized: &[&Block], sent_by: Time) -> bool {
