@@ -227,7 +227,11 @@ impl Bench {
     fn send(&mut self, from: usize, to: usize, message: PeerMessage) {
         if to == VICTIM || from == VICTIM {
             let bytes = encode(&message);
-            let inner = if matches!(message, PeerMessage::Consensus(_)) { bytes[1] } else { 0 };
+            let inner = match &message {
+                PeerMessage::Consensus(_) | PeerMessage::Stream(_) => bytes[1],
+                PeerMessage::Batch(batch) => batch.has_only_calls().into(),
+                _ => 0,
+            };
             self.messages.keep([bytes[0], inner], bytes);
         }
         self.in_flight.push((to, Input::Peer(self.identities[from].node, message)));
