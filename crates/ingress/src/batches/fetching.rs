@@ -33,6 +33,15 @@ pub(super) struct Need {
     pub(super) is_finalized: bool,
 }
 
+/// One search for a batch. Each maker's block has its own, or a liar could name the batch first and have the questions
+/// sent to the wrong peers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Search {
+    batch: BatchId,
+    /// Absent for a finalized block.
+    maker: Option<NodeIndex>,
+}
+
 impl Pool {
     /// Whether `block` deserves a vote. Missing batches are asked of its maker, and then of its other `voters`.
     ///
@@ -91,10 +100,11 @@ impl Pool {
     fn fetch(&mut self, now: Time, block: &Block, sources: NodeSet, first_try: FirstTry, is_finalized: bool) {
         for id in block.payload.batches.iter().filter(|id| !self.held.contains_key(*id)) {
             let need = self.needs.entry(*id).or_insert(Need { height: block.height, is_finalized });
-            // A liar's block must not replace the sources of a batch that execution is waiting for.
+            // A batch that execution is waiting for is not also sought for a block that may be a liar's.
             if is_finalized || !need.is_finalized {
                 *need = Need { height: block.height, is_finalized };
-                self.fetcher.want(*id, sources, first_try, now);
+                let search = Search { batch: *id, maker: (!is_finalized).then_some(block.maker) };
+                self.fetcher.want(search, sources, first_try, now);
             }
         }
     }
@@ -124,7 +134,12 @@ impl Pool {
     pub fn fetches(&mut self, now: Time, peers: &mut Peers) -> BTreeMap<NodeIndex, Vec<BatchId>> {
         let under_way = self.needs.values().filter(|need| need.is_finalized).count();
         let timeout = peers.round_trip().timeout() + TRANSFER_TIME * under_way as u32;
-        self.fetcher.poll(now, timeout, &mut peers.health)
+        let questions = self.fetcher.poll(now, timeout, &mut peers.health).into_iter();
+        let batches = |mut searches: Vec<Search>| {
+            searches.dedup_by_key(|search| search.batch);
+            searches.into_iter().map(|search| search.batch).collect()
+        };
+        questions.map(|(peer, searches)| (peer, batches(searches))).collect()
     }
 
     /// When [`fetches`](Self::fetches) or [`take_unchecked`](Self::take_unchecked) may next have something.
@@ -132,8 +147,17 @@ impl Pool {
         self.awaited.iter().map(|awaited| awaited.due).fold(self.fetcher.deadline(), Time::min)
     }
 
+    /// Ends every search for a batch that has arrived. Returns why it was needed.
+    pub(super) fn end_need(&mut self, batch: BatchId) -> Option<Need> {
+        let need = self.needs.remove(&batch)?;
+        for maker in self.everyone.iter().map(Some).chain([None]) {
+            self.fetcher.done(&Search { batch, maker });
+        }
+        Some(need)
+    }
+
     pub(super) fn keep_needs(&mut self, is_kept: impl FnMut(&BatchId, &mut Need) -> bool) {
         self.needs.retain(is_kept);
-        self.fetcher.retain(|id| self.needs.contains_key(id));
+        self.fetcher.retain(|search| self.needs.contains_key(&search.batch));
     }
 }

@@ -10,7 +10,7 @@ use tess_failpoints::Failpoint;
 use tess_peers::{Fetcher, PeerHealth};
 use tess_protocol::{Batch, BatchId, Block, Height, NodeIndex, NodeSet, Subnet, Time};
 
-use super::fetching::Need;
+use super::fetching::{Need, Search};
 use super::validation::{Awaited, Validity};
 
 /// What one source may have in the pool that is not finalized. Past either bound its oldest batches go.
@@ -35,7 +35,7 @@ pub struct Pool {
     swept_at: Time,
 
     pub(super) needs: BTreeMap<BatchId, Need>,
-    pub(super) fetcher: Fetcher<BatchId>,
+    pub(super) fetcher: Fetcher<Search>,
 
     /// Batches whose attestations are on their way.
     pub(super) awaited: Vec<Awaited>,
@@ -126,8 +126,7 @@ impl Pool {
         if self.held.contains_key(&id) {
             return;
         }
-        self.fetcher.done(&id);
-        let is_finalized = self.needs.remove(&id).is_some_and(|need| need.is_finalized);
+        let is_finalized = self.end_need(id).is_some_and(|need| need.is_finalized);
         if let Some(source) = source.filter(|_| !is_finalized) {
             self.enqueue(source, batch.clone());
         }

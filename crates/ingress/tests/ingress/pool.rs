@@ -281,3 +281,17 @@ fn a_finalized_batch_is_not_asked_of_peers_that_have_failed() {
         pool.fetches(START, &mut peers).into_iter().map(|(peer, ids)| (peer, BTreeSet::from_iter(ids)));
     assert_eq!(Vec::from_iter(asked), [(PEER, BTreeSet::from(missing))]);
 }
+
+#[test]
+fn a_liar_that_names_a_batch_first_does_not_delay_asking_an_honest_maker_for_it() {
+    let (mut pool, mut peers) = node();
+    let block = block_of(&[BatchId::default()]);
+    let liars_block = Block { maker: LIAR, ..block.clone() };
+    pool.check(START, &liars_block, NodeSet::only(LIAR));
+    pool.fetches(START, &mut peers);
+
+    pool.check(START, &block, NodeSet::only(MAKER));
+    pool.check(START, &liars_block, NodeSet::only(LIAR));
+
+    assert_eq!(Vec::from_iter(pool.fetches(START, &mut peers).into_keys()), [MAKER]);
+}
