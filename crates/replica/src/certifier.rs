@@ -81,6 +81,8 @@ struct Divergence {
     /// From when a repair is asked for until the state has been replaced. Nothing is signed meanwhile.
     is_repairing: bool,
     is_disputed: bool,
+    /// The finalized height when the state was last forgotten.
+    refetched_at: Height,
 }
 
 /// Rule H2. The ways to put a state right, the cheaper first.
@@ -131,6 +133,11 @@ impl Certifier {
         self.certificates.extend(certificate);
         self.own_share = None;
         self.divergence.is_repairing = false;
+    }
+
+    /// Rule H2. [`Repair::Refetch`] has begun, while `finalized` was the subnet's newest block.
+    pub(crate) fn refetching(&mut self, finalized: Height) {
+        self.divergence.refetched_at = finalized;
     }
 
     /// Whether more than f peers disagree with this replica's root, though it has executed the blocks twice.
@@ -262,6 +269,11 @@ impl Certifier {
             let repair = match self.divergence.tried {
                 None => Repair::Reexecute,
                 Some(Repair::Reexecute) => Repair::Refetch,
+                // The subnet may have stopped there. It can tell why only if this replica goes on signing.
+                Some(Repair::Refetch) if ours.height <= self.divergence.refetched_at => {
+                    self.uncertified.retain(|height, _| *height > ours.height);
+                    return None;
+                }
                 Some(Repair::Refetch | Repair::Skip) => Repair::Skip,
             };
             tracing::error!(

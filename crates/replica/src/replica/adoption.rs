@@ -14,7 +14,10 @@ impl Replica {
         self.certified_at = None;
         match repair {
             Repair::Reexecute => self.out.state(StateTask::RollBack),
-            Repair::Refetch => self.out.state(StateTask::Reset),
+            Repair::Refetch => {
+                self.certifier.refetching(self.consensus.finalized());
+                self.out.state(StateTask::Reset);
+            }
             Repair::Skip => self.catch_up.need_snapshot(),
         }
     }
