@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_protocol::CellId;
+use tess_protocol::{CellId, SubnetId};
 use tokio::sync::watch;
 
 use crate::cell::{CellReading, Keys, with_row};
@@ -13,15 +13,24 @@ use crate::{CancelOnDrop, Client, ConnectionPool, Error, Reading};
 #[derive(Debug)]
 pub struct CellSubscription {
     newest: watch::Receiver<Result<CellReading, Error>>,
+    client: Client,
+    subnet: SubnetId,
     _cancel: CancelOnDrop,
 }
 
 impl CellSubscription {
     /// Waits for a proof that has not been returned yet, and returns the newest. One comes when the keys change, and
-    /// every two seconds when they do not, so it may show no change.
+    /// every two seconds when they do not, so it may show no change. It is no older than anything that the client has
+    /// seen so far.
     pub async fn next(&mut self) -> Result<CellReading, Error> {
-        self.newest.changed().await.map_err(|_| Error::Closed)?;
-        self.newest.borrow_and_update().clone()
+        let seen = self.client.seen(self.subnet);
+        loop {
+            self.newest.changed().await.map_err(|_| Error::Closed)?;
+            let reading = self.newest.borrow_and_update().clone()?;
+            if reading.certificate.header.height >= seen {
+                return Ok(reading);
+            }
+        }
     }
 }
 
@@ -52,6 +61,6 @@ impl ConnectionPool {
             listener: Box::new(listener),
         };
         self.order(cell.subnet, Job::Subscribe(subscriber));
-        Ok(CellSubscription { newest, _cancel: cancel })
+        Ok(CellSubscription { newest, client: client.clone(), subnet: cell.subnet, _cancel: cancel })
     }
 }

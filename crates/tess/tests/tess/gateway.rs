@@ -171,6 +171,19 @@ async fn subscribers_share_one_feed_which_outlives_its_replica_and_ends_with_the
 }
 
 #[tokio::test]
+async fn a_subscriber_is_never_handed_an_update_from_before_its_own_call() {
+    let (net, alice) = (Net::of_13().await, user(1));
+    let (keys, seldom) = ([Keys::One(probe::COUNT.key())], Duration::from_secs(1));
+    let mut subscription = net.pool.subscribe_cell(&alice, net.counter, &keys, seldom).await.unwrap();
+
+    for _ in 0..3 {
+        net.add(&alice, 1).await;
+        let height = net.add(&alice, 1).await.height;
+        assert!(subscription.next().await.unwrap().certificate.header.height >= height);
+    }
+}
+
+#[tokio::test]
 async fn a_large_busy_cell_is_read_at_one_height_through_a_gateway() {
     let (net, alice) = (Net::of_13().await, user(1));
     let front = Front::start(&net, |_| {});
