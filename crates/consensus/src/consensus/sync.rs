@@ -27,7 +27,8 @@ pub(super) struct Sync {
 struct Peer {
     /// Only a claim. A false one wastes a question.
     position: Position,
-    /// The latest round in which it has voted to notarize.
+    /// The latest round in which it has cast a vote of either kind. Liars can keep an honest node from voting to
+    /// notarize, by hiding batches from it, but it then votes to finalize.
     voted_in: Height,
     question: Option<Ask>,
     answers: RateLimiter,
@@ -67,11 +68,9 @@ impl Sync {
 
     pub(super) fn voted(&mut self, from: NodeIndex, ballot: Ballot) {
         let Peer { position, voted_in, .. } = self.peer(from);
+        *voted_in = ballot.height.max(*voted_in);
         match ballot.step {
-            Step::Notarize => {
-                *voted_in = ballot.height.max(*voted_in);
-                position.notarized = position.notarized.max(ballot.height.minus(1));
-            }
+            Step::Notarize => position.notarized = position.notarized.max(ballot.height.minus(1)),
             Step::Finalize => position.notarized = position.notarized.max(ballot.height),
         }
     }

@@ -1,6 +1,6 @@
 //! Four of thirteen makers fail under load. `--nocapture` prints the figures that the journal quotes.
 
-use tess_consensus::demoted;
+use tess_consensus::{Message, Step, demoted};
 use tess_protocol::{NodeIndex, NodeSet};
 
 use crate::net::{Lie, Net, Traffic, ms, secs};
@@ -199,4 +199,21 @@ fn a_bare_quorum_goes_on_finalizing_when_only_one_of_it_has_room() {
 
     let is_stuck = |net: &mut Net| net.node(0).notarized().above(net.node(0).finalized()) > 5;
     assert!(!net.run_until(secs(600), is_stuck));
+}
+
+/// Liars can have blocks notarized before a node has fetched their batches, which leaves it only its votes to finalize.
+#[test]
+fn a_maker_that_only_votes_to_finalize_is_not_skipped() {
+    let mut net = Net::busy(13);
+    net.censor(|from, _, message| {
+        from < 4 && matches!(message, Message::Vote(vote) if vote.ballot.step == Step::Notarize)
+    });
+    net.run(secs(1));
+    let from = net.audit.height();
+
+    net.run(secs(5));
+
+    let made = net.audit.proposed.values().filter(|block| block.height > from);
+    let made = made.filter(|block| block.height <= net.audit.height()).count();
+    assert_eq!(made as u64, net.audit.height().above(from), "a first maker had a rival");
 }
