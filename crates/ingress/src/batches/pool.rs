@@ -175,9 +175,11 @@ impl Pool {
         self.author(id) == Some(self.me)
     }
 
-    /// The bytes of this node's own batches that are not finalized.
+    /// The bytes of this node's own batches of calls that are not finalized. A batch of stream slices does not count,
+    /// because if its block loses, no other block will name it.
     pub fn own_backlog(&self) -> usize {
-        self.queues.get(&Source::Author(self.me)).map_or(0, |queue| queue.bytes)
+        let own = self.queues.get(&Source::Author(self.me)).into_iter().flat_map(|queue| &queue.batches);
+        own.filter(|batch| batch.has_only_calls()).map(|batch| batch.size()).sum()
     }
 
     /// Pins a batch until `height` is forgotten. Returns it if that is longer than before, for the log.

@@ -295,3 +295,15 @@ fn a_liar_that_names_a_batch_first_does_not_delay_asking_an_honest_maker_for_it(
 
     assert_eq!(Vec::from_iter(pool.fetches(START, &mut peers).into_keys()), [MAKER]);
 }
+
+#[test]
+fn the_stream_batch_of_a_block_that_lost_does_not_hold_up_its_makers_calls() {
+    let (mut pool, _) = node();
+    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let calls = batch_of(0);
+
+    pool.add_own(START, Arc::new(Batch::seal(1, &[], &[], &[draw])));
+    pool.add_own(START, calls.clone());
+
+    assert_eq!(pool.own_backlog(), calls.size());
+}
