@@ -1,9 +1,11 @@
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Signature;
 use tess_crypto::threshold::Share;
-use tess_protocol::{Batch, BatchId, Block, Certificate, Header, Height};
+use tess_protocol::limits::BLOCK_BATCHES_MAX;
+use tess_protocol::{Batch, BatchId, Block, Certificate, Header, Height, Malformed};
 use tess_state::{SnapshotRequest, SnapshotResponse};
 use tess_streams::StreamMessage;
 
@@ -20,7 +22,7 @@ pub enum PeerMessage {
     Attest(Vec<BatchId>),
     FetchBatches(Vec<BatchId>),
     /// Answers that. The sender may not have checked them.
-    Batches(Vec<Arc<Batch>>),
+    Batches(#[borsh(deserialize_with = "read_batches")] Vec<Arc<Batch>>),
 
     HeaderShare(HeaderShare),
     /// The sender has waited too long for shares on this height.
@@ -55,4 +57,14 @@ impl PeerMessage {
         // Not a batch: blocks that overtook their batches would have them fetched again, over links already full.
         matches!(self, Self::Piece(_))
     }
+}
+
+/// An answer holds at most a block's batches. An empty batch costs many times the price of its bytes to decode, so the
+/// count is checked first.
+fn read_batches(reader: &mut impl io::Read) -> io::Result<Vec<Arc<Batch>>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > BLOCK_BATCHES_MAX {
+        return Err(Malformed(format!("an answer of {count} batches is too long")).into());
+    }
+    (0..count).map(|_| Arc::deserialize_reader(reader)).collect()
 }

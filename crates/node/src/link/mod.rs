@@ -41,6 +41,10 @@ const HANDSHAKES_MAX: usize = 512;
 /// Two connections made within this time of each other mean that both ends dialled at once.
 const RACE: Duration = Duration::from_secs(1);
 
+/// Rule A4. A peer is not read from for this long after a message that is too large or cannot be decoded. Such a message
+/// is charged to no budget, so the peer could otherwise dial again at once and send the next.
+const BAD_MESSAGE_PAUSE: Duration = Duration::from_secs(2);
+
 /// How long a link may be quiet before the kernel probes it.
 const NEIGHBOUR_QUIET_MAX: Duration = Duration::from_secs(2);
 const FOREIGN_QUIET_MAX: Duration = Duration::from_secs(30);
@@ -68,6 +72,8 @@ struct Peer {
     /// The one before it, which may still have something to read.
     lingering: Cell<Option<AbortHandle>>,
     lost: Notify,
+    /// No new connection is used before this time.
+    paused_until: Cell<Option<Instant>>,
 }
 
 struct Connection {
@@ -122,8 +128,8 @@ impl Links {
             return Some(peer.clone());
         }
         let address = self.0.network.member(id).filter(|_| id != self.0.me)?.addresses.peer.clone();
-        let (outbox, current, lingering, lost) = Default::default();
-        let peer = Rc::new(Peer { id, outbox, current, lingering, lost });
+        let (outbox, current, lingering, lost, paused_until) = Default::default();
+        let peer = Rc::new(Peer { id, outbox, current, lingering, lost, paused_until });
         peers.insert(id, peer.clone());
         task::spawn_local(self.clone().keep_up(peer.clone(), address));
         Some(peer)
@@ -219,10 +225,14 @@ impl Links {
         } else {
             (FOREIGN_QUIET_MAX, STREAM_MESSAGE_BYTES_MAX)
         };
+        if let Some(until) = peer.paused_until.get() {
+            shell.clock.sleep_until(until).await;
+        }
         let (outbox, stream) = (&peer.outbox, RefCell::new(stream));
         let session = Session { shell, peer: peer.id, message_bytes_max, outbox, stream };
         match session.run(quiet_max, &replaced).await {
             Err(error) if !error.is::<io::Error>() => {
+                peer.paused_until.set(Some(Instant::now() + BAD_MESSAGE_PAUSE));
                 shell.complain(&error.context(format!("closed the link to node {}", peer.id)));
             }
             ended => tracing::debug!(peer = %peer.id, ?ended, "a connection ended"),

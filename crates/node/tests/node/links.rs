@@ -1,12 +1,13 @@
 use std::io::Write;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tess_crypto::SecretKey;
 use tess_node::Conditions;
 use tess_protocol::PROTOCOL_VERSION;
-use tess_protocol::limits::PARCEL_BYTES_MAX;
-use tess_protocol::{NetworkId, NodeIndex, encode};
-use tess_replica::Effect;
+use tess_protocol::limits::{BLOCK_BATCHES_MAX, PARCEL_BYTES_MAX};
+use tess_protocol::{Batch, NetworkId, NodeIndex, encode};
+use tess_replica::{Effect, PeerMessage};
 
 use crate::rig::{Net, Node, bulk, connect, eventually, id, note, read_until_closed};
 
@@ -51,6 +52,21 @@ fn a_node_of_another_subnet_may_send_nothing_larger_than_a_certified_slice() {
 
     eventually(|| here.metric("tess_peer_connections") == 0);
     assert_eq!(here.metric("tess_peer_received_messages_total"), delivered);
+}
+
+/// No budget is charged for a message that never reaches the core, so the link itself must hold its sender back.
+#[test]
+fn a_peer_that_sends_what_cannot_be_decoded_is_not_read_for_a_while_even_if_it_dials_again() {
+    let net = Net::new();
+    let (node, liar) = (net.start(id(0, 0)), net.start(id(0, 1)));
+    liar.reach(&node);
+    let too_many = (0..=BLOCK_BATCHES_MAX as u64).map(|salt| Arc::new(Batch::seal(salt, &[], &[], &[])));
+
+    let sent = Instant::now();
+    liar.send(&node, [PeerMessage::Batches(too_many.collect())]);
+    liar.reach(&node);
+
+    assert!(sent.elapsed() >= Duration::from_secs(2));
 }
 
 #[test]
