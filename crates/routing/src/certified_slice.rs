@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tess_protocol::limits::{PARCEL_BYTES_MAX, SLICE_BYTES_MAX};
 use tess_protocol::{CertifiedSlice, Height, SubnetId, decode, keys::KeyRange};
-use tess_state::{State, Witness};
+use tess_state::{Pruner, State, Witness};
 
 use crate::StreamHead;
 use crate::layout::{self, decode_row, number_of, numbered};
@@ -71,9 +71,10 @@ pub fn inspect(slice: &CertifiedSlice, here: SubnetId) -> Result<SliceSpan, BadS
     Ok(SliceSpan { source: header.subnet, slices: contents.last_run(), acknowledges: contents.head.received })
 }
 
-/// Leaves out the slices below `needed_from`, which the chain has already. `span` is what [`inspect`] found.
+/// Keeps only the stream's head and its slices from `needed_from` on. The chain has the earlier ones already, and any
+/// other rows are a lying sender's padding. `span` is what [`inspect`] found.
 ///
-/// The root does not change, so the endorsement still holds. Slices that share a leaf with other rows stay.
+/// The root does not change, so the endorsement still holds. Whatever shares a leaf with a row that is kept stays.
 pub fn trim(
     slice: &CertifiedSlice,
     span: &SliceSpan,
@@ -81,14 +82,17 @@ pub fn trim(
     needed_from: u64,
 ) -> (SliceSpan, CertifiedSlice) {
     let trimmed = || {
-        let prefix = layout::slices(here);
-        let is_needless = |key: &[u8]| key.starts_with(&prefix) && number_of(key) < needed_from;
-        let witness = tess_state::withhold(&slice.witness, is_needless).ok()?;
+        let (head, prefix) = (layout::stream_head(here), layout::slices(here));
+        let is_needed =
+            |key: &&[u8]| *key == head || key.starts_with(&prefix) && number_of(key) >= needed_from;
+        let shown = Witness::parse(&slice.witness).ok()?;
+        let keys: Vec<_> = shown.entries().map(|(key, _)| key).filter(is_needed).collect();
+        let witness = Pruner::new(&slice.witness).ok()?.keep(&keys);
         let slices = Contents::of(&Witness::parse(&witness).ok()?, here)?.last_run();
         let slice = CertifiedSlice { endorsement: slice.endorsement.clone(), witness: witness.into() };
         Some((SliceSpan { slices, ..*span }, slice))
     };
-    (span.slices.start < needed_from).then(trimmed).flatten().unwrap_or_else(|| (span.clone(), slice.clone()))
+    trimmed().unwrap_or_else(|| (span.clone(), slice.clone()))
 }
 
 /// What a witness shows of the stream to one subnet.

@@ -32,7 +32,7 @@ pub use prune::Pruner;
 pub use snapshot::{Download, Received, SNAPSHOT_RESPONSE_BYTES, SnapshotRequest, SnapshotResponse};
 pub use state::State;
 pub use store::{Checkpoint, Progress, Restored, Written};
-pub use wire::{Malformed, withhold};
+pub use wire::Malformed;
 pub use witness::{Page, Unproven, Witness};
 
 /// The block height at which the state was frozen.

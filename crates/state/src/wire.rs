@@ -120,26 +120,6 @@ pub(crate) fn fold<'a, F: Fold<'a>>(bytes: &'a [u8], with: &mut F) -> Result<F::
     }
 }
 
-/// Rewrites a witness without the values of the keys that are `is_withheld`, leaving its root as it was.
-///
-/// A value is replaced by its hash only if it has a leaf to itself. Small values share a leaf, and stay.
-pub fn withhold(witness: &[u8], is_withheld: impl Fn(&[u8]) -> bool) -> Result<Vec<u8>, Malformed> {
-    let (mut reader, mut out) = (Reader(witness), Vec::with_capacity(witness.len()));
-    while !reader.0.is_empty() {
-        match reader.array()? {
-            [tag::EMPTY] => out.push(tag::EMPTY),
-            [tag::BRANCH] => out.extend([tag::BRANCH].into_iter().chain(reader.array::<2>()?)),
-            [tag] => match reader.tip(tag)? {
-                Tip::Blob((key, value)) if is_withheld(key) => {
-                    Tip::BlobKey(key, Hash::of(value)).write(&mut out)
-                }
-                tip => tip.write(&mut out),
-            },
-        }
-    }
-    Ok(out)
-}
-
 pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Reader<'a> {

@@ -101,6 +101,23 @@ fn a_node_asks_only_in_its_turn_and_only_when_its_credit_is_spent() {
     assert_eq!(maker.picked_slices(), Some(0..3));
 }
 
+/// A witness of any other part of the state has the same root, so a partner that adds one is not caught lying.
+#[test]
+fn a_partner_cannot_pad_the_makers_block_with_other_rows() {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.state.put(b"padding", &vec![0; 200_000]);
+    let height = source.append(1, 100).height;
+    let witness = source.state.witness(height.0, &[(&[], &[0xff])], usize::MAX).unwrap();
+    maker.turn();
+
+    maker.receive(PARTNER, CertifiedSlice { witness: witness.into(), ..source.certified(0) });
+
+    let [(span, slice)] = &maker.pick()[..] else { panic!("expected one certified slice") };
+    assert_eq!((&span.slices, tess_routing::inspect(slice, DESTINATION).as_ref()), (&(0..1), Ok(span)));
+    assert!(slice.size() < 2_000, "{} bytes", slice.size());
+}
+
 #[test]
 fn a_block_carries_only_the_slices_that_its_chain_lacks() {
     let mut source = SourceSubnet::new();
