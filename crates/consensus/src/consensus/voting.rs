@@ -56,7 +56,7 @@ impl Consensus {
         for Contender { hash, .. } in contenders {
             if !self.has_voted_for(hash) && self.has_honest_voter(hash) {
                 // Rule R4. This node's promise may be a lie that it told before it was repaired.
-                let stuck_at = self.clock.entered.max(self.candidate(hash).seen) + self.round_timeout();
+                let stuck_at = self.clock.entered.max(self.candidate(hash).seen) + self.usual_rank_delay();
                 if (self.current().promises.may_back(hash) || self.has_come(stuck_at))
                     && self.is_valid(hash, payloads)
                 {
@@ -117,7 +117,7 @@ impl Consensus {
 
     fn propose(&mut self, payloads: &mut impl Payloads) {
         let (tip, parent) = (self.tree.tip(), self.tree.tip_block());
-        let payload = match self.has_room_after(tip, payloads) && !self.may_be_hindering_finalization() {
+        let payload = match self.has_room_after(tip, payloads) && !self.are_payloads_contested() {
             true => payloads.make(self.now, &self.tree.unfinalized(tip)),
             false => Payload::default(),
         };
@@ -231,15 +231,11 @@ impl Consensus {
         payloads.has_room(parent.0.next()) && self.is_within_bound(parent)
     }
 
-    /// Rule M3. Whether more rounds are unfinalized than f liars and a slow vote can explain, and this node's block lost
-    /// one of them. Its peers may be refusing its payloads, and they cannot refuse an empty block.
-    fn may_be_hindering_finalization(&self) -> bool {
-        let chain = self.unfinalized();
-        let has_lost_to = |block: &&Block| {
-            block.maker != self.committee.me
-                && self.rounds.get(&block.height).is_some_and(|round| round.promises.has_proposed)
-        };
-        chain.len() > self.committee.faults + 2 && chain.iter().any(has_lost_to)
+    /// Rule M3. Whether more rounds are unfinalized than f liars and a slow vote can explain, and some had rival blocks.
+    /// Honest nodes may be refusing each other's payloads then, and they cannot refuse an empty block.
+    fn are_payloads_contested(&self) -> bool {
+        self.notarized().above(self.finalized()) > self.committee.faults as u64 + 2
+            && self.rounds.range(..self.round()).any(|(_, round)| round.candidates.len() > 1)
     }
 
     /// Rule M3.
