@@ -176,11 +176,13 @@ export class Client {
     });
     try {
       for (let last: CellRead | undefined; ;) {
+        // The user may have made a call since the waiting update arrived.
+        const seen = this.seen(cell.subnet);
         if (!newest && !failure) await new Promise<void>((resolve) => (wake = resolve));
         if (failure) throw failure;
         const update = new PagedRead(cell, ranges, newest!);
         newest = undefined;
-        if (last && update.result.stamp.height < last.stamp.height) continue;
+        if (update.result.stamp.height < seen) continue;
         // An update that breaks off still shows the row, which changes with every message that the cell runs.
         const read = update.isComplete
           ? update.result

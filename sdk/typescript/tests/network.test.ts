@@ -280,6 +280,18 @@ test("gateways cannot make a client forget a call by saying that its nonce is us
   assert.equal(await adding, 1n);
 });
 
+test("a watch never yields a state from before its user's own call", async () => {
+  const counter = (await deploy("counter"))(new Client(network));
+  let added = 0n;
+  for await (const { values } of counter.watch([counter.value("count")], { ...patient(), everyMs: 1000 })) {
+    assert.equal(values[0] ?? 0n, added);
+    if (added === 6n) return;
+    for (const _ of [1, 2]) await add(counter, 1);
+    added += 2n;
+  }
+  assert.fail("the calls were never seen");
+});
+
 test("a watch yields each change once, and asks only to subscribe", async () => {
   const [counter, { client, requests }] = [await deploy("counter"), await behindRelays()];
   const [watcher, writer] = [counter(client), counter(new Client(network))];
