@@ -75,3 +75,62 @@ By a third reader, who wrote none of these. Nothing was run.
 
 With R5's sync taken out, its test does fail, with a fork. A fourth reader checked one more change, and found it as strict: the pool's test
 of attestations needs its node off duty, so its batches now have salts from another node's shift (05c5a1b).
+
+## The rewrite of batches, admission, streams and clients
+
+A second engineer, who wrote none of it, read every change to an existing test from 76d73a8 to 9da0b5b, and those to the simulator,
+the liars, the checker, the gauntlet and the drills. Comparing the names of the tests showed 38 that were gone, renamed or moved,
+and each was traced to its successor or to the mechanism that went with it. No limit of the simulator, the checker or a drill was
+raised. The verdicts come from reading. Only seed 243 and the tests that were tightened were run.
+
+### What had become weaker
+
+**Seed 243 stopped failing without a fix.** At 8eb5622 a subnet with a bare quorum finalized nothing for 5.1 s. The simulator then
+got two more kinds of fault (3a44a14, 13f1613), which gave every seed a new history, and the seed passed. Replayed at the old
+commit, it shows a fault of the system. Two of the three nodes had restarted, and waited for endorsements of the 21 and 48 heights
+that they had executed again, so rule M4 left them no room for a payload. The third had room and ranked first. Its blocks kept
+losing to empty ones, and a node that has voted for two blocks may finalize neither. Such a maker now makes an empty block
+(e3f7b15), and a test holds it to that. With only that change made to 8eb5622, the old history passes, with a pause of 2.0 s.
+
+The seeds in `ONCE_FAILED` have new histories too, so only the stories in `regressions.rs` still hold what those found. A seed that
+fails must become a story before the mix of faults changes.
+
+The rest were small, and none hid a fault: each test passes with its strictness restored.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `with_five_killed…`, `a_firewall_can_stop…` and `a_call_that_was_given_up…` | `Error::Unknown` replaced the time-out, but it also covers a call that the replicas turned away | They demand that there is no rejection |
+| `bad_calls_are_turned_away…` | It no longer told a final rejection from an unknown outcome | A false signature and a wrong network must be final, and the other two must not be |
+| `a_batch_is_taken_on_the_word_of_f_plus_one…` | The liar no longer attested twice | It does |
+| `a_finalized_batch_is_not_asked_of_peers…` | It checked who was asked, and not for what | It checks both |
+| `late_by_about_the_rank_delay` | It was unchanged, but the least rank delay fell from 150 to 75 ms | Its makers are 70 to 94 ms late. The old case stays as a test of its own |
+| `prometheus_scrapes…` | It skipped every metric of streams, including any to come | It skips two by name, which other tests check |
+
+### The other changes
+
+| Change | Verdict |
+|---|---|
+| The gauntlet and the client's tests read a rejection through `Error::rejection`, and `tess` exits with 4 or 5 (adb3e96) | As strict. The same rejections are demanded, and the test of a time-out now also waits for the call to be pending |
+| `a_power_cut_between_a_snapshot…` waits for the snapshot, not for the node to serve (70a2c45) | As strict. A node may no longer serve before its checkpoint. The times and the last assertion are the same, and it now shows that no checkpoint exists |
+| Two tests of checkpoints no longer demand that files are deleted (70a2c45) | Stricter. They demanded the deletion that lost data. Their successors cut the power at each of 12 operations |
+| The 11 tests of `fairness.rs` (ca1a56e) | Six are as strict, though the queue's bound is now 8 MiB. The five of strain and portions went with those mechanisms, and `overload.rs` tests their aims in a closed loop |
+| The four tests of streams (0948636) | The test of forgery is stricter, since five and eight signers must now fail. Resting lanes are gone. The other three keep their loads and times, and half the open lanes' parcels became 6.5 messages a round |
+| The observer excuses a node that was lying when its turn began (f73d9d4) | As strict. Turns now take time, and a healed node was blamed for what it had made before. The excuse covers one turn |
+| The tests and fuzzing of downloads choose their own peers (08ad126) | As strict about false pieces, with the same seeds. Dropping a peer left `Download`, and the tests of the fetcher and of peers' health cover it |
+| The tests of threshold shares keep their own suspects (a7da083) | As strict. Forgiveness after 64 signatures went with its mechanism |
+| The exact figures for gas, a cell's `seq` after an upgrade, and the folder of machine code (9c0efc1) | As strict or stricter. The figures are still exact, the gauntlet now counts upgrades, and a torn file was added |
+| The test of the stack has 100 sums, not 1,000 (9c0efc1) | As strict. The sums were aimed at the optimising compiler, which is gone. Four more shapes were added, each with exact gas |
+| The manager's rest, the node's own eviction of modules, and "too many branches" (9c0efc1) | Removed with their mechanisms. No test now bounds the time to compile those two tangled modules; that is left to `gas-search` |
+| Two tests fill an inbox over many blocks (3184dfb) | As strict. One block no longer accepts so many calls, and the assertions are the same |
+| The TypeScript and storefront tests tell their lies on WebSockets (29d46ee) | As strict. Every lie and assertion has a counterpart |
+| A storefront test waits for a release before the rival clicks (661a477) | As strict. The test had a race of its own. The failed run's output was not kept, so that this race caused it is an inference |
+| Two tests and the stories of `wipes.rs` are pinned to the old pace or rank delay (7d4c794) | As strict, since these are the values that they ran with. Only the test of the pace also runs with the new ones |
+| The tests of the bench and of standings became tests of demotion and opinions (7d4c794) | As strict, with the same 10 s and 20 s. Coming back one at a time went with its mechanism |
+| The dawdling liar withholds its block, and a fast clock moves only wall time (7d4c794) | As strict. Its block was never in time before either, and timers no longer follow the wall clock |
+| `two_false_promises…` withholds peers' questions and demands exactly 20 votes (7d4c794) | Stricter about doubling, which is its subject. It had failed at 42 to 46 of 40. It no longer bounds the repeats that peers ask for |
+| The control of `it_takes_one_liar_too_many…` also accepts two headers at one height (7d4c794) | As strict. Either shows that three liars break safety. The two liars now send more, and must still fail |
+| The other tests of the pool (7d4c794) | As strict, or removed with shrunken blocks, the patience for fetches and the verifier's turns. A batch of forged calls no longer costs a block its vote, and a new test shows that it is not executed |
+| The simulator sets a clock right without a restart (867b357) | Stricter |
+| The yardstick is the least of 60 samples, not the median of 15 (6b45ede) | Stricter, since a smaller yardstick makes every cost larger. Older figures in yardsticks are not exactly comparable |
+| The driver uses only some replicas of a large network (eedbea0) | As strict. Every drill and trial of the gauntlet is small enough that it still uses all of them |
+| The fuzzer keeps samples of batches with calls apart from those with slices (0ef0291) | Stricter. The target for calls had failed for want of samples. It has them again, and no limit changed |
