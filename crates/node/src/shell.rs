@@ -67,11 +67,13 @@ impl Shell {
     }
 
     /// Waits until the core will take more from `peer`. Meanwhile the peer is held back by its own socket.
-    pub(crate) async fn ready_for(&self, peer: NodeId) {
+    /// Returns whether there was a wait.
+    pub(crate) async fn ready_for(&self, peer: NodeId) -> bool {
         let wait = self.core.borrow().ready_for(peer).since(self.clock.now());
         if !wait.is_zero() {
             self.clock.sleep(wait.max(PAUSE_MIN)).await;
         }
+        !wait.is_zero()
     }
 
     pub(crate) fn status(&self) -> Status {

@@ -29,6 +29,11 @@ const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// How long a replaced connection is still read, for what was already on its way.
 const LINGER: Duration = Duration::from_secs(2);
 
+/// A connection is closed once its peer has been over its budget for this long without a break. Otherwise the sockets'
+/// buffers could hold half a minute of small messages, and all that the peer sent later would wait behind them.
+const HELD_BACK_MAX: Duration = Duration::from_secs(2);
+const BREAK_MIN: Duration = Duration::from_millis(100);
+
 pub(super) struct Session<'a> {
     pub(super) shell: &'a Shell,
     pub(super) peer: NodeId,
@@ -71,6 +76,7 @@ impl Session<'_> {
 
     async fn read(&self) -> Result<()> {
         let (mut joiner, mut turn) = (Joiner::new(self.message_bytes_max), Turn::default());
+        let mut held_back = Instant::now()..Instant::now();
         loop {
             let read = poll_fn(|cx| {
                 let mut stream = self.stream.borrow_mut();
@@ -86,7 +92,16 @@ impl Session<'_> {
             }
             self.shell.counters.peer_received_bytes.add(length);
             turn.spend(length).await;
-            self.shell.ready_for(self.peer).await;
+
+            if held_back.end.elapsed() > BREAK_MIN {
+                held_back.start = Instant::now();
+            }
+            if self.shell.ready_for(self.peer).await {
+                held_back.end = Instant::now();
+                if held_back.start.elapsed() > HELD_BACK_MAX {
+                    return Err(io::Error::other("the peer is far over its budget").into());
+                }
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use tess_protocol::limits::{BLOCK_BATCHES_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{Batch, NetworkId, NodeIndex, encode};
 use tess_replica::{Effect, PeerMessage};
 
-use crate::rig::{Net, Node, bulk, connect, eventually, id, note, read_until_closed};
+use crate::rig::{Net, Node, OVER_BUDGET, bulk, connect, eventually, id, note, read_until_closed};
 
 #[test]
 fn a_broadcast_reaches_each_neighbour_in_order_and_in_one_write() {
@@ -67,6 +67,22 @@ fn a_peer_that_sends_what_cannot_be_decoded_is_not_read_for_a_while_even_if_it_d
     liar.reach(&node);
 
     assert!(sent.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
+fn what_a_peer_sends_after_a_flood_does_not_wait_for_all_of_the_flood() {
+    let net = Net::new();
+    let (node, flooder) = (net.start(id(0, 0)), net.start(OVER_BUDGET));
+    flooder.reach(&node);
+
+    flooder.send(&node, (0..100_000).map(note));
+
+    eventually(|| {
+        flooder.send(&node, [note(u64::MAX)]);
+        node.has_received_note(u64::MAX)
+    });
+    let received = node.metric("tess_peer_received_messages_total");
+    assert!(received + 1000 < flooder.metric("tess_peer_sent_messages_total"));
 }
 
 #[test]

@@ -22,7 +22,10 @@ use tokio_tungstenite::tungstenite::{self, WebSocket};
 /// Only ever waited out by a test that is failing.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
-pub(crate) fn id(subnet: u16, index: u8) -> NodeId {
+/// The peer that every node holds back.
+pub(crate) const OVER_BUDGET: NodeId = id(1, 3);
+
+pub(crate) const fn id(subnet: u16, index: u8) -> NodeId {
     NodeId { subnet: SubnetId(subnet), index: NodeIndex(index) }
 }
 
@@ -169,6 +172,13 @@ impl Node {
         }
     }
 
+    /// Takes the inputs so far, and tells whether this note is among them.
+    pub(crate) fn has_received_note(&self, number: u64) -> bool {
+        let is_it =
+            |input| matches!(input, Input::Peer(_, PeerMessage::FetchBlocks(it)) if it == Height(number));
+        self.inputs.try_iter().any(is_it)
+    }
+
     pub(crate) fn next_requests(&self) -> (ConnectionId, Vec<Request>) {
         loop {
             if let Input::Requests(connection, requests) = self.next_input() {
@@ -281,8 +291,8 @@ impl Core for Polled {
         self.last + Duration::from_millis(2)
     }
 
-    fn ready_for(&self, _: NodeId) -> Time {
-        Time(0)
+    fn ready_for(&self, peer: NodeId) -> Time {
+        if peer == OVER_BUDGET { self.last + Duration::from_millis(200) } else { Time(0) }
     }
 
     fn status(&self, _: Time) -> Status {
