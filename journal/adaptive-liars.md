@@ -88,6 +88,13 @@ waiting, or 256. On later code than the table's, with the liars' batches at thei
 It helps against two strategies and makes the worst one worse, for a reason that was not established. Its cost to one busy
 honest author was not measured.
 
+Two later fixes, over four seeds of 10 s each:
+
+| Strategy | Before | After | The fix |
+|---|---|---|---|
+| `PAD` | 770 to 840 | 450 to 580 | The author of an invalid batch has failed as a maker too. A liar that only serves its forgeries on request still escapes this |
+| `SLANDER` | 430 to 1,020 | 290 to 520 | There was one search for each missing batch. A liar's block named a hidden batch first, so the questions for an honest maker's block went to the liars, and backed off. Each maker's block now has its own search |
+
 ## On real nodes
 
 `onsale --subnets 2 --scale 0.1 --faults adaptive`, hold's p99 in its worst window: **40,465 ms** at `b14bb6e`, before the

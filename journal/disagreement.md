@@ -49,6 +49,11 @@ Executing again does not help if the certified version is itself corrupt in memo
 the node's own trie every subtree whose cached hash matched. So a node that is wrong twice, and is outvoted, forgets its
 memory and fetches everything.
 
+A node that is still wrong after that executes nothing until there is a newer snapshot. At first it gave up at any
+certificate that contradicted it. The test on 13 processes then failed on a busy machine: one of the five wrong nodes gave
+up at a block certified before the split, so the other eight saw only four dissenters, and stopped without raising the
+alarm. It now gives up only at a block finalized after its refetch began. No test forces that order of events.
+
 ## What it costs
 
 - A node that repairs damage holds two states on disk for a while.
