@@ -1,5 +1,7 @@
 //! The way of a block through a replica: finalized, executed, certified, and at last forgotten.
 
+use std::collections::BTreeSet;
+
 use tess_consensus::Output;
 use tess_execution::{Executed, Summary};
 use tess_protocol::api::Phase;
@@ -75,12 +77,25 @@ impl Replica {
         executed.undecodable.iter().for_each(|&(from, slice)| self.stream_receiver.stop_at(from, slice));
         let waits =
             self.pending.executed(now, header.height, &executed.outcomes, executed.summary.outcomes_from);
-        for (call, why) in &executed.turned_away {
-            self.pending.turned_away(*call, why, &mut self.out);
-        }
+        self.report_turned_away(executed);
         self.tallies.add("tess_call_wait_microseconds_count", waits.count);
         self.tallies.add("tess_call_wait_microseconds_sum", waits.total.as_micros() as u64);
         self.follow(now, &executed.summary);
+    }
+
+    /// Tells clients of the calls that a block turned away from this node's own batches. Another node's copy of a call
+    /// says nothing of this node's, which may run in a later block.
+    fn report_turned_away(&mut self, executed: &Executed) {
+        if executed.turned_away.is_empty() {
+            return;
+        }
+        let pool = &self.batches.pool;
+        let own = executed.summary.block.payload.batches.iter().filter(|id| pool.is_own(**id));
+        let calls = own.filter_map(|id| pool.get(*id)).flat_map(|batch| batch.calls());
+        let own_calls: BTreeSet<_> = calls.map(|call| call.id()).collect();
+        for (call, why) in executed.turned_away.iter().filter(|(call, _)| own_calls.contains(call)) {
+            self.pending.turned_away(*call, why, &mut self.out);
+        }
     }
 
     /// Tells each part what it needs to know of the newest state.
