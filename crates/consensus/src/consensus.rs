@@ -25,7 +25,7 @@ use crate::committee::Committee;
 use crate::history::History;
 use crate::outbox::Outbox;
 use crate::round::{Candidate, Round};
-use crate::tree::Tree;
+use crate::tree::{Place, Tree};
 use crate::{Equivocation, Message, Output, Payloads, Proposal, Record, SyncToken, Timing, Vote};
 
 /// Messages for rounds further ahead are dropped. A node that is so far behind pulls what it needs.
@@ -245,6 +245,11 @@ impl Consensus {
     /// The notarized chain above the finalized height, oldest first.
     pub fn unfinalized(&self) -> Vec<&Block> {
         self.tree.unfinalized(self.tree.tip())
+    }
+
+    /// The chain up to `place`, from the first block that [`Payloads`] has not been told is finalized.
+    fn chain_for_payloads(&self, place: Place) -> Vec<&Block> {
+        self.outbox.untaken_blocks().chain(self.tree.unfinalized(place)).collect()
     }
 
     /// The height that this node is trying to notarize.

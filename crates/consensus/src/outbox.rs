@@ -55,6 +55,14 @@ impl Outbox {
         self.outputs.push(Output::Finalized(block));
     }
 
+    /// The finalized blocks that have yet to be [taken](Self::take), oldest first.
+    pub(crate) fn untaken_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.outputs.iter().filter_map(|output| match output {
+            Output::Finalized(block) => Some(block),
+            _ => None,
+        })
+    }
+
     /// Logs a vote, and keeps it from everyone, this node's own tallies included, until the next sync is done.
     pub(crate) fn hold(&mut self, record: Record) {
         self.log(record.clone());

@@ -70,7 +70,7 @@ impl Consensus {
     pub(super) fn open_round(&mut self, payloads: &mut impl Payloads) {
         let has_work = self.has_room_after(self.tree.tip(), payloads)
             && (self.is_busy()
-                || payloads.has_work(&self.tree.unfinalized(self.tree.tip()))
+                || payloads.has_work(&self.chain_for_payloads(self.tree.tip()))
                 || self.is_offered_work(payloads));
         self.clock.work_since = has_work.then(|| self.clock.work_since.unwrap_or(self.now));
 

@@ -118,7 +118,7 @@ impl Consensus {
     fn propose(&mut self, payloads: &mut impl Payloads) {
         let (tip, parent) = (self.tree.tip(), self.tree.tip_block());
         let payload = match self.has_room_after(tip, payloads) && !self.are_payloads_contested() {
-            true => payloads.make(self.now, &self.tree.unfinalized(tip)),
+            true => payloads.make(self.now, &self.chain_for_payloads(tip)),
             false => Payload::default(),
         };
         let block = Block {
@@ -143,7 +143,7 @@ impl Consensus {
         let candidate = self.candidate(hash);
         let (proposal, sent) = (candidate.proposal.clone(), self.sent_at(candidate));
         // Rule B4. A block that leaves calls waiting still gets its vote, since voters would disagree about it.
-        let ancestors = self.tree.unfinalized(parent_of(&proposal.block));
+        let ancestors = self.chain_for_payloads(parent_of(&proposal.block));
         if payloads.omits_calls(&proposal.block, &ancestors, sent - self.round_trip.mean / 2) {
             self.makers.failed(self.now, proposal.block.maker);
         }

@@ -94,6 +94,8 @@ impl Pool {
                 Validity::Unknown | Validity::Awaited | Validity::Checking { .. } => return None,
             }
         }
+        // A batch may have come from its author after the block was finalized.
+        self.dequeue(now, block);
         Some(valid)
     }
 

@@ -194,6 +194,15 @@ impl Pool {
 
     /// No later block should name a finalized block's batches, and no rival's batches are needed any more.
     pub fn finalized(&mut self, now: Time, block: &Block) {
+        self.dequeue(now, block);
+        self.keep_needs(|id, need| {
+            need.is_finalized |= need.height == block.height && block.payload.batches.contains(id);
+            need.is_finalized || need.height > block.height
+        });
+    }
+
+    /// Stops offering the batches of a finalized block.
+    pub(super) fn dequeue(&mut self, now: Time, block: &Block) {
         for id in &block.payload.batches {
             let Some(held) = self.held.get_mut(id) else { continue };
             held.since = now;
@@ -201,10 +210,6 @@ impl Pool {
                 queue.retain(|batch| batch.id() != *id);
             }
         }
-        self.keep_needs(|id, need| {
-            need.is_finalized |= need.height == block.height && block.payload.batches.contains(id);
-            need.is_finalized || need.height > block.height
-        });
     }
 
     /// A snapshot has skipped some blocks. They may have named any batch that is waiting, so peers' are not offered again.

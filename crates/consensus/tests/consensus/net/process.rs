@@ -125,6 +125,7 @@ impl Process {
             known,
             arrivals,
             done: self.state.calls_done,
+            finalized: self.state.block.height,
             lie: self.lie,
             is_empty: self.has_lost_its_batches,
             has_room: self.has_room,
@@ -172,6 +173,8 @@ struct Pool<'a> {
     known: usize,
     arrivals: &'a [Time],
     done: usize,
+    /// The last block that consensus has handed over.
+    finalized: Height,
     lie: Option<Lie>,
     is_empty: bool,
     has_room: bool,
@@ -198,6 +201,8 @@ impl Payloads for Pool<'_> {
     }
 
     fn make(&mut self, _: Time, unfinalized: &[&Block]) -> Payload {
+        let follows = unfinalized.first().is_none_or(|block| block.height <= self.finalized.next());
+        assert!(follows, "a maker that is not shown a block would repeat its batches");
         if !self.has_work(unfinalized) || self.lie == Some(Lie::Mute) {
             return Payload::default();
         }
