@@ -52,12 +52,15 @@ impl Clocks {
         Self { me, nodes: vec![Node::default(); nodes], own_offset: 0, offset: 0 }
     }
 
-    pub(crate) fn set_wall_clock(&mut self, now: Time, wall: Time) {
+    /// Returns whether the clock has jumped by enough to matter to the peers.
+    pub(crate) fn set_wall_clock(&mut self, now: Time, wall: Time) -> bool {
+        let jump = Duration::from_micros(offset_between(now, wall).abs_diff(self.own_offset));
         // The two clocks are never read at quite the same moment.
-        if offset_between(now, wall).abs_diff(self.own_offset) > 1000 {
+        if jump > Duration::from_millis(1) {
             self.own_offset = offset_between(now, wall);
             self.agree();
         }
+        jump > TOLERANCE
     }
 
     pub(crate) fn heartbeat(&self, now: Time) -> Heartbeat {

@@ -140,8 +140,11 @@ impl Consensus {
 
     /// The wall clock reads `wall` at `now`. Until this is called, it is taken to read `now`.
     pub fn set_wall_clock(&mut self, now: Time, wall: Time) {
-        self.deadline = now;
-        self.clocks.set_wall_clock(now, wall);
+        (self.now, self.deadline) = (now, now);
+        // Rule T2. The peers' old readings of this clock could otherwise overrule clocks that have been set right.
+        if self.clocks.set_wall_clock(now, wall) {
+            self.send_heartbeat(self.committee.peers);
+        }
     }
 
     /// Rule T2. The subnet's time at `now`, which is what block times are compared with.
