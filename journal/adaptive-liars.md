@@ -120,6 +120,22 @@ At `d2a7f46`, one of seeds 300,000 to 301,999 failed: 301,103, with 5.1 s withou
 same code `--search --seeds 192 --first-seed 7` reached a p99 of 1.92 s and broke no promise. Four of its worst five fill
 execution, and the fifth names forged batches (1.07 s).
 
+At `74e583f`, on the quiet 32-core Xeon and without link-time optimization: **515, 583 and 534 ms** (seeds 8101 to 8103), with
+every catch-up in time. With 13 nodes on one 8-core EPYC VM, at the same load for each subnet and a few commits earlier, it was
+**870, 1,270 and 1,024 ms**. The worst seconds there were the first of `STUFF` and `PAD`.
+
+## New seeds
+
+| Code | Seeds | Failures |
+|---|---|---|
+| The second option for [stuck rounds](stuck-rounds.md) | 2,800 from 400000 | 6 without finalizing for 5 s |
+| `9da0b5b` | 10,020 from 500000 | 2 without finalizing (507946, 508299), 2 with block time ahead |
+| `74e583f` | 10,010 from 600000 | 4 with block time ahead |
+| `6917e5a` | 10,010 from 800000 | **1 without finalizing (807036)** |
+
+No seed found a fork or lost data. The pauses are not cured. In 508299 timeouts were still over a second long after the network
+had healed, and a bare quorum waited out several. The other two have not been explained.
+
 ## Switches that break safety
 
 Tests break rules on purpose, and those switches were in the real program. They are now

@@ -32,9 +32,18 @@ under 400 ms. Within 500 ms a node keeps its own clock, because that is more exa
 **What the simulator found.** In seed 160 most clocks were 6 s ahead and were then set right. Two nodes had voted for a block with
 the wrong date and kept to it, and the others could not join them for 6 s. A node now judges the date again even after its vote.
 
+In five of 20,030 new seeds, most clocks were set right and blocks were dated seconds ahead all the same. We took the cause to
+be the peers' old readings, which overrule a corrected clock until the next round's heartbeats. A node now sends one as soon
+as its clock jumps, and none of the next 10,010 seeds failed in that way. One other seed (600590 at `74e583f`) had a block
+dated further ahead than any clock explains. We have not found why.
+
 ## Budgets for peers
 
 One liar sending 40,000 empty batches a second took a hold's p99 to 3.7 s, and a few requests for snapshot pieces drew a gigabyte.
 Each kind of message had had its own limit, or none. Now every message is priced at the door, and a peer that has spent its budget is not
 read from. We chose that over dropping its messages, because an honest peer also arrives with a backlog after a pause. The pause after a
 forged quorum and the list of suspect senders in the verifier are gone with it.
+
+That had a cost which we did not foresee. After four liars had flooded for 4 s and been repaired, they took up to 38 s to catch up. Our
+first guess was the budget for answers. But their questions got through once in about 4 s, which fits a flood of small messages still
+waiting in the sockets. A connection that stays over its budget for 2 s is now closed, and the same three runs caught up within 0.1 s.

@@ -81,3 +81,12 @@ duplicate costs about 10 µs, so now only a call that has an outcome is left out
 - A node takes its own batches for valid. The fuzzer's stand-in for signatures did not cover batch verification, so the other
   nodes rejected an honest batch. Before, that only kept the batch out of blocks, and nobody noticed. Now it made the author
   diverge, which is how it was found. Any such disagreement about a signature would show the same way.
+
+## A call that was turned away and ran
+
+The short `slow-execution` drill failed in 4 runs of 12, because more calls ran than had replies. There were two causes.
+
+- A node told its client of any block that turned the call away, even when that was another node's copy and its own was still to
+  come. It now reports only its own copy. We thought that was all, but 1 run of 12 still failed.
+- A block that was finalized in the poll in which a node made the next was in neither the unfinalized chain nor the pool's
+  record. The maker named its batches again. Consensus now shows it such blocks, and 24 runs of 24 passed.

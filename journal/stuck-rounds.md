@@ -26,7 +26,7 @@ All make a maker's block empty, since no honest node refuses an empty block.
 We traced five of the six. In one, each maker with room had to lose once before it gave way, which the third option cures. In
 two, a repaired liar waited for 2 s at every height where it had once promised a rival (R4). It now waits one rank delay. The
 other two were not explained. One more change lay between the two searches, so the six seeds had new histories, and that they
-pass proves little. The evidence is the rate of failures over new seeds, in [the simulator's page](adaptive-liars.md).
+pass proves little. The evidence is the rate of failures over new seeds, in [the page on adaptive liars](adaptive-liars.md#new-seeds).
 
 ## What it costs
 
