@@ -1,5 +1,6 @@
 //! Going on from a state that the replica did not reach by executing the last block.
 
+use tess_failpoints::probe;
 use tess_protocol::Time;
 
 use super::Replica;
@@ -27,6 +28,7 @@ impl Replica {
         let height = summary.block.height;
         match &origin {
             Origin::Snapshot => {
+                probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.tallies.add("tess_snapshots_fetched_total", 1);
                 self.out.append(Entry::Base(summary.block.clone()));
