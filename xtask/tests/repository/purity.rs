@@ -6,6 +6,7 @@ const PURE: &[&str] = &[
     "crypto",
     "disk",
     "protocol",
+    "fair",
     "peers",
     "state",
     "ingress",
