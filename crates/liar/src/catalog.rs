@@ -22,6 +22,7 @@ impl Strategy {
         attests_on_sight: false,
         equivocates: false,
         slanders: false,
+        makes_out_of_turn: false,
         heartbeats: Heartbeats::Honest,
         victims: Victims::Fixed,
         spread: Spread::Nothing,
@@ -103,6 +104,39 @@ impl Strategy {
         rules: [
             withhold(&[Kind::NotarizeVote, Kind::FinalizeVote, Kind::Attestation, Kind::Certification]),
             None,
+            None,
+        ],
+        ..Self::HONEST
+    };
+
+    /// Takes all the places in honest makers' blocks with valid batches of one call, and makes no blocks itself.
+    pub const CRUMBS: Self = Self {
+        drops_calls: true,
+        spread: Spread::Waiting(Audience::All, 128),
+        rules: [withhold(&[Kind::Proposal]), None, None],
+        ..Self::HONEST
+    };
+
+    /// [`Self::CRUMBS`], aimed at an honest batch that is large and has waited long.
+    pub const CENSOR: Self = Self { spread: Spread::Ageing, ..Self::CRUMBS };
+
+    /// Gives the honest nodes' verifiers more work than they can do, with blocks that cannot win.
+    pub const CLOG: Self = Self {
+        makes_out_of_turn: true,
+        contents: Contents { calls: Calls::OneForged, count: 6_000 },
+        spread: Spread::Nothing,
+        ..Self::CRUMBS
+    };
+
+    /// Makes honest nodes flood each other. It gets batches of 500 KB acknowledged that the victims lack, and sends
+    /// nothing else that is of use.
+    pub const BULK: Self = Self {
+        drops_calls: true,
+        spread: Spread::Waiting(Audience::AllButVictims, 3),
+        contents: Contents { calls: Calls::Large, count: 31 },
+        rules: [
+            withhold(&[Kind::Proposal, Kind::NotarizeVote, Kind::FinalizeVote, Kind::Beacon, Kind::Sync]),
+            withhold(&[Kind::Batch, Kind::Attestation, Kind::Certification, Kind::Other]),
             None,
         ],
         ..Self::HONEST

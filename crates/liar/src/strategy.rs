@@ -15,6 +15,8 @@ pub struct Strategy {
     pub equivocates: bool,
     /// Says in its blocks that the victims should rank last.
     pub slanders: bool,
+    /// Sends a block in every round, out of turn and on no parent. It names one batch, of `contents` and a false draw.
+    pub makes_out_of_turn: bool,
     pub heartbeats: Heartbeats,
     pub victims: Victims,
     pub spread: Spread,
@@ -72,6 +74,11 @@ pub enum Spread {
     OnePerMaker,
     /// A steady stream, to these nodes. The others must fetch them.
     To(Audience),
+    /// The same, but only as fast as blocks name them, so that this many always wait and none is pushed out.
+    Waiting(Audience, u8),
+    /// Each liar keeps 170 batches waiting, to take all of a block's places. But the last keeps 250 of one large call,
+    /// so that the oldest batch is always its own.
+    Ageing,
 }
 
 /// What a liar's own blocks name.
@@ -101,6 +108,8 @@ pub struct Contents {
 pub enum Calls {
     /// Well signed, and to a cell that does not exist.
     Idle,
+    /// Idle, with 16,000 bytes of arguments. A batch has at most 64.
+    Large,
     /// Idle but for the last, which is forged in the name of a real client, with that client's next nonce.
     OneForged,
     AllForged,

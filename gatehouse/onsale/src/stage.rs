@@ -75,7 +75,7 @@ impl Stage {
 
         let started = Instant::now();
         let shop = Shop::new(cluster.folder(), script.world)?;
-        let laid_out = shop.lay_out(progress);
+        let laid_out = shop.lay_out(progress).and_then(|()| shop.add_costly_cells(&script.faults));
         let crashes: Vec<_> = cluster.unexpected_exits().iter().map(ToString::to_string).collect();
         ensure!(crashes.is_empty(), "nodes stopped while the world was laid out:\n{}", crashes.join("\n"));
         laid_out.map(|()| Self { cluster, shop, layout: started.elapsed(), nodes })

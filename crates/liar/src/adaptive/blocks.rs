@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal};
+use tess_crypto::threshold;
 use tess_protocol::limits::{BLOCK_CALLS_MAX, BLOCK_GAS_MAX};
-use tess_protocol::{Batch, BatchId, Block, BlockHash, Height, NodeIndex, NodeSet, Opinion, Payload, Time};
+use tess_protocol::{
+    Batch, BatchId, Block, BlockHash, Draw, Height, NodeIndex, NodeSet, Opinion, Payload, Time,
+};
 use tess_replica::PeerMessage;
 
 use super::member::Member;
@@ -25,6 +28,8 @@ pub(super) struct Maker {
     made: BTreeMap<Height, Replacement>,
     /// The batch for the next block, and when it was spread.
     prepared: Option<(Time, Arc<Batch>)>,
+    /// The height of the last block that was made out of turn.
+    made_out_of_turn: Height,
 }
 
 /// A block that is sent in place of another.
@@ -44,6 +49,25 @@ impl Maker {
             member.show(member.everyone(), &batch);
             self.prepared = Some((member.now, batch));
         }
+    }
+
+    /// Keeps two rounds ahead of the honest votes, so that its block is the first that they hold in each round.
+    pub(super) fn make_out_of_turn(&mut self, member: &mut Member) {
+        let last = member.view.height.plus(2);
+        if !member.strategy.makes_out_of_turn || member.view.height == Height::GENESIS {
+            return;
+        }
+        for height in (self.made_out_of_turn.max(member.view.height).0 + 1..=last.0).map(Height) {
+            let draw = Draw { height, signature: threshold::Signature([0; 48]) };
+            let calls = member.make_up_calls(member.strategy.contents);
+            let batch = Arc::new(Batch::seal(member.unique(), &calls, &[], &[draw]));
+            let payload = Payload { batches: vec![batch.id()], gas: BLOCK_GAS_MAX };
+            let block = Block { height, maker: member.me(), payload, ..Block::default() };
+            let proposal = Message::Proposal(Proposal::sign(block, &member.identity));
+            member.send(member.honest, PeerMessage::Batch(batch));
+            member.send(member.honest, PeerMessage::Consensus(proposal));
+        }
+        self.made_out_of_turn = last;
     }
 
     /// Returns whether the block is new to this liar.

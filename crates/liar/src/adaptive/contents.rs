@@ -11,6 +11,7 @@ use crate::{Calls, Contents};
 
 /// This many calls without arguments just fit in a batch.
 pub(super) const CALLS_MAX: u16 = 8_000;
+const LARGE_CALLS_MAX: usize = 64;
 
 impl Member {
     /// A batch that differs from every other that any liar has sealed, under this strategy or an earlier one.
@@ -19,8 +20,13 @@ impl Member {
     }
 
     pub(super) fn make_up(&mut self, contents: Contents) -> Arc<Batch> {
+        let calls = self.make_up_calls(contents);
+        self.seal(&calls)
+    }
+
+    pub(super) fn make_up_calls(&mut self, contents: Contents) -> Vec<SignedCall> {
         let count = usize::from(contents.count.clamp(1, CALLS_MAX));
-        let calls = match (contents.calls, self.costly_call) {
+        match (contents.calls, self.costly_call) {
             (Calls::Costly, Some(costly)) => {
                 let (network, method) = (self.identity.network, costly.method);
                 let key = SecretKey::from_seed(Hash::of(&encode(&self.unique())).0);
@@ -29,6 +35,7 @@ impl Member {
                 (0..count as u64).filter_map(|nonce| call(nonce).sign(&key).ok()).collect()
             }
             (Calls::Idle | Calls::Costly, _) => self.idle_calls(count).to_vec(),
+            (Calls::Large, _) => vec![self.idle_call(0, &[0; 16_000]); count.min(LARGE_CALLS_MAX)],
             (Calls::AllForged, _) => self.idle_calls(count).iter().filter_map(spoil).collect(),
             (Calls::OneForged, _) => {
                 let forged = self.view.call.as_ref().and_then(|call| sequel(call, &self.identity));
@@ -39,8 +46,7 @@ impl Member {
                 calls.extend(forged.or_else(|| spoil(&last?)));
                 calls
             }
-        };
-        self.seal(&calls)
+        }
     }
 
     pub(super) fn unique(&mut self) -> u64 {
@@ -49,12 +55,16 @@ impl Member {
     }
 
     fn idle_calls(&mut self, count: usize) -> &[SignedCall] {
-        let cell = CellId { subnet: self.subnet(), tenant: TenantId(0), number: 999_999 };
-        for nonce in (self.idle_calls.len() as u64..count as u64).map(Nonce) {
-            let call = Call { network: self.identity.network, cell, nonce, method: "x", args: &[] };
-            self.idle_calls.push(call.sign(&self.identity.voting).expect("the call is within the limits"));
+        for nonce in self.idle_calls.len()..count {
+            self.idle_calls.push(self.idle_call(nonce as u64, &[]));
         }
         &self.idle_calls[..count]
+    }
+
+    fn idle_call(&self, nonce: u64, args: &[u8]) -> SignedCall {
+        let cell = CellId { subnet: self.subnet(), tenant: TenantId(0), number: 999_999 };
+        let call = Call { network: self.identity.network, cell, nonce: Nonce(nonce), method: "x", args };
+        call.sign(&self.identity.voting).expect("the call is within the limits")
     }
 }
 

@@ -130,6 +130,7 @@ impl Tamper for Adaptive {
             self.spreader.tick(member);
             self.maker.tick(member);
         }
+        self.maker.make_out_of_turn(member);
         self.flooder.tick(member);
         effects.append(&mut member.effects);
         std::mem::take(&mut member.inputs)

@@ -32,6 +32,7 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
     let (shop, script, began) = (shop?, script?, Instant::now());
     if part.leads() {
         shop.lay_out(progress)?;
+        shop.add_costly_cells(&script.faults)?;
     }
     let layout_s = began.elapsed().as_secs_f64();
     let start_buyers =

@@ -13,10 +13,12 @@ use crate::trace::World;
 const SECOND_US: u64 = 1_000_000;
 const LIES: [Lie; 3] = [Lie::Equivocate, Lie::Mute, Lie::Corrupt];
 /// The strategies that made waits longest. One is never dropped or weakened, even once it does no more harm.
-const STRATEGIES: [Lie; 9] = {
+const STRATEGIES: &[Lie] = {
     use Lie::*;
-    [Capture, Stall, Freeze, Withhold, Flood, Stuff, Pad, Choke, Slander]
+    &[Capture, Stall, Freeze, Withhold, Flood, Stuff, Pad, Choke, Slander, Fill, Crumbs, Censor, Clog, Bulk]
 };
+/// A strategy is played for at least this long, which is as long as the checker lets a subnet stall.
+const TURN_US_MIN: u64 = 5 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Schedule {
@@ -28,7 +30,7 @@ pub enum Schedule {
     Lie,
     /// Every kind of fault, at random.
     Chaos,
-    /// Liars that work together, with each of their worst strategies in turn.
+    /// Liars that work together, with as many of their worst strategies in turn as fit at 5 s each.
     Adaptive,
 }
 
@@ -43,14 +45,21 @@ impl Schedule {
         }
     }
 
-    pub(super) fn draw(self, world: &World, end_us: u64, rng: &mut Rng) -> Vec<Scheduled> {
-        let during = Self::span(end_us);
+    /// Adaptive liars play only `strategy`, if there is one.
+    pub(super) fn draw(
+        self,
+        world: &World,
+        during: Range<u64>,
+        strategy: Option<Lie>,
+        rng: &mut Rng,
+    ) -> Vec<Scheduled> {
+        let strategies = strategy.as_ref().map_or(STRATEGIES, std::slice::from_ref);
         let mut faults = Vec::new();
         for subnet in (0..world.subnets).map(SubnetId) {
             let mut victims: Vec<u8> = (0..world.nodes).collect();
             rng.shuffle(&mut victims);
             victims.truncate(world.faults_tolerated());
-            for (nodes, script) in self.scripts(&victims, &during, rng) {
+            for (nodes, script) in self.scripts(&victims, &during, strategies, rng) {
                 let scheduled = |(at_us, fault)| Scheduled { at_us, subnet, nodes: nodes.to_vec(), fault };
                 faults.extend(script.into_iter().map(scheduled));
             }
@@ -61,7 +70,13 @@ impl Schedule {
     }
 
     /// Groups of victims, each with what befalls it and when.
-    fn scripts<'a>(self, victims: &'a [u8], during: &Range<u64>, rng: &mut Rng) -> Vec<(&'a [u8], Script)> {
+    fn scripts<'a>(
+        self,
+        victims: &'a [u8],
+        during: &Range<u64>,
+        strategies: &[Lie],
+        rng: &mut Rng,
+    ) -> Vec<(&'a [u8], Script)> {
         let Range { start, end } = *during;
         match self {
             Self::Crash => vec![(victims, vec![(start, Fault::Kill), (end, Fault::Start)])],
@@ -76,9 +91,10 @@ impl Schedule {
             }
             Self::Adaptive => {
                 // The first strategy meets nodes that suspect nothing yet, so each subnet has an order of its own.
-                let mut strategies = STRATEGIES;
+                let mut strategies = strategies.to_vec();
                 rng.shuffle(&mut strategies);
-                let turn_us = (end - start) / STRATEGIES.len() as u64;
+                strategies.truncate(((end - start) / TURN_US_MIN).max(1) as usize);
+                let turn_us = (end - start) / strategies.len() as u64;
                 let turns =
                     (0..).zip(strategies).map(|(turn, how)| (start + turn * turn_us, Fault::Lie { how }));
                 vec![(victims, turns.chain([(end, Fault::Heal)]).collect())]

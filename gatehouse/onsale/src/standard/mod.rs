@@ -8,11 +8,14 @@ use crowd::{Crowd, Venue};
 use fastrand::Rng;
 pub use faults::Schedule;
 use serde::{Deserialize, Serialize};
+use tess_cluster::Lie;
 
 use crate::trace::{Line, Sender, Trace, World};
 
 const CALLS_PER_S: f64 = 60_000.0;
 const READS_PER_S: f64 = 120_000.0;
+/// The work that [`Lie::Clog`] causes piles up only while no client calls, so it gets this long before the sale opens.
+const CLOG_QUIET_US: u64 = 30_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
 pub struct Standard {
@@ -35,6 +38,10 @@ pub struct Standard {
     /// Strikes as many nodes of every subnet as it must tolerate.
     #[arg(long)]
     pub faults: Option<Schedule>,
+    /// With `--faults adaptive`, the one strategy to play throughout. `clog` begins 30 s before the sale.
+    #[arg(long, value_name = "NAME", requires = "faults")]
+    #[serde(default)]
+    pub strategy: Option<Lie>,
     /// Adds twice the call rate, from 1% of the users.
     #[arg(long)]
     pub bots: bool,
@@ -50,8 +57,8 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 impl Default for Standard {
     fn default() -> Self {
         let World { subnets, nodes, rtt_ms, .. } = World::LAUNCH;
-        let (faults, bots, even) = Default::default();
-        Self { scale: 1.0, subnets, nodes, rtt_ms, seconds: 60, seed: 1, faults, bots, even }
+        let (faults, strategy, bots, even) = Default::default();
+        Self { scale: 1.0, subnets, nodes, rtt_ms, seconds: 60, seed: 1, faults, strategy, bots, even }
     }
 }
 
@@ -76,7 +83,13 @@ impl Standard {
 
     /// When its faults happen, in microseconds of the trace, if it has any.
     pub fn faults_us(&self) -> Option<std::ops::Range<u64>> {
-        self.faults.map(|_| Schedule::span(self.seconds * 1_000_000))
+        let span = self.faults.map(|_| Schedule::span(self.seconds * 1_000_000))?;
+        Some(if self.quiet_us() > 0 { 0..self.quiet_us() + span.end } else { span })
+    }
+
+    /// How long the trace runs before its first event.
+    fn quiet_us(&self) -> u64 {
+        if self.strategy == Some(Lie::Clog) { CLOG_QUIET_US } else { 0 }
     }
 
     pub fn trace(&self) -> anyhow::Result<Trace> {
@@ -86,8 +99,10 @@ impl Standard {
     /// The same rates and habits, in some other world.
     pub fn trace_in(&self, world: World) -> anyhow::Result<Trace> {
         world.validate()?;
+        let is_adaptive = self.faults == Some(Schedule::Adaptive);
+        anyhow::ensure!(self.strategy.is_none() || is_adaptive, "`--strategy` needs `--faults adaptive`");
         let mut rng = Rng::with_seed(self.seed);
-        let (mut fault_rng, end_us) = (rng.fork(), self.seconds * 1_000_000);
+        let (mut fault_rng, end_us) = (rng.fork(), self.quiet_us() + self.seconds * 1_000_000);
 
         let first_bot = world.users - if self.bots { world.users / 100 } else { 0 };
         let mut venue = Venue::new(world, self.even);
@@ -96,7 +111,7 @@ impl Standard {
         let bot_calls_per_s = if first_bot < world.users { 2.0 * CALLS_PER_S } else { 0.0 };
         let events_per_s = READS_PER_S + CALLS_PER_S + bot_calls_per_s;
 
-        let (mean_gap_us, mut now_us) = (1e6 / (events_per_s * self.scale), 0.0);
+        let (mean_gap_us, mut now_us) = (1e6 / (events_per_s * self.scale), self.quiet_us() as f64);
         let events = std::iter::from_fn(move || {
             now_us -= mean_gap_us * (1.0 - rng.f64()).ln();
             let at_us = Some(now_us as u64).filter(|at_us| *at_us < end_us)?;
@@ -108,7 +123,9 @@ impl Standard {
             Some(Ok(Line::Event(event)))
         });
 
-        let faults = self.faults.map(|schedule| schedule.draw(&world, end_us, &mut fault_rng));
+        let draw =
+            |(schedule, during): (Schedule, _)| schedule.draw(&world, during, self.strategy, &mut fault_rng);
+        let faults = self.faults.zip(self.faults_us()).map(draw);
         Ok(Trace { world, lines: Box::new(events) }.with(faults.into_iter().flatten().map(Line::Fault)))
     }
 }

@@ -126,6 +126,19 @@ fn faults_strike_four_nodes_of_each_subnet_between_the_10th_and_the_45th_second(
 }
 
 #[test]
+fn adaptive_liars_play_each_strategy_for_five_seconds_or_one_throughout() {
+    let adaptive = Standard { faults: Some(Schedule::Adaptive), subnets: 1, ..at_scale(0.0001) };
+    let seconds_of_faults = |strategy| {
+        let (events, faults) = draw(&Standard { strategy, ..adaptive.clone() });
+        (events[0].at_us / 1_000_000, Vec::from_iter(faults.iter().map(|line| line.at_us / 1_000_000)))
+    };
+
+    assert_eq!(seconds_of_faults(None), (0, vec![10, 15, 20, 25, 30, 35, 40, 45]));
+    assert_eq!(seconds_of_faults(Some(tess_cluster::Lie::Fill)), (0, vec![10, 45]));
+    assert_eq!(seconds_of_faults(Some(tess_cluster::Lie::Clog)), (30, vec![0, 75]));
+}
+
+#[test]
 fn many_holds_and_buys_succeed_and_many_are_refused_at_any_scale() {
     for (scale, even) in [(0.001, false), (0.01, false), (0.2, false), (0.01, true)] {
         let standard = Standard { even, ..at_scale(scale) };
