@@ -19,6 +19,8 @@ enum Task {
     Test,
     /// Run only the tests of the TypeScript client and the web pages
     TestWeb,
+    /// Check the signer's model at every size, the slowest included
+    Model,
     /// Raise the protocol version, and record its fixture
     RaiseVersion,
     /// Watch a small on-sale, sized to this machine; then open the shop
@@ -49,6 +51,9 @@ fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
+        Task::Model => cargo::run(&mut cargo::command(
+            "test --package tess-signer -- --include-ignored --nocapture rules::",
+        )),
         Task::RaiseVersion => version::raise(),
         Task::Sim(words) => programs::become_search("tess-sim", words),
         Task::Fuzz(words) => programs::become_search("tess-fuzz", words),

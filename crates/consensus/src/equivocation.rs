@@ -1,10 +1,9 @@
 //! The one lie that can be proven to a stranger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{Height, Network, NodeId, NodeIndex, SubnetId};
+use tess_protocol::{Height, Network, NodeIndex, SubnetId};
 
 use crate::Proposal;
-use crate::vote::NAMESPACE;
 
 /// Two blocks by one maker at one height.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,11 +20,9 @@ impl Equivocation {
 
     /// Takes nothing but the network file.
     pub fn is_proven(&self, network: &Network, subnet: SubnetId) -> bool {
-        let Some(maker) = network.member(NodeId { subnet, index: self.maker() }) else { return false };
-        let is_made = |proposal @ Proposal { block, signature }: &Proposal| {
-            let message = proposal.vote().ballot.message(network.id, subnet);
+        let is_made = |proposal @ Proposal { block, .. }: &Proposal| {
             (block.maker, block.height) == (self.maker(), self.height())
-                && maker.voting.verify(NAMESPACE, &message, signature)
+                && proposal.is_genuine(network, subnet)
         };
         self.0[0].block != self.0[1].block && self.0.iter().all(is_made)
     }

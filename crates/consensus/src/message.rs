@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold;
 use tess_protocol::{Block, BlockHash, Height, Time};
+use tess_signer::RoundReport;
 
 use crate::{Heartbeat, Proposal, Quorum, Term, Vote};
 
@@ -26,13 +27,20 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Whether the blocks really lead up to the one that the quorum names.
-    pub(crate) fn is_linked(&self) -> bool {
-        let mut expected = (self.quorum.ballot.height, self.quorum.ballot.block);
-        self.blocks.iter().rev().all(|block| {
-            let found = (block.height, block.hash());
-            found == std::mem::replace(&mut expected, (block.height.minus(1), block.parent))
-        })
+    /// Given that `last` holds of the last block, returns that it holds of each, oldest first. Returns `None` if the
+    /// blocks do not lead up to the one that `last` is of.
+    pub(crate) fn prove_each<P: Copy>(
+        blocks: &[Block],
+        last: P,
+        of_parent: impl Fn(P, &Block) -> Option<P>,
+    ) -> Option<Vec<P>> {
+        let (mut proofs, mut proof) = (Vec::new(), last);
+        for block in blocks.iter().rev() {
+            proofs.push(proof);
+            proof = of_parent(proof, block)?;
+        }
+        proofs.reverse();
+        Some(proofs)
     }
 }
 
@@ -53,17 +61,14 @@ pub struct Ask {
     pub position: Position,
     /// Chains can be large, so few peers at a time are asked for them.
     pub wants_chain: bool,
-    /// When the asker started, if it is still recovering.
-    pub started: Option<Time>,
+    /// Rule S6. The nonce of the asker's start, while it still needs reports.
+    pub nonce: Option<Time>,
 }
 
 /// Ends the answer to an [`Ask`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub position: Position,
-    /// Copied from the question, so that an answer to an earlier life of the asker is not counted.
-    pub started: Option<Time>,
-    /// What a recovering asker has itself signed, in rounds that may still be open.
-    pub your_proposals: Vec<Proposal>,
-    pub your_votes: Vec<Vote>,
+    /// Rule S6. Only for an asker that gave a nonce.
+    pub round: Option<RoundReport>,
 }

@@ -6,8 +6,7 @@
 use std::cmp::Reverse;
 
 use tess_protocol::{Block, NodeIndex, NodeSet, Opinion, Rank};
-
-use crate::committee::Committee;
+use tess_signer::Committee;
 
 /// An opinion lapses once its maker has gone this many heights for each node without renewing it.
 const OPINION_HEIGHTS_PER_NODE: u64 = 4;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tess_crypto::Signature;
 use tess_protocol::{NodeIndex, NodeSet};
+use tess_signer::{CheckedVote, Committee, Proof};
 
-use crate::committee::Committee;
 use crate::{Ballot, Quorum, Vote};
 
 #[derive(Default)]
@@ -15,25 +15,25 @@ pub(crate) struct Tally {
 
 #[derive(Default)]
 struct Votes {
-    signatures: Vec<(NodeIndex, Signature)>,
+    checked: Vec<CheckedVote>,
+    unchecked: Vec<(NodeIndex, Signature)>,
     voters: NodeSet,
-    checked: NodeSet,
 }
 
 impl Tally {
-    /// Takes a vote on the word of its voter's link. An honest node backs at most one block of each maker and
-    /// finalizes one, so twice the subnet's size is room enough. Past that, the vote with least company makes room:
+    /// Takes a vote on the word of its voter's link. An honest node votes for about one block of each maker and
+    /// to finalize one, so twice the subnet's size is room enough. Past that, the vote with least company makes room:
     /// a liar may be repaired, and the round may need what it says next.
     pub(crate) fn add(&mut self, voter: NodeIndex, vote: Vote, committee: &Committee) {
         if self.voters(vote.ballot).contains(voter) {
             return;
         }
-        if self.cast_by(voter).count() >= 2 * committee.size {
+        if self.ballots.values().filter(|votes| votes.voters.contains(voter)).count() >= 2 * committee.size {
             self.drop_loneliest(voter);
         }
         let votes = self.ballots.entry(vote.ballot).or_default();
         votes.voters.insert(voter);
-        votes.signatures.push((voter, vote.signature));
+        votes.unchecked.push((voter, vote.signature));
     }
 
     fn drop_loneliest(&mut self, voter: NodeIndex) {
@@ -44,13 +44,11 @@ impl Tally {
         self.ballots.retain(|_, votes| !votes.voters.is_empty());
     }
 
-    /// Takes a vote whose signature is known to be good.
-    pub(crate) fn add_checked(&mut self, voter: NodeIndex, vote: Vote) {
-        let votes = self.ballots.entry(vote.ballot).or_default();
-        votes.remove(voter);
-        votes.signatures.insert(0, (voter, vote.signature));
-        votes.voters.insert(voter);
-        votes.checked.insert(voter);
+    pub(crate) fn add_checked(&mut self, vote: CheckedVote) {
+        let votes = self.ballots.entry(vote.vote().ballot).or_default();
+        votes.remove(vote.voter());
+        votes.voters.insert(vote.voter());
+        votes.checked.push(vote);
     }
 
     pub(crate) fn voters(&self, ballot: Ballot) -> NodeSet {
@@ -61,9 +59,11 @@ impl Tally {
         self.ballots.iter().map(|(ballot, votes)| (*ballot, votes.voters))
     }
 
+    /// The votes of `voter`, checked or not.
     pub(crate) fn cast_by(&self, voter: NodeIndex) -> impl Iterator<Item = Vote> {
         self.ballots.iter().filter_map(move |(&ballot, votes)| {
-            let &(_, signature) = votes.signatures.iter().find(|(signer, _)| *signer == voter)?;
+            let checked = votes.checked.iter().map(|it| (it.voter(), it.vote().signature));
+            let (_, signature) = checked.chain(votes.unchecked.iter().copied()).find(|it| it.0 == voter)?;
             Some(Vote { ballot, signature })
         })
     }
@@ -74,29 +74,25 @@ impl Tally {
         ballot: Ballot,
         committee: &Committee,
         liars: &mut NodeSet,
-    ) -> Option<Quorum> {
+    ) -> Option<(Quorum, Proof)> {
         let votes = self.ballots.get_mut(&ballot)?;
-        loop {
-            let mut signatures = votes.signatures.get(..committee.quorum)?.to_vec();
-            let unchecked: Vec<_> =
-                signatures.iter().copied().filter(|&(voter, _)| votes.checked.insert(voter)).collect();
-            let forgers = committee.forgers(ballot, &unchecked);
-            if forgers.is_empty() {
-                signatures.sort();
-                return Some(Quorum { ballot, signatures });
-            }
-            for forger in forgers {
-                votes.remove(forger);
-                liars.insert(forger);
-            }
+        while let missing @ 1.. = committee.quorum().saturating_sub(votes.checked.len()) {
+            votes.unchecked.get(..missing)?;
+            let signatures: Vec<_> = votes.unchecked.drain(..missing).collect();
+            let good = committee.check_votes(ballot, &signatures);
+            let senders: NodeSet = signatures.iter().map(|(voter, _)| *voter).collect();
+            let forgers = senders.minus(good.iter().map(CheckedVote::voter).collect());
+            (votes.voters, *liars) = (votes.voters.minus(forgers), liars.union(forgers));
+            votes.checked.extend(good);
         }
+        committee.combine(&votes.checked)
     }
 }
 
 impl Votes {
     fn remove(&mut self, voter: NodeIndex) {
-        self.signatures.retain(|(signer, _)| *signer != voter);
+        self.checked.retain(|vote| vote.voter() != voter);
+        self.unchecked.retain(|(signer, _)| *signer != voter);
         self.voters = self.voters.without(voter);
-        self.checked = self.checked.without(voter);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::{iter, mem};
 
 use tess_protocol::{Block, BlockHash, Height};
+use tess_signer::Notarized;
 
 use crate::Quorum;
 
@@ -16,23 +17,24 @@ pub(crate) fn parent_of(block: &Block) -> Place {
 
 pub(crate) struct Tree {
     /// Each block's parent is here too, except the root's.
-    blocks: BTreeMap<Place, Notarized>,
+    blocks: BTreeMap<Place, Entry>,
     root: Place,
     /// The first block to have been seen at the greatest height.
     tip: Place,
 }
 
-struct Notarized {
+struct Entry {
     block: Block,
+    proof: Notarized,
     /// Missing if the block is only known to be notarized because a descendant is.
     notarization: Option<Quorum>,
 }
 
 impl Tree {
-    pub(crate) fn new(root: Block) -> Self {
+    pub(crate) fn new(root: Block, proof: Notarized) -> Self {
         let place = (root.height, root.hash());
         Self {
-            blocks: [(place, Notarized { block: root, notarization: None })].into(),
+            blocks: [(place, Entry { block: root, proof, notarization: None })].into(),
             root: place,
             tip: place,
         }
@@ -50,9 +52,10 @@ impl Tree {
         &self.blocks[&self.tip].block
     }
 
-    /// Every block at the greatest height.
-    pub(crate) fn tips(&self) -> impl Iterator<Item = Place> {
-        self.blocks.keys().rev().copied().take_while(|place| place.0 == self.tip.0)
+    /// Every block at `height`, in order of hash.
+    pub(crate) fn at(&self, height: Height) -> impl Iterator<Item = (Place, &Block)> {
+        let from = self.blocks.range((height, BlockHash::default())..);
+        from.take_while(move |(place, _)| place.0 == height).map(|(place, entry)| (*place, &entry.block))
     }
 
     pub(crate) fn contains(&self, place: Place) -> bool {
@@ -60,7 +63,11 @@ impl Tree {
     }
 
     pub(crate) fn get(&self, place: Place) -> Option<&Block> {
-        self.blocks.get(&place).map(|notarized| &notarized.block)
+        self.blocks.get(&place).map(|entry| &entry.block)
+    }
+
+    pub(crate) fn proof(&self, place: Place) -> Option<Notarized> {
+        self.blocks.get(&place).map(|entry| entry.proof)
     }
 
     pub(crate) fn notarization(&self, place: Place) -> Option<&Quorum> {
@@ -76,27 +83,26 @@ impl Tree {
     }
 
     /// Adds a block whose parent is here.
-    pub(crate) fn insert(&mut self, block: Block) {
+    pub(crate) fn insert(&mut self, block: Block, proof: Notarized) {
         let place = (block.height, block.hash());
-        self.blocks.entry(place).or_insert(Notarized { block, notarization: None });
+        self.blocks.entry(place).or_insert(Entry { block, proof, notarization: None });
         if place.0 > self.tip.0 {
             self.tip = place;
         }
     }
 
     pub(crate) fn attach(&mut self, notarization: Quorum) {
-        if let Some(notarized) = self.blocks.get_mut(&(notarization.ballot.height, notarization.ballot.block))
-        {
-            notarized.notarization = Some(notarization);
+        if let Some(entry) = self.blocks.get_mut(&(notarization.ballot.height, notarization.ballot.block)) {
+            entry.notarization = Some(notarization);
         }
     }
 
     /// Makes `root` the root, keeping only what descends from it.
-    pub(crate) fn reroot(&mut self, root: Block) {
-        let old = mem::replace(self, Self::new(root));
-        for (place, notarized) in old.blocks {
-            if place.0 > self.root.0 && self.contains(parent_of(&notarized.block)) {
-                self.blocks.insert(place, notarized);
+    pub(crate) fn reroot(&mut self, root: Block, proof: Notarized) {
+        let old = mem::replace(self, Self::new(root, proof));
+        for (place, entry) in old.blocks {
+            if place.0 > self.root.0 && self.contains(parent_of(&entry.block)) {
+                self.blocks.insert(place, entry);
                 self.tip = place;
             }
         }

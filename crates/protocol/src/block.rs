@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
@@ -52,6 +53,27 @@ impl Default for Block {
 }
 
 impl Block {
+    /// The least by which a block's time follows its parent's.
+    pub const TICK: Duration = Duration::from_micros(1);
+    /// What a skip block has in place of a maker. No subnet has a node of this index.
+    const NO_MAKER: NodeIndex = NodeIndex(u8::MAX);
+
+    /// The empty child that ends a round in which no maker's block wins. Every node builds the same one.
+    pub fn skip_block(&self) -> Self {
+        Self {
+            height: self.height.next(),
+            parent: self.hash(),
+            maker: Self::NO_MAKER,
+            time: self.time + Self::TICK,
+            opinions: self.opinions.clone(),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_skip_block(&self) -> bool {
+        self.maker == Self::NO_MAKER
+    }
+
     pub fn hash(&self) -> BlockHash {
         BlockHash(Hash::of(&encode(&(b"tess/block", self))))
     }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use tess_crypto::threshold::{Share, Shares};
 use tess_peers::RoundTrip;
-use tess_protocol::{Draw, Height, Identity, NetworkId, NodeId, NodeIndex, Time};
+use tess_protocol::{Draw, Height, NetworkId, NodeId, NodeIndex, Time};
+use tess_signer::Signer;
 
 use crate::PeerMessage;
 use crate::outbox::Outbox;
-use crate::threshold_signer::ThresholdSigner;
+use crate::share_combiner::ShareCombiner;
 
 /// Gathers the shares of the draw that the state is waiting for.
 pub(crate) struct Draws {
@@ -28,8 +29,8 @@ struct Drawing {
 }
 
 impl Draws {
-    pub(crate) fn new(identity: &Identity) -> Self {
-        Self { network: identity.network, me: identity.node, offered: BTreeMap::new(), wanted: None }
+    pub(crate) fn new(network: NetworkId, me: NodeId) -> Self {
+        Self { network, me, offered: BTreeMap::new(), wanted: None }
     }
 
     pub(crate) fn want(&mut self, now: Time, wanted: Option<Height>) {
@@ -50,14 +51,16 @@ impl Draws {
         &mut self,
         now: Time,
         round_trip: RoundTrip,
-        signer: &mut ThresholdSigner,
+        signer: &Signer,
+        combiner: &mut ShareCombiner,
         out: &mut Outbox,
     ) {
         let Some(Drawing { height, shares, send_at, times_sent, draw }) = &mut self.wanted else { return };
-        if now >= *send_at {
+        if now >= *send_at
+            && let Some(share) = signer.sign_draw(*height)
+        {
             // Only a peer's first share counts, and one that sent a bad one may have been repaired.
             *shares = Shares::new(&Draw::message(self.network, self.me.subnet, *height));
-            let share = signer.sign(shares);
             self.offered.insert(self.me.index, (*height, share));
             out.broadcast(PeerMessage::DrawShare(*height, share));
             *times_sent = times_sent.saturating_add(1);
@@ -67,7 +70,7 @@ impl Draws {
             shares.add(peer.0.into(), *share);
         }
         if draw.is_none() {
-            *draw = signer
+            *draw = combiner
                 .combine(now, shares, *times_sent > 1)
                 .map(|signature| Draw { height: *height, signature });
         }

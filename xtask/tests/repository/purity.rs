@@ -10,6 +10,7 @@ const PURE: &[&str] = &[
     "peers",
     "state",
     "ingress",
+    "signer",
     "consensus",
     "routing",
     "execution",

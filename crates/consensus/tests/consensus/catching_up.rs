@@ -78,7 +78,7 @@ fn a_node_beyond_all_history_waits_quietly_for_a_snapshot() {
     assert!(net.traffic.frames < 1100, "50 rounds of three nodes take 900: {:?}", net.traffic);
 
     let snapshot = net.processes[1].disk.checkpoint.clone();
-    net.processes[0].jump(net.now, snapshot);
+    net.processes[0].jump(net.now, snapshot, &net.identities);
 
     assert!(net.run_until(ms(300), |net| is_level(net, 0)));
 }

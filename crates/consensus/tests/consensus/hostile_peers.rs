@@ -1,8 +1,5 @@
 //! Single messages that no honest node would send.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use tess_consensus::{Ask, Ballot, Chain, Message, Position, Proposal, Quorum, Step};
 use tess_protocol::{Block, Height, NodeIndex, NodeSet};
 
@@ -84,11 +81,7 @@ fn a_flood_of_questions_gets_a_trickle_of_answers() {
     net.traffic = Traffic::default();
 
     for _ in 0..1000 {
-        net.inject(
-            3,
-            0,
-            Message::Ask(Ask { position: Position::default(), wants_chain: true, started: None }),
-        );
+        net.inject(3, 0, Message::Ask(Ask { position: Position::default(), wants_chain: true, nonce: None }));
         net.run(ms(1));
     }
 
@@ -107,19 +100,8 @@ fn of_such_a_flood_only_a_few_votes_in_a_few_rounds_are_held() {
         net.inject(3, 0, Message::Vote(proposal.vote()));
         net.inject(3, 0, Message::Proposal(proposal));
     }
-    // A node that says it has just started is told all that is held of its own.
-    let held = Rc::new(Cell::new(None));
-    let told = held.clone();
-    net.censor(move |from, to, message| {
-        if let (0, 3, Message::Report(report)) = (from, to, message) {
-            told.set(Some((report.your_proposals.len(), report.your_votes.len())));
-        }
-        false
-    });
-    let ask = Ask { position: Position::default(), wants_chain: false, started: Some(net.now) };
-    net.inject(3, 0, Message::Ask(ask));
     net.run(ms(25));
 
     let rounds = 1 + 4;
-    assert_eq!(held.get(), Some((2 * rounds, 2 * 4 * rounds)));
+    assert_eq!(net.node(0).held_from(NodeIndex(3)), (2 * rounds, 2 * 4 * rounds));
 }

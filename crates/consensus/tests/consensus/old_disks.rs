@@ -1,6 +1,6 @@
 //! Power cuts, wipes and rewinds. Throughout, the audit holds every node to the votes of its earlier lives.
 
-use tess_consensus::{Message, Record, Step};
+use tess_consensus::{Message, Step};
 use tess_protocol::{Height, NodeIndex};
 
 use crate::net::{Disk, Net, ms, secs};
@@ -96,29 +96,48 @@ fn a_wiped_maker_gets_its_block_back_and_makes_no_other() {
     assert_eq!(net.audit.proposed.values().filter(|block| block.height == round.height).count(), 1);
 }
 
-#[test]
-fn a_wiped_node_keeps_a_promise_that_only_its_peers_remember() {
-    let mut net = Net::subnet_of(4);
+/// Only node 0 learns that a block is notarized, and votes to finalize it. Returns that height.
+fn leave_node_0_ahead(net: &mut Net) -> Height {
     let height = net.audit.height().next();
-    // Only node 0 learns that the block is notarized. The others hear its vote to finalize, but not why.
     net.censor(|from, to, message| match message {
         Message::Vote(vote) => to != 0 && vote.ballot.step == Step::Notarize,
         Message::Chain(_) => from == 0,
         _ => false,
     });
     assert!(net.run_until(secs(3), |net| voted_to_finalize(net, 0, height)));
-    net.run(ms(20));
+    height
+}
 
+#[test]
+fn a_bare_quorum_goes_on_after_one_of_it_has_forgotten_a_vote_to_finalize() {
+    let mut net = Net::subnet_of(4);
+    let height = leave_node_0_ahead(&mut net);
+    net.power_off([3]);
     net.censor(|_, _, message| matches!(message, Message::Vote(_)));
+    net.audit.excused.insert(NodeIndex(0));
+
     net.restart_on(0, Disk::default());
     net.run(secs(1));
 
-    let is_the_promise = |record: &Record| {
-        record.vote().is_some_and(|vote| (vote.ballot.step, vote.ballot.height) == (Step::Finalize, height))
-    };
     assert_eq!(net.node(0).notarized().next(), height);
-    assert!(net.processes[0].disk.log.iter().any(is_the_promise));
+    assert!(!net.node(0).is_repaired(), "it counts among the f for as long as that round is open");
     net.heal();
+    net.expect_progress(secs(3));
+}
+
+#[test]
+fn a_notarization_that_only_a_log_with_a_hole_holds_is_not_lost() {
+    let mut net = Net::subnet_of(4);
+    let height = leave_node_0_ahead(&mut net);
+    net.power_off([0, 3]);
+    let mut disk = net.processes[0].disk.clone();
+    disk.log.retain(|record| record.height() >= height);
+    disk.durable = disk.log.len();
+    net.run(ms(100));
+
+    net.heal();
+    net.restart_on(0, disk);
+
     net.expect_progress(secs(3));
 }
 

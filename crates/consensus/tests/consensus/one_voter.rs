@@ -2,6 +2,7 @@
 
 use tess_consensus::{Ballot, Message, Position, Proposal, Record, Report, Step};
 use tess_protocol::{Block, NodeIndex, Opinion, Time};
+use tess_signer::{Mark, Signer};
 
 use crate::net::{Net, ms, secs};
 
@@ -114,8 +115,8 @@ fn a_seventeenth_unfinalized_payload_is_not_backed() {
 #[test]
 fn a_second_block_disqualifies_its_maker() {
     let mut stage = Stage::new();
-    let (first, runner_up) = (stage.block(0), stage.block(1));
-    assert!(stage.backs(&first));
+    assert!(stage.backs(&stage.block(0)));
+    let runner_up = stage.block(1);
     assert!(!stage.backs(&runner_up));
 
     stage.show(&stage.block(0));
@@ -139,35 +140,16 @@ fn a_stalemate_is_broken_for_a_worse_block_but_without_a_vote_to_finalize() {
 #[test]
 fn a_logged_vote_to_finalize_bars_every_rival_even_the_nodes_own() {
     let mut stage = Stage::new();
-    let (rival, promised, voter) = (stage.block(0), stage.block(1), stage.voter());
-    let promise = Ballot::finalize(promised.height, promised.hash()).sign(&stage.net.identities[voter]);
+    let (rival, voter) = (stage.block(0), stage.voter());
     let mut disk = stage.net.processes[voter].disk.clone();
-    disk.log.push(Record::Voted(promise));
+    disk.log.push(Record::Mark(Mark::entering(rival.height.next())));
 
     stage.net.restart_on(voter, disk);
     stage.net.run(secs(4));
 
+    assert!(stage.net.node(voter).is_caught_up());
     assert!(!stage.backs(&rival));
-    assert!(stage.backs(&promised));
-}
-
-#[test]
-fn so_does_one_that_a_peer_hands_back() {
-    let mut stage = Stage::new();
-    let (rival, promised, voter) = (stage.block(0), stage.block(1), stage.voter());
-    let promise = Ballot::finalize(promised.height, promised.hash()).sign(&stage.net.identities[voter]);
-    let report = Report {
-        position: Position::default(),
-        started: None,
-        your_proposals: Vec::new(),
-        your_votes: vec![promise],
-    };
-
-    stage.net.inject(stage.ranking[2].0, voter, Message::Report(report));
-    stage.net.run(secs(4));
-
-    assert!(!stage.backs(&rival));
-    assert!(stage.backs(&promised));
+    assert!(!stage.net.audit.votes.contains_key(&(stage.ranking[3], rival.height)));
 }
 
 #[test]
@@ -180,19 +162,22 @@ fn reports_meant_for_an_earlier_life_do_not_count() {
     stage.net.start([voter]);
     let started = stage.net.now;
     let mut recovers_on = |started: Time| {
-        let (position, started) = (Position::default(), Some(started));
-        let report = Report { position, started, your_proposals: Vec::new(), your_votes: Vec::new() };
-        (0..4).for_each(|peer| stage.net.inject(peer, voter, Message::Report(report.clone())));
+        for peer in 0..4 {
+            let signer = Signer::new(stage.net.network.clone(), &stage.net.identities[peer], None, started);
+            let round = Some(signer.report(NodeIndex(voter as u8), started));
+            stage.net.inject(
+                peer as u8,
+                voter,
+                Message::Report(Report { position: Position::default(), round }),
+            );
+        }
         stage.net.run(secs(1));
         stage.net.node(voter).is_caught_up()
     };
 
     assert!(!recovers_on(started - ms(1)));
     assert!(recovers_on(started));
-    assert!(
-        !stage.net.node(voter).has_outlived_its_past(),
-        "it may vote, but nothing has been finalized since"
-    );
+    assert!(!stage.net.node(voter).is_repaired(), "it may vote, but nothing has been finalized since");
 }
 
 #[test]
@@ -211,16 +196,14 @@ fn a_payload_that_is_lost_between_its_check_and_its_turn_is_not_backed() {
 }
 
 #[test]
-fn a_block_that_is_handed_back_after_its_bare_vote_still_bars_a_second() {
+fn its_own_block_that_a_peer_hands_back_bars_a_second() {
     let mut stage = Stage::new();
     let (own, voter) = (stage.block(3), stage.voter());
     let forgotten = Proposal::sign(own.clone(), &stage.net.identities[voter]);
     let peer = stage.ranking[0].0;
 
-    for (your_proposals, your_votes) in [(vec![], vec![forgotten.vote()]), (vec![forgotten], vec![])] {
-        let report = Report { position: Position::default(), started: None, your_proposals, your_votes };
-        stage.net.inject(peer, voter, Message::Report(report));
-    }
+    stage.net.inject(peer, voter, Message::Vote(forgotten.vote()));
+    stage.net.inject(peer, voter, Message::Proposal(forgotten));
     stage.net.run(secs(6));
 
     let made = stage.net.audit.proposed.values().filter(|block| block.maker == own.maker);

@@ -191,3 +191,16 @@ fn four_liars_and_a_fast_clock_cannot_move_block_time_ahead() {
     assert!(heights_in(&mut net, secs(10)) > 100);
     assert!(net.audit.chain.iter().all(|(block, finalized)| block.time < *finalized));
 }
+
+#[test]
+fn slow_disks_do_not_bring_rival_blocks() {
+    let mut net = Net::busy(13);
+    net.processes.iter_mut().for_each(|process| process.sync_delay = ms(100));
+    net.run(secs(3));
+    let settled = net.audit.highest_vote;
+
+    net.run(secs(10));
+
+    let blocks = net.audit.proposed.values().filter(|block| block.height > settled);
+    assert_eq!(blocks.count() as u64, net.audit.highest_vote.above(settled), "one block a round");
+}

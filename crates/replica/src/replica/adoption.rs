@@ -31,8 +31,10 @@ impl Replica {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.tallies.add("tess_snapshots_fetched_total", 1);
-                self.out.append(Entry::Base(summary.block.clone()));
-                self.consensus.jump(now, summary.block.clone());
+                let certificate = certificate.expect("a snapshot is of a certified state");
+                let proof = self.consensus.signer().committee().check_certificate(&certificate);
+                self.out.append(Entry::Base(summary.block.clone(), certificate));
+                self.consensus.jump(now, summary.block.clone(), proof.expect("it was checked when offered"));
                 self.batches.pool.skip_ahead();
             }
             Origin::Damage(error) => {

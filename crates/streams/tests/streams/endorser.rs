@@ -7,12 +7,12 @@ use crate::fixture::*;
 
 /// Node 0's endorser.
 fn endorser(source: &SourceSubnet) -> Endorser {
-    Endorser::new(&source.network.subnets[0], &source.identities[0])
+    Endorser::new(source.network.id, &source.network.subnets[0], NodeIndex(0))
 }
 
 fn execute(source: &mut SourceSubnet, endorser: &mut Endorser) -> Header {
     let header = source.append(1, 10);
-    endorser.executed(header, &[(DESTINATION, source.head)]);
+    endorser.executed(header, Some(source.signature(0, header)), &[(DESTINATION, source.head)]);
     header
 }
 
@@ -80,7 +80,7 @@ fn signatures_that_come_before_the_block_is_executed_are_kept() {
 
     sign(&source, &mut endorser, 1..13, header);
     assert!(endorser.poll().is_none());
-    endorser.executed(header, &[(DESTINATION, source.head)]);
+    endorser.executed(header, Some(source.signature(0, header)), &[(DESTINATION, source.head)]);
 
     assert_eq!(endorser.poll().unwrap().endorsement.signers.len(), 9);
 }

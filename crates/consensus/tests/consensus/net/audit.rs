@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Message, Step, demoted};
+use tess_consensus::{Ballot, Message, Record, Step, demoted};
 use tess_protocol::{Block, BlockHash, Height, NodeIndex, NodeSet, Time};
+use tess_signer::{Mark, VotedFor};
 
 use super::process::{FORGED, Process, WITHHELD, calls_through};
 
@@ -82,7 +83,7 @@ impl Audit {
             return;
         }
         let durable = &process.disk.log[..process.disk.durable];
-        if !durable.iter().rev().any(|record| record.vote() == Some(vote)) {
+        if !durable.iter().rev().filter_map(Record::mark).any(|mark| remembers(mark, vote.ballot)) {
             self.violations.insert(Violation::VoteNotOnDisk);
         }
         let has_finalized = ballots.iter().any(|ballot| ballot.step == Step::Finalize);
@@ -108,5 +109,15 @@ impl Audit {
             let included = self.calls.iter().take(calls_through(&block.payload)).skip(self.waits.len());
             self.waits.extend(included.map(|arrived| now.since(*arrived)));
         }
+    }
+}
+
+/// Whether the mark is the one that this vote leaves behind.
+fn remembers(Mark { round, voted_for }: Mark, ballot: Ballot) -> bool {
+    match ballot.step {
+        Step::Notarize => {
+            round == ballot.height && [VotedFor::Only(ballot.block), VotedFor::Several].contains(&voted_for)
+        }
+        Step::Finalize => round == ballot.height.next(),
     }
 }

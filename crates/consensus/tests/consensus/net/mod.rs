@@ -43,7 +43,7 @@ pub(crate) struct Net {
     /// A call arrives this often, if at all.
     load: Option<Duration>,
     censor: Option<Censor>,
-    network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
     timing: Timing,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
@@ -126,9 +126,7 @@ impl Net {
     /// Starts those of `processes` that are stopped.
     pub(crate) fn start(&mut self, processes: impl IntoIterator<Item = usize>) {
         for process in processes {
-            let process = &mut self.processes[process];
-            let identity = &self.identities[usize::from(process.node.0)];
-            process.start(self.network.clone(), identity, self.timing, self.now);
+            self.processes[process].start(self.network.clone(), &self.identities, self.timing, self.now);
         }
     }
 
@@ -250,10 +248,12 @@ impl Net {
                         None => sends.push((to, message)),
                     }
                 }
+                Output::Voting(_) => {}
                 Output::Log(record) => process.log(record),
                 Output::Sync(token) => {
                     let (life, records) = (process.life, process.disk.log.len());
-                    let done = self.now + Duration::from_micros(self.rng.u64(1000..4000));
+                    let done =
+                        self.now + process.sync_delay + Duration::from_micros(self.rng.u64(1000..4000));
                     self.schedule(done, Event::Synced { process: index, life, token, records });
                 }
                 Output::Finalized(block) => {

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Consensus, Message, Output, Payloads, Record, SyncToken, Timing, Validity};
+use tess_consensus::{
+    Ballot, Consensus, Message, Output, Payloads, Quorum, Record, SyncToken, Timing, Validity,
+};
 use tess_crypto::Hash;
 use tess_peers::Peers;
 use tess_protocol::{BatchId, Block, Height, Identity, Network, NodeIndex, NodeSet, Payload, Time};
+use tess_signer::{Committee, Finalized, Proof, Signer};
 
 use super::{Lie, ms};
 
@@ -36,6 +39,8 @@ pub(crate) struct Process {
     pub(crate) delay: Duration,
     /// It runs for only 25 ms of each 100.
     pub(crate) is_throttled: bool,
+    /// Added to each of its syncs.
+    pub(crate) sync_delay: Duration,
     pub(crate) has_lost_its_batches: bool,
     pub(crate) has_room: bool,
     pub(crate) clock_ahead: Duration,
@@ -57,6 +62,7 @@ impl Process {
             lie: None,
             delay: Duration::ZERO,
             is_throttled: false,
+            sync_delay: Duration::ZERO,
             has_lost_its_batches: false,
             has_room: true,
             clock_ahead: Duration::ZERO,
@@ -69,18 +75,30 @@ impl Process {
     }
 
     /// Replaces the state with a peer's, as a snapshot would.
-    pub(crate) fn jump(&mut self, now: Time, state: State) {
-        self.consensus.as_mut().expect("it is running").jump(now, state.block.clone());
+    pub(crate) fn jump(&mut self, now: Time, state: State, identities: &[Identity]) {
+        let consensus = self.consensus.as_mut().expect("it is running");
+        let proof = prove_final(&state.block, consensus.signer().committee(), identities);
+        consensus.jump(now, state.block.clone(), proof);
         (self.disk.checkpoint, self.state) = (state.clone(), state);
         self.wake(now);
     }
 
-    pub(super) fn start(&mut self, network: Arc<Network>, identity: &Identity, timing: Timing, now: Time) {
+    pub(super) fn start(
+        &mut self,
+        network: Arc<Network>,
+        identities: &[Identity],
+        timing: Timing,
+        now: Time,
+    ) {
         if self.consensus.is_none() {
             self.state = self.disk.checkpoint.clone();
             let (base, records) = (self.state.block.clone(), self.disk.log.clone());
             self.peers = Some(Peers::new(&network.subnets[0], self.node));
-            self.consensus = Some(Consensus::new(network, identity, timing, base, records, now));
+            let identity = &identities[usize::from(self.node.0)];
+            let signer = Signer::new(network, identity, records.iter().filter_map(Record::mark).max(), now);
+            let proof = prove_final(&base, signer.committee(), identities);
+            self.consensus =
+                Some(Consensus::new(signer, identity.beacon.clone(), timing, (base, proof), records, now));
             self.wake(now);
         }
     }
@@ -152,6 +170,18 @@ impl Process {
         if self.state.block.height.0.is_multiple_of(CHECKPOINT_HEIGHTS) {
             (self.disk.checkpoint, self.disk.durable) = (self.state.clone(), self.disk.log.len());
         }
+    }
+}
+
+/// Stands in for the certificate that comes with a checkpoint or a snapshot.
+fn prove_final(block: &Block, committee: &Committee, identities: &[Identity]) -> Finalized {
+    let ballot = Ballot::finalize(block.height, block.hash());
+    let signatures = identities.iter().map(|it| (it.node.index, ballot.sign(it).signature));
+    match committee
+        .check_quorum(&Quorum { ballot, signatures: signatures.take(committee.quorum()).collect() })
+    {
+        Some(Proof::Finalized(proof)) => proof,
+        other => panic!("a quorum's finalization gave {other:?}"),
     }
 }
 

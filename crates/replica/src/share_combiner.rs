@@ -1,12 +1,11 @@
-//! This replica's part in the subnet's threshold signatures, on headers and on draws alike.
+//! Turns shares into the subnet's threshold signatures, on headers and on draws alike.
 
-use tess_crypto::threshold::{self, Combiner, SecretShare, Share, Shares, Signature};
+use tess_crypto::threshold::{self, Combiner, Shares, Signature};
 use tess_peers::PeerHealth;
-use tess_protocol::{Identity, NodeIndex, NodeSet, Subnet, Time};
+use tess_protocol::{NodeIndex, NodeSet, Subnet, Time};
 
-/// Signs shares and combines them, and keeps liars from making that dear.
-pub(crate) struct ThresholdSigner {
-    secret: SecretShare,
+/// Combines and checks signatures, and keeps liars from making that dear.
+pub(crate) struct ShareCombiner {
     combiner: Combiner,
     threshold: usize,
     /// Who has sent a bad share or a false certificate lately. That is proof of a fault, so it is kept apart from the
@@ -15,10 +14,9 @@ pub(crate) struct ThresholdSigner {
     forgeries: u64,
 }
 
-impl ThresholdSigner {
-    pub(crate) fn new(subnet: &Subnet, identity: &Identity) -> Result<Self, threshold::Error> {
+impl ShareCombiner {
+    pub(crate) fn new(subnet: &Subnet) -> Result<Self, threshold::Error> {
         Ok(Self {
-            secret: identity.certifying.clone(),
             combiner: Combiner::new(&subnet.certifying)?,
             threshold: subnet.certifying.threshold,
             forgers: PeerHealth::default(),
@@ -29,10 +27,6 @@ impl ThresholdSigner {
     /// How many bad shares and false certificates have each cost a pairing.
     pub(crate) fn forgeries(&self) -> u64 {
         self.forgeries
-    }
-
-    pub(crate) fn sign(&self, shares: &Shares) -> Share {
-        shares.sign(&self.secret)
     }
 
     /// A forger's share costs a pairing of its own, and the honest shares are enough without it. So it is looked at

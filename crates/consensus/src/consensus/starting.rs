@@ -1,0 +1,67 @@
+//! From a start until the node counts as repaired: replaying the log, and rules S6 and S8 as consensus sees them.
+
+use tess_protocol::NodeIndex;
+use tess_signer::Finalized;
+
+use super::Consensus;
+use crate::outbox::Unsynced;
+use crate::{Chain, Record, Report};
+
+impl Consensus {
+    /// Rule S8. Until then this node may be one of the f, so it must not serve: its operator would go on to wipe the next.
+    pub fn is_repaired(&self) -> bool {
+        self.signer.is_repaired()
+    }
+
+    pub(super) fn replay(&mut self, records: Vec<Record>) {
+        for record in records {
+            match record {
+                Record::Adopted(chain) => self.adopt_from_log(chain),
+                Record::Made(height) => self.rounds.entry(height).or_default().has_made = true,
+                Record::Equivocation(proof) => _ = self.convict(*proof),
+                Record::Mark(_) => {}
+            }
+        }
+        self.close_old_rounds();
+    }
+
+    /// Peers hold every notarization that the mark rests on, except perhaps the last. So if a hole in the log lies below
+    /// that one, it is kept until they have filled the hole.
+    fn adopt_from_log(&mut self, chain: Chain) {
+        let height = chain.quorum.ballot.height;
+        if let Some(chain) = self.unknown_part(chain.clone()) {
+            self.check(&chain).into_iter().for_each(|proof| self.adopt(chain.clone(), proof));
+        } else if height > self.notarized() && height.next() >= self.signer.mark().round {
+            self.unjoined.push(chain);
+        }
+    }
+
+    pub(super) fn on_report(&mut self, from: NodeIndex, Report { position, round }: Report) {
+        self.sync.heard(from, position);
+        round.into_iter().for_each(|round| self.signer.hear(from, round));
+    }
+
+    /// Rule S6. A report counts once this node has reached its round, so a liar's boast only silences the liar.
+    pub(super) fn start_signer(&mut self) {
+        for chain in std::mem::take(&mut self.unjoined) {
+            if self.unknown_part(chain.clone()).is_some() {
+                self.outbox.log(Record::Adopted(chain.clone()));
+            }
+            self.adopt_from_log(chain);
+        }
+        if self.signer.try_start(self.round()) {
+            self.clock.entered = self.now;
+        }
+    }
+
+    pub(super) fn note_final(&mut self, proof: Finalized) {
+        if self.signer.note_final(proof) {
+            self.outbox.hold(Unsynced {
+                mark: self.signer.mark(),
+                since: self.now,
+                vote: None,
+                own_block: None,
+            });
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What has been proved of a block. Only a check of signatures or of a hash makes one of these values.
+
+use tess_protocol::{Block, BlockHash, Height};
+
+use crate::{Ballot, Step};
+
+/// Shows that a quorum has voted to notarize a block or one of its descendants, or that the block is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Notarized {
+    pub(crate) height: Height,
+    pub(crate) block: BlockHash,
+}
+
+/// Shows that a block or one of its descendants has a finalization or a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Finalized(pub(crate) Notarized);
+
+/// What a quorum of votes shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    Notarized(Notarized),
+    Finalized(Finalized),
+}
+
+impl Notarized {
+    /// The same of `block`'s parent. Returns `None` if this proof is of another block.
+    pub fn of_parent(self, block: &Block) -> Option<Self> {
+        let is_of_block = (self.height, self.block) == (block.height, block.hash());
+        is_of_block.then_some(Self { height: block.height.minus(1), block: block.parent })
+    }
+}
+
+impl Finalized {
+    /// Every chain begins with the default block.
+    pub fn genesis() -> Self {
+        Self(Notarized { height: Height::GENESIS, block: Block::default().hash() })
+    }
+
+    /// The same of `block`'s parent. Returns `None` if this proof is of another block.
+    pub fn of_parent(self, block: &Block) -> Option<Self> {
+        self.0.of_parent(block).map(Self)
+    }
+
+    /// A final block is notarized, since its honest voters held a notarization.
+    pub fn notarized(self) -> Notarized {
+        self.0
+    }
+}
+
+impl Proof {
+    /// The caller has checked a quorum's signatures on `ballot`.
+    pub(crate) fn of_quorum(Ballot { step, height, block }: Ballot) -> Self {
+        let notarized = Notarized { height, block };
+        match step {
+            Step::Notarize => Self::Notarized(notarized),
+            Step::Finalize => Self::Finalized(Finalized(notarized)),
+        }
+    }
+
+    /// What either kind of quorum shows.
+    pub fn notarized(self) -> Notarized {
+        let (Self::Notarized(notarized) | Self::Finalized(Finalized(notarized))) = self;
+        notarized
+    }
+}

@@ -1,0 +1,210 @@
+//! The keys, and the only code that uses them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::threshold::{SecretShare, Share, Shares};
+use tess_crypto::{SecretKey, Signature};
+use tess_protocol::{
+    Block, Draw, Endorsement, Header, Height, Identity, Network, NodeIndex, PROTOCOL_VERSION, Time, encode,
+};
+
+use crate::{Ballot, CheckedVote, Committee, Finalized, HeaderRule, Mark, Notarized, Vote, VoteRules, vote};
+
+const REPORT_NAMESPACE: &[u8] = b"tess/report";
+
+/// Signs a node's votes, headers and draws. Each method returns `None` if a rule forbids what it is asked.
+pub struct Signer {
+    committee: Committee,
+    voting: SecretKey,
+    certifying: SecretShare,
+    stage: Stage,
+    /// The greatest mark that has been synced since the start.
+    durable: Option<Mark>,
+    /// Rule S8. The mark that shows the node to be repaired, once it is on disk.
+    repaired: Option<Mark>,
+    finalized: Height,
+}
+
+enum Stage {
+    /// Rule S6. No vote or header is signed yet.
+    Starting {
+        mark: Mark,
+        nonce: Time,
+        reports: BTreeMap<NodeIndex, Height>,
+    },
+    Started(VoteRules, HeaderRule),
+}
+
+/// A vote that the rules allow. [`Signer::sign`] turns it into a signature once its mark is on disk.
+#[derive(Debug)]
+pub struct Permit {
+    ballot: Ballot,
+    mark: Mark,
+}
+
+impl Permit {
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+}
+
+/// Rule S6. The round of a signer's mark, signed for one start of one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundReport {
+    pub round: Height,
+    pub signature: Signature,
+}
+
+impl Signer {
+    /// `on_disk` is the greatest mark in the log, if there is any. `nonce` must differ from that of every earlier start.
+    ///
+    /// # Panics
+    /// If `identity` is not of a subnet of `network`.
+    pub fn new(network: Arc<Network>, identity: &Identity, on_disk: Option<Mark>, nonce: Time) -> Self {
+        let mark = on_disk.unwrap_or(Mark::entering(Height::GENESIS.next()));
+        Self {
+            committee: Committee::new(network, identity.node),
+            voting: identity.voting.clone(),
+            certifying: identity.certifying.clone(),
+            stage: Stage::Starting { mark, nonce, reports: BTreeMap::new() },
+            durable: None,
+            repaired: None,
+            finalized: Height::GENESIS,
+        }
+    }
+
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// What to write to the log after a [`Permit`] has been given, or when [`Self::note_final`] asks for it.
+    pub fn mark(&self) -> Mark {
+        match &self.stage {
+            Stage::Starting { mark, .. } => *mark,
+            Stage::Started(votes, _) => votes.mark(),
+        }
+    }
+
+    /// The log has been synced, with this mark in it.
+    pub fn synced(&mut self, mark: Mark) {
+        self.durable = self.durable.max(Some(mark));
+    }
+
+    /// What peers must sign their reports for, until enough of them have.
+    pub fn nonce(&self) -> Option<Time> {
+        match self.stage {
+            Stage::Starting { nonce, .. } => Some(nonce),
+            Stage::Started(..) => None,
+        }
+    }
+
+    /// Rule S6. This signer's round, for a peer that is starting.
+    pub fn report(&self, asker: NodeIndex, nonce: Time) -> RoundReport {
+        let round = self.mark().round;
+        let message = report_message(&self.committee, asker, nonce, round);
+        RoundReport { round, signature: self.voting.sign(REPORT_NAMESPACE, &message) }
+    }
+
+    /// Rule S6. Keeps a peer's lowest report, if that peer has signed it for this start.
+    pub fn hear(&mut self, peer: NodeIndex, RoundReport { round, signature }: RoundReport) {
+        let committee = &self.committee;
+        if let Stage::Starting { nonce, reports, .. } = &mut self.stage
+            && let Some(member) = committee.subnet().member(peer).filter(|_| peer != committee.me)
+            && reports.get(&peer).is_none_or(|lowest| round < *lowest)
+        {
+            let message = report_message(committee, committee.me, *nonce, round);
+            reports.extend(
+                member.voting.verify(REPORT_NAMESPACE, &message, &signature).then_some((peer, round)),
+            );
+        }
+    }
+
+    /// Rule S6. Starts if a quorum has reported rounds no higher than `reached`, and returns whether it did so just now.
+    /// Any quorum is safe. Leaving out higher rounds keeps a liar from sending the node to one that will never come.
+    pub fn try_start(&mut self, reached: Height) -> bool {
+        let Stage::Starting { mark, reports, .. } = &self.stage else { return false };
+        let reports: Vec<_> = reports.values().copied().filter(|round| *round <= reached).collect();
+        let started = VoteRules::start(*mark, &reports, self.committee.quorum());
+        started.map(|(votes, headers)| self.stage = Stage::Started(votes, headers)).is_some()
+    }
+
+    /// Rule S1. Whether a vote to notarize would be allowed at `height`.
+    pub fn is_open(&self, height: Height) -> bool {
+        matches!(&self.stage, Stage::Started(votes, _) if votes.is_open(height))
+    }
+
+    /// Rule S2. The block may be this node's own, another maker's, or a skip block.
+    pub fn vote_to_notarize(&mut self, block: &Block, parent: Notarized) -> Option<Permit> {
+        let Stage::Started(votes, _) = &mut self.stage else { return None };
+        let ballot = Ballot::notarize(block.height, block.hash());
+        let is_child = (block.height, block.parent) == (parent.height.next(), parent.block);
+        (is_child && votes.vote_to_notarize(ballot.height, ballot.block))
+            .then(|| Permit { ballot, mark: votes.mark() })
+    }
+
+    /// Rule S3.
+    pub fn vote_to_finalize(&mut self, Notarized { height, block }: Notarized) -> Option<Permit> {
+        let Stage::Started(votes, _) = &mut self.stage else { return None };
+        let ballot = Ballot::finalize(height, block);
+        votes.vote_to_finalize(height, block).then(|| Permit { ballot, mark: votes.mark() })
+    }
+
+    /// Rule D1. No signature exists until a restart could no longer forget the vote.
+    pub fn sign(&self, Permit { ballot, mark }: Permit) -> Option<CheckedVote> {
+        (Some(mark) <= self.durable).then(|| {
+            let message = ballot.message(self.committee.network(), self.committee.subnet_id);
+            let signature = self.voting.sign(vote::NAMESPACE, &message);
+            CheckedVote { voter: self.committee.me, vote: Vote { ballot, signature } }
+        })
+    }
+
+    /// Rule S8. Returns true if this block repairs the node, and the mark should therefore be synced.
+    #[must_use]
+    pub fn note_final(&mut self, Finalized(Notarized { height, .. }): Finalized) -> bool {
+        self.finalized = self.finalized.max(height);
+        match &mut self.stage {
+            Stage::Starting { mark, .. } => mark.raise(height.next()),
+            Stage::Started(votes, _) => {
+                votes.note_final(height);
+                if votes.is_repaired() && self.repaired.is_none() {
+                    self.repaired = Some(votes.mark());
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// Rule S8. Whether no vote that this node may have forgotten can matter any longer.
+    pub fn is_repaired(&self) -> bool {
+        self.repaired.is_some() && self.durable >= self.repaired
+    }
+
+    /// Rule S5. Returns this node's share of the certificate, and its signature for the endorsement. `shares` must be
+    /// those of the header's message, which is then hashed to the curve once for signing and combining alike.
+    pub fn sign_header(
+        &mut self,
+        header: &Header,
+        proof: Finalized,
+        shares: &Shares,
+    ) -> Option<(Share, Signature)> {
+        let Stage::Started(_, headers) = &mut self.stage else { return None };
+        let message = header.message(self.committee.network());
+        let is_final = header.subnet == self.committee.subnet_id
+            && (header.height, header.block) == (proof.0.height, proof.0.block);
+        (is_final && shares.message() == message && headers.sign(header.height))
+            .then(|| (shares.sign(&self.certifying), self.voting.sign(Endorsement::NAMESPACE, &message)))
+    }
+
+    /// Rule S5. A draw is signed only once its height is final, so that no maker can know it when choosing a block.
+    pub fn sign_draw(&self, height: Height) -> Option<Share> {
+        let message = Draw::message(self.committee.network(), self.committee.subnet_id, height);
+        (height <= self.finalized).then(|| self.certifying.sign(&message))
+    }
+}
+
+fn report_message(committee: &Committee, asker: NodeIndex, nonce: Time, round: Height) -> Vec<u8> {
+    encode(&(PROTOCOL_VERSION, committee.network(), committee.subnet_id, asker, nonce, round))
+}

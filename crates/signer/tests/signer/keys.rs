@@ -1,0 +1,160 @@
+//! What the model takes on trust: that the signer demands real proofs, real reports and a synced mark.
+
+use std::sync::Arc;
+
+use tess_crypto::threshold::Shares;
+use tess_crypto::{Hash, SecretKey};
+use tess_protocol::{Addresses, Block, Header, Height, Identity, Network, NodeIndex, SubnetId, Time};
+use tess_signer::{Ballot, Finalized, Mark, Proof, Quorum, Signer};
+
+const NONCE: Time = Time(7);
+
+/// Four nodes' keys, and node 0's signer.
+struct Subnet {
+    network: Arc<Network>,
+    identities: Vec<Identity>,
+    signer: Signer,
+}
+
+impl Subnet {
+    fn starting() -> Self {
+        let operator = SecretKey::from_seed([1; 32]).public();
+        let (network, identities) = Network::deal([2; 32], operator, 1, 4, |_| Addresses::default());
+        let network = Arc::new(network);
+        Self { signer: Signer::new(network.clone(), &identities[0], None, NONCE), network, identities }
+    }
+
+    fn started() -> Self {
+        let mut subnet = Self::starting();
+        (1..=2).for_each(|peer| subnet.report(peer, peer, NodeIndex(0), NONCE));
+        assert!(subnet.signer.try_start(Height(1)));
+        subnet
+    }
+
+    fn report(&mut self, named: u8, signer: u8, asker: NodeIndex, nonce: Time) {
+        let peer = Signer::new(self.network.clone(), &self.identities[usize::from(signer)], None, Time(0));
+        self.signer.hear(NodeIndex(named), peer.report(asker, nonce));
+    }
+
+    fn prove(&self, ballot: Ballot, voters: &[usize]) -> Option<Proof> {
+        let signatures = voters
+            .iter()
+            .map(|it| &self.identities[*it])
+            .map(|it| (it.node.index, ballot.sign(it).signature));
+        self.signer.committee().check_quorum(&Quorum { ballot, signatures: signatures.collect() })
+    }
+
+    fn finalize(&self, block: &Block) -> Finalized {
+        let proof = self.prove(Ballot::finalize(block.height, block.hash()), &[1, 2, 3]);
+        let Some(Proof::Finalized(proof)) = proof else { panic!("{proof:?}") };
+        proof
+    }
+
+    fn signs_header(&mut self, block: &Block, root: u8, proof: Finalized) -> bool {
+        let (height, time, root) = (block.height, block.time, Hash([root; 32]));
+        let header = Header { subnet: SubnetId(0), height, time, block: block.hash(), root };
+        self.signer.sign_header(&header, proof, &Shares::new(&header.message(self.network.id))).is_some()
+    }
+}
+
+fn first_block() -> Block {
+    Block::default().skip_block()
+}
+
+#[test]
+fn only_a_quorum_of_different_nodes_makes_a_proof() {
+    let (subnet, ballot) = (Subnet::starting(), Ballot::notarize(Height(1), first_block().hash()));
+
+    assert!(subnet.prove(ballot, &[1, 2, 3]).is_some());
+    assert!(subnet.prove(ballot, &[1, 2]).is_none());
+    assert!(subnet.prove(ballot, &[1, 2, 2]).is_none());
+}
+
+#[test]
+fn a_report_counts_only_if_that_peer_signed_it_for_this_start_of_this_node() {
+    let mut subnet = Subnet::starting();
+    subnet.report(1, 1, NodeIndex(0), NONCE);
+    subnet.report(1, 1, NodeIndex(0), NONCE);
+    subnet.report(0, 0, NodeIndex(0), NONCE);
+    subnet.report(2, 1, NodeIndex(0), NONCE);
+    subnet.report(2, 2, NodeIndex(3), NONCE);
+    subnet.report(2, 2, NodeIndex(0), Time(6));
+
+    assert!(!subnet.signer.try_start(Height(1)));
+    assert!(subnet.signer.vote_to_notarize(&first_block(), Finalized::genesis().notarized()).is_none());
+    subnet.report(2, 2, NodeIndex(0), NONCE);
+    assert!(subnet.signer.try_start(Height(1)));
+}
+
+#[test]
+fn a_vote_needs_a_proof_of_that_very_parent() {
+    let (mut subnet, genesis) = (Subnet::started(), Finalized::genesis().notarized());
+    let too_high = Block { height: Height(2), ..first_block() };
+    let of_another_parent = Block { parent: first_block().hash(), ..first_block() };
+
+    assert!(subnet.signer.vote_to_notarize(&too_high, genesis).is_none());
+    assert!(subnet.signer.vote_to_notarize(&of_another_parent, genesis).is_none());
+    assert!(subnet.signer.vote_to_notarize(&first_block(), genesis).is_some());
+}
+
+#[test]
+fn a_vote_is_signed_only_once_its_own_mark_is_on_disk() {
+    let mut signer = Subnet::started().signer;
+    let mut permit = || signer.vote_to_notarize(&first_block(), Finalized::genesis().notarized()).unwrap();
+    let (first, second) = (permit(), permit());
+
+    signer.synced(Mark::entering(Height(1)));
+    assert!(signer.sign(first).is_none());
+    signer.synced(signer.mark());
+    assert!(signer.sign(second).is_some());
+}
+
+#[test]
+fn one_header_is_signed_at_each_height_and_only_for_the_final_block() {
+    let (mut subnet, first) = (Subnet::started(), first_block());
+    let (rival, second) = (Block { time: Time(5), ..first.clone() }, first.skip_block());
+    let of_second = subnet.finalize(&second);
+    let of_first = of_second.of_parent(&second).unwrap();
+
+    assert!(of_second.of_parent(&rival.skip_block()).is_none());
+    assert!(!subnet.signs_header(&rival, 0, of_first));
+    assert!(subnet.signs_header(&first, 0, of_first));
+    assert!(!subnet.signs_header(&first, 1, of_first));
+    assert!(subnet.signs_header(&second, 1, of_second));
+}
+
+#[test]
+fn a_header_cannot_be_used_to_get_a_share_of_something_else() {
+    let (mut subnet, block) = (Subnet::started(), first_block());
+    let header = Header {
+        subnet: SubnetId(0),
+        height: block.height,
+        time: block.time,
+        block: block.hash(),
+        root: Hash::default(),
+    };
+
+    assert!(subnet.signer.sign_header(&header, subnet.finalize(&block), &Shares::new(b"a draw")).is_none());
+}
+
+#[test]
+fn a_draw_waits_until_its_height_is_final_and_a_repair_until_the_mark_is_synced() {
+    let mut subnet = Subnet::started();
+    assert!(subnet.signer.sign_draw(Height(1)).is_none());
+
+    assert!(subnet.signer.note_final(subnet.finalize(&first_block())));
+
+    assert!(subnet.signer.sign_draw(Height(1)).is_some());
+    assert!(!subnet.signer.is_repaired());
+    subnet.signer.synced(subnet.signer.mark());
+    assert!(subnet.signer.is_repaired());
+}
+
+/// This is why an upgrade can be called off while at most f nodes have run the new release.
+#[test]
+fn f_honest_nodes_and_f_liars_cannot_make_a_signer_start() {
+    let mut subnet = Subnet::starting();
+    subnet.report(3, 3, NodeIndex(0), NONCE);
+
+    assert!(!subnet.signer.try_start(Height(u64::MAX)));
+}

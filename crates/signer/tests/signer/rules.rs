@@ -1,0 +1,111 @@
+//! What the model shows: that the rules are safe, and that each of them is needed. `--nocapture` prints each fork.
+
+use std::thread;
+
+use stateright::{Checker, HasDiscoveries, Model};
+use tess_failpoints::Failpoint;
+
+use crate::model::{Fault, Flaw, Kind, Subnet};
+
+/// Visits every state, unless it finds one that breaks a property. Returns that property.
+fn check(subnet: Subnet) -> Option<&'static str> {
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
+    let search = subnet.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    // Breadth first finds a short story, and depth first needs less memory.
+    let (states, found) = if subnet.flaw.is_some() || subnet.fault == Fault::OldDisksThenLiar {
+        let done = search.spawn_bfs().join();
+        // The stories are replayed on this thread.
+        tess_failpoints::set_only(if let Some(Flaw::Set(failpoint)) = subnet.flaw {
+            Some(failpoint)
+        } else {
+            None
+        });
+        (done.unique_state_count(), done.discoveries())
+    } else {
+        let done = search.spawn_dfs().join();
+        (done.unique_state_count(), done.discoveries())
+    };
+    tess_failpoints::set_only([]);
+    let (broken, story) = found.into_iter().next().map(|(name, path)| (name, path.into_actions())).unzip();
+    println!("{subnet:?}: {states} states, broken: {broken:?} in {:?} steps", story.as_ref().map(Vec::len));
+    story.iter().flatten().for_each(|step| println!("    {step:?}"));
+    broken
+}
+
+fn is_safe(fault: Fault, heights: u64, signs_headers: bool) -> bool {
+    check(Subnet { fault, heights, signs_headers, flaw: None }).is_none()
+}
+
+fn forks(fault: Fault, flaw: Flaw) -> bool {
+    (2..=3).any(|heights| check(Subnet { fault, heights, signs_headers: false, flaw: Some(flaw) }).is_some())
+}
+
+#[test]
+fn a_liar_cannot_fork_with_any_restarts_and_snapshots() {
+    assert!(is_safe(Fault::Liar, 4, false));
+    assert!(is_safe(Fault::Liar, 2, true));
+}
+
+#[test]
+fn nodes_that_lose_their_disks_in_turn_cannot_fork() {
+    assert!(is_safe(Fault::OldDisks, 3, false));
+    assert!(is_safe(Fault::OldDisks, 1, true));
+}
+
+#[test]
+#[ignore = "takes minutes; `cargo xtask model` runs it"]
+fn nor_can_they_over_four_heights() {
+    assert!(is_safe(Fault::OldDisks, 4, false));
+}
+
+#[test]
+fn each_of_rules_s1_to_s4_is_needed_and_so_is_the_sync() {
+    for flaw in [
+        Flaw::Set(Failpoint::VotesBelowMark),
+        Flaw::Set(Failpoint::SnapshotLowersMark),
+        Flaw::NoProof(Kind::Notarize),
+        Flaw::NoProof(Kind::Finalize),
+        Flaw::Set(Failpoint::NoFinalizationRule),
+        Flaw::Set(Failpoint::FinalizingKeepsRound),
+        Flaw::NoSync,
+    ] {
+        assert!(forks(Fault::Liar, flaw), "{flaw:?}");
+    }
+}
+
+#[test]
+fn each_part_of_rule_s5_is_needed() {
+    for flaw in [
+        Flaw::NoProof(Kind::Header),
+        Flaw::Set(Failpoint::HeadersRepeat),
+        Flaw::Set(Failpoint::HeadersRestart),
+    ] {
+        let subnet = Subnet { fault: Fault::Liar, heights: 2, signs_headers: true, flaw: Some(flaw) };
+        assert!(check(subnet).is_some(), "{flaw:?}");
+    }
+}
+
+#[test]
+fn each_part_of_rule_s6_is_needed() {
+    for flaw in
+        [Flaw::Set(Failpoint::StartWithoutQuorum), Flaw::Set(Failpoint::StartInOwnRound), Flaw::NoNonce]
+    {
+        assert!(forks(Fault::OldDisks, flaw), "{flaw:?}");
+    }
+}
+
+#[test]
+fn rule_s7_is_needed() {
+    assert!(forks(Fault::OldDisks, Flaw::Set(Failpoint::FinalizeAtStart)));
+}
+
+#[test]
+fn rule_s8_is_needed() {
+    assert!(forks(Fault::OldDisks, Flaw::Set(Failpoint::RepairedEarly)));
+}
+
+/// So "at most f at any one time" is too weak an assumption: a liar can sign for heights that are long past.
+#[test]
+fn a_later_liar_can_use_what_a_repaired_node_signed() {
+    assert!((2..=3).any(|heights| !is_safe(Fault::OldDisksThenLiar, heights, false)));
+}
