@@ -1,5 +1,6 @@
 //! From a start until the node counts as repaired: replaying the log, and rules S6 and S8 as consensus sees them.
 
+use tess_failpoints::probe;
 use tess_protocol::NodeIndex;
 use tess_signer::Finalized;
 
@@ -45,11 +46,20 @@ impl Consensus {
     pub(super) fn start_signer(&mut self) {
         for chain in std::mem::take(&mut self.unjoined) {
             if self.unknown_part(chain.clone()).is_some() {
+                probe!("consensus: a notarization above a hole in the log joins the chain");
                 self.outbox.log(Record::Adopted(chain.clone()));
             }
             self.adopt_from_log(chain);
         }
         if self.signer.try_start(self.round()) {
+            probe!(
+                "consensus: a node starts with its mark above its round",
+                !self.signer.is_open(self.round())
+            );
+            probe!(
+                "consensus: a node starts in a round where it has made a block",
+                self.rounds.get(&self.round()).is_some_and(|it| it.has_made)
+            );
             self.clock.entered = self.now;
         }
     }

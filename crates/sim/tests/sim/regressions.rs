@@ -155,7 +155,7 @@ fn a_draw_is_made_once_those_who_spoiled_it_are_repaired() {
 }
 
 #[test]
-fn a_repaired_liar_makes_up_the_quorum_though_its_false_promise_is_handed_back() {
+fn a_repaired_liar_makes_up_the_quorum_though_it_has_made_a_false_promise() {
     let mut sim = subnet_of(4);
     sim.run_for(2 * SECOND);
     sim.kill(2..4);
@@ -237,7 +237,7 @@ fn a_snapshot_is_fetched_from_peers_that_have_each_sent_a_false_piece() {
 }
 
 #[test]
-fn two_false_promises_are_not_doubled_in_the_log_by_every_restart() {
+fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
     let mut sim = subnet_of(4);
     sim.run_for(2 * SECOND);
     sim.kill(2..4);
@@ -262,5 +262,5 @@ fn two_false_promises_are_not_doubled_in_the_log_by_every_restart() {
         sim.run_for(SECOND / 5);
     }
 
-    assert_eq!(votes.get(), 2 * 10, "each life sends the two once");
+    assert_eq!(votes.get(), 0);
 }
