@@ -134,3 +134,12 @@ The rest were small, and none hid a fault: each test passes with its strictness 
 | The yardstick is the least of 60 samples, not the median of 15 (6b45ede) | Stricter, since a smaller yardstick makes every cost larger. Older figures in yardsticks are not exactly comparable |
 | The driver uses only some replicas of a large network (eedbea0) | As strict. Every drill and trial of the gauntlet is small enough that it still uses all of them |
 | The fuzzer keeps samples of batches with calls apart from those with slices (0ef0291) | Stricter. The target for calls had failed for want of samples. It has them again, and no limit changed |
+
+## Changes that came with accounts
+
+No second reader has checked these yet.
+
+| Change | Why |
+|---|---|
+| `a_full_gateway_refuses…` and `a_table_full_of_active_connections…` expect a reset, and no open connection beyond the limit | A refusal with status 503 cost a whole handshake. The load is the same |
+| `a_task_whose_time_counts_for_more…` became `the_tasks_of_one_address_share_its_time` | The factor of 20 is gone. Twenty tasks of one address stand in for it, under the same assertion |

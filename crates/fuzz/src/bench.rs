@@ -239,7 +239,7 @@ impl Bench {
 
     fn ask(&mut self, node: usize, request: Request) {
         self.requests.keep([encode(&request)[0], 0], encode(&vec![&request]));
-        self.in_flight.push((node, Input::Requests(ConnectionId(0), vec![request])));
+        self.in_flight.push((node, Input::Requests(ConnectionId::local(0), vec![request])));
     }
 
     fn hear(&mut self, response: &Response) {

@@ -36,6 +36,8 @@ pub struct Listen {
     pub admin: Option<String>,
     #[serde(default)]
     pub reserved: Vec<IpAddr>,
+    #[serde(default = "default_handshake_queue")]
+    pub handshake_queue: bool,
 }
 
 /// The gateways that this one asks. With none, it asks the replicas.
@@ -62,6 +64,10 @@ fn default_linger_ms() -> u16 {
     8
 }
 
+fn default_handshake_queue() -> bool {
+    true
+}
+
 fn default_drain_s() -> u16 {
     10
 }
@@ -86,7 +92,7 @@ impl Config {
             network: network.into(),
             linger_ms: default_linger_ms(),
             drain_s: default_drain_s(),
-            listen: Listen { api: api.into(), admin: None, reserved: Vec::new() },
+            listen: Listen { api: api.into(), admin: None, reserved: Vec::new(), handshake_queue: true },
             api_tls: None,
             upstream: UpstreamConfig::default(),
             limits: Limits::default(),

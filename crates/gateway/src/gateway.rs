@@ -143,10 +143,16 @@ impl Gateway {
         let state = self.state.borrow();
         let Clients { server, counters, .. } = &state.clients;
         let (traffic, (feeds, subscribers)) = (server.traffic(), state.subscriptions.counts());
+        let handshakes = server.connections().handshakes();
         let plain = [
             ("ready", u64::from(self.is_ready())),
             ("connections", server.connections().open_connections() as u64),
             ("evicted_connections_total", server.connections().evicted_connections()),
+            ("handshakes_waiting", handshakes.waiting),
+            ("handshakes_total", handshakes.begun),
+            ("handshake_wait_microseconds_total", handshakes.waited.as_micros() as u64),
+            ("abandoned_dials_total", handshakes.abandoned),
+            ("refused_dials_total", handshakes.refused),
             ("buffer_bytes", server.connections().memory_bytes() as u64),
             ("received_bytes_total", traffic.received_bytes),
             ("sent_bytes_total", traffic.sent_bytes),

@@ -24,7 +24,7 @@ use crate::{Config, Interceptor};
 
 /// The kernel lowers this to `net.core.somaxconn`. A sale's buyers arrive all at once.
 const BACKLOG: u32 = 4096;
-/// Files for the admin port, for connections that are being refused, and for the process itself.
+/// Files for the admin port and for the process itself.
 const SPARE_FILES: usize = 512;
 /// A buyer who is reading a seat map is not to lose its connection to a newcomer.
 const IDLE_BEFORE_EVICTION: Duration = Duration::from_secs(300);
@@ -83,6 +83,7 @@ async fn operate(
         memory_bytes_max: config.limits.buffers_mib.saturating_mul(1 << 20),
         idle_before_eviction: IDLE_BEFORE_EVICTION,
         reserved: config.listen.reserved.clone(),
+        queues_handshakes: config.listen.handshake_queue,
     });
     let (upstream, events) = Upstream::new(network, &config.upstream)?;
     let gateway = Gateway::new(server.clone(), upstream, config.limits, interceptor.clone());

@@ -46,6 +46,10 @@ impl Proofs for CorruptProofs {
 }
 
 impl Clients for Deceived<'_> {
+    fn close(&mut self, connection: ConnectionId, reason: &str) {
+        self.0.close(connection, reason);
+    }
+
     fn room(&mut self, connection: ConnectionId) -> Room {
         self.0.room(connection)
     }

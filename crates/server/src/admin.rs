@@ -18,6 +18,7 @@ const LIMITS: Limits = Limits {
     memory_bytes_max: 64 << 20,
     idle_before_eviction: Duration::ZERO,
     reserved: Vec::new(),
+    queues_handshakes: true,
 };
 
 /// Answers every HTTP request on `listener` with `answer`, which must bound the bodies that it reads. It never returns.

@@ -59,7 +59,8 @@ impl Server {
         service: Rc<impl Service>,
     ) {
         let service: Rc<dyn Service> = service;
-        let serve = |connection: Rc<Connection>, socket| {
+        let table = self.table.clone();
+        let serve = move |connection: Rc<Connection>, socket| {
             let (server, service, tls) = (self.clone(), service.clone(), tls.clone());
             async move {
                 let from = connection.address();
@@ -68,7 +69,7 @@ impl Server {
                 }
             }
         };
-        self.table.clone().accept(listener, serve).await;
+        table.accept(listener, serve).await;
     }
 
     /// Queues a response. Those that are queued before the caller next yields share a frame.
@@ -85,12 +86,6 @@ impl Server {
     /// Whether the client keeps up with its responses. If not, work that can wait for [`Service::drained`] should.
     pub fn has_room(&self, session: SessionId) -> bool {
         self.sessions.borrow().get(&session).is_some_and(|queue| queue.has_room())
-    }
-
-    /// How many times the session's work should count in a fair share. It is least for a reserved address, and grows
-    /// with the number of connections from the same address.
-    pub fn cost_factor(&self, session: SessionId) -> u32 {
-        self.sessions.borrow().get(&session).map_or(1, |queue| queue.connection.cost_factor())
     }
 
     /// Ends a session once what is queued for it has been written, and tells its client why.

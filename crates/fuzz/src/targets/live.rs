@@ -97,5 +97,5 @@ fn as_client(bench: &mut Bench, input: &[u8]) -> Option<Input> {
             *call = unsigned.sign(&bench.new_client()).expect("it parsed, so it is within the limits");
         }
     }
-    Some(Input::Requests(ConnectionId(input.len() as u64 % 8), requests))
+    Some(Input::Requests(ConnectionId::local(input.len() as u64 % 8), requests))
 }

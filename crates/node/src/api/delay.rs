@@ -59,7 +59,7 @@ impl Arrivals {
     }
 
     fn push(&self, session: SessionId, arrival: Arrival, bytes: usize) {
-        self.queue.borrow_mut().push_back((self.wire.arrival(), ConnectionId(session.0), arrival, bytes));
+        self.queue.borrow_mut().push_back((self.wire.arrival(), session, arrival, bytes));
         self.bytes.update(|total| total + bytes);
         self.changed.notify_one();
     }
@@ -72,7 +72,7 @@ impl Service for Arrivals {
     }
 
     fn drained(&self, session: SessionId) {
-        self.drained.borrow_mut().push(ConnectionId(session.0));
+        self.drained.borrow_mut().push(session);
         self.changed.notify_one();
     }
 
@@ -139,7 +139,7 @@ impl Departures {
             }
             let Departure { connection, response, bytes, .. } =
                 self.queue.pop_front().expect("it was just seen");
-            self.server.respond(SessionId(connection.0), &response);
+            self.server.respond(connection, &response);
             self.bytes -= bytes;
             let window = self.windows.get_mut(&connection).expect("it has something in the queue");
             window.bytes -= bytes;
@@ -155,14 +155,13 @@ impl Departures {
 
 impl Clients for Departures {
     fn room(&mut self, connection: ConnectionId) -> Room {
-        let session = SessionId(connection.0);
-        if !self.server.is_open(session) {
+        if !self.server.is_open(connection) {
             Room::Closed
         } else if let Some(window) = self.windows.get_mut(&connection).filter(|it| it.bytes >= WINDOW_BYTES) {
             window.was_full = true;
             Room::Full
-        } else if self.server.has_room(session) {
-            Room::Free { cost_factor: self.server.cost_factor(session) }
+        } else if self.server.has_room(connection) {
+            Room::Free
         } else {
             Room::Full
         }
@@ -173,5 +172,9 @@ impl Clients for Departures {
         self.bytes += bytes;
         self.windows.entry(connection).or_default().bytes += bytes;
         self.queue.push_back(Departure { due: self.due, is_carried: false, connection, response, bytes });
+    }
+
+    fn close(&mut self, connection: ConnectionId, reason: &str) {
+        self.server.close(connection, reason);
     }
 }

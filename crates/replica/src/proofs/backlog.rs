@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tess_protocol::api::{ReadAt, Tag};
+use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::KeyRange;
+use tess_protocol::{Height, Time};
 
 use super::ChunkId;
 use super::subscriptions::Subscriptions;
 
 /// About what an owed chunk, and a request or one of its ranges without their keys, take in memory.
-pub(super) const CHUNK_MEMORY_BYTES: usize = 32;
+const CHUNK_MEMORY_BYTES: usize = 32;
 const REQUEST_MEMORY_BYTES: usize = 192;
 const RANGE_MEMORY_BYTES: usize = 96;
 
@@ -18,14 +19,14 @@ const RANGE_MEMORY_BYTES: usize = 96;
 pub(super) struct Backlog {
     pub(super) outcomes: BTreeSet<ChunkId>,
     pub(super) reads: VecDeque<PendingRead>,
+    /// Reads that wait for a height to be certified or retained, each with the time at which it stops waiting.
+    deferred: VecDeque<(Time, PendingRead)>,
+    /// Of `reads` and `deferred`.
+    read_memory_bytes: usize,
     pub(super) subscriptions: Subscriptions,
-    /// Of its reads, including those that wait elsewhere for a height or a time.
-    pub(super) read_memory_bytes: usize,
-    /// The virtual time up to which its past work is paid for.
-    pub(super) next_start: u128,
     pub(super) place: Place,
-    /// Whether it has been to the head of the queue before.
-    pub(super) has_queued: bool,
+    /// How much of its memory is charged to its account.
+    pub(super) charged_bytes: usize,
     /// Reads and subscriptions take turns, so that neither starves the other.
     pub(super) last_served_read: bool,
 }
@@ -52,8 +53,78 @@ impl Backlog {
         !self.outcomes.is_empty() || !self.reads.is_empty() || self.subscriptions.is_sweeping()
     }
 
+    /// With a time, the read waits until then, unless its height comes sooner.
+    pub(super) fn push_read(&mut self, read: PendingRead, until: Option<Time>) {
+        self.read_memory_bytes += request_memory_bytes(&read.ranges);
+        match until {
+            Some(until) => self.deferred.push_back((until, read)),
+            None => self.reads.push_back(read),
+        }
+    }
+
+    pub(super) fn pop_read(&mut self) -> Option<PendingRead> {
+        self.reads.pop_front().inspect(|read| self.read_memory_bytes -= request_memory_bytes(&read.ranges))
+    }
+
+    /// When to call [`Backlog::on_timer`]. It is `None` if it need not hear of new heights either.
+    pub(super) fn timer(&self) -> Option<Time> {
+        let sweep = (self.subscriptions.len() > 0).then(|| self.subscriptions.timer().unwrap_or(Time::NEVER));
+        sweep.into_iter().chain(self.deferred.front().map(|(until, _)| *until)).min()
+    }
+
+    pub(super) fn on_timer(&mut self, now: Time) {
+        while let Some((_, read)) = self.deferred.pop_front_if(|(until, _)| *until <= now) {
+            self.reads.push_back(read);
+        }
+        if self.subscriptions.timer().is_some_and(|at| at <= now) {
+            self.subscriptions.start_sweep();
+        }
+    }
+
+    pub(super) fn on_progress(&mut self, certified: Height) {
+        for (until, read) in std::mem::take(&mut self.deferred) {
+            if height_min(read.at) <= certified {
+                self.reads.push_back(read);
+            } else {
+                self.deferred.push_back((until, read));
+            }
+        }
+        self.subscriptions.start_sweep();
+    }
+
+    /// Gives up an eighth of whichever takes most memory, its reads or its subscriptions, and returns their refusals.
+    /// It returns `None` if its outcomes take more than either, since those cannot be refused.
+    pub(super) fn shed(&mut self) -> Option<Vec<Response>> {
+        let (reads, subscriptions) = (self.read_memory_bytes, self.subscriptions.memory_bytes());
+        if self.outcomes.len() * CHUNK_MEMORY_BYTES > reads.max(subscriptions) {
+            return None;
+        } else if subscriptions > reads {
+            let refuse = |tag| Response::Update(tag, Err(Rejection::Overloaded));
+            return Some(
+                self.subscriptions.remove_largest(subscriptions / 8).into_iter().map(refuse).collect(),
+            );
+        }
+        let mut refusals = Vec::new();
+        while self.read_memory_bytes > reads / 8 * 7
+            && let Some(read) =
+                self.deferred.pop_back().map(|(_, read)| read).or_else(|| self.reads.pop_back())
+        {
+            self.read_memory_bytes -= request_memory_bytes(&read.ranges);
+            refusals.push(Response::Read(read.tag, Err(Rejection::Overloaded)));
+        }
+        Some(refusals)
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         self.outcomes.len() * CHUNK_MEMORY_BYTES + self.read_memory_bytes + self.subscriptions.memory_bytes()
+    }
+}
+
+/// The height that must be certified before a read can be answered.
+pub(super) fn height_min(at: ReadAt) -> Height {
+    match at {
+        ReadAt::Newest { min } | ReadAt::Retained { min } => min,
+        ReadAt::Exactly(_) => Height::GENESIS,
     }
 }
 

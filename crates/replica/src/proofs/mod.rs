@@ -71,15 +71,15 @@ pub trait Clients {
     fn room(&mut self, connection: ConnectionId) -> Room;
 
     fn respond(&mut self, connection: ConnectionId, response: Response);
+
+    /// Ends a connection, which is the only way to tell its client that an outcome will not come.
+    fn close(&mut self, connection: ConnectionId, reason: &str);
 }
 
 /// Whether a proof for a connection is worth making now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
-    /// Its work counts `cost_factor` times in a fair share.
-    Free {
-        cost_factor: u32,
-    },
+    Free,
     /// It has not read what it was sent. [`ProofInput::Drained`] or [`ProofInput::Closed`] will follow.
     Full,
     Closed,

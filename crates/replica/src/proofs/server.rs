@@ -1,16 +1,17 @@
-//! Takes requests for proofs, and shares the state's spare time between their connections.
+//! Takes requests for proofs, and shares the state's spare time, and memory, between their accounts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
 use tess_crypto::PublicKey;
+use tess_fair::{Cost, FairQueue};
 use tess_protocol::api::{self, Query, ReadAt, Rejection, Request, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::limits::{FRAME_BYTES_MAX, READ_BYTES_MAX};
+use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
 
-use super::backlog::{Backlog, CHUNK_MEMORY_BYTES, PendingRead, Place, request_memory_bytes};
+use super::backlog::{Backlog, PendingRead, Place, height_min};
 use super::metrics::{Counts, ProofMetrics};
 use super::prover::Prover;
 use super::retained::RetainedHeights;
@@ -24,12 +25,16 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_millis(120);
 /// A height that is further ahead than this cannot come in time, so it is refused at once.
 const HEIGHTS_AHEAD_MAX: u64 = 16;
 
-/// The memory for all connections' requests. One may take a sixteenth of what is free, and always has the minimum.
+/// The memory for all connections' requests. It is charged in whole steps, so a connection always has the first.
 const MEMORY_BYTES: usize = 32 << 20;
-const CONNECTION_MEMORY_BYTES_MIN: usize = 8 << 10;
+const MEMORY_STEP_BYTES: usize = 8 << 10;
 
 /// A connection is served until it has cost this much, and then queues again.
 const QUANTUM_BYTES: usize = 32 << 10;
+/// What a turn is charged before it begins, besides the bytes that it proves.
+const TURN_COST: Cost = Cost { work: 1 << 10, bytes: 0 };
+
+const OUTCOMES_LOST: &str = "this node cannot send the outcomes of your calls; send the same bytes again";
 
 /// Keeps a response within a frame, even if every chunk holds the largest reply.
 const PROOF_CHUNKS_MAX: usize = 128;
@@ -37,28 +42,29 @@ const PROOF_CHUNKS_MAX: usize = 128;
 /// Answers reads and subscriptions, and proves outcomes.
 ///
 /// A proof is made only when its connection has room for it, so nothing is made for a client that has stopped reading
-/// or has gone. Connections take turns by start-time fair queueing on the bytes that they have had proved.
+/// or has gone. Accounts take turns by the bytes that they have had proved.
 pub(crate) struct ProofServer {
     subnet: SubnetId,
     state: SharedState,
     progress: Progress,
     operator_nonce: KeyRange,
     backlogs: BTreeMap<ConnectionId, Backlog>,
-    memory_bytes: usize,
-    /// The connections that have work, by the virtual time at which they may start.
-    queue: BTreeSet<(u128, ConnectionId)>,
-    virtual_time: u128,
+    /// The connections that have work.
+    queue: FairQueue<ConnectionId>,
+    /// The connections that hold memory. It is never served, and tells only who must give some up.
+    holders: FairQueue<ConnectionId>,
+    /// Those that `holders` has dropped, and that have yet to do so.
+    overdrawn: Vec<ConnectionId>,
     /// Whether the last poll found the state in use.
     waits_for_state: bool,
-    /// Reads that wait for a height to be certified or retained, by when they stop waiting and then by arrival.
-    deferred: BTreeMap<(Time, u64), (ConnectionId, PendingRead)>,
-    deferrals: u64,
-    /// The connections that have subscriptions, each with the time at which it needs a sweep.
-    subscribers: BTreeMap<ConnectionId, Time>,
-    sweep_timers: BTreeSet<(Time, ConnectionId)>,
+    /// The connections that wait for a new height or for a time.
+    waiting: BTreeMap<ConnectionId, Time>,
+    timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
+    /// Connections whose outcomes have been dropped, which the next poll closes.
+    closing: Vec<ConnectionId>,
     counts: Counts,
     metrics: ProofMetrics,
 }
@@ -78,11 +84,20 @@ impl Proofs for ProofServer {
             ProofInput::Closed(connection) => self.forget(connection),
             ProofInput::Notice(notice) => self.on_notice(notice),
         }
+        while let Some(connection) = self.overdrawn.pop() {
+            match self.update(connection, Backlog::shed) {
+                Some(refusals) => refusals.into_iter().for_each(|refusal| self.refuse(connection, refusal)),
+                None => self.close(connection),
+            }
+        }
     }
 
     fn poll(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients) {
         self.refusals.drain(..).for_each(|(connection, refusal)| clients.respond(connection, refusal));
-        self.fire_timers(now);
+        self.closing.drain(..).for_each(|connection| clients.close(connection, OUTCOMES_LOST));
+        while let Some(&(_, connection)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.update(connection, |backlog| backlog.on_timer(now));
+        }
         self.waits_for_state = false;
         if !self.queue.is_empty() || self.retained.next_expiry() <= now {
             match self.state.clone().try_turn(waker) {
@@ -93,22 +108,16 @@ impl Proofs for ProofServer {
                 None => self.waits_for_state = true,
             }
         }
-        self.counts.queued_bytes = self.memory_bytes as u64;
         self.metrics.publish(&self.counts);
     }
 
     fn deadline(&self) -> Time {
-        if !self.refusals.is_empty() {
+        if !self.refusals.is_empty() || !self.closing.is_empty() {
             return Time(0);
         }
         let needs_state = if self.queue.is_empty() { self.retained.next_expiry() } else { Time(0) };
-        let deferred = self.deferred.first_key_value().map(|((until, _), _)| *until);
-        let sweep = self.sweep_timers.first().map(|(at, _)| *at);
-        [deferred, sweep, (!self.waits_for_state).then_some(needs_state)]
-            .into_iter()
-            .flatten()
-            .min()
-            .unwrap_or(Time::NEVER)
+        let timer = self.timers.first().map_or(Time::NEVER, |(at, _)| *at);
+        if self.waits_for_state { timer } else { timer.min(needs_state) }
     }
 }
 
@@ -128,16 +137,15 @@ impl ProofServer {
                 &operator,
             )),
             backlogs: BTreeMap::new(),
-            memory_bytes: 0,
-            queue: BTreeSet::new(),
-            virtual_time: 0,
+            queue: FairQueue::new(usize::MAX),
+            holders: FairQueue::new(MEMORY_BYTES),
+            overdrawn: Vec::new(),
             waits_for_state: false,
-            deferred: BTreeMap::new(),
-            deferrals: 0,
-            subscribers: BTreeMap::new(),
-            sweep_timers: BTreeSet::new(),
+            waiting: BTreeMap::new(),
+            timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
             refusals: Vec::new(),
+            closing: Vec::new(),
             counts: Counts::default(),
             metrics,
         }
@@ -153,24 +161,33 @@ impl ProofServer {
         now < self.progress.serving_until || is_operators
     }
 
-    /// Changes a connection's backlog. Every change goes through here, which keeps the totals, the queue and the timers true.
+    /// Changes a connection's backlog. Every change goes through here, which keeps the totals, the queues and the timers true.
     fn update<T>(&mut self, connection: ConnectionId, change: impl FnOnce(&mut Backlog) -> T) -> T {
         let backlog = self.backlogs.entry(connection).or_default();
-        let (bytes, subscriptions) = (backlog.memory_bytes(), backlog.subscriptions.len());
+        let (bytes, subscriptions, timer) =
+            (backlog.memory_bytes(), backlog.subscriptions.len(), backlog.timer());
         let result = change(backlog);
-        self.memory_bytes = self.memory_bytes - bytes + backlog.memory_bytes();
+        let Counts { queued_bytes, subscriptions: total, .. } = &mut self.counts;
+        *queued_bytes = *queued_bytes - bytes as u64 + backlog.memory_bytes() as u64;
+        *total = *total - subscriptions as u64 + backlog.subscriptions.len() as u64;
         if backlog.place == Place::Idle && backlog.has_work() {
-            (backlog.place, backlog.next_start) = (Place::Queued, backlog.next_start.max(self.virtual_time));
-            self.queue.insert((backlog.next_start, connection));
+            backlog.place = Place::Queued;
+            drop(self.queue.push(&connection.path(), connection, TURN_COST));
         }
-        if subscriptions + backlog.subscriptions.len() > 0 {
-            self.counts.subscriptions =
-                self.counts.subscriptions - subscriptions as u64 + backlog.subscriptions.len() as u64;
-            self.subscribers.remove(&connection).map(|at| self.sweep_timers.remove(&(at, connection)));
-            if backlog.subscriptions.len() > 0 {
-                let at = backlog.subscriptions.timer().unwrap_or(Time::NEVER);
-                self.subscribers.insert(connection, at);
-                self.sweep_timers.insert((at, connection));
+        if timer != backlog.timer() {
+            self.waiting.remove(&connection).map(|at| self.timers.remove(&(at, connection)));
+            self.waiting.extend(backlog.timer().map(|at| (connection, at)));
+            self.timers.extend(backlog.timer().map(|at| (at, connection)));
+        }
+        let bytes = backlog.memory_bytes() / MEMORY_STEP_BYTES * MEMORY_STEP_BYTES;
+        if std::mem::replace(&mut backlog.charged_bytes, bytes) != bytes {
+            self.holders.extract(&connection.path(), |_| true);
+            let cost = Some(Cost { work: 0, bytes }).filter(|_| bytes > 0);
+            for dropped in
+                cost.into_iter().flat_map(|cost| self.holders.push(&connection.path(), connection, cost))
+            {
+                self.backlogs.entry(dropped).and_modify(|backlog| backlog.charged_bytes = 0);
+                self.overdrawn.push(dropped);
             }
         }
         result
@@ -178,34 +195,29 @@ impl ProofServer {
 
     fn forget(&mut self, connection: ConnectionId) {
         if self.backlogs.contains_key(&connection) {
-            let forgotten = self.update(connection, std::mem::take);
-            self.queue.remove(&(forgotten.next_start, connection));
+            self.update(connection, std::mem::take);
             self.backlogs.remove(&connection);
+            self.queue.extract(&connection.path(), |_| true);
+            self.holders.extract(&connection.path(), |_| true);
+            self.overdrawn.retain(|overdrawn| *overdrawn != connection);
         }
     }
 
-    fn has_memory(&self, connection: ConnectionId, bytes: usize) -> bool {
-        let held = self.backlogs.get(&connection).map_or(0, Backlog::memory_bytes);
-        held + bytes <= CONNECTION_MEMORY_BYTES_MIN.max(MEMORY_BYTES.saturating_sub(self.memory_bytes) / 16)
+    fn close(&mut self, connection: ConnectionId) {
+        self.forget(connection);
+        self.closing.push(connection);
     }
 
     fn on_notice(&mut self, Notice { progress, outcomes }: Notice) {
-        let is_news = std::mem::replace(&mut self.progress, progress) != progress;
         for chunks in outcomes.chunk_by(|a, b| a.0 == b.0) {
-            // A client that is owed more than it may queue hears nothing of the rest, and sends those calls again.
-            if self.has_memory(chunks[0].0, CHUNK_MEMORY_BYTES) {
-                self.update(chunks[0].0, |backlog| {
-                    backlog.outcomes.extend(chunks.iter().map(|(_, chunk)| *chunk))
-                });
-            }
+            self.update(chunks[0].0, |backlog| {
+                backlog.outcomes.extend(chunks.iter().map(|(_, chunk)| *chunk))
+            });
         }
-        if is_news {
+        if std::mem::replace(&mut self.progress, progress) != progress {
             let certified = self.certified();
-            let has_come = |read: &PendingRead| height_min(read.at) <= certified;
-            let due: Vec<_> = self.deferred.extract_if(.., |_, (_, read)| has_come(read)).collect();
-            due.into_iter().for_each(|(_, (connection, read))| self.resume(connection, read));
-            for connection in self.subscribers.keys().copied().collect::<Vec<_>>() {
-                self.update(connection, |backlog| backlog.subscriptions.start_sweep());
+            for connection in Vec::from_iter(self.waiting.keys().copied()) {
+                self.update(connection, |backlog| backlog.on_progress(certified));
             }
         }
     }
@@ -220,9 +232,10 @@ impl ProofServer {
             Request::Subscribe(tag, asked) => {
                 let is_full = self.update(connection, |backlog| {
                     backlog.subscriptions.remove(tag);
-                    backlog.subscriptions.is_full()
+                    // A gateway's connection carries a crowd, so only its share of the memory bounds it.
+                    backlog.subscriptions.len() >= CONNECTION_SUBSCRIPTIONS_MAX && !connection.origin.is_named
                 });
-                let checked = self.check(now, connection, asked.subnet, asked.height_min, &asked.ranges);
+                let checked = self.check(now, asked.subnet, asked.height_min, &asked.ranges);
                 match checked.and(if is_full { Err(Rejection::Overloaded) } else { Ok(()) }) {
                     Ok(()) => self.update(connection, |it| {
                         it.subscriptions.insert(now, now + HEIGHT_TIMEOUT, tag, asked)
@@ -243,27 +256,14 @@ impl ProofServer {
         Query { subnet, at, ranges }: Query,
     ) {
         self.counts.reads += 1;
-        if let Err(why) = self.check(now, connection, subnet, height_min(at), &ranges) {
+        if let Err(why) = self.check(now, subnet, height_min(at), &ranges) {
             return self.refuse(connection, Response::Read(tag, Err(why)));
         }
-        let (bytes, read) = (request_memory_bytes(&ranges), PendingRead { tag, at, ranges });
-        let is_early = height_min(at) > self.certified();
-        self.update(connection, |backlog| backlog.read_memory_bytes += bytes);
-        if is_early {
-            self.defer(now + HEIGHT_TIMEOUT, connection, read)
-        } else {
-            self.resume(connection, read)
-        }
+        let until = (height_min(at) > self.certified()).then_some(now + HEIGHT_TIMEOUT);
+        self.update(connection, |backlog| backlog.push_read(PendingRead { tag, at, ranges }, until));
     }
 
-    fn check(
-        &self,
-        now: Time,
-        connection: ConnectionId,
-        subnet: SubnetId,
-        seen: Height,
-        ranges: &[KeyRange],
-    ) -> Result<(), Rejection> {
+    fn check(&self, now: Time, subnet: SubnetId, seen: Height, ranges: &[KeyRange]) -> Result<(), Rejection> {
         if subnet != self.subnet {
             Err(Rejection::WrongSubnet(self.subnet))
         } else if !self.serves(now, ranges) {
@@ -272,8 +272,6 @@ impl ProofServer {
             Err(Rejection::ReadTooLarge)
         } else if seen.above(self.certified()) > HEIGHTS_AHEAD_MAX {
             Err(Rejection::Stale { at: self.certified(), seen })
-        } else if !self.has_memory(connection, request_memory_bytes(ranges)) {
-            Err(Rejection::Overloaded)
         } else {
             Ok(())
         }
@@ -297,63 +295,21 @@ impl ProofServer {
         }
     }
 
-    fn defer(&mut self, until: Time, connection: ConnectionId, read: PendingRead) {
-        self.deferrals += 1;
-        self.deferred.insert((until, self.deferrals), (connection, read));
-    }
-
-    /// Queues a read whose memory is already counted, unless its connection has closed since.
-    fn resume(&mut self, connection: ConnectionId, read: PendingRead) {
-        if self.backlogs.contains_key(&connection) {
-            self.update(connection, |backlog| backlog.reads.push_back(read));
-        }
-    }
-
-    fn fire_timers(&mut self, now: Time) {
-        while let Some(entry) = self.deferred.first_entry().filter(|entry| entry.key().0 <= now) {
-            let (connection, read) = entry.remove();
-            self.resume(connection, read);
-        }
-        while let Some(&(_, connection)) = self.sweep_timers.first().filter(|(at, _)| *at <= now) {
-            self.update(connection, |backlog| backlog.subscriptions.start_sweep());
-        }
-    }
-
     fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
         self.retained.expire(now, &mut prover.turn);
         while !prover.is_turn_over()
-            && let Some((start, connection)) = self.queue.pop_first()
+            && let Some(connection) = self.queue.pop()
         {
-            self.virtual_time = start;
-            self.serve(now, connection, &mut prover, clients);
+            match clients.room(connection) {
+                Room::Free => self.serve(now, connection, &mut prover, clients),
+                Room::Full => self.update(connection, |backlog| backlog.place = Place::Blocked),
+                Room::Closed => self.forget(connection),
+            }
         }
     }
 
     /// Serves one connection for a quantum.
     fn serve(&mut self, now: Time, connection: ConnectionId, prover: &mut Prover, clients: &mut dyn Clients) {
-        let cost_factor = match clients.room(connection) {
-            Room::Free { cost_factor } => cost_factor,
-            Room::Full => return self.update(connection, |backlog| backlog.place = Place::Blocked),
-            Room::Closed => return self.forget(connection),
-        };
-        // A new connection first pays for a quantum, so that opening connections is no way to get ahead of the others.
-        let is_new = self.update(connection, |backlog| !std::mem::replace(&mut backlog.has_queued, true));
-        let cost_bytes =
-            if is_new { QUANTUM_BYTES } else { self.prove_quantum(now, connection, prover, clients) };
-        self.update(connection, |backlog| {
-            backlog.next_start += cost_bytes as u128 * u128::from(cost_factor);
-            backlog.place = Place::Idle;
-        });
-    }
-
-    /// Returns what it cost.
-    fn prove_quantum(
-        &mut self,
-        now: Time,
-        connection: ConnectionId,
-        prover: &mut Prover,
-        clients: &mut dyn Clients,
-    ) -> usize {
         let began = prover.cost_bytes;
         prover.prefetch(self.backlogs[&connection].reads.iter().flat_map(|read| &read.ranges));
         loop {
@@ -363,29 +319,29 @@ impl ProofServer {
             }
             let has_time = prover.cost_bytes - began < QUANTUM_BYTES && !prover.is_turn_over();
             if !has_time || !self.backlogs[&connection].has_work() {
-                return prover.cost_bytes - began;
+                break;
             }
         }
+        self.queue.charge(&connection.path(), (prover.cost_bytes - began) as u64);
+        self.update(connection, |backlog| backlog.place = Place::Idle);
     }
 
     /// Outcomes come first, because a call is not saved until its client has one.
     fn prove_next(&mut self, now: Time, connection: ConnectionId, prover: &mut Prover) -> Option<Response> {
+        if !self.backlogs[&connection].outcomes.is_empty() {
+            let proof = self.update(connection, |backlog| prove_outcomes(backlog, prover));
+            self.closing.extend(proof.is_none().then_some(connection));
+            return proof.map(Response::Outcomes);
+        }
         let serving = prover.newest.filter(|_| now < self.progress.serving_until);
-        let (read, response) = self.update(connection, |backlog| {
-            if !backlog.outcomes.is_empty() {
-                return (None, prove_outcomes(backlog, prover).map(Response::Outcomes));
-            }
+        let (read, update) = self.update(connection, |backlog| {
             let prefers_sweep = backlog.last_served_read && backlog.subscriptions.is_sweeping();
-            let read = backlog.reads.pop_front_if(|_| !prefers_sweep);
+            let read = if prefers_sweep { None } else { backlog.pop_read() };
             backlog.last_served_read = read.is_some();
-            let Some(read) = read else {
-                let update = backlog.subscriptions.step(now, serving, prover);
-                return (None, update.map(|(tag, update)| Response::Update(tag, update)));
-            };
-            backlog.read_memory_bytes -= request_memory_bytes(&read.ranges);
-            (Some(read), None)
+            let update = if read.is_some() { None } else { backlog.subscriptions.step(now, serving, prover) };
+            (read, update.map(|(tag, update)| Response::Update(tag, update)))
         });
-        response.or_else(|| self.answer(now, connection, read?, prover))
+        update.or_else(|| self.answer(now, connection, read?, prover))
     }
 
     /// Rule H3. A read is never answered from below the height that its client has seen.
@@ -411,10 +367,7 @@ impl ProofServer {
                 match self.retained.at_least(now, min, newest, &mut prover.turn) {
                     Ok(retained) => Ok(retained),
                     Err(until) => {
-                        self.update(connection, |it| {
-                            it.read_memory_bytes += request_memory_bytes(&read.ranges)
-                        });
-                        self.defer(until, connection, read);
+                        self.update(connection, |backlog| backlog.push_read(read, Some(until)));
                         return None;
                     }
                 }
@@ -427,15 +380,7 @@ impl ProofServer {
     }
 }
 
-/// The height that must be certified before a read can be answered.
-fn height_min(at: ReadAt) -> Height {
-    match at {
-        ReadAt::Newest { min } | ReadAt::Retained { min } => min,
-        ReadAt::Exactly(_) => Height::GENESIS,
-    }
-}
-
-/// While the state is being replaced there is no proof, and the client sends its calls again.
+/// While the state is being replaced there is no proof.
 fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let chunks = std::iter::from_fn(|| backlog.outcomes.pop_first()).take(PROOF_CHUNKS_MAX);
     let ranges: Vec<_> = chunks.map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))).collect();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tess_crypto::Hash;
 use tess_protocol::api::{self, Rejection, Tag};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, READ_BYTES_MAX, SUBSCRIPTION_HEARTBEAT};
+use tess_protocol::limits::{READ_BYTES_MAX, SUBSCRIPTION_HEARTBEAT};
 use tess_protocol::{Certificate, Height, Proof, Time, encode};
 use tess_state::Witness;
 
@@ -59,10 +59,6 @@ impl Subscriptions {
         self.by_tag.len()
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.len() >= CONNECTION_SUBSCRIPTIONS_MAX
-    }
-
     pub(super) fn memory_bytes(&self) -> usize {
         self.memory_bytes
     }
@@ -84,6 +80,18 @@ impl Subscriptions {
 
     pub(super) fn remove(&mut self, tag: Tag) {
         self.memory_bytes -= self.by_tag.remove(&tag).map_or(0, |it| request_memory_bytes(&it.ranges));
+    }
+
+    /// Frees more than `bytes`, and returns the tags. The largest go, since a gateway's connection carries many users'.
+    pub(super) fn remove_largest(&mut self, bytes: usize) -> Vec<Tag> {
+        let mut tags = Vec::from_iter(self.by_tag.keys().copied());
+        tags.sort_by_cached_key(|tag| request_memory_bytes(&self.by_tag[tag].ranges));
+        let (kept_bytes, mut removed) = (self.memory_bytes - bytes, Vec::new());
+        while let Some(tag) = tags.pop_if(|_| self.memory_bytes >= kept_bytes) {
+            self.remove(tag);
+            removed.push(tag);
+        }
+        removed
     }
 
     /// Sees to it that every subscription is visited from now on.

@@ -7,6 +7,7 @@ use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use tess_crypto::SecretKey;
+use tess_fair::Origin;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, PAGE_BYTES_MIN};
@@ -19,8 +20,8 @@ use crate::workers::{SharedState, StateWorker};
 use crate::{Config, Job, Worker};
 
 const SUBNET: SubnetId = SubnetId(0);
-const A: ConnectionId = ConnectionId(0);
-const B: ConnectionId = ConnectionId(1);
+const A: ConnectionId = ConnectionId::local(0);
+const B: ConnectionId = ConnectionId::local(1);
 
 struct Fixture {
     server: ProofServer,
@@ -35,15 +36,20 @@ struct Fixture {
 struct Recorder {
     rooms: BTreeMap<ConnectionId, Room>,
     responses: Vec<(ConnectionId, Response)>,
+    closed: Vec<ConnectionId>,
 }
 
 impl Clients for Recorder {
     fn room(&mut self, connection: ConnectionId) -> Room {
-        self.rooms.get(&connection).copied().unwrap_or(Room::Free { cost_factor: 1 })
+        self.rooms.get(&connection).copied().unwrap_or(Room::Free)
     }
 
     fn respond(&mut self, connection: ConnectionId, response: Response) {
         self.responses.push((connection, response));
+    }
+
+    fn close(&mut self, connection: ConnectionId, _: &str) {
+        self.closed.push(connection);
     }
 }
 
@@ -185,13 +191,82 @@ fn a_read_waits_a_moment_for_a_near_height_and_not_at_all_for_a_far_one() {
 fn reads_that_wait_for_a_height_take_no_room_from_another_connection() {
     let mut it = Fixture::new();
     for connection in 1..=600 {
-        (0..400).for_each(|_| it.ask(ConnectionId(connection), read(9, x())));
+        (0..400).for_each(|_| it.ask(ConnectionId::local(connection), read(9, x())));
     }
     assert!(it.results(0).iter().all(|result| *result == Err(Rejection::Overloaded)));
 
     it.ask(A, read(1, x()));
 
     assert_eq!(it.xs(0), ["0"]);
+}
+
+fn from(address: u64, is_named: bool, number: u64) -> ConnectionId {
+    ConnectionId { origin: Origin { address, is_named }, number }
+}
+
+/// It takes about 6 KB, and its ranges are empty.
+fn subscribe_with_long_bounds(tag: u32) -> Request {
+    let ranges = vec![KeyRange::only(vec![0xfe; 320]); 8];
+    Request::Subscribe(tag, Subscription { subnet: SUBNET, height_min: Height(0), interval_ms: 0, ranges })
+}
+
+#[test]
+fn idle_subscriptions_take_no_memory_from_a_gateway_nor_from_another_address() {
+    for attackers_addresses in [1, 100] {
+        let (mut it, key) = (Fixture::new(), keys::outcome_chunk(Height(2), 0));
+        it.block(|state| state.put(&key, b"chunk"));
+        let certificate = it.query(ReadAt::Newest { min: Height(2) }, x()).unwrap().certificate;
+        let (gateway, buyer) = (from(1, true, 1), from(2, false, 2));
+        (0..2000).for_each(|tag| it.ask(gateway, subscribe(tag, 0, 0)));
+        (0..100).for_each(|tag| it.ask(buyer, subscribe(tag, 0, 0)));
+
+        for number in 100..200 {
+            let attacker = from(100 + number % attackers_addresses, false, number);
+            it.clients.rooms.insert(attacker, Room::Full);
+            (0..100).for_each(|tag| it.ask(attacker, subscribe_with_long_bounds(tag)));
+        }
+        [gateway, buyer].into_iter().for_each(|connection| it.ask(connection, read(0, x())));
+        it.notice(Some(certificate), vec![(gateway, ChunkId { height: Height(2), number: 0 })]);
+
+        let (refused, served): (Vec<_>, Vec<_>) = it.run(0).into_iter().partition(|(_, response)| {
+            matches!(response, Response::Read(_, Err(_)) | Response::Update(_, Err(_)))
+        });
+        assert!(refused.len() > 4000 && refused.iter().all(|(connection, _)| connection.number >= 100));
+        assert_eq!(served.len(), 2000 + 100 + 2 + 1);
+    }
+}
+
+#[test]
+fn a_gateway_that_holds_too_much_loses_its_largest_subscriptions() {
+    let (mut it, gateway) = (Fixture::new(), from(1, true, 1));
+
+    for tag in 0..6000 {
+        it.ask(gateway, subscribe(2 * tag, 0, 0));
+        it.ask(gateway, subscribe_with_long_bounds(2 * tag + 1));
+    }
+
+    let refused = |(_, response)| if let Response::Update(tag, Err(_)) = response { Some(tag) } else { None };
+    let refused: Vec<_> = it.run(0).into_iter().filter_map(refused).collect();
+    assert!(!refused.is_empty() && refused.iter().all(|tag| tag % 2 == 1));
+}
+
+#[test]
+fn a_connection_that_is_owed_too_many_outcomes_is_closed_and_not_left_waiting() {
+    let mut it = Fixture::new();
+    it.clients.rooms.insert(A, Room::Full);
+
+    it.notice(None, (0..1_100_000).map(|number| (A, ChunkId { height: Height(1), number })).collect());
+
+    assert_eq!((it.run(0), it.clients.closed), (vec![], vec![A]));
+}
+
+#[test]
+fn an_address_gets_no_more_proofs_by_opening_more_connections() {
+    let (mut it, buyer) = (Fixture::new(), from(2, false, 0));
+    (1..=100).for_each(|number| it.ask(from(1, false, number), read(0, rows())));
+    it.ask(buyer, read(0, rows()));
+
+    assert!(it.run(0).iter().position(|(connection, _)| *connection == buyer) < Some(2));
 }
 
 #[test]

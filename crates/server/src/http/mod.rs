@@ -64,9 +64,7 @@ pub(crate) async fn serve(client: Client, socket: TcpStream, tls: Option<TlsAcce
 /// If the client asks for a WebSocket, returns its URI, the socket, and what was read beyond the request.
 async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<(Uri, Socket, Vec<u8>)>> {
     let routes = Rc::new(Routes::new(client.clone()));
-    let mut http = http1();
-    http.keep_alive(!client.connection.is_refused());
-    let http = http.serve_connection(TokioIo::new(socket), service(routes.clone()));
+    let http = http1().serve_connection(TokioIo::new(socket), service(routes.clone()));
     let rest = http.without_shutdown().await.map_err(io::Error::other)?;
     let mut socket = rest.io.into_inner();
     match routes.upgraded.take() {

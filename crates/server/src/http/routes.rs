@@ -63,10 +63,6 @@ impl Routes {
     }
 
     async fn route(&self, request: hyper::Request<Incoming>) -> Result<Reply, Problem> {
-        if self.client.connection.is_refused() {
-            let error = "this server has no room for another connection; nothing was done; try another";
-            return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, error.into()));
-        }
         let uri = &request.uri().clone();
         match (request.method(), uri.path()) {
             (&Method::GET, "/v1/socket") => self.upgrade(&request),

@@ -210,7 +210,10 @@ async fn a_full_gateway_refuses_and_a_stopping_one_finishes_what_it_has_begun() 
     let net = Net::of_13().await;
     let mut front = Front::start(&net, |config| (config.limits.connections, config.drain_s) = (2, 90));
     let (mut busy, mut idle) = (front.connect().await.unwrap(), front.connect().await.unwrap());
-    assert!(matches!(front.connect().await, Err(Error::Http(refusal)) if refusal.status() == 503));
+    assert!(
+        matches!(front.connect().await, Err(Error::Io(refusal)) if refusal.kind() == std::io::ErrorKind::ConnectionReset)
+    );
+    assert_eq!(front.metric("refused_dials_total"), 1);
 
     net.suffer(ALL, Fault::Pause);
     let call = [Request::Call(net.sign_add(&user(1), 1))];
