@@ -53,7 +53,7 @@ impl Tamper for Forge {
         match &mut effect {
             Effect::Send { to, message: PeerMessage::Batch(batch), .. } if *to == self.peers => {
                 if let Some(forged) = batch.calls().last().and_then(|call| sequel(call, &self.identity)) {
-                    let forgery = Arc::new(Batch::seal(0, &[forged], &[], &[]));
+                    let forgery = Arc::new(Batch::seal(0, &[forged], &[], &[]).signed_by(&self.identity));
                     self.forgery = Some(forgery.id());
                     self.broadcast(PeerMessage::Batch(forgery.clone()), effects);
                     self.broadcast(PeerMessage::Attest(vec![forgery.id()]), effects);

@@ -140,7 +140,7 @@ pub struct Flood {
 /// What a flood is made of, and how much of it each liar sends each honest node at the full rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Junk {
-    /// 40,000 a second, of 27 bytes each.
+    /// 40,000 a second, of 28 bytes each.
     EmptyBatches,
     /// Ten valid batches of 1 MB a second.
     LargeBatches,

@@ -1,6 +1,7 @@
 //! Asking peers for something until it arrives.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use tess_protocol::{NodeIndex, NodeSet, Time};
@@ -11,7 +12,8 @@ use crate::round_trip::backoff;
 /// Decides whom to ask for each missing thing, and when to ask again. Its owner sends the questions.
 ///
 /// The first try may go to one peer, to save bytes. Every later try goes to f + 1 sources at once, of which one is
-/// honest. So liars can cost one timeout, and cannot choose the order or the length of the waits.
+/// honest. So liars can cost one timeout, and cannot choose the order or the length of the waits. For things too large
+/// to be sent f + 1 times, a fetcher with f = 0 asks one source at a time, and spreads the things over the sources.
 pub struct Fetcher<K> {
     faults: usize,
     wanted: BTreeMap<K, Wanted>,
@@ -34,6 +36,8 @@ struct Wanted {
     sources: NodeSet,
     first_try: FirstTry,
     tries: u32,
+    /// How many of those ended before their timeout, and so do not lengthen the next.
+    cut_short: u32,
     /// The peers of the latest try, who fail if it times out.
     awaited: NodeSet,
     /// The sources that have been asked since all last were. The others go first.
@@ -51,7 +55,7 @@ impl<K: Ord + Clone> Fetcher<K> {
     /// brings its first try forward if that is still to come.
     pub fn want(&mut self, key: K, sources: NodeSet, first_try: FirstTry, start: Time) {
         let (awaited, tried) = (NodeSet::EMPTY, NodeSet::EMPTY);
-        let fresh = Wanted { sources, first_try, tries: 0, awaited, tried, due: start };
+        let fresh = Wanted { sources, first_try, tries: 0, cut_short: 0, awaited, tried, due: start };
         let wanted = self.wanted.entry(key).or_insert(fresh);
         wanted.sources = sources;
         if wanted.tries == 0 && start < wanted.due {
@@ -74,6 +78,23 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.wanted.retain(|key, _| is_needed(key));
     }
 
+    /// `peer` says that it lacks `key`, which is no failure. A source that has not been tried is asked at once.
+    pub fn declined(&mut self, now: Time, key: &K, peer: NodeIndex) {
+        if let Some(wanted) = self.wanted.get_mut(key).filter(|wanted| wanted.awaited.contains(peer)) {
+            wanted.awaited = wanted.awaited.without(peer);
+            if wanted.awaited.is_empty() && !wanted.sources.minus(wanted.tried).is_empty() {
+                (wanted.due, wanted.cut_short) = (now, wanted.cut_short + 1);
+            }
+        }
+    }
+
+    /// Something has arrived that the answers for these `keys` may be queued behind. Each gets `extra` time, up to `latest`.
+    pub fn progressed(&mut self, keys: impl RangeBounds<K>, extra: Duration, latest: Time) {
+        for (_, wanted) in self.wanted.range_mut(keys).filter(|(_, wanted)| !wanted.awaited.is_empty()) {
+            wanted.due = wanted.due.max(latest.min(wanted.due + extra));
+        }
+    }
+
     /// The questions to send now. A peer that has let its `timeout` pass is recorded as having failed.
     pub fn poll(
         &mut self,
@@ -86,12 +107,16 @@ impl<K: Ord + Clone> Fetcher<K> {
         let late = overdue.fold(NodeSet::EMPTY, |late, wanted| late.union(wanted.awaited));
         late.iter().for_each(|peer| health.failed(now, peer));
 
-        for (key, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.due <= now) {
+        let suspects = health.suspects(now);
+        for (key, wanted) in &mut self.wanted {
+            if wanted.due > now && !wanted.gives_up_on(suspects) {
+                continue;
+            }
             self.turn += 1;
             wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
             wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
             wanted.tried = wanted.tried.union(wanted.awaited);
-            wanted.due = now + backoff(timeout, wanted.tries);
+            wanted.due = now + backoff(timeout, wanted.tries - wanted.cut_short);
             wanted.tries += 1;
         }
         questions
@@ -104,6 +129,15 @@ impl<K: Ord + Clone> Fetcher<K> {
 }
 
 impl Wanted {
+    /// Ends the try early, and says so, if it waits only for suspects while a healthy source has not been asked.
+    fn gives_up_on(&mut self, suspects: NodeSet) -> bool {
+        let gives_up = !self.awaited.is_empty()
+            && self.awaited.minus(suspects).is_empty()
+            && !self.sources.minus(self.tried).minus(suspects).is_empty();
+        self.cut_short += u32::from(gives_up);
+        gives_up
+    }
+
     /// The peers to ask in the next try.
     fn choose(&mut self, now: Time, health: &PeerHealth, faults: usize, turn: usize) -> NodeSet {
         let (named, others) = match self.first_try {

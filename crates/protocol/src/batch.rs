@@ -2,10 +2,13 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tess_crypto::{Hash, threshold};
+use tess_crypto::{Hash, Signature, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
-use crate::{BatchId, CertifiedSlice, Height, Malformed, NetworkId, SignedCall, SubnetId, decode, encode};
+use crate::{
+    BatchId, CertifiedSlice, Height, Identity, Malformed, NetworkId, NodeIndex, SignedCall, Subnet, SubnetId,
+    decode, encode,
+};
 
 /// Randomness for the cells that asked for it at `height`, signed only after that height was finalized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +27,9 @@ impl Draw {
 /// Set in the length before a call if [`SignedCall::has_checked_pass`].
 const CHECKED_PASS_BIT: usize = 1 << 31;
 
-/// Input to a subnet, gathered and spread by one node. Blocks name batches by hash.
+const AUTHOR_NAMESPACE: &[u8] = b"tess/batch";
+
+/// Input to a subnet, gathered and spread by one node, its *author*. Blocks name batches by hash.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Batch {
     id: BatchId,
@@ -32,6 +37,10 @@ pub struct Batch {
     calls: Vec<SignedCall>,
     parcels: Vec<CertifiedSlice>,
     draws: Vec<Draw>,
+    /// The hash of all the bytes before `author`.
+    contents: Hash,
+    /// With its signature on `contents`. A batch without one counts against the maker of the block that names it.
+    author: Option<(NodeIndex, Signature)>,
 }
 
 impl Batch {
@@ -48,13 +57,17 @@ impl Batch {
             bytes.extend_from_slice(call.bytes());
         }
         bytes.extend(encode(&(salt, parcels, draws)));
-        Self {
-            id: BatchId(Hash::of(&bytes)),
-            bytes: bytes.into(),
-            calls: calls.to_vec(),
-            parcels: parcels.to_vec(),
-            draws: draws.to_vec(),
-        }
+        let (contents, author) = (Hash::of(&bytes), None);
+        bytes.extend(encode(&author));
+        let (calls, parcels, draws) = (calls.to_vec(), parcels.to_vec(), draws.to_vec());
+        Self { id: id_of(contents, author), bytes: bytes.into(), calls, parcels, draws, contents, author }
+    }
+
+    /// The same batch, with this node as its author. The link key signs, since safety does not depend on authors.
+    pub fn signed_by(self, node: &Identity) -> Self {
+        let author = Some((node.node.index, node.link.sign(AUTHOR_NAMESPACE, &self.contents.0)));
+        let bytes = [without_author(&self.bytes, self.author), &encode(&author)].concat().into();
+        Self { id: id_of(self.contents, author), bytes, author, ..self }
     }
 
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
@@ -68,11 +81,23 @@ impl Batch {
             let call = SignedCall::parse(take(&mut rest, len & !CHECKED_PASS_BIT)?)?;
             calls.push(if len & CHECKED_PASS_BIT == 0 { call } else { call.with_checked_pass() });
         }
-        let (_salt, parcels, draws): (u64, Vec<_>, Vec<_>) = decode(&rest)?;
+        let (_salt, parcels, draws, author): (u64, Vec<_>, Vec<_>, _) = decode(&rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
         }
-        Ok(Self { id: BatchId(Hash::of(&bytes)), bytes, calls, parcels, draws })
+        let contents = Hash::of(without_author(&bytes, author));
+        Ok(Self { id: id_of(contents, author), bytes, calls, parcels, draws, contents, author })
+    }
+
+    /// Who the batch says its author is. That is true of a valid batch.
+    pub fn author(&self) -> Option<NodeIndex> {
+        self.author.map(|(author, _)| author)
+    }
+
+    /// The author, if it is a node of `subnet` and its signature is good.
+    pub fn proven_author(&self, subnet: &Subnet) -> Option<NodeIndex> {
+        let (author, signature) = self.author?;
+        subnet.member(author)?.link.verify(AUTHOR_NAMESPACE, &self.contents.0, &signature).then_some(author)
     }
 
     pub fn id(&self) -> BatchId {
@@ -99,6 +124,14 @@ impl Batch {
     pub fn draws(&self) -> &[Draw] {
         &self.draws
     }
+}
+
+fn id_of(contents: Hash, author: Option<(NodeIndex, Signature)>) -> BatchId {
+    BatchId(Hash::of(&encode(&(AUTHOR_NAMESPACE, contents, author))))
+}
+
+fn without_author(bytes: &[u8], author: Option<(NodeIndex, Signature)>) -> &[u8] {
+    &bytes[..bytes.len() - encode(&author).len()]
 }
 
 fn take(rest: &mut Bytes, len: usize) -> Result<Bytes, Malformed> {

@@ -148,6 +148,16 @@ impl Subnet {
         self.members.len() - self.faults()
     }
 
+    /// Rule A5. How much of one block's `capacity` each author may have, given what each of them `takes`: an equal part,
+    /// or twice what the (f + 1)-th busiest takes if that is more. So f liars cannot raise it, and any f + 1 authors
+    /// can fill the block.
+    pub fn author_share(&self, capacity: u64, takes: impl IntoIterator<Item = u64>) -> u64 {
+        let mut takes: Vec<_> = takes.into_iter().collect();
+        takes.sort_unstable();
+        let honest = takes.iter().rev().nth(self.faults()).copied().unwrap_or(0);
+        (capacity / self.members.len() as u64).max(2 * honest)
+    }
+
     pub fn member(&self, index: NodeIndex) -> Option<&Member> {
         self.members.get(usize::from(index.0))
     }

@@ -1,13 +1,13 @@
-//! Rule A4. How much each peer may make this node do. It covers every kind of message.
+//! Rule A4. How much each peer may make this node do. It covers every kind of message, and what a link does between messages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_consensus::Message;
 use tess_peers::RateLimiter;
-use tess_protocol::{Batch, NodeId, NodeIndex, Time};
+use tess_protocol::{NodeId, NodeIndex, Time};
 
-use crate::PeerMessage;
+use crate::{LinkWork, PeerMessage};
 
 /// The processor time, in nanoseconds a second, that one peer's messages may cost. An honest peer uses a tenth of this
 /// at the launch's load.
@@ -24,8 +24,13 @@ const OTHER_SUBNET_WORK: RateLimiter = RateLimiter::new(2_000_000, Duration::fro
 /// The price of waking up for a message, and of reading and hashing each of its bytes.
 const MESSAGE_NS: u64 = 40_000;
 const BYTE_NS: u64 = 4;
-/// The price of checking a quorum's signatures.
+/// The prices of a TLS handshake, and of reading at most one TLS record.
+const HANDSHAKE_NS: u64 = 500_000;
+const READ_NS: u64 = 5_000;
+/// The prices of checking one signature, a quorum's, and a threshold signature.
+const SIGNATURE_NS: u64 = 25_000;
 const QUORUM_NS: u64 = 200_000;
+const PAIRING_NS: u64 = 800_000;
 
 /// For each peer, a budget for the work of its messages and one for the bytes of this node's answers.
 ///
@@ -64,6 +69,12 @@ impl PeerBudgets {
         !is_question(message) || answers.allows(now)
     }
 
+    pub(crate) fn charge_link(&mut self, now: Time, peer: NodeIndex, work: LinkWork) {
+        if let Some(budget) = self.0.get_mut(usize::from(peer.0)) {
+            budget.work.spend(now, link_cost_ns(work));
+        }
+    }
+
     /// From when more of the peer's messages should be read.
     pub(crate) fn ready_at(&self, peer: NodeIndex) -> Time {
         self.0.get(usize::from(peer.0)).map_or(Time::NEVER, |budget| budget.work.ready_at())
@@ -80,22 +91,37 @@ impl OtherSubnetBudgets {
         self.0.entry(from).or_insert(OTHER_SUBNET_WORK).spend(now, MESSAGE_NS + BYTE_NS * bytes as u64);
     }
 
+    pub(crate) fn charge_link(&mut self, now: Time, node: NodeId, work: LinkWork) {
+        self.0.entry(node).or_insert(OTHER_SUBNET_WORK).spend(now, link_cost_ns(work));
+    }
+
     /// From when more of the node's messages should be read.
     pub(crate) fn ready_at(&self, node: NodeId) -> Time {
         self.0.get(&node).map_or(Time(0), RateLimiter::ready_at)
     }
 }
 
-/// Pairings are not priced here, because each peer can cause only a few for each height.
+fn link_cost_ns(work: LinkWork) -> u64 {
+    match work {
+        LinkWork::Handshake => HANDSHAKE_NS,
+        LinkWork::Reads(reads) => READ_NS * u64::from(reads),
+    }
+}
+
+/// Two things are bounded by the rounds instead. Each peer can cause only a few pairings for each height. And the calls
+/// in a batch are checked only once a block that names it has won this node's vote.
 fn cost_ns(message: &PeerMessage) -> u64 {
-    let slices = |batch: &Batch| batch.parcels().len();
-    let quorums = match message {
-        PeerMessage::Consensus(Message::Proposal(_) | Message::Chain(_) | Message::Report(_)) => 1,
-        PeerMessage::Batch(batch) => slices(batch),
-        PeerMessage::Batches(batches) => batches.iter().map(|batch| slices(batch).min(1)).sum(),
+    let checks_ns = match message {
+        PeerMessage::Consensus(Message::Proposal(_) | Message::Chain(_) | Message::Report(_)) => QUORUM_NS,
+        PeerMessage::Batch(batch) => {
+            SIGNATURE_NS + QUORUM_NS * batch.parcels().len() as u64 + PAIRING_NS * batch.draws().len() as u64
+        }
+        PeerMessage::Batches(batches) => {
+            QUORUM_NS * batches.iter().filter(|batch| !batch.has_only_calls()).count() as u64
+        }
         _ => 0,
     };
-    MESSAGE_NS + BYTE_NS * borsh::object_length(message).unwrap_or(0) as u64 + QUORUM_NS * quorums as u64
+    MESSAGE_NS + BYTE_NS * borsh::object_length(message).unwrap_or(0) as u64 + checks_ns
 }
 
 /// Consensus limits its own answers.

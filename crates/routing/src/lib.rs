@@ -8,6 +8,7 @@
 
 mod account;
 mod arrivals;
+mod author_shares;
 mod backlogs;
 pub mod bounds;
 mod certified_slice;

@@ -118,3 +118,69 @@ fn wycheproof_vectors_get_the_reference_verdict() {
     println!("{as_published} as published, {borrowed} borrowed");
     assert!(as_published > 0 && as_published + borrowed > 100);
 }
+
+/// A stream of bytes that is the same in every run.
+struct Draws(u64);
+
+impl Draws {
+    fn bytes(&mut self) -> [u8; 64] {
+        self.0 += 1;
+        Sha512::digest(self.0.to_le_bytes()).into()
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        u32::from_le_bytes(*self.bytes().first_chunk().unwrap()) as usize % bound
+    }
+
+    /// A scalar, and its point with some torsion, perhaps in an encoding that is false or not canonical.
+    fn awkward_point(&mut self) -> (Scalar, [u8; 32]) {
+        let is_small = self.below(3) == 0;
+        let scalar = if is_small { Scalar::ZERO } else { Scalar::from_bytes_mod_order_wide(&self.bytes()) };
+        let mut bytes = (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[self.below(8)]).compress().0;
+        match self.below(8) {
+            0 => bytes[31] ^= 0x80,
+            1 if is_small => {
+                bytes = [0xff; 32];
+                (bytes[0], bytes[31]) = (0xec + self.below(4) as u8, [0x7f, 0xff][self.below(2)]);
+            }
+            _ => {}
+        }
+        (scalar, bytes)
+    }
+
+    fn awkward_signature(&mut self) -> (PublicKey, Signature) {
+        let ((secret, key), (nonce, r)) = (self.awkward_point(), self.awkward_point());
+        let challenge = Sha512::digest([&r, &key, framed(b"n", b"m").as_slice()].concat());
+        let mut s = (nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret).to_bytes();
+        if self.below(16) == 0 {
+            s[31] |= 0x10 << self.below(4);
+        }
+        (PublicKey(key), signature(r, s))
+    }
+}
+
+/// The simulator checks signatures one by one, so only this test runs the batch equation at the sizes of real blocks.
+#[test]
+fn batches_of_any_size_and_mix_of_awkward_signatures_agree_with_single_checks() {
+    let mut draws = Draws(0);
+    let signatures: Vec<_> = (0..3_000).map(|_| draws.awkward_signature()).collect();
+    let (valid, invalid): (Vec<_>, Vec<_>) =
+        signatures.into_iter().partition(|(key, signature)| agreed_verdict(*key, b"n", b"m", *signature));
+
+    for round in 0..600 {
+        let size = 6 + draws.below(if round % 41 == 0 { 9_000 } else { 200 });
+        // Most batches repeat a few keys, as one client's calls do.
+        let variety = 1 + draws.below(if round % 3 == 0 { valid.len() - 1 } else { 3 });
+        let (first, forged) =
+            (draws.below(valid.len() - variety), (round % 2 == 1).then(|| draws.below(size)));
+        let mut batch = SignatureBatch::new();
+        for place in 0..size {
+            let (key, signature) = match forged == Some(place) {
+                true => invalid[draws.below(invalid.len())],
+                false => valid[first + draws.below(variety)],
+            };
+            batch.push(key, b"n", b"m", signature);
+        }
+        assert_eq!((batch.verify(), batch.forged()), (forged.is_none(), Vec::from_iter(forged)));
+    }
+}

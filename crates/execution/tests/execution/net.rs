@@ -37,6 +37,7 @@ pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Net {
     pub(crate) network: Arc<Network>,
+    pub(crate) identities: Vec<Identity>,
     pub(crate) subnets: Vec<Host>,
     pub(crate) now: Time,
     /// What makers put in their blocks.
@@ -84,7 +85,13 @@ pub(crate) fn replied(value: &impl BorshSerialize) -> Verdict {
 impl Net {
     /// With [`SHOP`] admitted everywhere.
     pub(crate) fn of(subnets: u16) -> Self {
-        let network = Network::deal([7; 32], key(OWNER).public(), subnets, 1, |_| Addresses::default()).0;
+        Self::with_nodes(subnets, 1)
+    }
+
+    /// The number of nodes matters only to the authors' shares.
+    pub(crate) fn with_nodes(subnets: u16, nodes: u8) -> Self {
+        let (network, identities) =
+            Network::deal([7; 32], key(OWNER).public(), subnets, nodes, |_| Addresses::default());
         let network = Arc::new(network);
         let host = |id| {
             let replica = || (Executor::new(network.clone(), id, None), State::in_memory());
@@ -96,6 +103,7 @@ impl Net {
         let mut net = Self {
             subnets: network.subnet_ids().map(host).collect(),
             network: network.clone(),
+            identities,
             now: Time(1_800_000_000_000_000),
             gas: BLOCK_GAS_MAX,
             cut_off: BTreeSet::new(),
@@ -217,6 +225,10 @@ impl Net {
     /// One block, with what has been submitted and with a parcel from each subnet in reach.
     pub(crate) fn block(&mut self, subnet: u16) -> Executed {
         let block = self.make_block(subnet);
+        self.execute(subnet, block)
+    }
+
+    pub(crate) fn execute(&mut self, subnet: u16, block: FinalizedBlock) -> Executed {
         let host = &mut self.subnets[usize::from(subnet)];
         let executed = host.executor.execute(&mut host.state, &block).unwrap();
         host.state.release(host.summary.block.height.0);

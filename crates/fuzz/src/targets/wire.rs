@@ -114,11 +114,11 @@ pub(super) fn slice() -> Box<dyn Target> {
 
 /// The same messages come out however the bytes were cut up on their way.
 pub(super) fn link_pieces() -> Box<dyn Target> {
-    let (bulk, last) = (1 << 15, 1 << 14);
+    let (bulk, last, full) = (1 << 15, 1 << 14, (1 << 14) - 1);
     let piece = |(flags, length): (u16, u16)| [encode(&(flags | length)), vec![7; length.into()]].concat();
     let samples = [
         vec![(last, 5), (last, 1), (bulk | last, 9)],
-        vec![(bulk, 20), (0, 3), (last, 4), (bulk, 2), (bulk | last, 300)],
+        vec![(bulk, full), (0, full), (last, 4), (bulk, full), (bulk | last, 300)],
     ];
     let join = |input: &[u8], run_bytes| {
         let (mut joiner, mut messages) = (Joiner::new(FRAME_BYTES_MAX), Vec::new());

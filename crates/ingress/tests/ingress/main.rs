@@ -1,4 +1,5 @@
 mod admission;
+mod liars;
 mod node;
 mod overload;
 mod pool;

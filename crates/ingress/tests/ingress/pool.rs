@@ -1,7 +1,7 @@
 //! Node 0 of four, and the batches that its peers send it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tess_crypto::PublicKey;
@@ -9,38 +9,53 @@ use tess_ingress::{Availability, Pool};
 use tess_peers::Peers;
 use tess_protocol::limits::BLOCK_BYTES_MAX;
 use tess_protocol::{
-    Addresses, Batch, BatchId, Block, CertifiedSlice, Draw, Endorsement, Height, Network, NodeIndex, NodeSet,
-    Payload, Time, decode, encode,
+    Addresses, Batch, BatchId, Block, CertifiedSlice, Draw, Endorsement, Height, Identity, Network,
+    NodeIndex, NodeSet, Payload, SignedCall, Time, decode, encode,
 };
 
 use crate::{START, call};
 
-const ME: NodeIndex = NodeIndex(0);
-const LIAR: NodeIndex = NodeIndex(1);
-const PEER: NodeIndex = NodeIndex(2);
-const MAKER: NodeIndex = NodeIndex(3);
-const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const ME: NodeIndex = NodeIndex(0);
+pub(crate) const LIAR: NodeIndex = NodeIndex(1);
+pub(crate) const PEER: NodeIndex = NodeIndex(2);
+pub(crate) const MAKER: NodeIndex = NodeIndex(3);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
-fn node() -> (Pool, Peers) {
-    let (network, _) = Network::deal([0; 32], PublicKey([0; 32]), 1, 4, |_| Addresses::default());
-    (Pool::new(ME, &network.subnets[0], 0), Peers::new(&network.subnets[0], ME))
+fn dealt() -> &'static (Network, Vec<Identity>) {
+    static DEALT: OnceLock<(Network, Vec<Identity>)> = OnceLock::new();
+    DEALT.get_or_init(|| Network::deal([0; 32], PublicKey([0; 32]), 1, 4, |_| Addresses::default()))
 }
 
+pub(crate) fn node() -> (Pool, Peers) {
+    let subnet = &dealt().0.subnets[0];
+    (Pool::new(ME, subnet, 0), Peers::new(subnet, ME))
+}
+
+pub(crate) fn signed(author: NodeIndex, salt: u64, calls: &[SignedCall]) -> Arc<Batch> {
+    Arc::new(Batch::seal(salt, calls, &[], &[]).signed_by(&dealt().1[usize::from(author.0)]))
+}
+
+/// It has no author.
 fn batch_of(salt: u64) -> Arc<Batch> {
     Arc::new(Batch::seal(salt, &[call(1, 1, 0, 0)], &[], &[]))
 }
 
 /// At this height the duty of checking falls to the peer.
-fn block_of(batches: &[BatchId]) -> Block {
+pub(crate) fn block_of(batches: &[BatchId]) -> Block {
     let payload = Payload { batches: batches.to_vec(), gas: 1 };
     Block { height: Height(2), maker: MAKER, payload, ..Block::default() }
 }
 
 /// Hands the pool that many batches of about 16 kB times `calls`.
-fn spread(pool: &mut Pool, author: NodeIndex, salts: std::ops::Range<u64>, calls: usize) -> Vec<BatchId> {
+pub(crate) fn spread(
+    pool: &mut Pool,
+    author: NodeIndex,
+    salts: std::ops::Range<u64>,
+    calls: usize,
+) -> Vec<BatchId> {
     let calls = vec![call(author.0, 1, 0, 16_000); calls];
     let add = |salt| {
-        let batch = Arc::new(Batch::seal(salt, &calls, &[], &[]));
+        let batch = signed(author, salt, &calls);
         pool.add(START, author, batch.clone());
         batch.id()
     };
@@ -48,7 +63,7 @@ fn spread(pool: &mut Pool, author: NodeIndex, salts: std::ops::Range<u64>, calls
 }
 
 /// The same, acknowledged by a quorum.
-fn acknowledged(
+pub(crate) fn acknowledged(
     pool: &mut Pool,
     author: NodeIndex,
     salts: std::ops::Range<u64>,
@@ -59,7 +74,7 @@ fn acknowledged(
     batches
 }
 
-fn unchecked(pool: &mut Pool, now: Time) -> Vec<BatchId> {
+pub(crate) fn unchecked(pool: &mut Pool, now: Time) -> Vec<BatchId> {
     pool.take_unchecked(now).iter().map(|batch| batch.id()).collect()
 }
 
@@ -77,13 +92,13 @@ fn a_flood_of_batches_pushes_out_only_its_senders_own_and_is_never_checked() {
 
 #[test]
 fn an_author_cannot_take_back_one_batch_of_a_block_while_another_is_fetched() {
-    let (mut pool, _) = node();
+    let (mut pool, peers) = node();
     let (shown, hidden) = (spread(&mut pool, LIAR, 0..1, 1)[0], batch_of(1));
     let block = block_of(&[shown, hidden.id()]);
     assert_eq!(pool.check(START, &block, NodeSet::only(MAKER)), Availability::Pending);
 
     spread(&mut pool, LIAR, 2..100, 16);
-    pool.served(START, MAKER, vec![hidden]);
+    pool.served(START, MAKER, vec![hidden], &peers);
 
     assert_eq!(pool.check(START, &block, NodeSet::only(MAKER)), Availability::Held);
 }
@@ -119,11 +134,7 @@ fn senders_take_turns_in_a_full_block() {
 fn the_oldest_batch_goes_first_however_large() {
     let (mut pool, _) = node();
     let oldest = acknowledged(&mut pool, PEER, 0..1, 10);
-    pool.add(
-        START + Duration::from_millis(1),
-        ME,
-        Arc::new(Batch::seal(1, &[call(0, 1, 0, 16_000)], &[], &[])),
-    );
+    pool.add(START + Duration::from_millis(1), ME, signed(ME, 1, &[call(0, 1, 0, 16_000)]));
 
     assert_eq!(pool.pick(START, &[], 170_000), oldest);
 }
@@ -190,7 +201,10 @@ fn a_missing_batch_is_asked_of_the_maker_at_once_then_of_the_voters_until_a_riva
     assert_eq!(pool.check(START, &block, [LIAR, PEER, MAKER].into_iter().collect()), Availability::Pending);
 
     assert_eq!(Vec::from_iter(pool.fetches(START, &mut peers).into_keys()), [MAKER]);
-    assert_eq!(Vec::from_iter(pool.fetches(pool.deadline(), &mut peers).into_keys()), [LIAR, PEER]);
+    let mut retry = || Vec::from_iter(pool.fetches(pool.deadline(), &mut peers).into_keys());
+    let mut retries = [retry(), retry()];
+    retries.sort();
+    assert_eq!(retries, [[LIAR], [PEER]]);
 
     pool.finalized(START, &block_of(&[]));
     assert_eq!(pool.deadline(), Time::NEVER);
@@ -234,7 +248,7 @@ fn a_forged_batch_is_left_out_of_execution_whether_it_was_sent_fetched_or_logged
     pool.add(START, LIAR, sent);
     pool.restore(START, block.height, logged);
     assert!(pool.gather(START, &block, &peers).is_none());
-    pool.served(START, PEER, vec![fetched]);
+    pool.served(START, PEER, vec![fetched], &peers);
     assert!(pool.gather(START, &block, &peers).is_none());
 
     for forged in unchecked(&mut pool, START + SECOND) {

@@ -60,7 +60,8 @@ impl Maker {
         for height in (self.made_out_of_turn.max(member.view.height).0 + 1..=last.0).map(Height) {
             let draw = Draw { height, signature: threshold::Signature([0; 48]) };
             let calls = member.make_up_calls(member.strategy.contents);
-            let batch = Arc::new(Batch::seal(member.unique(), &calls, &[], &[draw]));
+            let batch =
+                Arc::new(Batch::seal(member.unique(), &calls, &[], &[draw]).signed_by(&member.identity));
             let payload = Payload { batches: vec![batch.id()], gas: BLOCK_GAS_MAX };
             let block = Block { height, maker: member.me(), payload, ..Block::default() };
             let proposal = Message::Proposal(Proposal::sign(block, &member.identity));

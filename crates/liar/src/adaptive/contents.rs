@@ -16,7 +16,9 @@ const LARGE_CALLS_MAX: usize = 64;
 impl Member {
     /// A batch that differs from every other that any liar has sealed, under this strategy or an earlier one.
     pub(super) fn seal(&mut self, calls: &[SignedCall]) -> Arc<Batch> {
-        Arc::new(Batch::seal(self.unique(), calls, &[], &[]))
+        let batch = Batch::seal(self.unique(), calls, &[], &[]);
+        // No maker names an empty batch, and signing them would slow a flood.
+        Arc::new(if calls.is_empty() { batch } else { batch.signed_by(&self.identity) })
     }
 
     pub(super) fn make_up(&mut self, contents: Contents) -> Arc<Batch> {

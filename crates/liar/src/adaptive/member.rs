@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tess_consensus::{Ballot, Message};
-use tess_protocol::{Batch, Identity, NodeId, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
+use tess_protocol::{Batch, Identity, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use super::view::View;
@@ -119,16 +119,8 @@ impl Member {
     pub(super) fn show(&mut self, to: NodeSet, batch: &Arc<Batch>) {
         self.send(to, PeerMessage::Batch(batch.clone()));
         self.vouch_for(batch);
-        if let Some(index) = self
-            .coalition
-            .without(self.me())
-            .iter()
-            .chain(self.honest.iter())
-            .next()
-            .filter(|_| to.contains(self.me()))
-        {
-            let from = NodeId { subnet: self.subnet(), index };
-            self.inputs.push(Input::Peer(from, PeerMessage::Batch(batch.clone())));
+        if to.contains(self.me()) {
+            self.inputs.push(Input::Peer(self.identity.node, PeerMessage::Batch(batch.clone())));
         }
     }
 }

@@ -54,7 +54,7 @@ fn kind_of(message: &PeerMessage) -> Kind {
         PeerMessage::Consensus(Message::BeaconShare(..) | Message::Beacon(..)) => Kind::Beacon,
         PeerMessage::Consensus(Message::Heartbeat(_)) => Kind::Heartbeat,
         PeerMessage::Consensus(_) => Kind::Sync,
-        PeerMessage::Batch(_) | PeerMessage::Batches(_) => Kind::Batch,
+        PeerMessage::Batch(_) | PeerMessage::Batches(_) | PeerMessage::LacksBatches(_) => Kind::Batch,
         PeerMessage::Acknowledge(_) => Kind::Acknowledgement,
         PeerMessage::Attest(_) => Kind::Attestation,
         PeerMessage::FetchBatches(_) => Kind::Fetch,

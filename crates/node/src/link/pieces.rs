@@ -1,6 +1,6 @@
 //! The bytes on a link. Messages travel in two lanes, urgent and bulk, cut into pieces so that the lanes can
 //! share one connection. A piece is a little-endian `u16` and then its bytes: bit 15 is the lane, bit 14
-//! says that the message ends here, and the rest is the length.
+//! says that the message ends here, and the rest is the length. Only the last piece of a message may be short.
 
 use std::mem;
 use std::time::{Duration, Instant};
@@ -133,6 +133,10 @@ impl Joiner {
                     let header = u16::from_le_bytes([low, bytes.get_u8()]);
                     let left = usize::from(header) & PIECE_BYTES_MAX;
                     ensure!(left > 0, "it sent an empty piece");
+                    ensure!(
+                        left == PIECE_BYTES_MAX || header & LAST != 0,
+                        "it cut a message into small pieces"
+                    );
                     Reading::Piece { header, left }
                 }
                 Reading::Piece { header, left } => {

@@ -7,7 +7,7 @@ use tess_node::Conditions;
 use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::limits::{BLOCK_BATCHES_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{Batch, NetworkId, NodeIndex, encode};
-use tess_replica::{Effect, PeerMessage};
+use tess_replica::{Effect, LinkWork, PeerMessage};
 
 use crate::rig::{Net, Node, OVER_BUDGET, bulk, connect, eventually, id, note, read_until_closed};
 
@@ -67,6 +67,30 @@ fn a_peer_that_sends_what_cannot_be_decoded_is_not_read_for_a_while_even_if_it_d
     liar.reach(&node);
 
     assert!(sent.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
+fn a_peer_is_charged_for_its_handshake_and_for_a_message_before_that_is_whole() {
+    let net = Net::new();
+    let (node, peer) = (net.start(id(0, 0)), net.start(id(1, 0)));
+
+    peer.send(&node, [bulk(2 * PARCEL_BYTES_MAX)]);
+
+    assert_eq!(node.next_link_work(), (peer.id, LinkWork::Handshake));
+    assert_eq!(node.next_link_work(), (peer.id, LinkWork::Reads(16)));
+    assert_eq!(node.metric("tess_peer_received_messages_total"), 0);
+}
+
+#[test]
+fn the_handshake_of_a_peer_that_is_over_its_budget_waits() {
+    let net = Net::new();
+    let (node, peer) = (net.start(id(0, 0)), net.start(OVER_BUDGET));
+
+    let dialled = Instant::now();
+    peer.send(&node, [note(1)]);
+
+    assert_eq!(node.next_link_work(), (peer.id, LinkWork::Handshake));
+    assert!(dialled.elapsed() >= Duration::from_millis(100));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tess_protocol::api::{Phase, Request, Response, Status};
 use tess_protocol::{
     Addresses, Height, Identity, Network, NodeId, NodeIndex, NodeSet, SubnetId, Time, decode, encode,
 };
-use tess_replica::{ConnectionId, Core, Effect, Input, PeerMessage};
+use tess_replica::{ConnectionId, Core, Effect, Input, LinkWork, PeerMessage};
 use tokio_tungstenite::tungstenite::{self, WebSocket};
 
 /// Only ever waited out by a test that is failing.
@@ -177,6 +177,14 @@ impl Node {
         let is_it =
             |input| matches!(input, Input::Peer(_, PeerMessage::FetchBlocks(it)) if it == Height(number));
         self.inputs.try_iter().any(is_it)
+    }
+
+    pub(crate) fn next_link_work(&self) -> (NodeId, LinkWork) {
+        loop {
+            if let Input::LinkWork(peer, work) = self.next_input() {
+                return (peer, work);
+            }
+        }
     }
 
     pub(crate) fn next_requests(&self) -> (ConnectionId, Vec<Request>) {

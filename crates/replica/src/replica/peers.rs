@@ -17,10 +17,9 @@ impl Replica {
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
-            PeerMessage::FetchBatches(wanted) => {
-                out.tell(from, PeerMessage::Batches(self.batches.pool.serve(&wanted)))
-            }
-            PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches),
+            PeerMessage::FetchBatches(wanted) => self.batches.serve(from, &wanted, out),
+            PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches, &self.peers),
+            PeerMessage::LacksBatches(batches) => self.batches.pool.declined(now, from, &batches),
             PeerMessage::HeaderShare(share) => {
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(from, share);

@@ -9,7 +9,7 @@ use tess_protocol::{
     Addresses, BatchId, BlockHash, CertifiedSlice, Endorsement, Header, Height, Network, NodeId, NodeIndex,
     NodeSet, SubnetId, Time,
 };
-use tess_replica::{Config, Core, Input, PeerMessage, Replica, StreamMessage, StreamRequest};
+use tess_replica::{Config, Core, Input, LinkWork, PeerMessage, Replica, StreamMessage, StreamRequest};
 
 const START: Time = Time(1_800_000_000_000_000);
 /// The partner of the replica under test, and another node of that subnet.
@@ -75,4 +75,19 @@ fn a_slice_that_was_asked_for_is_not_charged() {
     // That one was false, so the rest of its credit is gone.
     replica.handle(START, Input::Peer(PARTNER, large_slice()));
     assert!(replica.ready_for(PARTNER) > before);
+}
+
+#[test]
+fn handshakes_and_unfinished_messages_use_up_a_budget_in_any_subnet() {
+    let neighbour = NodeId { subnet: SubnetId(0), index: NodeIndex(1) };
+    for (peer, work) in [PARTNER, neighbour]
+        .into_iter()
+        .flat_map(|peer| [(peer, LinkWork::Handshake), (peer, LinkWork::Reads(16))])
+    {
+        let mut replica = replica();
+
+        (0..1_000).for_each(|_| replica.handle(START, Input::LinkWork(peer, work)));
+
+        assert!(replica.ready_for(peer) > START && replica.ready_for(BYSTANDER) <= START);
+    }
 }

@@ -15,6 +15,11 @@ fn assert_harmless(contest: Contest) {
         assert!(waits.p99 <= P99_MAX, "calls wait");
         assert!(waits.longest_without_finalizing <= 2 * SECOND, "finalization pauses");
         assert!(waits.block_time_behind <= 2 * SECOND, "block time falls behind");
+        let copies_max = usize::from(contest.nodes - contest.liars) - 1;
+        assert!(
+            waits.bytes_served <= copies_max * waits.bytes_finalized.max(1 << 20),
+            "fetches multiply their bytes"
+        );
     }
 }
 
@@ -26,6 +31,15 @@ fn a_coalition_that_behaves_does_no_harm() {
 #[test]
 fn four_liars_cannot_keep_calls_out() {
     assert_harmless(Contest::new(Strategy::CAPTURE));
+}
+
+/// A block names only one batch that is larger than a share, but one of this size from every liar.
+#[test]
+fn nor_with_batches_that_just_fit_in_their_shares() {
+    for mut strategy in [Strategy::CAPTURE, Strategy::WITHHOLD, Strategy::FILL] {
+        strategy.contents.count = 460;
+        assert_harmless(Contest { duration: 5 * SECOND, ..Contest::new(strategy) });
+    }
 }
 
 #[test]
@@ -63,11 +77,40 @@ fn four_liars_cannot_slow_the_rounds_much() {
     assert_harmless(Contest::new(Strategy::DAWDLE));
 }
 
-/// Every block then takes as long as a full one does, so waits are long. But no call is left waiting.
 #[test]
 fn four_liars_cannot_starve_clients_by_filling_execution() {
-    let waits = Contest::new(Strategy::FILL).run();
-    assert!(waits.p99 <= 2 * SECOND, "{waits:?}");
+    assert_harmless(Contest::new(Strategy::FILL));
+}
+
+#[test]
+fn nor_by_filling_links_and_blocks() {
+    assert_harmless(Contest::new(Strategy::STUFF));
+}
+
+#[test]
+fn nor_by_having_every_maker_serve_large_batches() {
+    assert_harmless(Contest::new(Strategy::CHOKE));
+}
+
+#[test]
+fn nor_by_taking_all_of_a_blocks_places_under_the_launchs_load() {
+    assert_harmless(Contest { calls_per_s: 7_500, duration: 3 * SECOND, ..Contest::new(Strategy::CRUMBS) });
+}
+
+#[test]
+fn four_liars_cannot_keep_a_large_batch_waiting() {
+    assert_harmless(Contest { has_large_calls: true, ..Contest::new(Strategy::CENSOR) });
+}
+
+#[test]
+fn a_liar_cannot_fill_the_verifiers_queues_while_no_client_calls() {
+    assert_harmless(Contest { liars: 1, quiet: 10 * SECOND, ..Contest::new(Strategy::CLOG) });
+}
+
+#[test]
+fn four_liars_cannot_make_honest_nodes_flood_each_other() {
+    assert_harmless(Contest::new(Strategy::BULK));
+    assert_harmless(Contest { link_mbit_s: 200, ..Contest::new(Strategy::BULK) });
 }
 
 #[test]

@@ -182,6 +182,7 @@ fn a_liar_that_only_claims_to_keep_up_does_not_hide_that_execution_lags() {
 fn a_liar_cannot_keep_a_call_out_by_showing_it_in_batches_that_it_takes_back() {
     let mut sim = subnet_of(4);
     let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
+    let liar = sim.take_over(3);
     sim.kill([3]);
     let call = sim.sign(&client, cell, "add", &encode(&1u64));
     let mut salts = 0..;
@@ -191,7 +192,7 @@ fn a_liar_cannot_keep_a_call_out_by_showing_it_in_batches_that_it_takes_back() {
             let ranking = sim.status(node).unwrap().rounds.pop().unwrap().ranking;
             if ranking.first().is_some_and(|maker| usize::from(maker.0) != node) {
                 let batch = Batch::seal(salts.next().unwrap(), std::slice::from_ref(&call), &[], &[]);
-                sim.inject(3, node, &PeerMessage::Batch(Arc::new(batch)));
+                sim.inject(3, node, &PeerMessage::Batch(Arc::new(batch.signed_by(&liar))));
             }
         }
         sim.run_for(70 * MILLISECOND);
@@ -215,8 +216,9 @@ fn forged_call_runs_with(liars: usize) -> bool {
     let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
     let mut bytes = sim.sign(&client, cell, "add", &encode(&1u64)).bytes().to_vec();
     bytes[0] ^= 1;
-    let forgery = Arc::new(Batch::seal(0, &[SignedCall::parse(bytes.into()).unwrap()], &[], &[]));
     let keys: Vec<_> = (0..liars).map(|liar| sim.take_over(liar)).collect();
+    let forgery = Batch::seal(0, &[SignedCall::parse(bytes.into()).unwrap()], &[], &[]);
+    let forgery = Arc::new(forgery.signed_by(&keys[0]));
     let made = Rc::new(RefCell::new(Vec::new()));
     let seen = made.clone();
     sim.meddle(move |sending| {

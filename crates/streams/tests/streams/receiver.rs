@@ -116,6 +116,7 @@ fn a_partner_cannot_pad_the_makers_block_with_other_rows() {
     let [(span, slice)] = &maker.pick()[..] else { panic!("expected one certified slice") };
     assert_eq!((&span.slices, tess_routing::inspect(slice, DESTINATION).as_ref()), (&(0..1), Ok(span)));
     assert!(slice.size() < 2_000, "{} bytes", slice.size());
+    assert_eq!(maker.receiver.pick(maker.now, &maker.chain, 2_000).len(), 1, "the padding took room");
 }
 
 #[test]

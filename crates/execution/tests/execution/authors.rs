@@ -1,0 +1,56 @@
+//! Rule U7: a block shares each tenant's gas between the authors of its batches.
+
+use std::sync::Arc;
+
+use probe::Op;
+use tess_protocol::manager::Quotas;
+use tess_protocol::{Batch, CellId};
+
+use crate::net::{Net, RIVAL, SHOP};
+
+/// A fourth of a block's gas pays for eight such calls.
+const COSTLY: [Op; 1] = [Op::Burn(5_000_000)];
+
+fn subnet_of_four() -> (Net, [CellId; 2]) {
+    let mut net = Net::with_nodes(1, 4);
+    net.admit(RIVAL, Quotas::default());
+    let cells = [SHOP, RIVAL].map(|tenant| net.probe(0, tenant, 1));
+    cells.into_iter().for_each(|cell| (0..30).for_each(|_| _ = net.run(cell, &COSTLY)));
+    (net, cells)
+}
+
+/// Executes one block, each of whose batches is an author's calls to a cell. Returns how many of each were accepted.
+fn accepted<const N: usize>(net: &mut Net, batches: [(usize, CellId, u32); N]) -> [usize; N] {
+    let mut clients = 0..;
+    let batches = batches.map(|(author, cell, calls)| {
+        let calls = Vec::from_iter(
+            clients.by_ref().take(calls as usize).map(|client| net.sign(client, cell, 0, &COSTLY)),
+        );
+        Arc::new(Batch::seal(0, &calls, &[], &[]).signed_by(&net.identities[author]))
+    });
+    let mut block = net.make_block(0);
+    block.batches = batches.to_vec();
+    net.execute(0, block);
+    batches.map(|batch| batch.calls().iter().filter(|call| net.rejection(call.id()).is_none()).count())
+}
+
+#[test]
+fn a_liar_gets_one_share_however_many_batches_it_puts_first() {
+    let (mut net, [cell, _]) = subnet_of_four();
+
+    assert_eq!(accepted(&mut net, [(0, cell, 50), (0, cell, 50), (1, cell, 2)]), [8, 0, 2]);
+}
+
+#[test]
+fn two_busy_authors_of_four_get_more() {
+    let (mut net, [cell, _]) = subnet_of_four();
+
+    assert_eq!(accepted(&mut net, [(0, cell, 24), (1, cell, 14)]), [24, 14]);
+}
+
+#[test]
+fn one_tenants_calls_do_not_use_up_their_authors_share_for_another() {
+    let (mut net, [shop, rival]) = subnet_of_four();
+
+    assert_eq!(accepted(&mut net, [(0, rival, 50), (0, shop, 2)]), [8, 2]);
+}

@@ -1,0 +1,175 @@
+//! What lying authors, makers and servers can and cannot do to node 0's pool.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_ingress::{Availability, Pool};
+use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};
+use tess_protocol::{Batch, BatchId, Block, Draw, Height, NodeIndex, NodeSet, decode, encode};
+
+use crate::pool::{LIAR, MAKER, ME, PEER, SECOND, acknowledged, block_of, node, signed, spread, unchecked};
+use crate::{START, call};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Makes and finalizes a block.
+fn make(pool: &mut Pool, height: u64) -> Vec<Arc<Batch>> {
+    let block = Block { height: Height(height), ..block_of(&pool.pick(START, &[], BLOCK_BYTES_MAX)) };
+    pool.finalized(START, &block);
+    block.payload.batches.iter().map(|id| pool.get(*id).unwrap().clone()).collect()
+}
+
+fn offer(pool: &mut Pool, author: NodeIndex, batch: Arc<Batch>) -> BatchId {
+    pool.add(START, author, batch.clone());
+    pool.acknowledged(if author == MAKER { PEER } else { MAKER }, &[batch.id()]);
+    batch.id()
+}
+
+#[test]
+fn a_lone_author_gets_a_quarter_of_the_places_the_calls_and_the_bytes() {
+    // The calls in each batch, the size of each call, and how many such batches make a quarter of a block.
+    for (calls, bytes, quarter) in [(1, 0, 64.0), (BLOCK_CALLS_MAX / 3, 0, 0.75), (13, 16_000, 2.5)] {
+        let (mut pool, calls) = (node().0, vec![call(1, 1, 0, bytes); calls]);
+        (0..(4.0 * quarter) as u64).for_each(|salt| _ = offer(&mut pool, LIAR, signed(LIAR, salt, &calls)));
+
+        let named: usize = (1..=3).map(|height| make(&mut pool, height).len()).sum();
+
+        assert!((named as f64 - 3.0 * quarter).abs() <= 1.0, "{named} batches of {} calls", calls.len());
+    }
+}
+
+#[test]
+fn two_busy_authors_of_four_may_fill_a_block() {
+    let (mut pool, _) = node();
+    [LIAR, PEER].into_iter().for_each(|author| _ = acknowledged(&mut pool, author, 0..10, 12));
+
+    assert_eq!(make(&mut pool, 1).len(), 10);
+}
+
+#[test]
+fn the_largest_batch_is_named_within_a_block_for_each_other_author() {
+    let (mut pool, _) = node();
+    let large = |author, salt| signed(author, salt, &vec![call(1, 1, 0, 16_000); 60]);
+    for salt in 0..6 {
+        [LIAR, MAKER, ME].into_iter().for_each(|author| _ = offer(&mut pool, author, large(author, salt)));
+    }
+    pool.add(START + MILLISECOND, PEER, large(PEER, 0));
+    pool.acknowledged(MAKER, &[large(PEER, 0).id()]);
+
+    assert!((1..=3).flat_map(|height| make(&mut pool, height)).any(|batch| batch.author() == Some(PEER)));
+}
+
+#[test]
+fn a_liar_cannot_take_an_honest_batch_into_its_own_queue_by_relaying_it_first() {
+    let (mut pool, _) = node();
+    let honest = signed(PEER, 0, &[call(2, 1, 0, 0)]);
+    pool.add(START, LIAR, honest.clone());
+    pool.add(START, PEER, honest.clone());
+
+    spread(&mut pool, LIAR, 0..100, 16);
+
+    assert!(make(&mut pool, 1).contains(&honest));
+}
+
+#[test]
+fn a_maker_names_no_batch_whose_author_is_not_proven() {
+    let (mut pool, _) = node();
+    let mut bytes = encode(&signed(LIAR, 0, &[call(1, 1, 0, 0)]));
+    *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
+    pool.add(START, LIAR, decode(&bytes).unwrap());
+    pool.add(START, PEER, Arc::new(Batch::seal(0, &[call(1, 1, 0, 0)], &[], &[])));
+
+    assert_eq!(make(&mut pool, 1), []);
+}
+
+#[test]
+fn a_forgery_that_was_only_served_on_request_convicts_its_author_or_else_the_maker() {
+    let (mut pool, peers) = node();
+    let forgeries =
+        [signed(LIAR, 0, &[call(1, 1, 0, 0)]), Arc::new(Batch::seal(0, &[call(1, 1, 0, 0)], &[], &[]))];
+    let block = block_of(&forgeries.each_ref().map(|batch| batch.id()));
+    pool.check(START, &block, NodeSet::only(MAKER));
+    pool.served(START, MAKER, forgeries.to_vec(), &peers);
+
+    pool.validate(START, &block, &peers);
+
+    assert_eq!(forgeries.map(|batch| pool.forger(batch.id())), [Some(LIAR), Some(MAKER)]);
+}
+
+#[test]
+fn batches_that_only_a_liars_blocks_name_are_held_for_two_rounds() {
+    let (mut pool, _) = node();
+    for height in 1..20 {
+        let mut named = spread(&mut pool, LIAR, 8 * height..8 * height + 8, 16);
+        named.push(BatchId::default());
+        pool.check(
+            START,
+            &Block { height: Height(height), maker: LIAR, ..block_of(&named) },
+            NodeSet::only(LIAR),
+        );
+    }
+
+    assert!(pool.bytes() <= (6 << 20) + 2 * BLOCK_BYTES_MAX);
+}
+
+#[test]
+fn no_call_is_checked_before_a_vote() {
+    let (mut pool, _) = node();
+    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let mixed = offer(&mut pool, LIAR, Arc::new(Batch::seal(0, &[call(1, 1, 0, 0)], &[], &[draw])));
+
+    assert_eq!(pool.check(START, &block_of(&[mixed]), NodeSet::EMPTY), Availability::Invalid);
+    assert_eq!(unchecked(&mut pool, START), []);
+}
+
+#[test]
+fn the_verifier_gets_one_block_at_a_time_the_finalized_first_and_none_that_has_lost() {
+    let (mut pool, mut peers) = node();
+    let [later, rival, finalized] = [(0, 8), (1, 4), (2, 4)].map(|(salt, height)| {
+        let batch = offer(&mut pool, LIAR, signed(LIAR, salt, &vec![call(1, 1, 0, 0); BLOCK_CALLS_MAX]));
+        Block { height: Height(height), ..block_of(&[batch]) }
+    });
+    [&later, &rival, &finalized].into_iter().for_each(|block| pool.validate(START, block, &peers));
+    pool.finalized(START, &finalized);
+
+    for block in [finalized, later] {
+        assert_eq!(unchecked(&mut pool, START), block.payload.batches);
+        assert_eq!(unchecked(&mut pool, START), []);
+        pool.checked(START, block.payload.batches[0], true, &mut peers.health);
+    }
+    assert_eq!(unchecked(&mut pool, START), []);
+}
+
+#[test]
+fn a_fetch_is_repeated_only_when_nothing_arrives_and_then_split_between_the_peers() {
+    let (mut pool, mut peers) = node();
+    let batches: Vec<_> = (0..4).map(|salt| signed(LIAR, salt, &vec![call(1, 1, 0, 16_000); 31])).collect();
+    let block = block_of(&Vec::from_iter(batches.iter().map(|batch| batch.id())));
+    pool.check(START, &block, [LIAR, PEER, MAKER].into_iter().collect());
+    pool.fetches(START, &mut peers);
+    let mut now = pool.deadline() - MILLISECOND;
+
+    for batch in &batches[..2] {
+        pool.served(now, MAKER, vec![batch.clone()], &peers);
+        now = now + 60 * MILLISECOND;
+        assert!(pool.fetches(now, &mut peers).is_empty());
+    }
+
+    let retries = pool.fetches(now + SECOND, &mut peers).into_iter().map(|(peer, asked)| (peer, asked.len()));
+    assert_eq!(Vec::from_iter(retries), [(LIAR, 1), (PEER, 1)]);
+}
+
+#[test]
+fn a_peer_that_lacks_a_batch_costs_no_timeout_and_is_no_suspect() {
+    let (mut pool, mut peers) = node();
+    let missing = [BatchId::default()];
+    pool.gather(START, &block_of(&missing), &peers);
+
+    let mut asked = NodeSet::EMPTY;
+    while let Some((peer, _)) = pool.fetches(START, &mut peers).pop_first() {
+        assert!(asked.insert(peer));
+        pool.declined(START, peer, &node().0.serve(&missing).1);
+    }
+
+    assert_eq!((asked.len(), peers.health.suspects(START)), (3, NodeSet::EMPTY));
+}
