@@ -211,7 +211,7 @@ impl Nemesis {
                 }
             }
             Fault::Collude => {
-                let strategy = strategies::draw_light(&mut self.rng);
+                let strategy = strategies::draw(&mut self.rng);
                 tracing::info!("strategy: {}", strategies::describe(&strategy));
                 sim.collude(&self.taint(sim, &nodes, Some(Taint::Active)), strategy);
             }
