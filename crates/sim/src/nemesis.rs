@@ -9,14 +9,17 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tess_protocol::api::Phase;
-use tess_protocol::{Height, SubnetId};
+use tess_protocol::{Height, SubnetId, Time};
 
+use crate::dead_branch::DeadBranch;
 use crate::setup::pick;
 use crate::{Lane, Lie, Sim, Weather, strategies};
 
 /// A clock that is further ahead is set right when its node is healed.
 pub(crate) const SKEW_TOLERATED: Duration = Duration::from_millis(90);
 const SKEW_MAX: Duration = Duration::from_secs(6);
+/// A node refuses a stop that is much nearer than this.
+const STOP_NOTICE: Duration = Duration::from_secs(11);
 /// Nodes take votes for this many rounds ahead, so a key may have signed that far.
 const ROUNDS_AHEAD: u64 = 6;
 
@@ -31,6 +34,9 @@ enum Fault {
     Delay,
     Slow,
     Skew,
+    ClockStep,
+    DeadBranch,
+    UpgradeStop,
     Weather,
     SaveDisk,
     Wipe,
@@ -43,11 +49,31 @@ enum Fault {
     Twin,
 }
 
-const FAULTS: [Fault; 19] = {
+const FAULTS: [Fault; 22] = {
     use Fault::*;
     [
-        Kill, PowerCut, Pause, FullDisk, Partition, Isolate, Delay, Slow, Skew, Weather, SaveDisk, Wipe,
-        Rewind, Damage, Miscompute, Lie, Collude, ClockJump, Twin,
+        Kill,
+        PowerCut,
+        Pause,
+        FullDisk,
+        Partition,
+        Isolate,
+        Delay,
+        Slow,
+        Skew,
+        ClockStep,
+        DeadBranch,
+        UpgradeStop,
+        Weather,
+        SaveDisk,
+        Wipe,
+        Rewind,
+        Damage,
+        Miscompute,
+        Lie,
+        Collude,
+        ClockJump,
+        Twin,
     ]
 };
 
@@ -71,6 +97,9 @@ pub(crate) struct Nemesis {
     strikes_at: Duration,
     repairs: Vec<(Duration, Fault, Vec<usize>)>,
     tainted: BTreeMap<usize, Taint>,
+    dead_branch: Option<DeadBranch>,
+    /// How far ahead the clocks that have been set right may have dragged block time.
+    dragged_to: Time,
 }
 
 impl Nemesis {
@@ -93,7 +122,17 @@ impl Nemesis {
         }
         sim.save_disk(0..sim.nodes.len());
         let (repairs, tainted) = Default::default();
-        Self { rng, kinds, gap_ms_max, span_ms_max, strikes_at: sim.elapsed(), repairs, tainted }
+        Self {
+            rng,
+            kinds,
+            gap_ms_max,
+            span_ms_max,
+            strikes_at: sim.elapsed(),
+            repairs,
+            tainted,
+            dead_branch: None,
+            dragged_to: Time(0),
+        }
     }
 
     pub(crate) fn act(&mut self, sim: &mut Sim) {
@@ -103,22 +142,39 @@ impl Nemesis {
             tracing::info!(?now, ?nodes, "{fault:?} ends");
             nodes.into_iter().for_each(|node| self.repair(sim, fault, node));
         }
+        if self.dead_branch.take_if(|branch| !branch.act(sim)).is_some() {
+            sim.meddler = None;
+        }
         if now >= self.strikes_at {
             self.forgive(sim);
             let fault = pick(&mut self.rng, &self.kinds);
             let nodes = self.victims(sim, fault);
             tracing::info!(?now, ?nodes, "{fault:?}");
             self.strike(sim, fault, nodes.clone());
-            let ends = now + self.millis(self.span_ms_max);
+            let notice = if fault == Fault::UpgradeStop { STOP_NOTICE } else { Duration::ZERO };
+            let ends = now + notice + self.millis(self.span_ms_max);
             self.repairs.push((ends, fault, nodes));
             self.strikes_at = now + self.millis(self.gap_ms_max);
         }
     }
 
+    /// The latest time that a block may bear so far. Block time cannot go back with clocks that are set right, but it
+    /// takes more than f wrong clocks and liars to drag it ahead.
+    pub(crate) fn block_time_max(&self, sim: &Sim) -> Time {
+        let lead = |subnet: SubnetId| {
+            let nodes = &sim.nodes[members(sim, subnet.0)];
+            let unreliable = nodes
+                .iter()
+                .filter(|node| node.skew > SKEW_TOLERATED || node.is_two_faced || node.jump_us != 0);
+            nodes.iter().map(|node| node.skew).max().filter(|_| unreliable.count() > faults(sim))
+        };
+        self.dragged_to.max(sim.now() + sim.network.subnet_ids().filter_map(lead).max().unwrap_or_default())
+    }
+
     /// Calms the weather and heals a quorum of each subnet, or now and then all of it. The others stay as they are,
     /// or stop. Returns the healed.
     pub(crate) fn relent(mut self, sim: &mut Sim) -> Vec<usize> {
-        sim.setup.weather = Weather::default();
+        (sim.setup.weather, sim.meddler) = (Weather::default(), None);
         let mut healed = Vec::new();
         for subnet in 0..sim.setup.subnets {
             let mut nodes: Vec<_> = members(sim, subnet).collect();
@@ -136,7 +192,7 @@ impl Nemesis {
             if sim.nodes[node].skew > SKEW_TOLERATED {
                 sim.unskew([node]);
             }
-            if sim.nodes[node].disk_fails {
+            if sim.nodes[node].stop_at.take().is_some() || sim.nodes[node].disk_fails {
                 sim.kill([node]);
             }
             sim.start([node]);
@@ -148,6 +204,9 @@ impl Nemesis {
         let mut nodes: Vec<_> = members(sim, self.rng.u16(..sim.setup.subnets)).collect();
         self.rng.shuffle(&mut nodes);
         let (all, faults) = (nodes.len(), faults(sim));
+        if fault == Fault::UpgradeStop {
+            return nodes;
+        }
         if !matches!(
             fault,
             Fault::Wipe
@@ -196,6 +255,16 @@ impl Nemesis {
                     sim.skew([node], self.millis(2_000).min(SKEW_MAX.saturating_sub(sim.nodes[node].skew)));
                 }
             }
+            // As from a time server that many nodes share. Unlike a `ClockJump`, it may strike a majority.
+            Fault::ClockStep => match pick(&mut self.rng, &[-600, -60, 60, 120]) {
+                ahead @ 0.. => sim.skew(victims, Duration::from_secs(ahead as u64)),
+                behind => sim.jump_clock(victims, behind),
+            },
+            Fault::DeadBranch if self.dead_branch.is_none() => {
+                self.dead_branch = Some(DeadBranch::begin(sim, nodes[0], self.rng.u64(2..=4)));
+            }
+            Fault::DeadBranch => {}
+            Fault::UpgradeStop => sim.stop_for_upgrade(victims, Some(sim.now() + STOP_NOTICE)),
             Fault::Weather => sim.setup.weather = Weather::draw(&mut self.rng),
             Fault::SaveDisk => sim.save_disk(victims),
             Fault::Wipe => sim.wipe(self.taint(sim, &nodes, None)),
@@ -237,6 +306,13 @@ impl Nemesis {
             }
             Fault::Isolate => sim.nodes[node].isolated = false,
             Fault::Delay => sim.delay([node], Duration::ZERO),
+            Fault::ClockStep => {
+                self.dragged_to = self.block_time_max(sim);
+                sim.unskew([node]);
+                sim.jump_clock([node], 0);
+            }
+            // The operator calls the upgrade off.
+            Fault::UpgradeStop => sim.stop_for_upgrade([node], None),
             Fault::Slow => sim.nodes[node].slowness.clear(),
             // Half of them go on to the end.
             Fault::Lie | Fault::Collude | Fault::ClockJump | Fault::Twin if self.rng.bool() => {

@@ -77,7 +77,7 @@ fn nor_does_showing_work_to_only_some_nodes() {
             net.run(secs(2));
         }
 
-        let votes = net.audit.votes.iter().flat_map(|(_, ballots)| ballots);
+        let votes = net.audit.votes.values().flatten();
         let mut votes = votes.filter(|ballot| ballot.step == Step::Notarize);
         assert!(votes.all(|ballot| net.audit.proposed.contains_key(&ballot.block)), "{informed}");
     }

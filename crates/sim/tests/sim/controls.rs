@@ -27,6 +27,11 @@ fn finalizing_after_backing_a_rival_is_caught() {
 }
 
 #[test]
+fn voting_again_below_the_tip_after_a_snapshot_is_caught() {
+    assert_caught(Control::SnapshotLowersMark, "votes:");
+}
+
+#[test]
 fn voting_before_the_sync_is_caught() {
     assert_caught(Control::NoSyncBeforeVoting, "votes:");
 }

@@ -71,6 +71,27 @@ fn it_goes_on_once_a_quorum_agrees_without_the_others_being_restarted() {
     assert!((5..13).all(|node| metric(&sim, node, "tess_root_disputed") == 0));
 }
 
+/// Neither root can ever be certified, since no node signs a second header at a height.
+#[test]
+fn a_subnet_that_splits_seven_to_six_certifies_a_later_height_once_the_operator_has_put_it_right() {
+    for wrong in [0..6, 0..7] {
+        let (mut sim, cell) = with_saved_calls(13);
+        sim.follow_other_rules(wrong.clone());
+        let client = sim.new_client();
+        let waiting = sim.begin_call(&client, cell, "add", &1u64);
+        sim.run_for(30 * SECOND);
+        assert!((0..13).all(|node| metric(&sim, node, "tess_root_disputed") == 1), "{}", sim.describe());
+        assert!(waiting.answer().is_none());
+        let disputed = sim.status(12).unwrap().executed;
+
+        sim.kill(wrong.clone());
+        sim.start(wrong);
+
+        assert!(sim.wait(&waiting).certificate.header.height > disputed);
+        assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED + 1);
+    }
+}
+
 #[test]
 fn five_nodes_that_miscompute_one_block_alike_all_repair_themselves() {
     let (mut sim, cell) = with_saved_calls(13);
