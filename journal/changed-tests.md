@@ -143,3 +143,16 @@ No second reader has checked these yet.
 |---|---|
 | `a_full_gateway_refuses…` and `a_table_full_of_active_connections…` expect a reset, and no open connection beyond the limit | A refusal with status 503 cost a whole handshake. The load is the same |
 | `a_task_whose_time_counts_for_more…` became `the_tasks_of_one_address_share_its_time` | The factor of 20 is gone. Twenty tasks of one address stand in for it, under the same assertion |
+## The signer and the skip block
+
+| Change | Why, and what holds now |
+|---|---|
+| The audit of `crates/consensus` looks on the disk for a vote's mark, not for the vote | The log no longer holds votes. The mark must be exactly the one that the vote leaves |
+| `a_wiped_node_keeps_a_promise_that_only_its_peers_remember` and `so_does_one_that_a_peer_hands_back` are gone, and the observer no longer holds a node to what was handed back | R3 is deleted. In their place, a bare quorum must go on after such a wipe, and the node must not count as repaired meanwhile |
+| `a_logged_vote_to_finalize_bars_every_rival…` logs a mark, and demands no vote at all at that height | Stricter. It had allowed a vote for the promised block |
+| `two_false_promises…` demands that the false votes are never sent again | It had demanded that each life send them once |
+| `a_block_that_is_handed_back…` and `of_such_a_flood…` no longer use the fields of a report | The same assertions, by way of a plain proposal and of `held_from` |
+| `a_second_block_disqualifies_its_maker` dates the runner-up when it is shown | It failed, because that block was 4 s old and stale blocks are now refused. Both assertions stand |
+| Two stories of `wipes.rs` show the notarization 200 ms after the wipe, not 1 or 2 s after | They failed, because the others had voted to skip by then and so could not finalize. The control must still fork, and does |
+| The simulator closes a node's links when its process ends | Seed 2101066 failed on a backlog that outlived both processes. No limit changed |
+| The excuse for block time is worked out whenever a clock step ends, as well as at the healing | The new fault sets clocks right in mid-storm. The rule is the same: only more than f wrong clocks and liars excuse it |

@@ -126,11 +126,15 @@ impl<B: Copy + Eq> VoteRules<B> {
 
     /// Rule S8. Takes note of a final block, from a finalization or a snapshot.
     pub fn note_final(&mut self, height: Height) {
-        if Failpoint::SnapshotLowersMark.is_set() {
-            self.mark = Mark::entering(height);
-        }
         self.enter(height.next());
         self.repaired_at.take_if(|needed| height >= *needed || Failpoint::RepairedEarly.is_set());
+    }
+
+    /// A snapshot has taken the node's tip back to `height`. By rule S1 that changes nothing, and tests show why.
+    pub fn note_lower_tip(&mut self, height: Height) {
+        if Failpoint::SnapshotLowersMark.is_set() {
+            self.mark = Mark::entering(height.next());
+        }
     }
 
     fn enter(&mut self, round: Height) {

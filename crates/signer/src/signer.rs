@@ -177,6 +177,13 @@ impl Signer {
         false
     }
 
+    /// See [`VoteRules::note_lower_tip`].
+    pub fn note_lower_tip(&mut self, height: Height) {
+        if let Stage::Started(votes, _) = &mut self.stage {
+            votes.note_lower_tip(height);
+        }
+    }
+
     /// Rule S8. Whether no vote that this node may have forgotten can matter any longer.
     pub fn is_repaired(&self) -> bool {
         self.repaired.is_some() && self.durable >= self.repaired

@@ -34,6 +34,11 @@ pub(crate) struct Bandwidth {
 }
 
 impl Bandwidth {
+    /// A process that ends takes its connections with it, so nothing that waited on them holds up its next life.
+    pub(crate) fn close_links_of(&mut self, node: usize) {
+        self.idle_at.retain(|(from, to, _), _| ![*from, *to].contains(&node));
+    }
+
     /// When the last byte leaves, or `None` if the message would wait so long that its sender drops it.
     pub(crate) fn carry(&mut self, now: Time, mbit_s: u32, transfer: Transfer) -> Option<Time> {
         let Transfer { from, to, bytes, is_bulk, copies, is_sender_unlimited } = transfer;

@@ -29,6 +29,8 @@ pub(crate) struct DeadBranch {
     victim: usize,
     /// How many rounds have two notarized blocks.
     rounds: u64,
+    /// Whether the victim is to be restarted once it has the snapshot.
+    restarts: bool,
     began: Time,
     network: Rc<RefCell<Network>>,
 }
@@ -51,7 +53,7 @@ impl DeadBranch {
                 meddled.borrow_mut().meddle(id.index, sending);
             }
         });
-        Self { victim, rounds, began: sim.now(), network }
+        Self { victim, rounds, restarts: sim.rng.u8(..3) == 0, began: sim.now(), network }
     }
 
     /// Takes the next step if it is due. Returns false once there is none left.
@@ -65,6 +67,11 @@ impl DeadBranch {
         let has_snapshot = sim.status(self.victim).is_some_and(|status| status.finalized >= first);
         if !has_snapshot && age < UNCERTIFIED_FOR + DEAF_FOR_MAX {
             return true;
+        }
+        // A restart must not undo what the snapshot could not.
+        if has_snapshot && std::mem::take(&mut self.restarts) {
+            sim.kill([self.victim]);
+            sim.start([self.victim]);
         }
         let due = network.withheld.len().min(8);
         network.withheld.drain(..due).for_each(|(from, message)| sim.inject(from, self.victim, &message));

@@ -232,6 +232,7 @@ impl Model for Subnet {
             Action::NoteFinal(index, block) => {
                 self.is_proven(state, &FINAL, block).then_some(())?;
                 let node = &mut next.nodes[index];
+                node.votes.note_lower_tip(Height(block.height));
                 node.votes.note_final(Height(block.height));
                 node.disk = node.votes.mark();
                 node.is_forgetful &= !node.votes.is_repaired();

@@ -279,5 +279,6 @@ fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_bee
     sim.run_for(3 * SECOND);
 
     finalizes_in_time(&mut sim, 0);
+    assert!(tess_sim::take_probe_counts().contains_key("consensus: a skip block ends a round"));
     assert_eq!(add(&mut sim, cell, 1), 1);
 }

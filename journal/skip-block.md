@@ -1,0 +1,47 @@
+# A skip block, so that a round needs no maker
+
+## The problem
+
+Seeds 807036 and 1007863 stopped finalizing for over 5 s. Every clock was fast, slow disks held a round open until all four makers had made
+a block, and then the clocks were set right. Each block was now dated ahead, and no maker may make a second. The stall lasted as long as the
+step of the clocks, which was 598 s when a reviewer tried ten minutes. Restarting did not help.
+
+A round could end only with some maker's one block. So every reason to refuse a block had to run out, and we had added those one at a time:
+a wait for stale blocks, a wait for blocks without room, and a rule for breaking a promise.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Let a maker make a second block | It could not be told from equivocation |
+| Accept an early block after a timeout | Liars could then move block time as far as they liked |
+| **An empty block that every node builds for itself, ranked last** | Chosen. It is the dummy block of Simplex |
+
+The choices within it:
+
+- *The vote is unconditional.* A first sketch voted for the skip block only when no other block was valid. But five nodes can find a block valid
+  while four find it too early, and then neither block gets a quorum.
+- *f + 1 votes do not draw a node in* (N5). Four liars and one honest node whose round opened early could otherwise skip any round.
+- *One parent, the lowest hash.* Skipping on every notarized parent would add a branch in each slow round.
+- *The timeout is 2f + 3 rank delays,* about 1 s at launch. f + 2 would do when all nodes know of the work, but liars can show work to only some.
+
+## What went with it
+
+Stale blocks and payloads without room are now simply refused, unless f + 1 have voted for them. Before, a payload got through after a timeout
+whether or not there was room, so execution did not strictly bound payloads. R4 is gone ([signer.md](signer.md)).
+
+We had expected to delete the rule that makes blocks empty after many unfinalized rounds ([stuck-rounds.md](stuck-rounds.md)), and kept it. It solves
+another problem: rounds that do end, but are not finalized, because the one node with room loses and so cannot vote to finalize. A skip block does
+nothing for that. Making room a fact that a block proves, with an endorsement, would. We did not build it: it adds nine signatures to every block, and
+it widens the window on execution from two heights to three or four.
+
+## The rank delay allows for the maker's sync
+
+With syncs of 100 ms and no faulty node, 92 of 94 rounds had rival honest blocks, because a block leaves only after its maker's sync. Each node now adds
+its own smoothed sync time to the rank delay, which no liar can lengthen. The same subnet then makes one block a round.
+
+## Seeds
+
+On the commit that added the skip block, 1,500 new seeds of 1,500 passed. With clock steps of minutes, dead branches and upgrades' stops added, 2,999 of 3,000
+did, and a skip block ended some round in 821 of them. The failure (2101066) was the simulator's: a link kept 5.9 s of backlog after the processes at both its
+ends had been restarted. Links now close with their process.
