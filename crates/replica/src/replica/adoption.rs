@@ -33,7 +33,7 @@ impl Replica {
                 self.tallies.add("tess_snapshots_fetched_total", 1);
                 let certificate = certificate.expect("a snapshot is of a certified state");
                 let proof = self.consensus.signer().committee().check_certificate(&certificate);
-                self.out.append(Entry::Base(summary.block.clone(), certificate));
+                self.out.append(Entry::Base(summary.block.clone(), Box::new(certificate)));
                 self.consensus.jump(now, summary.block.clone(), proof.expect("it was checked when offered"));
                 self.batches.pool.skip_ahead();
             }
