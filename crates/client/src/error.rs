@@ -9,7 +9,7 @@ use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Verdict};
 /// [`Error::Pending`]. Only the first means that it did not run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// More replicas than can lie found a fault in the request's own bytes, so it has not run and never can.
+    /// The request's own bytes are at fault, so it has not run and never can. Of a call, the client has checked that.
     #[error("{0}")]
     Rejected(Rejection),
     /// Nothing certified is known of the call.

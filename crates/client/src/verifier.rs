@@ -59,6 +59,8 @@ pub struct Reading {
     pub pages: Vec<Page>,
     /// With the certificate, this proves the pages to anyone else.
     pub witness: Bytes,
+    /// Whether this state is known to be over two seconds old. Only a subscription, which follows the time, can know.
+    pub is_stale: bool,
 }
 
 /// Every entry of a range that lies before `rest`.
@@ -149,7 +151,7 @@ impl Verifier {
                 return Err(Invalid::Incomplete);
             }
         }
-        Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone() })
+        Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone(), is_stale: false })
     }
 
     /// The outcomes that the proof shows of the calls that are wanted, oldest first.

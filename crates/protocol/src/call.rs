@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -25,11 +26,21 @@ pub struct Call<'a> {
 }
 
 impl Call<'_> {
-    /// Fails only if the method or the arguments are too long.
+    /// Signs without a salt, so that equal calls have one id. It fails only if the method or the arguments are too long.
     pub fn sign(&self, key: &SecretKey) -> Result<SignedCall, Malformed> {
+        self.sign_with(key, 0, &[])
+    }
+
+    /// Signs with a salt, which goes into the id and means nothing else. A client that is misled about its nonce may
+    /// sign the same call twice, and without a new salt it would take the first one's outcome for the second's.
+    pub fn sign_salted(&self, key: &SecretKey, salt: [u8; SALT_BYTES]) -> Result<SignedCall, Malformed> {
+        self.sign_with(key, HAS_SALT, &salt)
+    }
+
+    fn sign_with(&self, key: &SecretKey, flag: u8, salt: &[u8]) -> Result<SignedCall, Malformed> {
         check_lengths(self.cell, self.method.len(), self.args.len())?;
-        let head = (key.public(), self.network, self.cell, self.nonce, self.method.len() as u8);
-        let mut bytes = [&[0; SENDER][..], &encode(&head), self.method.as_bytes(), self.args].concat();
+        let head = (key.public(), self.network, self.cell, self.nonce, self.method.len() as u8 | flag);
+        let mut bytes = [&[0; SENDER][..], &encode(&head), salt, self.method.as_bytes(), self.args].concat();
         let id = CallId(Hash::of(&bytes[SENDER..]));
         bytes[..SENDER].copy_from_slice(&key.sign(SignedCall::NAMESPACE, &id.0.0).0);
         Ok(SignedCall { id, bytes: bytes.into(), has_checked_pass: false })
@@ -42,7 +53,17 @@ const NETWORK: usize = SENDER + 32;
 const CELL: usize = NETWORK + 8;
 const NONCE: usize = CELL + 8;
 const METHOD_LEN: usize = NONCE + 8;
-const METHOD: usize = METHOD_LEN + 1;
+
+/// The bit of the method's length which says that a salt comes before the method.
+const HAS_SALT: u8 = 0x80;
+const SALT_BYTES: usize = 8;
+
+/// Where the method lies in a call's bytes, which may be too few to hold it.
+fn method_span(bytes: &[u8]) -> Option<Range<usize>> {
+    let length = *bytes.get(METHOD_LEN)?;
+    let start = METHOD_LEN + 1 + if length & HAS_SALT == 0 { 0 } else { SALT_BYTES };
+    Some(start..start + usize::from(length & !HAS_SALT))
+}
 
 /// A well-formed call as its client sent it. The signature may still be wrong.
 ///
@@ -61,12 +82,12 @@ impl SignedCall {
 
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         let too_short = || Malformed("the call is cut short".into());
-        let method_len = usize::from(*bytes.get(METHOD_LEN).ok_or_else(too_short)?);
-        let (method, args) = bytes[METHOD..].split_at_checked(method_len).ok_or_else(too_short)?;
+        let span = method_span(&bytes).ok_or_else(too_short)?;
+        let method = bytes.get(span.clone()).ok_or_else(too_short)?;
         str::from_utf8(method).map_err(|_| Malformed("the method is not UTF-8".into()))?;
-        let args_len = args.len();
+        let args_len = bytes.len() - span.end;
         let call = Self { id: CallId(Hash::of(&bytes[SENDER..])), bytes, has_checked_pass: false };
-        check_lengths(call.cell(), method_len, args_len)?;
+        check_lengths(call.cell(), span.len(), args_len)?;
         Ok(call)
     }
 
@@ -82,9 +103,9 @@ impl SignedCall {
 
     /// The id of a call whose method or arguments are too long, which [`Self::parse`] refuses. Its sender knows it by that.
     pub fn id_if_oversize(bytes: &[u8]) -> Option<CallId> {
-        let method_len = usize::from(*bytes.get(METHOD_LEN)?);
-        let args_len = bytes.len().checked_sub(METHOD + method_len)?;
-        check_lengths(decode(&bytes[CELL..NONCE]).ok()?, method_len, args_len).err()?;
+        let span = method_span(bytes)?;
+        let args_len = bytes.len().checked_sub(span.end)?;
+        check_lengths(decode(&bytes[CELL..NONCE]).ok()?, span.len(), args_len).err()?;
         Some(CallId(Hash::of(&bytes[SENDER..])))
     }
 
@@ -121,15 +142,15 @@ impl SignedCall {
     }
 
     pub fn method(&self) -> &str {
-        str::from_utf8(&self.bytes[METHOD..self.args_start()]).expect("checked by parse")
+        str::from_utf8(&self.bytes[self.method_span()]).expect("checked by parse")
     }
 
     pub fn args(&self) -> &[u8] {
-        &self.bytes[self.args_start()..]
+        &self.bytes[self.method_span().end..]
     }
 
-    fn args_start(&self) -> usize {
-        METHOD + usize::from(self.bytes[METHOD_LEN])
+    fn method_span(&self) -> Range<usize> {
+        method_span(&self.bytes).expect("checked by parse")
     }
 
     fn array<const N: usize>(&self, start: usize) -> [u8; N] {

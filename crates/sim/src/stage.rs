@@ -61,7 +61,7 @@ impl Sim {
     }
 
     pub fn new_client(&mut self) -> Client {
-        Client::newcomer(SecretKey::from_seed(Hash::of(&self.rng.u64(..).to_le_bytes()).0))
+        Client::newcomer(SecretKey::from_seed(Hash::of(&self.rng.u64(..).to_le_bytes()).0)).with_salts_from(0)
     }
 
     /// Creates a probe, the cell that does whatever it is told.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tess_crypto::PublicKey;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Height, NodeIndex, NodeSet, Proof, SignedCall, SubnetId, Time};
+use tess_protocol::{Height, NetworkId, NodeIndex, NodeSet, Proof, SignedCall, SubnetId, Time};
 
 use super::Sources;
 use super::health::{Kind, scramble};
@@ -114,6 +114,9 @@ pub(super) struct Pending {
     /// The latest rejection from each replica that blamed the request, and not itself.
     pub(super) refusals: Vec<(NodeIndex, Rejection)>,
     pub(super) trouble: Trouble,
+    /// Whether a call with the same id has been under way beside it with another pass. A rejection names only the id,
+    /// so it may then be meant for either.
+    pub(super) shares_id: bool,
 }
 
 impl Pending {
@@ -131,6 +134,7 @@ impl Pending {
             waiting_on: NodeSet::EMPTY,
             refusals: Vec::new(),
             trouble: Trouble::Silence,
+            shares_id: false,
         }
     }
 
@@ -177,10 +181,10 @@ impl Pending {
     }
 }
 
-/// Whether the rejection is about the call's bytes alone. Any other is about a state that changes: the call may have
+/// Whether the rejection is about the call's bytes alone, which [`Work::disproves`] has checked. Any other is about a state that changes: the call may have
 /// run before its outcome was pruned, and a copy that someone has kept may run once the obstacle is gone.
 fn can_never_run(rejection: &Rejection) -> bool {
-    matches!(rejection, Rejection::BadSignature | Rejection::WrongNetwork | Rejection::ReadTooLarge)
+    matches!(rejection, Rejection::BadSignature | Rejection::WrongNetwork)
 }
 
 impl Caller {
@@ -196,6 +200,27 @@ impl Caller {
 impl Work {
     pub(super) fn kind(&self) -> Kind {
         if matches!(self, Self::Call { .. }) { Kind::Call } else { Kind::Read }
+    }
+
+    /// Whether the call's own bytes show this rejection to be false. A gateway has checked the calls that it relays.
+    pub(super) fn disproves(&self, rejection: &Rejection, network: NetworkId) -> bool {
+        match (self, rejection) {
+            (Self::Call { call, caller, .. }, Rejection::BadSignature) => {
+                matches!(caller, Caller::Relay { .. })
+                    || call.sender().verify(SignedCall::NAMESPACE, &call.id().0.0, &call.signature())
+            }
+            (Self::Call { call, .. }, Rejection::WrongNetwork) => call.network() == network,
+            _ => false,
+        }
+    }
+
+    /// The pass that goes with a call.
+    pub(super) fn pass(&self) -> Option<Bytes> {
+        match self {
+            Self::Call { call, caller: Caller::Client { client, .. }, .. } => client.pass(call.cell().tenant),
+            Self::Call { caller: Caller::Relay { pass, .. }, .. } => pass.clone(),
+            _ => None,
+        }
     }
 
     pub(super) fn is_cancelled(&self) -> bool {
@@ -225,16 +250,10 @@ impl Work {
             at => Request::Query(tag, Query { subnet, at, ranges: ranges.clone() }),
         };
         match self {
-            Self::Call { call, caller, .. } => {
-                let pass = match caller {
-                    Caller::Client { client, .. } => client.pass(call.cell().tenant),
-                    Caller::Relay { pass, .. } => pass.clone(),
-                };
-                match pass {
-                    Some(pass) => Request::CallWithPass(call.clone(), pass),
-                    None => Request::Call(call.clone()),
-                }
-            }
+            Self::Call { call, .. } => match self.pass() {
+                Some(pass) => Request::CallWithPass(call.clone(), pass),
+                None => Request::Call(call.clone()),
+            },
             Self::Read { client, ranges, at, .. } => read(at_least(*at, seen(client)), ranges),
             Self::Subscribe { subscriber: Subscriber { client, ranges, interval, .. }, progress } => {
                 let (height_min, ranges) = (progress.height.max(seen(client)), ranges.clone());

@@ -47,10 +47,4 @@ impl Sources {
     pub fn gateways(count: usize, seed: u64) -> Self {
         Self { count, faults: 0, active: Active::Fixed(1), seed, are_gateways: true }
     }
-
-    /// How many must give the same rejection of a relayed call before it is passed on. The caller does not take it
-    /// as final, so this only has to keep one faulty replica from costing every caller a retry.
-    pub(super) fn rejections_to_relay(&self) -> usize {
-        2.min(self.faults + 1)
-    }
 }

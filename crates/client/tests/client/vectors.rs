@@ -50,15 +50,18 @@ fn lines(groups: &Value) -> String {
 }
 
 fn calls(network: NetworkId) -> Vec<Value> {
-    let call = |(seed, cell, nonce, method, args): (u8, &str, u64, &str, &[u8])| {
+    let call = |(seed, cell, nonce, salt, method, args): (u8, &str, u64, Option<[u8; 8]>, &str, &[u8])| {
         let call = Call { network, cell: cell.parse().unwrap(), nonce: Nonce(nonce), method, args };
-        let signed = call.sign(&SecretKey::from_seed([seed; 32])).unwrap();
-        json!({
+        let key = SecretKey::from_seed([seed; 32]);
+        let signed = salt.map_or_else(|| call.sign(&key), |salt| call.sign_salted(&key, salt)).unwrap();
+        let mut vector = json!({
             "secret_key": hex::encode([seed; 32]), "cell": cell, "nonce": nonce, "method": method,
             "args": hex::encode(args), "id": hex::encode(encode(&signed.id())), "bytes": hex::encode(signed.bytes()),
-        })
+        });
+        salt.inspect(|salt| vector["salt"] = hex::encode(salt).into());
+        vector
     };
-    [(1, "0.1.2", 0, "tick", &[][..]), (255, "513.65535.4294967295", 1 << 40, "größe", &[0, 255, 7])]
+    [(1, "0.1.2", 0, None, "tick", &[][..]), (255, "513.65535.4294967295", 1 << 40, None, "größe", &[0, 255, 7]), (1, "0.1.2", 0, Some([1, 2, 3, 4, 5, 6, 7, 255]), "tick", &[9])]
         .map(call)
         .into()
 }

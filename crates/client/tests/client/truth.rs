@@ -1,0 +1,78 @@
+//! A user is never told something false, whatever liars and strangers say.
+
+use tess_client::dispatch::Sources;
+use tess_client::{Client, Error};
+use tess_crypto::SecretKey;
+use tess_protocol::api::Rejection;
+
+use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, ms, user};
+
+#[test]
+fn a_client_that_is_misled_about_its_nonce_does_not_take_an_old_outcome_for_a_new_one() {
+    let (mut model, key) = (Model::new(), SecretKey::from_seed([7; 32]));
+    let (first_run, second_run) = (Client::newcomer(key.clone()), Client::newcomer(key));
+    let (first, second) = (model.sign(&first_run), model.sign(&second_run));
+    assert_eq!((first.nonce(), first.method(), first.args()), (second.nonce(), second.method(), second.args()));
+
+    let first = model.send(&first_run, first);
+    model.run(ms(400));
+    let second = model.send(&second_run, second);
+    model.run(ms(31_000));
+
+    assert_eq!(model.ran, [first.answer().call]);
+    assert!(matches!(second.error(), Error::Unknown { .. }));
+}
+
+#[test]
+fn four_replicas_cannot_make_a_gateway_reject_a_call() {
+    for lie in [Rejection::BadSignature, Rejection::UnknownCell(CELL), Rejection::BadPass] {
+        let mut model = Model::new();
+        model.make(0..4, Manner::Rejects(lie));
+        let calls: Vec<_> = (0..200).map(|number| model.relay(model.sign(&user(number)), GOOD_PASS)).collect();
+        model.run(ms(1000));
+
+        calls.iter().for_each(|call| _ = call.answer());
+    }
+}
+
+#[test]
+fn no_gateway_can_make_a_client_report_that_a_good_call_can_never_run() {
+    for lie in [Rejection::BadSignature, Rejection::WrongNetwork, Rejection::ReadTooLarge] {
+        let mut model = Model::with_sources(|_, seed| Sources::gateways(3, seed));
+        model.timeout = ms(1000);
+        model.make(0..3, Manner::Rejects(lie));
+        let call = model.call(&user(1));
+        model.run(ms(1001));
+
+        assert!(matches!(call.error(), Error::Unknown { .. }), "{:?}", call.error());
+    }
+}
+
+#[test]
+fn a_copy_with_a_bad_pass_does_not_get_the_real_sender_rejected() {
+    let mut model = Model::new();
+    let call = model.sign(&user(1));
+    let real = model.relay(call.clone(), GOOD_PASS);
+    for _ in 0..10 {
+        model.run(ms(3));
+        model.relay(call.clone(), b"expired");
+    }
+    let alone = model.relay(model.sign(&user(2)), b"expired");
+    model.run(ms(400));
+
+    assert_eq!(real.answer().seq, 1);
+    assert_eq!(alone.error().rejection(), Some(&Rejection::BadPass));
+}
+
+#[test]
+fn a_subscription_marks_a_state_that_it_knows_to_be_old() {
+    let mut model = Model::new();
+    let (_cancel, staleness) = model.subscribe_to(&user(1), |reading| reading.is_stale);
+    model.run(ms(1000));
+    assert!(!staleness.lock().unwrap().contains(&true));
+
+    model.make(ALL, Manner::StuckAt(model.chain.height()));
+    model.run(ms(2500));
+
+    assert_eq!(staleness.lock().unwrap().last(), Some(&true));
+}
