@@ -28,7 +28,7 @@ impl OutcomeLog {
 
     pub fn between(subnet: SubnetId, heights: Range<Height>) -> Self {
         let [start, end] = [heights.start, heights.end].map(|height| keys::outcome_chunk(height, 0));
-        Self { subnet, unread: KeyRange { start, end }, read_below: heights.start, is_caught_up: false }
+        Self { subnet, unread: KeyRange::new(start, end), read_below: heights.start, is_caught_up: false }
     }
 
     /// The next outcomes, in order and without gaps, `Accepted` ones included. After an error, just ask again.

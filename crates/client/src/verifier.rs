@@ -71,6 +71,13 @@ pub struct Page {
     pub rest: Option<KeyRange>,
 }
 
+impl Page {
+    /// Of its keys and values.
+    pub fn bytes(&self) -> usize {
+        self.entries.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+}
+
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Result<Self, Malformed> {
         network.validate()?;
@@ -139,17 +146,19 @@ impl Verifier {
             let page = witness.range(&range.start, &range.end);
             Page {
                 entries: page.entries.into_iter().map(share).collect(),
-                rest: page.resume.map(|start| KeyRange { start, end: range.end.clone() }),
+                rest: page.resume.map(|start| KeyRange { start, end: range.end.clone(), limit: range.limit }),
             }
         };
         let pages: Vec<_> = ranges.iter().map(page).collect();
 
         // Without this rule a liar could keep a reader turning empty pages.
-        if let Some(unfinished) = pages.iter().position(|page| page.rest.is_some()) {
-            let entries = pages[..=unfinished].iter().flat_map(|page| &page.entries);
-            if entries.map(|(key, value)| key.len() + value.len()).sum::<usize>() < PAGE_BYTES_MIN {
-                return Err(Invalid::Incomplete);
-            }
+        let is_short = |page: &Page| {
+            page.rest.as_ref().is_some_and(|rest| !rest.limit.is_reached(page.entries.len(), page.bytes()))
+        };
+        if let Some(short) = pages.iter().position(is_short)
+            && pages[..=short].iter().map(Page::bytes).sum::<usize>() < PAGE_BYTES_MIN
+        {
+            return Err(Invalid::Incomplete);
         }
         Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone(), is_stale: false })
     }

@@ -1,5 +1,7 @@
 //! Where things are in a subnet's state trie. Numbers in keys are big-endian, so that keys sort as they do.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::{Hash, PublicKey};
 
@@ -14,16 +16,60 @@ const OUTCOMES: u8 = 4;
 pub const PRIVATE: u8 = 5;
 
 /// The keys from `start` up to, but not including, `end`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct KeyRange {
     pub start: Vec<u8>,
     pub end: Vec<u8>,
+    pub limit: Limit,
+}
+
+/// How much of a range a reader wants. A proof may stop once it shows this many entries, or this many bytes of their
+/// keys and values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Limit {
+    pub entries: u32,
+    pub bytes: u32,
+}
+
+impl Limit {
+    pub const NONE: Self = Self { entries: u32::MAX, bytes: u32::MAX };
+
+    pub fn is_reached(self, entries: usize, bytes: usize) -> bool {
+        entries >= self.entries as usize || bytes >= self.bytes as usize
+    }
+}
+
+/// The bit of the start's length which says that a limit follows the end. A range without one is two Borsh strings.
+const HAS_LIMIT: u32 = 1 << 31;
+
+impl BorshSerialize for KeyRange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let limit = Some(self.limit).filter(|limit| *limit != Limit::NONE);
+        (self.start.len() as u32 | limit.map_or(0, |_| HAS_LIMIT)).serialize(writer)?;
+        writer.write_all(&self.start)?;
+        self.end.serialize(writer)?;
+        limit.map_or(Ok(()), |limit| limit.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for KeyRange {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let length = u32::deserialize_reader(reader)?;
+        let start = u8::vec_from_reader(length & !HAS_LIMIT, reader)?.expect("bytes are read in bulk");
+        let end = Vec::deserialize_reader(reader)?;
+        let limit = if length & HAS_LIMIT == 0 { Limit::NONE } else { Limit::deserialize_reader(reader)? };
+        Ok(Self { start, end, limit })
+    }
 }
 
 impl KeyRange {
+    pub fn new(start: Vec<u8>, end: Vec<u8>) -> Self {
+        Self { start, end, limit: Limit::NONE }
+    }
+
     pub fn only(key: impl Into<Vec<u8>>) -> Self {
         let key = key.into();
-        Self { end: [&key[..], &[0]].concat(), start: key }
+        Self { end: [&key[..], &[0]].concat(), start: key, limit: Limit::NONE }
     }
 
     /// Every key that starts with `prefix`, which must itself start with one of this module's tags.
@@ -31,7 +77,7 @@ impl KeyRange {
         let last = prefix.iter().rposition(|byte| *byte < u8::MAX).expect("no tag is 0xff");
         let mut end = prefix[..=last].to_vec();
         end[last] += 1;
-        Self { start: prefix, end }
+        Self::new(prefix, end)
     }
 
     pub fn bounds(&self) -> (&[u8], &[u8]) {

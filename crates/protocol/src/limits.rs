@@ -53,7 +53,7 @@ pub const READ_BYTES_MAX: usize = 128 * KIB;
 /// A read is not cut off before it shows this much of the keys and values asked for, so a liar cannot keep a reader
 /// turning empty pages.
 pub const PAGE_BYTES_MIN: usize = 16 * KIB;
-/// How long a height stays readable after a replica has answered a first page from it.
+/// How long a height stays readable after a replica has answered a page from it.
 pub const RETAINED_HEIGHT_LIFETIME: Duration = Duration::from_secs(10);
 /// A subscription is proved this often when nothing in it changes, so that silence shows a fault.
 pub const SUBSCRIPTION_HEARTBEAT: Duration = Duration::from_secs(2);

@@ -43,7 +43,7 @@ pub(crate) struct Backlogs {
 impl Backlogs {
     pub(crate) fn load(state: &mut State) -> Self {
         let mut backlogs = Self::default();
-        let KeyRange { mut start, end } = KeyRange::under(layout::inboxes());
+        let KeyRange { mut start, end, .. } = KeyRange::under(layout::inboxes());
         while let Some(Message { to, .. }) = state.next(&start, &end).map(|(_, value)| decode_row(value)) {
             if let Some(row) = state.read(&keys::cell(to)) {
                 backlogs.update(to, &row);

@@ -18,10 +18,11 @@ impl Trie {
         ranges: &[(&[u8], &[u8])],
         bytes_max: usize,
         entry_bytes_min: usize,
+        is_enough: &dyn Fn(usize, usize, usize) -> bool,
     ) -> Result<Vec<u8>, Error> {
         let Some(root) = root else { return Ok(vec![tag::EMPTY]) };
         let bytes = Cell::new(0);
-        let marked = self.mark(root, ranges, &bytes, bytes_max, entry_bytes_min);
+        let marked = self.mark(root, ranges, &bytes, bytes_max, entry_bytes_min, is_enough);
         // Writing clears the marks, so it is needed after a failure too.
         let witness = write_marked(&mut self.nodes, &mut self.unwritten, root, bytes.get());
         marked.map(|()| witness)
@@ -34,12 +35,14 @@ impl Trie {
         bytes: &Cell<usize>,
         bytes_max: usize,
         entry_bytes_min: usize,
+        is_enough: &dyn Fn(usize, usize, usize) -> bool,
     ) -> Result<(), Error> {
         let entry_bytes = Cell::new(0);
         let is_full = || bytes.get() >= bytes_max && entry_bytes.get() >= entry_bytes_min;
         // A witness shows at least one key, even if nothing is asked.
         let nothing = [(&[][..], &[][..])];
-        for &(start, end) in if ranges.is_empty() { &nothing } else { ranges } {
+        for (number, &(start, end)) in if ranges.is_empty() { &nothing } else { ranges }.iter().enumerate() {
+            let shown = Cell::new((0, 0));
             let pass = |nodes: &mut Arena, path: &[Step], leaf| {
                 for id in path.iter().map(|step| step.id).chain([leaf]) {
                     bytes.set(bytes.get() + show(nodes, id, Show::Keys));
@@ -49,10 +52,15 @@ impl Trie {
                 let inside = nodes.leaf(leaf).entries().skip_while(|(key, _)| *key < start);
                 let sizes =
                     inside.take_while(|(key, _)| *key < end).map(|(key, value)| key.len() + value.len());
-                let Some(size) = sizes.reduce(|a, b| a + b) else { return ControlFlow::Continue(()) };
+                let (count, size) = sizes.fold((0, 0), |(count, sum), size| (count + 1, sum + size));
+                if count == 0 {
+                    return ControlFlow::Continue(());
+                }
+                shown.update(|(entries, bytes)| (entries + count, bytes + size));
                 entry_bytes.set(entry_bytes.get() + size);
                 bytes.set(bytes.get() + show(nodes, leaf, Show::Values));
-                if is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                let is_done = is_full() || is_enough(number, shown.get().0, shown.get().1);
+                if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             };
             self.walk(root, (start, end), pass, visit)?;
             if is_full() && start < end {

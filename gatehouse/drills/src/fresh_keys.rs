@@ -116,7 +116,7 @@ async fn require_passes(Stage { shop, .. }: &Stage, pool: &ConnectionPool) -> Re
 /// Every key that has a nonce for the cell, by certified reads.
 async fn callers_of(pool: &ConnectionPool, cell: CellId) -> Result<Vec<PublicKey>> {
     let [start, end] = [0, 0xff].map(|byte| keys::nonce(cell, &PublicKey([byte; 32])).to_vec());
-    let (mut callers, mut unread) = (Vec::new(), Some(KeyRange { start, end }));
+    let (mut callers, mut unread) = (Vec::new(), Some(KeyRange::new(start, end)));
     while let Some(range) = unread {
         let page = pool.read(None, SUBNET, vec![range]).await?.pages.remove(0);
         callers.extend(page.entries.iter().filter_map(|(key, _)| key.last_chunk().copied().map(PublicKey)));

@@ -72,7 +72,7 @@ impl Stranger<'_> {
 
     /// Each connection asks for the largest read 120 times, and leaves without reading.
     pub(crate) async fn abandoned_reads(self, connections_per_s: u32) {
-        let all_cells = KeyRange { start: vec![2], end: vec![5] };
+        let all_cells = KeyRange::new(vec![2], vec![5]);
         let read = Request::Read(0, Read { height_min: Height::GENESIS, ranges: vec![all_cells] });
         let bytes = [frame(BINARY, &encode(&vec![read; 120])), frame(CLOSE, &[])].concat();
         let ask = async |()| {

@@ -72,9 +72,22 @@ fn an_honest_witness_that_deep_keys_fill_with_branches_is_no_lie() {
 fn a_padded_witness_that_shows_nothing_of_the_first_range_is_refused() {
     let (mut chain, _) = chain_with(200);
     let key = |number: u32| keys::cell_data(CELL, &number.to_be_bytes());
-    let proof = chain.prove(chain.height(), &[KeyRange { start: key(100), end: key(200) }]);
+    let proof = chain.prove(chain.height(), &[KeyRange::new(key(100), key(200))]);
 
     assert_eq!(chain.verifier.reading(SUBNET, &proof, &[KeyRange::only(key(0))]), Err(Invalid::Incomplete));
+}
+
+#[test]
+fn a_proof_may_stop_at_a_ranges_limit_and_no_sooner() {
+    let (mut chain, [all]) = chain_with(200);
+    let limited = |entries, bytes| [KeyRange { limit: keys::Limit { entries, bytes }, ..all.clone() }];
+    assert_eq!(decode(&encode(&limited(3, 9))), Ok(limited(3, 9)));
+
+    for (asked, more) in [(limited(3, u32::MAX), limited(9, u32::MAX)), (limited(99, 3000), limited(99, 9000))] {
+        let proof = chain.prove(chain.height(), &asked);
+        assert!(chain.verifier.reading(SUBNET, &proof, &asked).is_ok());
+        assert_eq!(chain.verifier.reading(SUBNET, &proof, &more), Err(Invalid::Incomplete));
+    }
 }
 
 #[test]

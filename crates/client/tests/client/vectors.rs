@@ -122,7 +122,7 @@ fn outcomes(chain: &mut Chain) -> Vec<Value> {
     chain.state.put(b"\x02\0\x01\0\0\0\x01\x01decoy", &disguised);
     chain.certify(Time(5));
     chain.certify(Time(6));
-    let proof = chain.prove(chain.height(), &[KeyRange { start: vec![], end: vec![255] }]);
+    let proof = chain.prove(chain.height(), &[KeyRange::new(vec![], vec![255])]);
 
     let vector = |what: &str, subnet: SubnetId, number: u8, bytes: &[u8]| {
         let Ok(Response::Outcomes(proof)) = decode(bytes) else { panic!("{what} does not parse") };

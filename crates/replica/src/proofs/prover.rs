@@ -32,8 +32,9 @@ impl Prover<'_> {
         bytes_max: usize,
     ) -> Option<Proof> {
         let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
-        let witness =
-            self.turn.state().page(certificate.header.height.0, &bounds, bytes_max, PAGE_BYTES_MIN).ok()?;
+        let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
+        let version = certificate.header.height.0;
+        let witness = self.turn.state().page(version, &bounds, bytes_max, PAGE_BYTES_MIN, &is_enough).ok()?;
         self.cost_bytes += witness.len() + WALK_COST_BYTES * ranges.len().max(1);
         Some(Proof { certificate, witness: witness.into() })
     }

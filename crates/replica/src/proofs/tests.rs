@@ -357,26 +357,57 @@ fn deep_paths_never_make_a_page_that_a_client_would_take_for_a_lie() {
 }
 
 #[test]
-fn a_range_that_changes_in_every_block_is_paged_at_one_height_for_ten_seconds() {
+fn a_range_that_changes_in_every_block_is_paged_at_one_height_until_ten_seconds_after_its_last_page() {
     let mut it = Fixture::new();
     let (mut at, mut rest, mut values) =
         (ReadAt::Retained { min: Height(1) }, Some(rows().start), Vec::new());
 
     while let Some(start) = rest {
-        let proof = it.query(at, KeyRange { start: start.clone(), end: rows().end }).unwrap();
+        let proof = it.query(at, KeyRange::new(start.clone(), rows().end)).unwrap();
         let page = shown(&proof).range(&start, &rows().end);
         values.extend(page.entries.iter().map(|(_, value)| value[0]));
         (at, rest) = (ReadAt::Exactly(proof.certificate.header.height), page.resume);
         it.block(|state| state.put(b"row2999", &[1]));
-        it.run(3300);
+        it.run(9900);
     }
 
     assert_eq!(values, [0; 3000]);
     assert!(it.query(at, x()).is_ok());
-    it.run(400);
+    it.run(10_000);
     assert_eq!(it.query(at, x()), Err(Rejection::HeightNotRetained(Height(1))));
     it.set_x("1");
     it.state.with_state(&mut |state| assert_eq!(state.versions().count(), 1));
+}
+
+#[test]
+fn readers_keep_at_most_sixteen_old_heights_and_none_for_over_two_minutes() {
+    let mut it = Fixture::new();
+    for value in 0..30 {
+        it.query(ReadAt::Retained { min: Height(1) }, x()).unwrap();
+        it.set_x(&value.to_string());
+        it.run(250);
+    }
+    let mut kept_after = |seconds: usize| {
+        let read_all = |_| {
+            it.run(1000);
+            (1..=30).filter(|height| it.query(ReadAt::Exactly(Height(*height)), x()).is_ok()).count()
+        };
+        (0..seconds).map(read_all).min().unwrap()
+    };
+    assert_eq!([kept_after(1), kept_after(100), kept_after(20)], [30, 16, 0]);
+}
+
+#[test]
+fn each_range_stops_at_its_own_limit() {
+    let mut it = Fixture::new();
+    let limited = |start: &[u8], entries, bytes| KeyRange { start: start.into(), limit: keys::Limit { entries, bytes }, ..rows() };
+    let ranges = vec![limited(b"row", 10, u32::MAX), limited(b"row2000", u32::MAX, 3000)];
+    it.ask(A, Request::Query(0, Query { subnet: SUBNET, at: ReadAt::Newest { min: Height(1) }, ranges: ranges.clone() }));
+    let proof = it.results(0).remove(0).unwrap();
+
+    let counts = ranges.iter().map(|range| shown(&proof).range(&range.start, &range.end).entries.len());
+    assert!(counts.clone().all(|count| (10..50).contains(&count)), "{:?}", Vec::from_iter(counts));
+    assert!(proof.witness.len() < 10_000);
 }
 
 #[test]
