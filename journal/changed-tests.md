@@ -156,3 +156,4 @@ No second reader has checked these yet.
 | Two stories of `wipes.rs` show the notarization 200 ms after the wipe, not 1 or 2 s after | They failed, because the others had voted to skip by then and so could not finalize. The control must still fork, and does |
 | The simulator closes a node's links when its process ends | Seed 2101066 failed on a backlog that outlived both processes. No limit changed |
 | The excuse for block time is worked out whenever a clock step ends, as well as at the healing | The new fault sets clocks right in mid-storm. The rule is the same: only more than f wrong clocks and liars excuse it |
+| The test of paging at one height waits 9.9 s between pages, not 3.3 s, and 10 s at the end, not 0.4 s | The rule changed: a height now lasts 10 s from its last page. It still must expire and be released, and a new test holds the two bounds on renewal |

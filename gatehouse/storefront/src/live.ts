@@ -7,6 +7,7 @@ const STALLED_AFTER_MS = 6000;
 export class Live<T> {
   value?: T;
   stamp?: Stamp;
+  #isStale = false;
   #advancedAtMs = performance.now();
   readonly #stop = new AbortController();
 
@@ -23,13 +24,14 @@ export class Live<T> {
         onUnchanged: confirm,
       })) {
         [this.value] = seen.values;
+        this.#isStale = seen.isStale;
         confirm(seen.stamp);
       }
     })();
   }
 
   get isStalled(): boolean {
-    return performance.now() - this.#advancedAtMs > STALLED_AFTER_MS;
+    return this.#isStale || performance.now() - this.#advancedAtMs > STALLED_AFTER_MS;
   }
 
   /** Holds lapse by the subnet's clock, and the buyer's may be wrong. So count on from the last certified time. */

@@ -24,7 +24,16 @@ async function open(): Promise<void> {
     method: "POST",
     body: Uint8Array.from(publicKeyOf(secretKey)),
   });
-  const visitor = { user, pass: fromHex(pass), secretKey, isNewKey: !stored, trustedTimeMs: time_ms };
+  const [loaded] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  const roundTripMs = loaded.responseStart - loaded.requestStart;
+  const visitor = {
+    user,
+    pass: fromHex(pass),
+    secretKey,
+    isNewKey: !stored,
+    trustedTimeMs: time_ms,
+    roundTripMs,
+  };
 
   const draw = () => void render(page(shop), document.body);
   const shop: Shop = new Shop(network, new Venue(file), visitor, () => queueMicrotask(draw));

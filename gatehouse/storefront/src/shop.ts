@@ -39,7 +39,10 @@ const FOR_EVER = { signal: new AbortController().signal };
 export type SeatState = "unknown" | "free" | "waiting" | "held" | "mine" | "reserved" | "sold";
 
 /** Who is visiting, and what the shop said when they enrolled. */
-export interface Visitor extends Pick<ClientOptions, "secretKey" | "isNewKey" | "trustedTimeMs"> {
+export interface Visitor extends Pick<
+  ClientOptions,
+  "secretKey" | "isNewKey" | "trustedTimeMs" | "roundTripMs"
+> {
   user: number;
   pass: Uint8Array;
 }

@@ -1,5 +1,6 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { blake3 } from "@noble/hashes/blake3.js";
+import { randomBytes } from "@noble/hashes/utils.js";
 import { Reader, utf8 } from "./borsh.ts";
 import { join, littleEndian } from "./bytes.ts";
 import type { CellId } from "./network.ts";
@@ -7,12 +8,17 @@ import type { CellId } from "./network.ts";
 const METHOD_BYTES_MAX = 64;
 const ARGS_BYTES_MAX = 16 * 1024;
 const MANAGER_ARGS_BYTES_MAX = 768 * 1024;
+/** The bit of the method's length which says that a salt comes before the method. */
+const HAS_SALT = 0x80;
+const SALT_BYTES = 8;
 
 export interface Request {
   cell: CellId;
   nonce: number;
   method: string;
   args: Uint8Array;
+  /** It goes into the id and means nothing else, so that two calls that are otherwise equal are never confused. */
+  salt?: Uint8Array;
 }
 
 /** A signed call. Sending its bytes again is always safe, and signing it again never is. */
@@ -25,12 +31,16 @@ export function newSecretKey(): Uint8Array {
   return ed25519.utils.randomSecretKey();
 }
 
+export function newSalt(): Uint8Array {
+  return randomBytes(SALT_BYTES);
+}
+
 export function publicKeyOf(secretKey: Uint8Array): Uint8Array {
   return ed25519.getPublicKey(secretKey);
 }
 
 export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: Request): Call {
-  const { cell, nonce, args } = request;
+  const { cell, nonce, args, salt } = request;
   const method = join(request.method);
   const argsMax = cell.number === 0 ? MANAGER_ARGS_BYTES_MAX : ARGS_BYTES_MAX;
   if (method.length > METHOD_BYTES_MAX)
@@ -47,7 +57,7 @@ export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: 
     networkId,
     address,
     littleEndian(nonce, 8),
-    [method.length],
+    salt ? join([method.length | HAS_SALT], salt) : [method.length],
     method,
     args,
   );
@@ -58,10 +68,13 @@ export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: 
 /** Reads back a call that this client signed earlier. */
 export function parseCall(bytes: Uint8Array): Call {
   const reader = new Reader(bytes.subarray(104));
+  const cell = { subnet: reader.u16(), tenant: reader.u16(), number: reader.u32() };
+  const [nonce, length] = [reader.u64(), reader.u8()];
   return {
-    cell: { subnet: reader.u16(), tenant: reader.u16(), number: reader.u32() },
-    nonce: reader.u64(),
-    method: utf8(reader.take(reader.u8())),
+    cell,
+    nonce,
+    salt: length & HAS_SALT ? reader.take(SALT_BYTES) : undefined,
+    method: utf8(reader.take(length & ~HAS_SALT)),
     args: reader.take(reader.left),
     id: blake3(bytes.subarray(64)),
     bytes,

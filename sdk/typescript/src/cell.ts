@@ -4,9 +4,9 @@ import type { Client, WaitOptions, WatchOptions } from "./client.ts";
 import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
 import type { CellId } from "./network.ts";
-import type { CellRead, Selection } from "./paging.ts";
+import type { CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
-import type { Outcome } from "./wire.ts";
+import type { Outcome, Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
 
 /** The types of a cell's interface, as `tess-types` writes them. */
@@ -28,6 +28,8 @@ export interface View<T> {
 /** What some views showed, all after the same `seq` messages. */
 export interface Seen<T> {
   stamp: Stamp;
+  /** If so, this is not known to be the present state, and must not be shown as such. */
+  isStale: boolean;
   seq: number;
   values: T;
 }
@@ -128,7 +130,7 @@ export class Cell<S extends Shape = Shape> {
 
   /**
    * Up to `limit` entries of a `Map`, and a cursor if there are more. Given that cursor and the same bounds, it reads the
-   * next entries at the same height. A cursor lasts 10 s from the first page, and then fails with `CursorExpired`.
+   * next entries at the same height. A cursor lasts 10 s from its page, and then fails with `CursorExpired`.
    */
   async page<N extends Name<S["maps"]>>(
     name: N,
@@ -138,10 +140,10 @@ export class Cell<S extends Shape = Shape> {
     // One entry more shows whether there is a next page, and where it starts.
     const view = this.map(name, { from: cursor ? cursor.key : from, to, limit: limit + 1 });
     const at = cursor?.height ?? "retained";
-    const { stamp, seq, ranges } = await this.client.readCell(this.id, [view.range], { signal, at });
+    const { stamp, isStale, seq, ranges } = await this.client.readCell(this.id, [view.range], { signal, at });
     const values = view.decode(ranges[0]);
     const [next] = values.splice(limit);
-    return { stamp, seq, values, cursor: next && { key: next[0], height: stamp.height } };
+    return { stamp, isStale, seq, values, cursor: next && { key: next[0], height: stamp.height } };
   }
 
   async read<T extends unknown[]>(views: [...Views<T>], options?: WaitOptions): Promise<Seen<T>> {
@@ -164,6 +166,6 @@ function rangesOf(views: View<unknown>[]): Selection[] {
   return views.map((view) => view.range);
 }
 
-function seen<T>(views: View<unknown>[], { stamp, seq, ranges }: CellRead): Seen<T> {
-  return { stamp, seq, values: views.map((view, i) => view.decode(ranges[i])) as T };
+function seen<T>(views: View<unknown>[], { stamp, isStale, seq, ranges }: CellRead): Seen<T> {
+  return { stamp, isStale, seq, values: views.map((view, i) => view.decode(ranges[i])) as T };
 }

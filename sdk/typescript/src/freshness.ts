@@ -1,9 +1,12 @@
 // Whether a proof is recent. The numbered rules are those of docs/client-policy.md.
 
 import type { Stamp } from "./proof.ts";
+import type { Source } from "./sources.ts";
 
 const AGE_MS_MAX = 2000;
 const COMPARISON_LASTS_MS = 60_000;
+/** Long enough to hear from f + 1 replicas, one dial at a time. */
+const CONFIRMATION_LASTS_MS = 300_000;
 const CLOCKS_DISAGREE_MS = 1000;
 
 /**
@@ -15,6 +18,9 @@ export class Freshness {
   /** For each subnet, the highest offset that a verified certificate has shown. */
   #certifiedOffsetsMs: number[] = [];
   #comparisons: ({ offsetMs: number; untilMs: number } | undefined)[] = [];
+  /** For each subnet that has given nothing fresh of late: since when, and the offsets that replicas have shown since. */
+  #doubts: ({ sinceMs: number; replicas: Map<Source, { offsetMs: number; atMs: number }> } | undefined)[] =
+    [];
   #dateOffsetMs = Date.now() - performance.now();
 
   constructor(
@@ -27,6 +33,17 @@ export class Freshness {
   /** If not, no proof will be fresh, and sources must be compared. */
   canJudge(subnet: number): boolean {
     return this.ageMsMax === Infinity || this.#offsetMs(subnet) !== undefined;
+  }
+
+  /** Whether the client has a trusted time, which only f + 1 replicas can overrule. */
+  get isTrusting(): boolean {
+    this.#forgetAfterSleep();
+    return this.#trustedOffsetMs !== undefined;
+  }
+
+  /** How long it is since the subnet gave a fresh proof, if it has given others since. */
+  doubtedMs(subnet: number): number {
+    return performance.now() - (this.#doubts[subnet]?.sinceMs ?? Infinity);
   }
 
   /** Rule F3. `atMs` is on the monotonic clock. */
@@ -43,9 +60,28 @@ export class Freshness {
     if (comparison) comparison.offsetMs = Math.max(comparison.offsetMs, offsetMs);
   }
 
-  /** Rule F5. Takes the newest proof of a comparison, which arrived at `atMs`, for the present. */
-  adopt({ subnet, timeUs }: Stamp, atMs: number): void {
-    this.#comparisons[subnet] = { offsetMs: timeUs / 1000 - atMs, untilMs: atMs + COMPARISON_LASTS_MS };
+  noteFresh(subnet: number): void {
+    this.#doubts[subnet] = undefined;
+  }
+
+  /**
+   * Rule F5. Notes a proof that was not fresh when it arrived at `atMs`. One of f + 1 replicas is honest, so the newest
+   * that they have shown is the present, whatever the client was told.
+   */
+  noteOld({ subnet, timeUs }: Stamp, atMs: number, source: Source, faults: number): void {
+    const { replicas } = (this.#doubts[subnet] ??= { sinceMs: atMs, replicas: new Map() });
+    if (source.subnet !== undefined) replicas.set(source, { offsetMs: timeUs / 1000 - atMs, atMs });
+    const recent = [...replicas.values()].filter((shown) => atMs - shown.atMs < CONFIRMATION_LASTS_MS);
+    if (recent.length > faults) this.#adopt(subnet, Math.max(...recent.map(({ offsetMs }) => offsetMs)));
+  }
+
+  /** Rule F6. A client without a trusted time takes the newest proof of a comparison for the present. */
+  noteNewest({ subnet, timeUs }: Stamp, atMs: number): void {
+    this.#adopt(subnet, Math.max(timeUs / 1000 - atMs, this.#certifiedOffsetsMs[subnet] ?? -Infinity));
+  }
+
+  #adopt(subnet: number, offsetMs: number): void {
+    this.#comparisons[subnet] = { offsetMs, untilMs: performance.now() + COMPARISON_LASTS_MS };
   }
 
   #offsetMs(subnet: number): number | undefined {
@@ -56,7 +92,7 @@ export class Freshness {
     return Math.max(this.#trustedOffsetMs, this.#certifiedOffsetsMs[subnet] ?? -Infinity);
   }
 
-  /** Rule F6. */
+  /** Rule F7. */
   #forgetAfterSleep(): void {
     const dateOffsetMs = Date.now() - performance.now();
     if (Math.abs(dateOffsetMs - this.#dateOffsetMs) <= CLOCKS_DISAGREE_MS) return;
@@ -64,5 +100,6 @@ export class Freshness {
     this.#trustedOffsetMs = undefined;
     this.#certifiedOffsetsMs = [];
     this.#comparisons = [];
+    this.#doubts = [];
   }
 }

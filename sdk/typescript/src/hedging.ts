@@ -1,23 +1,19 @@
 // Getting one good answer from sources that may be dead, silent or lying.
 // The numbered rules are those of docs/client-policy.md.
 
+import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";
+import type { Awaited } from "./limits.ts";
 import type { Proof } from "./proof.ts";
 import type { Source } from "./sources.ts";
-import type { Attempt, Transport } from "./transport.ts";
+import { STAGGER_MS, type Attempt, type Transport, type Waiter } from "./transport.ts";
 import type { Answer, Rejection } from "./wire.ts";
 
-/** Rule H1. How long a source may be silent. */
-export const SILENCE_MS = {
-  connect: 200,
-  read: 160,
-  page: 1000,
-  call: 350,
-  accepted: 1000,
-  update: 2500,
-};
-const ROUND_MS_FIRST = 1000;
-const ROUND_MS_MAX = 8000;
+/** Rules H2 and H3. */
+const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000 };
+const REPEATED_FROM_ROUND = 3;
+/** Rule T4. How long other pages can put off a page's hedge. */
+const BUSY_MS_MAX = 4000;
 
 /** Something that the client worked around. */
 export interface Trouble {
@@ -43,17 +39,20 @@ export interface Message extends Pick<Attempt, "key" | "bytes"> {
 }
 
 /** A request that goes to more and more sources until it is answered. A subclass says what an answer is. */
-export abstract class HedgedRequest<T> {
+export abstract class HedgedRequest<T> implements Waiter {
   readonly result: Promise<T>;
   protected isEnded = false;
   protected lastTrouble?: string;
-  /** Whether the next hedge is to compare sources. */
-  protected isComparing = false;
+  /** Where it waits now. */
   readonly #attempts = new Map<Source, Attempt & Message>();
-  readonly #tried = new Set<Source>();
-  #rounds = 0;
-  #hasBeenSent = false;
+  /** Where it has been since it last started, with its first attempt at each. */
+  readonly #tried = new Map<Source, Attempt>();
+  /** How often it has been overdue. The first steps are its first hedge, and the others its later rounds. */
+  #steps = 0;
+  #isConnecting = false;
+  #beganMs = performance.now();
   #timer?: ReturnType<typeof setTimeout>;
+  #dueMs = 0;
   /** The proofs that are being verified. */
   readonly #verifying = new Set<Promise<void>>();
   #resolve!: (value: T) => void;
@@ -62,7 +61,7 @@ export abstract class HedgedRequest<T> {
   constructor(
     private readonly hedging: HedgingContext,
     readonly subnet: number,
-    private readonly silenceMs: number,
+    private awaited: Awaited,
   ) {
     this.result = new Promise((resolve, reject) => ([this.#resolve, this.#reject] = [resolve, reject]));
   }
@@ -72,16 +71,14 @@ export abstract class HedgedRequest<T> {
   /** Hears of a rejection, after the request has been withdrawn from that source and hedged. */
   protected onRejection(_source: Source, _rejection: Rejection): void {}
 
-  /** Hears that a hedge went unanswered, before the next round starts. */
-  protected onRoundLost(): void {}
+  /** Hears that the first hedge went unanswered, before each later round. */
+  protected onRound(_round: number): void {}
 
   /** Sends the request to the primary alone, with a new timer. */
-  start(): void {
-    const primary = this.#sources.primary(this.subnet);
+  start(awaited = this.awaited): void {
     this.#reset();
-    this.#hasBeenSent = false;
-    this.#expect(SILENCE_MS.connect);
-    this.sendTo(primary);
+    this.awaited = awaited;
+    this.#sendToPrimary();
   }
 
   fail(error: unknown): void {
@@ -89,59 +86,92 @@ export abstract class HedgedRequest<T> {
     this.#reject(error);
   }
 
+  onChange(failure?: { source: Source; error: Error }): void {
+    if (!this.#isConnecting || this.isEnded) return;
+    if (failure) this.report(failure.source, "unreachable", failure.error.message);
+    this.#sendToPrimary();
+  }
+
   protected finish(value: T): void {
     this.#end();
     this.#resolve(value);
   }
 
-  protected get isWaitingAnywhere(): boolean {
-    return this.#attempts.size > 0;
+  protected get waitingAt(): Source[] {
+    return [...this.#attempts.keys()];
+  }
+
+  /** How long it has gone without a good answer. */
+  protected get waitedMs(): number {
+    return performance.now() - this.#beganMs;
   }
 
   protected hasTried(source: Source): boolean {
     return this.#tried.has(source);
   }
 
+  /** The source must have a connection, open or opening. */
   protected sendTo(source: Source): void {
     if (this.isEnded) return;
     this.withdrawFrom(source);
     const attempt: Attempt & Message = {
       ...this.message(source),
       source,
-      onSent: () => {
-        if (!this.#hasBeenSent && this.#rounds === 0) this.#expect(this.silenceMs);
-        this.#hasBeenSent = true;
-      },
       onAnswer: (answer) => this.#onAnswer(attempt, answer),
-      onFailure: (error) => this.#onFailure(source, error),
+      onLoss: (error) => this.#attempts.get(source) === attempt && this.#onLoss(source, error),
     };
     this.#attempts.set(source, attempt);
-    this.#tried.add(source);
-    this.hedging.transport.send(attempt);
+    if (!this.#tried.has(source)) this.#tried.set(source, attempt);
+    this.#transport.send(attempt);
+  }
+
+  /** Asks a source again, or else the primary if that source has gone. */
+  protected askAgain(source: Source): void {
+    if (this.#transport.isOpen(source)) this.sendTo(source);
+    else if (!this.isEnded) this.start();
   }
 
   protected withdrawFrom(source: Source): void {
     const attempt = this.#attempts.get(source);
-    if (attempt) this.hedging.transport.remove(attempt, attempt.cancellation);
+    if (attempt) this.#transport.remove(attempt, attempt.cancellation);
     this.#attempts.delete(source);
   }
 
-  /** Rules C2 and C4. `winner` gave an acceptable answer. If more are to come, it alone has `nextMs` to send the next. */
-  protected prefer(winner: Source, nextMs?: number): void {
-    if (this.#tried.size > 1) {
-      for (const source of this.#tried) this.#sources.demote(source);
-      this.#sources.promote(winner, this.subnet);
-    }
-    if (nextMs === undefined) return;
-    this.#reset(winner);
-    this.#hasBeenSent = true;
-    this.#expect(nextMs);
-    if (!this.#attempts.has(winner)) this.sendTo(winner);
+  /** How long ago the request was written to this source, if it waits there. */
+  protected waitMsAt(source: Source): number | undefined {
+    const writtenMs = this.#attempts.get(source)?.writtenMs;
+    return writtenMs === undefined ? undefined : performance.now() - writtenMs;
   }
 
-  /** Rule H3. */
+  /** Rules C2, H5 and T3. `winner` gave an acceptable answer. If more are to come, it alone is asked for the `next`. */
+  protected prefer(winner: Source, next?: Awaited): void {
+    const { sources, limits } = this.#transport;
+    const others = this.waitingAt.flatMap((source) =>
+      source === winner ? [] : (this.waitMsAt(source) ?? []),
+    );
+    const waitMs = this.waitMsAt(winner);
+    if (waitMs !== undefined && this.awaited !== "update")
+      limits.noteAnswer(this.awaited, waitMs, others.length > 0 ? Math.max(...others) : undefined);
+    const wonFromMs = this.#tried.get(winner)?.writtenMs ?? 0;
+    for (const [source, { writtenMs = Infinity }] of this.#tried) {
+      if (source !== winner) sources.demote(source);
+      if (writtenMs < wonFromMs) this.#transport.noteDefeat(source);
+    }
+    if (this.#tried.size > 1) sources.promote(winner, this.subnet);
+    this.#transport.noteAnswer(winner, this.subnet, this.awaited);
+    if (next === undefined) return;
+    this.#reset(winner);
+    [this.awaited, this.#beganMs] = [next, performance.now()];
+    this.#expect(limits.silenceMs(next));
+    if (!this.#attempts.has(winner)) this.askAgain(winner);
+  }
+
+  /** Rules H1 and H3. A source has failed the request, so the first hedge need not wait for its timer. */
   protected hedgeNow(): void {
-    if (this.#rounds === 0 && !this.isEnded) this.#hedge();
+    if (this.isEnded || this.#isConnecting) return;
+    if (this.#round < 1) this.#hedge();
+    if (this.#attempts.size > 0 || this.isEnded || this.#isConnecting) return;
+    this.#expect(Math.min(this.#dueMs - performance.now(), jittered(ROUND_MS.afterRejections)));
   }
 
   protected report(source: Source, kind: Trouble["kind"], detail: string): void {
@@ -149,13 +179,32 @@ export abstract class HedgedRequest<T> {
     this.hedging.onTrouble({ subnet: this.subnet, source: source.url, kind, detail });
   }
 
-  get #sources() {
-    return this.hedging.transport.sources;
+  get #transport(): Transport {
+    return this.hedging.transport;
+  }
+
+  /** The round that the next step begins. It is below 1 while that step is part of the first hedge. */
+  get #round(): number {
+    return this.#steps + 2 - this.#transport.sources.width(this.subnet);
+  }
+
+  /** Rule C5. Without an open connection, the request waits for the first to open. */
+  #sendToPrimary(): void {
+    const [primary] = this.#transport.open(this.subnet);
+    [this.#steps, this.#isConnecting] = [0, !primary];
+    if (!primary) {
+      this.#transport.wait(this);
+      return this.#expect(this.#transport.race(this.subnet, this.waitedMs));
+    }
+    this.#expect(this.#transport.limits.silenceMs(this.awaited));
+    if (!this.#attempts.has(primary)) this.sendTo(primary);
+    this.#transport.stopWaiting(this);
   }
 
   #onAnswer({ source, onProof }: Attempt & Message, answer: Answer): void {
     if ("lasting" in answer) {
       this.report(source, "rejected", answer.kind);
+      if (answer.kind === "Unavailable") this.#transport.noteStall(source, this.subnet);
       this.withdrawFrom(source);
       this.hedgeNow();
       return this.onRejection(source, answer);
@@ -163,74 +212,73 @@ export abstract class HedgedRequest<T> {
     const verifying = onProof(answer)
       .catch((error) => {
         if (!(error instanceof Invalid)) return this.fail(error);
-        const isWaitingThere = this.#attempts.has(source);
-        this.hedging.transport.disconnect(source, error);
-        if (!isWaitingThere) this.#onFailure(source, error);
+        if (!this.#attempts.has(source)) this.report(source, "lied", error.message);
+        this.#transport.disconnect(source, error);
       })
       .finally(() => this.#verifying.delete(verifying));
     this.#verifying.add(verifying);
   }
 
-  /** Rules H3 and H4. */
-  #onFailure(source: Source, error: Error): void {
+  #onLoss(source: Source, error?: Error): void {
     this.#attempts.delete(source);
-    const isLie = error instanceof Invalid;
-    this.report(source, isLie ? "lied" : "unreachable", error.message);
-    if (isLie && this.#rounds === 0) return this.hedgeNow();
-    const [next] = this.#untried();
-    if (next) this.sendTo(next);
+    if (error) this.report(source, error instanceof Invalid ? "lied" : "unreachable", error.message);
+    const [primary] = this.#transport.open(this.subnet);
+    if (!primary || !this.#tried.has(primary)) this.#sendToPrimary();
+    else if (error) this.hedgeNow();
   }
 
-  /** Rules H2 and H5. */
   #onOverdue(): void {
-    if (this.#rounds === 0) {
-      for (const source of this.#attempts.keys()) this.report(source, "silent", "silence");
-      return this.#hedge();
-    }
-    this.onRoundLost();
-    if (this.isEnded) return;
-    const primary = this.#sources.primary(this.subnet);
-    for (const source of this.#attempts.keys()) if (source !== primary) this.withdrawFrom(source);
-    if (this.#untried().length === 0) this.#tried.clear();
-    this.#tried.add(primary);
-    // The same attempt is repeated, so that a slow answer to its first copy still counts.
-    const waiting = this.#attempts.get(primary);
-    if (waiting) this.hedging.transport.send(waiting);
-    else this.sendTo(primary);
-    this.#hedge();
+    if (this.#isConnecting) return this.#sendToPrimary();
+    const { limits } = this.#transport;
+    const quietInMs = limits.busyAtMs + limits.silenceMs(this.awaited) - performance.now();
+    if (this.awaited === "page" && quietInMs > 0 && this.waitedMs < BUSY_MS_MAX)
+      return this.#expect(quietInMs);
+    if (this.#steps === 0) for (const source of this.waitingAt) this.report(source, "silent", "silence");
+    if (this.#round >= 1) this.onRound(this.#round);
+    if (!this.isEnded) this.#hedge();
   }
 
+  /** Rules H1 to H3. Sends the request to at most one more source, and in later rounds again to one that it has tried. */
   #hedge(): void {
-    const roundMs = Math.min(ROUND_MS_MAX, ROUND_MS_FIRST * 2 ** this.#rounds++);
-    this.#expect(roundMs * (0.75 + Math.random() / 2));
-    const untried = this.#untried();
-    if (untried.length === 0) return;
-    for (const source of untried.slice(0, this.#sources.hedgeWidth(untried[0], this.isComparing)))
-      this.sendTo(source);
+    const [transport, round] = [this.#transport, this.#round];
+    const open = transport.open(this.subnet);
+    if (open.length === 0) return this.#sendToPrimary();
+    const isTrusted =
+      this.#steps++ === 0 && this.waitingAt.some((it) => transport.isProven(it, this.awaited));
+    transport.wait(this);
+    const next = transport.next(this.subnet, this.#tried, this.waitedMs, round >= 1);
+    if (next) this.sendTo(next);
+
+    if (next && round < 0) {
+      const connectMs = transport.isOpen(next) ? 0 : transport.limits.silenceMs("connect");
+      return this.#expect(isTrusted ? connectMs + transport.limits.silenceMs(this.awaited) : STAGGER_MS);
+    }
+    // With nobody else to ask, the first hedge is over.
+    this.#steps -= Math.min(0, round);
+    this.#expect(jittered(Math.min(ROUND_MS.max, ROUND_MS.first * 2 ** Math.max(0, round))));
+    if (round < 1) return;
+    const rejecters = open.filter((source) => transport.isOpen(source) && !this.#attempts.has(source));
+    if (rejecters.length > 0) this.sendTo(rejecters[round % rejecters.length]);
+    // The same attempt is repeated, so that a slow answer to its first copy still counts.
+    else if (round >= REPEATED_FROM_ROUND) transport.send(this.#attempts.get(open[0])!);
   }
 
-  /** Those with a connection come first. */
-  #untried(): Source[] {
-    const cost = (source: Source) => (this.hedging.transport.isConnected(source) ? 0 : 1);
-    return this.#sources.untried(this.subnet, this.#tried).sort((a, b) => cost(a) - cost(b));
-  }
-
-  /** Rule H1. The request is overdue after `ms`, and after the proofs that have arrived by then are judged. */
+  /** The request is overdue after `ms`, and after the proofs that have arrived by then are judged. */
   #expect(ms: number): void {
     clearTimeout(this.#timer);
     const timer = setTimeout(async () => {
       await Promise.all(this.#verifying);
       if (this.#timer === timer) this.#onOverdue();
-    }, ms + this.hedging.transport.distanceMs);
-    this.#timer = timer;
+    }, Math.ceil(ms));
+    [this.#timer, this.#dueMs] = [timer, performance.now() + ms];
   }
 
   /** Forgets every source but `kept`. */
   #reset(kept?: Source): void {
-    for (const source of this.#attempts.keys()) if (source !== kept) this.withdrawFrom(source);
-    this.#tried.clear();
-    if (kept) this.#tried.add(kept);
-    this.#rounds = 0;
+    for (const source of this.waitingAt) if (source !== kept) this.withdrawFrom(source);
+    for (const source of this.#tried.keys()) if (source !== kept) this.#tried.delete(source);
+    [this.#steps, this.#isConnecting] = [0, false];
+    this.#transport.stopWaiting(this);
     clearTimeout(this.#timer);
     this.#timer = undefined;
   }

@@ -33,8 +33,8 @@ export {
 export { keys, only, under } from "./keys.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
-export type { CellRead, Selection } from "./paging.ts";
+export type { CellRead } from "./paging.ts";
 export type { Stamp } from "./proof.ts";
 export type { Read } from "./reads.ts";
-export type { Outcome, Rejection, Verdict } from "./wire.ts";
+export type { Outcome, Rejection, Selection, Verdict } from "./wire.ts";
 export type { Entry, KeyRange, Page } from "./witness.ts";

@@ -6,16 +6,14 @@ import { keys, only } from "./keys.ts";
 import { cellName, type CellId } from "./network.ts";
 import type { Stamp } from "./proof.ts";
 import type { Read } from "./reads.ts";
-import type { Entry, KeyRange } from "./witness.ts";
-
-/** A range, of which only the first `limit` entries are wanted. */
-export interface Selection extends KeyRange {
-  limit?: number;
-}
+import type { Selection } from "./wire.ts";
+import type { Entry } from "./witness.ts";
 
 /** Parts of one cell at one height, when it had run `seq` messages. */
 export interface CellRead {
   stamp: Stamp;
+  /** As in `Read`. */
+  isStale: boolean;
   seq: number;
   module: Uint8Array;
   /** The entries of each range asked for. */
@@ -30,14 +28,14 @@ export class PagedRead {
 
   /** `first` answers `withRow(cell, selections)`. */
   constructor(cell: CellId, selections: Selection[], first: Read) {
-    const { stamp, pages } = first;
+    const { stamp, isStale, pages } = first;
     const [row] = pages[0].entries;
     if (!row) throw new RangeError(`there is no cell ${cellName(cell)} at height ${stamp.height}`);
     const reader = new Reader(row.value);
     this.#unfinished = selections.map((selection) => ({ ...selection, entries: [] }));
     const ranges = this.#unfinished.map(({ entries }) => entries);
-    this.result = { stamp, seq: reader.u64(), module: reader.take(32), ranges };
-    this.add({ stamp, pages: pages.slice(1) });
+    this.result = { stamp, isStale, seq: reader.u64(), module: reader.take(32), ranges };
+    this.add({ ...first, pages: pages.slice(1) });
   }
 
   get isComplete(): boolean {
@@ -45,8 +43,12 @@ export class PagedRead {
   }
 
   /** What to ask for next. */
-  get remaining(): KeyRange[] {
-    return this.#unfinished;
+  get remaining(): Selection[] {
+    return this.#unfinished.map(({ start, end, limit = Infinity, entries }) => ({
+      start,
+      end,
+      limit: limit - entries.length,
+    }));
   }
 
   /** Takes in the answer to `remaining`. */
@@ -60,7 +62,7 @@ export class PagedRead {
   }
 }
 
-export function withRow(cell: CellId, ranges: KeyRange[]): KeyRange[] {
+export function withRow(cell: CellId, ranges: Selection[]): Selection[] {
   return [only(keys.row(cell)), ...ranges];
 }
 

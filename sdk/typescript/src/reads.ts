@@ -2,21 +2,36 @@
 
 import { CursorExpired, Invalid, Unanswered } from "./errors.ts";
 import type { Freshness } from "./freshness.ts";
-import { HedgedRequest, SILENCE_MS, type HedgingContext, type Message } from "./hedging.ts";
+import { HedgedRequest, type HedgingContext, type Message } from "./hedging.ts";
+import type { Awaited } from "./limits.ts";
 import type { Memory } from "./memory.ts";
 import type { Proof, Stamp, Verifier } from "./proof.ts";
 import type { Source } from "./sources.ts";
-import { encodeQuery, encodeSubscribe, encodeUnsubscribe } from "./wire.ts";
-import type { KeyRange, Page } from "./witness.ts";
+import {
+  encodeQuery,
+  encodeSubscribe,
+  encodeUnsubscribe,
+  type Asked,
+  type Rejection,
+  type Selection,
+} from "./wire.ts";
+import type { Page } from "./witness.ts";
 
 const RANGES_MAX = 8;
 const BOUND_BYTES_MAX = 321;
 /** An honest replica breaks off only after at least this much of what was asked for. */
 const PAGE_BYTES_MIN = 16 * 1024;
+/** Few sources have the height of a later page, so it is not worth many rounds. */
+const PAGE_ROUNDS_MAX = 1;
 
 /** A page for each range asked for, all of one height. */
 export interface Read {
   stamp: Stamp;
+  /**
+   * If so, no source had a proof that is known to be recent: the subnet may have stalled, or the sources may be lying.
+   * It is the newest state that they showed. It was true at its stamp, and must not be shown as the present state.
+   */
+  isStale: boolean;
   pages: Page[];
 }
 
@@ -32,10 +47,10 @@ abstract class RangeRequest<T> extends HedgedRequest<T> {
   constructor(
     protected readonly context: Context,
     subnet: number,
-    protected readonly ranges: KeyRange[],
-    silenceMs: number,
+    protected readonly ranges: Selection[],
+    awaited: Awaited,
   ) {
-    super(context, subnet, silenceMs);
+    super(context, subnet, awaited);
     if (ranges.length > RANGES_MAX) throw new RangeError(`a read has at most ${RANGES_MAX} ranges`);
     if (ranges.some(({ start, end }) => Math.max(start.length, end.length) > BOUND_BYTES_MAX))
       throw new RangeError(`a range's bound has at most ${BOUND_BYTES_MAX} bytes`);
@@ -45,16 +60,31 @@ abstract class RangeRequest<T> extends HedgedRequest<T> {
     return new Unanswered(this.subnet, this.lastTrouble);
   }
 
-  protected async verify(proof: Proof): Promise<Read> {
-    const { stamp, witness } = await this.context.verifier.verify(this.subnet, proof);
-    const pages = this.ranges.map((range) => witness.range(range));
-    const broken = pages.findIndex((page) => page.resume);
-    const shown = pages.slice(0, broken + 1).flatMap((page) => page.entries);
-    const shownBytes = shown.reduce((sum, { key, value }) => sum + key.length + value.length, 0);
-    if (broken >= 0 && shownBytes < PAGE_BYTES_MIN)
-      throw new Invalid("the answer leaves out what was asked for");
-    return { stamp, pages };
+  /** Rule T4. The ranges, with the size of page that suits the link just now. */
+  protected ask(): Asked[] {
+    const bytes = this.context.transport.limits.pageBytes;
+    return this.ranges.map(({ start, end, limit }) => ({ start, end, limit, bytes }));
   }
+
+  /** `waitMs` is how long the source took, if that is known. */
+  protected async verify(proof: Proof, asked: Asked[], waitMs?: number): Promise<Read> {
+    const { stamp, witness } = await this.context.verifier.verify(this.subnet, proof);
+    const pages = asked.map((range) => witness.range(range));
+    const short = pages.findIndex(({ entries, resume }, i) => {
+      const { limit = Infinity, bytes = Infinity } = asked[i];
+      return resume && entries.length < limit && bytesOf([pages[i]]) < bytes;
+    });
+    if (short >= 0 && bytesOf(pages.slice(0, short + 1)) < PAGE_BYTES_MIN)
+      throw new Invalid("the answer leaves out what was asked for");
+    if (waitMs !== undefined) this.context.transport.limits.notePage(bytesOf(pages), waitMs);
+    return { stamp, isStale: false, pages };
+  }
+}
+
+function bytesOf(pages: Page[]): number {
+  return pages
+    .flatMap((page) => page.entries)
+    .reduce((sum, { key, value }) => sum + key.length + value.length, 0);
 }
 
 /** A verified answer, and the time on the monotonic clock against which its age is judged. */
@@ -64,67 +94,80 @@ interface Candidate {
   atMs: number;
 }
 
-/** A request for the present state. It accepts a proof that is fresh, or else the newest of several sources'. */
+/** A request for the present state. It accepts a proof that is fresh, or else gives the newest that it found as stale. */
 abstract class FreshRequest<T> extends RangeRequest<T> {
   /** Rule F4. The answers that were not fresh, one for each source. */
   readonly #candidates = new Map<Source, Candidate>();
-  #lateTimer?: ReturnType<typeof setTimeout>;
-  #isThirdLate = false;
+  /** Whether the first hedge has had its time. */
+  #isLate = false;
 
   protected abstract accept(source: Source, read: Read): void;
-
-  override start(): void {
-    super.start();
-    if (!this.context.freshness.canJudge(this.subnet)) this.#compare();
-  }
 
   protected get seen(): number {
     return this.context.memory.seen(this.subnet);
   }
 
-  /** Judges a proof that was asked for at `heightMin`. It has to be fresh as of `atMs`. */
-  protected async judge(source: Source, proof: Proof, heightMin: number, atMs: number): Promise<void> {
-    if (proof.claim.height < heightMin)
-      throw new Invalid(`height ${proof.claim.height} is older than was asked for`);
-    const arrivedMs = performance.now();
-    const read = await this.verify(proof);
+  protected override get waitedMs(): number {
+    return Math.max(super.waitedMs, this.context.freshness.doubtedMs(this.subnet));
+  }
+
+  protected override onRound(): void {
+    this.#isLate = true;
+    this.#concludeIfDone();
+  }
+
+  protected override onRejection(): void {
+    this.#concludeIfDone();
+  }
+
+  /** Judges a verified proof that was asked for at `heightMin`. It has to be fresh as of `atMs`. */
+  protected judge({ source, read, atMs }: Candidate, heightMin: number, arrivedMs: number): void {
+    const { freshness, transport } = this.context;
+    const { stamp } = read;
+    if (stamp.height < heightMin) throw new Invalid(`height ${stamp.height} is older than was asked for`);
     // The request has ended, or another source has won it, in the meantime.
     if (!this.hasTried(source)) return;
-    const { freshness } = this.context;
-    freshness.observe(read.stamp);
-    if (freshness.isFresh(read.stamp, atMs)) return this.#acceptUnlessOvertaken(source, read);
+    freshness.observe(stamp);
+    if (!freshness.isFresh(stamp, atMs))
+      freshness.noteOld(stamp, arrivedMs, source, transport.sources.faults(this.subnet));
+    if (freshness.isFresh(stamp, atMs)) return this.#acceptUnlessOvertaken(source, read);
 
-    if (freshness.canJudge(this.subnet)) this.report(source, "stale", `height ${read.stamp.height} is old`);
-    this.#candidates.set(source, { source, read, atMs: arrivedMs });
-    this.#compare();
-    this.#acceptNewestIfEnough();
+    if (freshness.canJudge(this.subnet)) {
+      this.report(source, "stale", `height ${stamp.height} is old`);
+      transport.noteStall(source, this.subnet);
+    }
+    const isNews = !this.#candidates.has(source);
+    this.#candidates.set(source, { source, read, atMs });
+    if (isNews) this.hedgeNow();
+    this.#concludeIfDone();
   }
 
-  #compare(): void {
-    if (this.isComparing) return;
-    this.isComparing = true;
-    this.hedgeNow();
-    const lateMs = SILENCE_MS.connect + SILENCE_MS.read + this.context.transport.distanceMs;
-    this.#lateTimer = setTimeout(() => {
-      this.#isThirdLate = true;
-      if (!this.isEnded) this.#acceptNewestIfEnough();
-    }, lateMs);
-  }
-
-  #acceptNewestIfEnough(): void {
+  /** Rules F4 and F6. */
+  #concludeIfDone(): void {
     const { freshness, transport } = this.context;
-    if (!transport.sources.includeHonest(this.subnet, this.#candidates.keys(), this.#isThirdLate)) return;
     const [newest] = [...this.#candidates.values()].sort((a, b) => b.read.stamp.height - a.read.stamp.height);
-    freshness.adopt(newest.read.stamp, newest.atMs);
-    this.#acceptUnlessOvertaken(newest.source, newest.read);
+    if (!newest || this.isEnded) return;
+    const { source, read, atMs } = newest;
+    const isOver = this.#isLate || this.waitingAt.every((asked) => this.#candidates.has(asked));
+    const gatewaysMin = isOver ? 2 : undefined;
+    if (
+      !freshness.isTrusting &&
+      transport.sources.areEnough(this.subnet, this.#candidates.keys(), gatewaysMin)
+    )
+      freshness.noteNewest(read.stamp, atMs);
+    const isStale = !freshness.isFresh(read.stamp, atMs);
+    if (isOver || !isStale) this.#acceptUnlessOvertaken(source, { ...read, isStale });
   }
 
   /** Rule F1. */
   #acceptUnlessOvertaken(source: Source, read: Read): void {
-    clearTimeout(this.#lateTimer);
-    this.#candidates.clear();
-    this.isComparing = this.#isThirdLate = false;
-    if (read.stamp.height < this.seen) return this.sendTo(source);
+    const isOvertaken = read.stamp.height < this.seen;
+    if (isOvertaken || !read.isStale) this.#candidates.clear();
+    if (isOvertaken) return this.askAgain(source);
+    if (!read.isStale) {
+      this.#isLate = false;
+      this.context.freshness.noteFresh(this.subnet);
+    }
     this.context.memory.see(this.subnet, read.stamp.height);
     this.accept(source, read);
   }
@@ -137,28 +180,30 @@ export class Query extends FreshRequest<Read> {
   constructor(
     context: Context,
     subnet: number,
-    ranges: KeyRange[],
+    ranges: Selection[],
     private readonly at: "Newest" | "Retained",
   ) {
-    super(context, subnet, ranges, at === "Newest" ? SILENCE_MS.read : SILENCE_MS.page);
+    super(context, subnet, ranges, at === "Newest" ? "read" : "page");
   }
 
   protected message(source: Source): Message {
-    const [tag, heightMin] = [this.context.transport.newTag(), this.seen];
+    const [tag, heightMin, asked] = [this.context.transport.newTag(), this.seen, this.ask()];
     let isAnswered = false;
     return {
       key: tag,
-      bytes: encodeQuery(tag, this.subnet, this.at, heightMin, this.ranges),
+      bytes: encodeQuery(tag, this.subnet, this.at, heightMin, asked),
       onProof: async (proof) => {
         if (isAnswered) return;
         isAnswered = true;
-        await this.judge(source, proof, heightMin, this.#madeMs);
+        const arrivedMs = performance.now();
+        const read = await this.verify(proof, asked, this.waitMsAt(source));
+        this.judge({ source, read, atMs: this.#madeMs }, heightMin, arrivedMs);
       },
     };
   }
 
   protected accept(source: Source, read: Read): void {
-    this.prefer(source);
+    if (!read.isStale) this.prefer(source);
     this.finish(read);
   }
 }
@@ -168,74 +213,86 @@ export class PageQuery extends RangeRequest<Read> {
   constructor(
     context: Context,
     subnet: number,
-    ranges: KeyRange[],
+    ranges: Selection[],
     private readonly height: number,
   ) {
-    super(context, subnet, ranges, SILENCE_MS.page);
+    super(context, subnet, ranges, "page");
   }
 
   protected message(source: Source): Message {
-    const tag = this.context.transport.newTag();
+    const [tag, asked] = [this.context.transport.newTag(), this.ask()];
     return {
       key: tag,
-      bytes: encodeQuery(tag, this.subnet, "Exactly", this.height, this.ranges),
+      bytes: encodeQuery(tag, this.subnet, "Exactly", this.height, asked),
       onProof: async (proof) => {
         if (proof.claim.height !== this.height) throw new Invalid("the page is of another height");
-        const read = await this.verify(proof);
+        const read = await this.verify(proof, asked, this.waitMsAt(source));
         if (this.isEnded) return;
         this.prefer(source);
-        this.finish(read);
+        this.finish({ ...read, isStale: !this.context.freshness.isFresh(read.stamp, performance.now()) });
       },
     };
   }
 
-  protected override onRejection(): void {
-    if (!this.isWaitingAnywhere) this.onRoundLost();
+  protected override onRejection(_: Source, { kind }: Rejection): void {
+    if (this.waitingAt.length === 0 && kind !== "Overloaded") this.#giveUp();
+  }
+
+  protected override onRound(round: number): void {
+    if (round > PAGE_ROUNDS_MAX) this.#giveUp();
   }
 
   /** The next try begins at another source, in case this one serves first pages and no others. */
-  protected override onRoundLost(): void {
-    const { sources } = this.context.transport;
-    sources.demote(sources.primary(this.subnet));
+  #giveUp(): void {
+    const { transport } = this.context;
+    for (const primary of transport.open(this.subnet).slice(0, 1)) transport.sources.demote(primary);
     this.fail(new CursorExpired(this.height));
   }
 }
 
 /** Passes on each update that is accepted. It ends only by failing. */
 export class Subscription extends FreshRequest<never> {
+  #pageBytes = 0;
+
   constructor(
     context: Context,
     subnet: number,
-    ranges: KeyRange[],
+    ranges: Selection[],
     private readonly intervalMs: number,
     private readonly onUpdate: (read: Read) => void,
   ) {
-    super(context, subnet, ranges, SILENCE_MS.read);
+    super(context, subnet, ranges, "read");
   }
 
   protected message(source: Source): Message {
-    const [tag, heightMin] = [this.context.transport.newTag(), this.seen];
+    const [tag, heightMin, asked] = [this.context.transport.newTag(), this.seen, this.ask()];
+    this.#pageBytes = this.context.transport.limits.pageBytes;
     // One update is verified at a time and only the newest waits, so that a slow device builds up no backlog.
     let [newest, verified]: [Proof | undefined, Promise<void>] = [undefined, Promise.resolve()];
     return {
       key: tag,
-      bytes: encodeSubscribe(tag, this.subnet, heightMin, this.intervalMs, this.ranges),
+      bytes: encodeSubscribe(tag, this.subnet, heightMin, this.intervalMs, asked),
       cancellation: encodeUnsubscribe(tag),
       onProof: (proof) => {
-        const arrivedMs = performance.now();
+        const [atMs, waitMs] = [performance.now(), newest ? undefined : this.waitMsAt(source)];
         newest = proof;
         return (verified = verified.then(async () => {
-          if (proof === newest && this.hasTried(source))
-            await this.judge(source, proof, heightMin, arrivedMs);
+          if (proof !== newest || !this.hasTried(source)) return;
+          this.judge({ source, read: await this.verify(proof, asked, waitMs), atMs }, heightMin, atMs);
         }));
       },
     };
   }
 
+  /** After a stale update the subscription stays overdue, and so goes on looking for a better source. */
   protected accept(source: Source, read: Read): void {
-    this.prefer(source, SILENCE_MS.update);
-    // Rule C4.
-    if (source !== this.context.transport.sources.primary(this.subnet)) this.start();
+    const { transport } = this.context;
+    if (!read.isStale) {
+      this.prefer(source, "update");
+      const couldBeWhole =
+        transport.limits.pageBytes > this.#pageBytes && read.pages.some((page) => page.resume);
+      if (couldBeWhole || source !== transport.open(this.subnet)[0]) this.start("read");
+    }
     this.onUpdate(read);
   }
 }

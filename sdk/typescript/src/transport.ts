@@ -1,12 +1,19 @@
 // A client's connections, and the requests that wait on each. The numbered rules are those of docs/client-policy.md.
 
 import { Connection } from "./connection.ts";
-import { Invalid } from "./errors.ts";
-import type { Source, Sources } from "./sources.ts";
+import { DialBudget } from "./dials.ts";
+import type { Invalid } from "./errors.ts";
+import type { Awaited, Limits } from "./limits.ts";
+import { isGateway, type Source, type Sources } from "./sources.ts";
 import { verdictsIn, type Answer, type Response } from "./wire.ts";
 
-/** The handshakes of a client at the distance for which the time limits were chosen. */
-const USUAL_HANDSHAKES_MS = 90;
+/** Between a client's second and third dial, and between a request's second and third copy. */
+export const STAGGER_MS = 80;
+const SPARE_KEPT_MS = 10_000;
+/** Rule C6. */
+const FAILURES_BEFORE_REPLICAS = 3;
+const REPLICAS_AFTER_MS = 20_000;
+const REPLICAS_AFTER_STALL_MS = 120_000;
 
 /** One request at one source. */
 export interface Attempt {
@@ -14,40 +21,111 @@ export interface Attempt {
   /** What its responses carry: a tag, or a call's id in hex. */
   key: number | string;
   bytes: Uint8Array;
-  onSent(): void;
+  /** When it was first written to an open connection. */
+  writtenMs?: number;
   onAnswer(answer: Answer): void;
-  onFailure(error: Error): void;
+  /** The connection has gone. There is no error if the client closed it. */
+  onLoss(error?: Error): void;
 }
 
-/** Opens connections when attempts need them, passes each response to its attempt, and closes what is not needed. */
+/** A request that is overdue or has no connection. */
+export interface Waiter {
+  /** A connection has opened, or else it has failed. */
+  onChange(failure?: { source: Source; error: Error }): void;
+}
+
+/** A connection, open or opening, and what the client has learned on it. */
+interface Link {
+  connection: Connection;
+  dialedMs: number;
+  attempts: Map<Attempt["key"], Attempt>;
+  /** The kinds of request that it has answered well. */
+  proven: Set<Awaited>;
+  /** The subnets of which its last word was that they are unavailable, or an old proof. */
+  stalled: Set<number>;
+  /** Until when it may be the spare. It is set when the link is no longer needed. */
+  spareUntilMs?: number;
+}
+
+/** Decides when to dial and whom, passes each response to its attempt, and closes what is not needed. */
 export class Transport {
-  readonly #links = new Map<Source, { connection: Connection; attempts: Map<Attempt["key"], Attempt> }>();
-  readonly #handshakesMs = new Map<Source, number>();
+  /** Oldest first. */
+  readonly #links = new Map<Source, Link>();
+  readonly #waiting = new Set<Waiter>();
+  #budget: DialBudget;
+  #lastDialed?: Source;
+  /** Connections to gateways that have failed since one last answered. */
+  #failures = 0;
   #lastTag = 0;
+  #spareTimer?: ReturnType<typeof setTimeout>;
 
-  constructor(readonly sources: Sources) {}
-
-  /** Rule H1. It takes two sources, so that one cannot lengthen the limits by being slow. */
-  get distanceMs(): number {
-    if (this.#handshakesMs.size < 2) return 0;
-    return Math.max(0, Math.min(...this.#handshakesMs.values()) - USUAL_HANDSHAKES_MS);
+  constructor(
+    readonly sources: Sources,
+    readonly limits: Limits,
+  ) {
+    this.#budget = new DialBudget(sources.connectionsMax);
   }
 
   newTag(): number {
     return (this.#lastTag = (this.#lastTag + 1) % 2 ** 32);
   }
 
-  isConnected(source: Source): boolean {
-    return this.#links.has(source);
+  isOpen(source: Source): boolean {
+    return this.#links.get(source)?.connection.isOpen ?? false;
   }
 
-  /** Sends the attempt now, or as soon as its connection is open. It waits there until it is removed. */
+  /** Rule C2. The sources of this subnet that have an open connection. The first is the primary. */
+  open(subnet: number): Source[] {
+    return this.sources.of(subnet).filter((source) => this.isOpen(source));
+  }
+
+  /** While any request waits like this, no connection is closed for being idle. */
+  wait(waiter: Waiter): void {
+    this.#waiting.add(waiter);
+  }
+
+  stopWaiting(waiter: Waiter): void {
+    if (this.#waiting.delete(waiter)) this.#closeIdleSoon();
+  }
+
+  /** Rule C5. Dials if a client without an open connection should do so now, and returns when to ask again. */
+  race(subnet: number, waitedMs: number): number {
+    const untilNextMs = () => {
+      const opening = this.#linked(subnet).map((source) => this.#links.get(source)!.dialedMs);
+      const headStartMs = opening.length === 1 ? this.limits.silenceMs("connect") : STAGGER_MS;
+      const dueMs = Math.max(...opening) + headStartMs - performance.now();
+      return Math.max(dueMs, this.#budget.waitMs(opening.length > 0));
+    };
+    const source = untilNextMs() <= 0 && this.#toDial(subnet, new Map(), waitedMs);
+    if (source) this.#dial(source, subnet);
+    return untilNextMs() > 0 ? untilNextMs() : this.limits.silenceMs("connect");
+  }
+
+  /**
+   * Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if that
+   * is allowed. `heedsStall` is false for the first hedge.
+   */
+  next(
+    subnet: number,
+    tried: Map<Source, unknown>,
+    waitedMs: number,
+    heedsStall: boolean,
+  ): Source | undefined {
+    const linked = [...this.open(subnet), ...this.#linked(subnet)].find((source) => !tried.has(source));
+    if (linked) return linked;
+    if (heedsStall && this.#isStalled(subnet) && waitedMs < REPLICAS_AFTER_MS) return undefined;
+    const source = this.#budget.waitMs(true) === 0 ? this.#toDial(subnet, tried, waitedMs) : undefined;
+    if (source) this.#dial(source, subnet);
+    return source;
+  }
+
+  /** Sends the attempt now, or as soon as its source's connection is open. It waits there until it is removed. */
   send(attempt: Attempt): void {
-    const { connection, attempts } = this.#links.get(attempt.source) ?? this.#connect(attempt.source);
+    const { connection, attempts } = this.#links.get(attempt.source)!;
     attempts.set(attempt.key, attempt);
     if (!connection.isOpen) return;
     connection.send(attempt.bytes);
-    attempt.onSent();
+    attempt.writtenMs ??= performance.now();
   }
 
   /** Stops waiting. The source is sent `cancellation`, if there is one. */
@@ -55,45 +133,146 @@ export class Transport {
     const link = this.#links.get(attempt.source);
     if (!link?.attempts.delete(attempt.key)) return;
     if (cancellation) link.connection.send(cancellation);
-    // Later, because the request may be about to go to the same source again.
-    queueMicrotask(() => this.closeIdle({ keepPrimaries: true }));
+    this.#closeIdleSoon();
   }
 
-  /** Rule H3. Fails every attempt at a source that lied. */
+  isProven(source: Source, awaited: Awaited): boolean {
+    return this.#links.get(source)?.proven.has(awaited) ?? false;
+  }
+
+  noteAnswer(source: Source, subnet: number, awaited: Awaited): void {
+    this.#links.get(source)?.proven.add(awaited);
+    this.#links.get(source)?.stalled.delete(subnet);
+    if (isGateway(source)) this.#failures = 0;
+    // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
+    const [gateway] = this.sources.gateways;
+    if (gateway && this.#budget.isRested && ![...this.#links.keys()].some(isGateway))
+      this.#dial(gateway, subnet);
+  }
+
+  /** Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it. */
+  noteStall(source: Source, subnet: number): void {
+    this.#links.get(source)?.proven.clear();
+    this.#links.get(source)?.stalled.add(subnet);
+  }
+
+  /** Rule H5. The source lost despite a head start, so it is not worth keeping as the spare. */
+  noteDefeat(source: Source): void {
+    const link = this.#links.get(source);
+    if (link) link.spareUntilMs = 0;
+  }
+
+  /** Fails every attempt at a source that lied. */
   disconnect(source: Source, lie: Invalid): void {
     this.#links.get(source)?.connection.fail(lie);
   }
 
-  /** Rule C5. */
-  closeIdle({ keepPrimaries }: { keepPrimaries: boolean }): void {
-    for (const [source, { connection, attempts }] of this.#links) {
-      if (attempts.size > 0 || (keepPrimaries && this.sources.isPrimary(source))) continue;
-      connection.close();
-      this.#links.delete(source);
-    }
+  /** Closes every connection on which nothing waits. If none is left, the client starts afresh. */
+  release(): void {
+    if (this.#waiting.size > 0) return;
+    for (const [source, { attempts }] of this.#links) if (attempts.size === 0) this.#close(source);
+    if (this.#links.size === 0) this.#budget = new DialBudget(this.sources.connectionsMax);
   }
 
-  #connect(source: Source) {
-    const attempts = new Map<Attempt["key"], Attempt>();
+  #linked(subnet: number): Source[] {
+    return [...this.#links.keys()].filter((source) => isGateway(source) || source.subnet === subnet);
+  }
+
+  #isStalled(subnet: number): boolean {
+    const reports = [...this.#links].filter(
+      ([source, { stalled }]) => isGateway(source) && stalled.has(subnet),
+    );
+    return reports.length >= 2 && !this.sources.isSmall;
+  }
+
+  /** Rule C6. Even when replicas are allowed, every other dial goes to a gateway. */
+  #toDial(subnet: number, tried: Map<Source, unknown>, waitedMs: number): Source | undefined {
+    const { gateways, isSmall } = this.sources;
+    const areGatewaysDown =
+      this.#failures >= Math.min(FAILURES_BEFORE_REPLICAS, gateways.length) &&
+      ![...this.#links.keys()].some(isGateway);
+    const isDesperate =
+      areGatewaysDown || waitedMs >= (this.#isStalled(subnet) ? REPLICAS_AFTER_STALL_MS : REPLICAS_AFTER_MS);
+    const replicas = isDesperate || isSmall ? this.sources.replicas(subnet) : [];
+    const isReplicasTurn = isDesperate && this.#lastDialed?.subnet !== subnet;
+    const order = isReplicasTurn ? [...replicas, ...gateways] : [...gateways, ...replicas];
+    const unlinked = order.filter((source) => !this.#links.has(source));
+    return (isSmall && unlinked.find((source) => !tried.has(source))) || unlinked[0];
+  }
+
+  /** Rule C3. The newest connection makes room, so that the client keeps its place in the queue of the oldest. */
+  #dial(source: Source, subnet: number): void {
+    const [primary] = this.open(subnet);
+    const newest = [...this.#links.keys()].findLast((linked) => linked !== primary);
+    const isFull = this.#links.size >= this.sources.connectionsMax;
+    this.#budget.spend();
+    this.#lastDialed = source;
+    const attempts: Link["attempts"] = new Map();
     const connection = new Connection(source.url, {
-      onOpen: (handshakesMs) => {
-        this.#handshakesMs.set(source, Math.min(handshakesMs, this.#handshakesMs.get(source) ?? Infinity));
-        for (const attempt of [...attempts.values()]) this.send(attempt);
-      },
+      onOpen: (handshakesMs) => this.#onOpen(source, subnet, handshakesMs),
       onResponse: (response) => {
         for (const [key, answer] of answersIn(response)) attempts.get(key)?.onAnswer(answer);
       },
       onFailure: (error) => {
-        this.#links.delete(source);
-        this.sources.demote(source);
-        const failed = [...attempts.values()];
-        attempts.clear();
-        for (const attempt of failed) attempt.onFailure(error);
+        this.#failures += Number(isGateway(source));
+        this.#close(source, error);
       },
     });
-    const link = { connection, attempts };
-    this.#links.set(source, link);
-    return link;
+    const dialedMs = performance.now();
+    this.#links.set(source, { connection, dialedMs, attempts, proven: new Set(), stalled: new Set() });
+    if (isFull) this.#close(newest!);
+  }
+
+  /** Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent. */
+  #onOpen(source: Source, subnet: number, handshakesMs: number): void {
+    this.limits.noteHandshakes(handshakesMs);
+    for (const attempt of this.#links.get(source)!.attempts.values()) this.send(attempt);
+    const losers = this.open(subnet).length === 1 ? this.#linked(subnet).filter((it) => it !== source) : [];
+    for (const loser of losers) this.#close(loser);
+    for (const waiter of [...this.#waiting]) waiter.onChange();
+    this.#closeIdleSoon();
+  }
+
+  /** The attempts hear of it later, because they may dial in turn. */
+  #close(source: Source, error?: Error): void {
+    const { connection, attempts } = this.#links.get(source)!;
+    const lost = [...attempts.values()];
+    connection.close();
+    attempts.clear();
+    this.#links.delete(source);
+    this.sources.demote(source);
+    queueMicrotask(() => {
+      if (error) for (const waiter of [...this.#waiting]) waiter.onChange({ source, error });
+      for (const attempt of lost) attempt.onLoss(error);
+    });
+  }
+
+  /** Later, because a request may be about to go to the same source again. */
+  #closeIdleSoon(): void {
+    queueMicrotask(() => this.#closeIdle());
+  }
+
+  /** Rule H5. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too. */
+  #closeIdle(): void {
+    if (this.#waiting.size > 0) return;
+    const { gateways } = this.sources;
+    const gateway = gateways.find((it) => this.isOpen(it)) ?? [...this.#links.keys()].find(isGateway);
+    let spare: Link | undefined;
+    for (const [source, link] of this.#links) {
+      if (source === (isGateway(source) ? gateway : this.open(source.subnet!)[0]))
+        link.spareUntilMs = undefined;
+      else if (link.attempts.size === 0) {
+        link.spareUntilMs ??= performance.now() + SPARE_KEPT_MS;
+        const isSpare = !spare && isGateway(source) && link.connection.isOpen;
+        if (isSpare && performance.now() < link.spareUntilMs) spare = link;
+        else this.#close(source);
+      }
+    }
+    clearTimeout(this.#spareTimer);
+    if (!spare) return;
+    this.#spareTimer = setTimeout(() => this.#closeIdle(), spare.spareUntilMs! + 1 - performance.now());
+    // In Node.js this timer must not keep the program alive.
+    this.#spareTimer.unref?.();
   }
 }
 

@@ -7,6 +7,9 @@ import { readProof, type Proof, type Stamp } from "./proof.ts";
 import type { KeyRange, Witness } from "./witness.ts";
 
 const [CALL, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE] = [0, 4, 5, 6, 7];
+/** The bit of a range's first length which says that limits follow the range. */
+const HAS_LIMITS = 2 ** 31;
+const NO_LIMIT = 2 ** 32 - 1;
 const READ_AT = ["Newest", "Retained", "Exactly"] as const;
 
 const FAILURES = [
@@ -36,6 +39,16 @@ const REJECTIONS = [
   ["HeightNotRetained", 8, false],
   ["BadPass", 0, true],
 ] as const;
+
+/** A range, of which only the first `limit` entries are wanted. */
+export interface Selection extends KeyRange {
+  limit?: number;
+}
+
+/** A selection whose proof may also stop once it shows `bytes` of keys and values. */
+export interface Asked extends Selection {
+  bytes?: number;
+}
 
 /** One source's word, so its numbers are not worth keeping. It never proves that a call did not run. */
 export interface Rejection {
@@ -79,7 +92,7 @@ export function encodeQuery(
   subnet: number,
   at: (typeof READ_AT)[number],
   height: number,
-  ranges: KeyRange[],
+  ranges: Asked[],
 ): Uint8Array {
   const when = join([READ_AT.indexOf(at)], littleEndian(height, 8));
   return join([QUERY], littleEndian(tag, 4), littleEndian(subnet, 2), when, encodeRanges(ranges));
@@ -90,7 +103,7 @@ export function encodeSubscribe(
   subnet: number,
   heightMin: number,
   intervalMs: number,
-  ranges: KeyRange[],
+  ranges: Asked[],
 ): Uint8Array {
   const when = join(littleEndian(heightMin, 8), littleEndian(Math.round(intervalMs), 4));
   return join([SUBSCRIBE], littleEndian(tag, 4), littleEndian(subnet, 2), when, encodeRanges(ranges));
@@ -100,11 +113,13 @@ export function encodeUnsubscribe(tag: number): Uint8Array {
   return join([UNSUBSCRIBE], littleEndian(tag, 4));
 }
 
-function encodeRanges(ranges: KeyRange[]): Uint8Array {
-  return join(
-    littleEndian(ranges.length, 4),
-    ...ranges.flatMap(({ start, end }) => [sized(start), sized(end)]),
-  );
+function encodeRanges(ranges: Asked[]): Uint8Array {
+  const encode = ({ start, end, limit, bytes }: Asked) => {
+    if (limit === undefined && bytes === undefined) return join(sized(start), sized(end));
+    const limits = [limit, bytes].map((most = NO_LIMIT) => littleEndian(Math.min(most, NO_LIMIT), 4));
+    return join(littleEndian(start.length + HAS_LIMITS, 4), start, sized(end), ...limits);
+  };
+  return join(littleEndian(ranges.length, 4), ...ranges.map(encode));
 }
 
 /** A message of the socket. */

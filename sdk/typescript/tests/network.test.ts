@@ -14,12 +14,21 @@ import {
   NoOutcome,
   only,
   parseCell,
+  publicKeyOf,
   toHex,
   urlOf,
   type Cell,
 } from "../src/index.ts";
 import { deploy, network, patient, ROOT, scratch, tess } from "./network.ts";
-import { behindRelays, isCall, recorded, rejectCalls, REJECTION, type Behaviour } from "./relays.ts";
+import {
+  behindRelays,
+  isCall,
+  recorded,
+  rejectCalls,
+  rejectReads,
+  REJECTION,
+  type Behaviour,
+} from "./relays.ts";
 
 async function add(counter: Cell, n: number): Promise<unknown> {
   const outcome = await counter.call("add", { n }, patient());
@@ -86,6 +95,16 @@ test("a map that is too long for one answer is read at one height, while its cel
     assert.deepEqual(values.map(namesOf), [names.slice(10, 13), names.slice(20, 22), names.slice(0, 590)]);
   });
 
+  await t.test("with no more sent than the limit needs, to a read or a watch", async () => {
+    const { client, counts } = await behindRelays({ trustedTimeMs: Date.now() });
+    const [reader, ten] = [at(client), registry.map("owners", { limit: 10 })];
+    const updates = reader.watch([ten], patient());
+    for (const { values } of [await reader.read([ten], patient()), (await updates.next()).value])
+      assert.deepEqual(namesOf(values[0]), names.slice(0, 10));
+    await updates.return(undefined);
+    assert(counts.receivedBytes < 8000 * 2 * counts.dials, `${counts.receivedBytes} bytes`);
+  });
+
   await t.test("by a cursor, which does not see a later change", async () => {
     const first = await registry.page("owners", { limit: 400 }, patient());
     await writer.call("claim", { name: "z" }, patient());
@@ -133,6 +152,18 @@ test("a key that was used on another device carries on from its nonce", async ()
   assert.equal(await add(counter(here), 1), 2n);
 });
 
+test("a gateway that replays an old nonce cannot pass one call's outcome off as the next one's", async () => {
+  const [at, secretKey] = [await deploy("counter"), newSecretKey()];
+  const counter = at(new Client(network));
+  const old = await recorded([only(keys.nonce(counter.id, publicKeyOf(secretKey)))], counter.client.seen(0));
+  await add(at(new Client(network, { secretKey })), 1);
+
+  const { client, betray } = await behindRelays({ secretKey, trustedTimeMs: old.timeMs });
+  betray(old.replay);
+
+  await assert.rejects(add(at(client), 1), { name: "NoOutcome", state: "unknown" });
+});
+
 test("a new key's first call is the only request that it makes", async () => {
   const { client, requests } = await behindRelays();
   await add((await deploy("counter"))(client), 1);
@@ -165,6 +196,31 @@ test("after a hedge, the client keeps one connection", async () => {
   await add((await deploy("counter"))(client), 1);
   const { signal } = patient();
   while (connections() !== 1) await sleep(20, undefined, { signal });
+});
+
+test("gateways that report a stalled subnet are waited for, however many requests there are", async () => {
+  const { client, all, betray, counts, troubles } = await behindRelays({ trustedTimeMs: Date.now() }, 12);
+  const counter = (await deploy("counter"))(client);
+  all(rejectReads);
+  const reads = Array.from({ length: 20 }, () => count(counter));
+  await sleep(14_000);
+  // One of them goes on saying so.
+  betray(rejectReads);
+  await Promise.all(reads);
+
+  assert(counts.dials <= 3, `${counts.dials} dials`);
+  assert(
+    troubles.every(({ kind }) => kind !== "unreachable"),
+    "a replica was dialled",
+  );
+});
+
+test("a client that is far away does not take its gateway for a dead one", async () => {
+  const { client, all, counts } = await behindRelays({ trustedTimeMs: Date.now(), roundTripMs: 2000 });
+  all((request, { forward }) => void setTimeout(forward, 600, request));
+  const counter = (await deploy("counter"))(client);
+  await add(counter, 1);
+  assert.deepEqual([await count(counter), counts.dials], [1n, 1]);
 });
 
 test("an old proof, true though it is, is not believed", async () => {
@@ -211,6 +267,32 @@ test("a visitor who has seen nothing newer is not kept in the past", async (t) =
     const visitor = await visit({ trustedTimeMs: old.timeMs });
     t.mock.method(Date, "now", () => performance.timeOrigin + performance.now() + 3000);
     assert.equal(await count(visitor), 2n);
+  });
+  const readBehind = async (gateways: number, ...hows: Behaviour[]) => {
+    const { client, inTurn } = await behindRelays({ trustedTimeMs: Date.now() }, gateways, {
+      canReachReplicas: true,
+    });
+    inTurn(...hows);
+    const { values, isStale } = await at(client).read([counter.value("count")], patient());
+    return [values[0], isStale];
+  };
+  await t.test(
+    "or else is told that the state is stale, if two gateways lie and the third is slow",
+    async () => {
+      assert.deepEqual(await readBehind(3, old.replay, old.replay, () => {}), [1n, true]);
+    },
+  );
+  await t.test("or if three lie", async () => {
+    assert.deepEqual(await readBehind(3, old.replay, old.replay, old.replay), [1n, true]);
+  });
+  await t.test("if the only two gateways lie", async () => {
+    const [value, isStale] = await readBehind(2, old.replay, old.replay);
+    assert.equal(isStale, value !== 2n);
+  });
+  await t.test("and f + 1 replicas overrule a wrong time", async () => {
+    const visitor = at(new Client({ ...network, gateways: [] }, { trustedTimeMs: Date.now() + 3_600_000 }));
+    await visitor.read([visitor.value("count")], patient());
+    assert.equal((await visitor.read([visitor.value("count")], patient())).isStale, false);
   });
   await t.test("if it subscribes", async () => {
     const visitor = await visit({ trustedTimeMs: Date.now() });

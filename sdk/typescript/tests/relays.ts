@@ -12,7 +12,7 @@ import { network } from "./network.ts";
 
 const [CALL, CALL_WITH_PASS, QUERY, SUBSCRIBE] = [0, 4, 5, 6];
 const [NOT_ACCEPTED, READ, UPDATE] = [1, 2, 5];
-export const REJECTION = { badSignature: [0], nonceUsed: [6, ...littleEndian(1, 8)] };
+export const REJECTION = { unavailable: [9], badSignature: [0], nonceUsed: [6, ...littleEndian(1, 8)] };
 
 /** What a relay can do with a message, which holds one request. */
 export interface Link {
@@ -37,6 +37,11 @@ export function rejectCalls(rejection: number[]): Behaviour {
       ? respond(join([NOT_ACCEPTED], blake3(message.subarray(9 + 64)), rejection))
       : forward(message);
 }
+
+export const rejectReads: Behaviour = (message, { forward, respond }) =>
+  message[4] === QUERY
+    ? respond(join([READ], message.subarray(5, 9), [0], REJECTION.unavailable))
+    : forward(message);
 
 /** A node's true answer to a read of these ranges, and a behaviour that gives it to every read and subscription. */
 export async function recorded(
@@ -64,17 +69,20 @@ export async function behindRelays(
   const requests: Uint8Array[] = [];
   const troubles: Trouble[] = [];
   const silenced = new Set<WebSocket>();
+  const counts = { dials: 0, receivedBytes: 0 };
   let behaviourOf: (relay: number) => Behaviour | undefined = () => undefined;
 
   const servers = Array.from({ length: count }, (_, relay) => {
     const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
     cleanups.push(() => server.close());
     return server.on("connection", (client) => {
+      counts.dials++;
       const node = connect(relay);
       const opened = new Promise((resolve) => node.on("open", resolve));
       cleanups.push(() => client.terminate());
       client.on("close", () => node.terminate());
       node.on("message", (message) => silenced.has(client) || client.send(message));
+      node.on("message", (message: Buffer) => (counts.receivedBytes += message.length));
       const link: Link = {
         forward: (message) => void opened.then(() => node.send(message)),
         respond: (response) => client.send(encodeMessage(response)),
@@ -102,6 +110,8 @@ export async function behindRelays(
     ),
     /** Every message that the client has sent. */
     requests,
+    counts,
+    troubles,
     lies: () => troubles.filter(({ kind }) => kind === "lied").map(({ detail }) => detail),
     connections: () => sockets().length,
     /** The relay that gets the next request behaves like this from then on. */
@@ -112,6 +122,11 @@ export async function behindRelays(
     /** Every relay behaves like this from now on. */
     all(how: Behaviour | undefined): void {
       behaviourOf = () => how;
+    },
+    /** The relays behave like this from now on, in the order in which the client turns to them. */
+    inTurn(...hows: Behaviour[]): void {
+      const met: number[] = [];
+      behaviourOf = (relay) => hows[met.includes(relay) ? met.indexOf(relay) : met.push(relay) - 1];
     },
     silenceOpenConnections(): void {
       for (const socket of sockets()) silenced.add(socket);

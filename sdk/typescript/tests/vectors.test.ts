@@ -24,8 +24,14 @@ function plain(value: unknown): unknown {
 }
 
 test("calls are signed to the same bytes", () => {
-  for (const { secret_key, cell, nonce, method, args, id, bytes } of vectors.calls) {
-    const request = { cell: parseCell(cell), nonce, method, args: fromHex(args) };
+  for (const { secret_key, cell, nonce, method, args, salt, id, bytes } of vectors.calls) {
+    const request = {
+      cell: parseCell(cell),
+      nonce,
+      method,
+      args: fromHex(args),
+      salt: salt && fromHex(salt),
+    };
     const call = signCall(fromHex(secret_key), fromHex(vectors.network.id), request);
     assert.deepEqual([toHex(call.id), toHex(call.bytes)], [id, bytes]);
     assert.deepEqual(parseCall(call.bytes), call);

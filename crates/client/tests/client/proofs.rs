@@ -83,7 +83,9 @@ fn a_proof_may_stop_at_a_ranges_limit_and_no_sooner() {
     let limited = |entries, bytes| [KeyRange { limit: keys::Limit { entries, bytes }, ..all.clone() }];
     assert_eq!(decode(&encode(&limited(3, 9))), Ok(limited(3, 9)));
 
-    for (asked, more) in [(limited(3, u32::MAX), limited(9, u32::MAX)), (limited(99, 3000), limited(99, 9000))] {
+    for (asked, more) in
+        [(limited(3, u32::MAX), limited(9, u32::MAX)), (limited(99, 3000), limited(99, 9000))]
+    {
         let proof = chain.prove(chain.height(), &asked);
         assert!(chain.verifier.reading(SUBNET, &proof, &asked).is_ok());
         assert_eq!(chain.verifier.reading(SUBNET, &proof, &more), Err(Invalid::Incomplete));

@@ -12,7 +12,10 @@ fn a_client_that_is_misled_about_its_nonce_does_not_take_an_old_outcome_for_a_ne
     let (mut model, key) = (Model::new(), SecretKey::from_seed([7; 32]));
     let (first_run, second_run) = (Client::newcomer(key.clone()), Client::newcomer(key));
     let (first, second) = (model.sign(&first_run), model.sign(&second_run));
-    assert_eq!((first.nonce(), first.method(), first.args()), (second.nonce(), second.method(), second.args()));
+    assert_eq!(
+        (first.nonce(), first.method(), first.args()),
+        (second.nonce(), second.method(), second.args())
+    );
 
     let first = model.send(&first_run, first);
     model.run(ms(400));
@@ -28,7 +31,8 @@ fn four_replicas_cannot_make_a_gateway_reject_a_call() {
     for lie in [Rejection::BadSignature, Rejection::UnknownCell(CELL), Rejection::BadPass] {
         let mut model = Model::new();
         model.make(0..4, Manner::Rejects(lie));
-        let calls: Vec<_> = (0..200).map(|number| model.relay(model.sign(&user(number)), GOOD_PASS)).collect();
+        let calls: Vec<_> =
+            (0..200).map(|number| model.relay(model.sign(&user(number)), GOOD_PASS)).collect();
         model.run(ms(1000));
 
         calls.iter().for_each(|call| _ = call.answer());

@@ -61,9 +61,13 @@ fn calls(network: NetworkId) -> Vec<Value> {
         salt.inspect(|salt| vector["salt"] = hex::encode(salt).into());
         vector
     };
-    [(1, "0.1.2", 0, None, "tick", &[][..]), (255, "513.65535.4294967295", 1 << 40, None, "größe", &[0, 255, 7]), (1, "0.1.2", 0, Some([1, 2, 3, 4, 5, 6, 7, 255]), "tick", &[9])]
-        .map(call)
-        .into()
+    [
+        (1, "0.1.2", 0, None, "tick", &[][..]),
+        (255, "513.65535.4294967295", 1 << 40, None, "größe", &[0, 255, 7]),
+        (1, "0.1.2", 0, Some([1, 2, 3, 4, 5, 6, 7, 255]), "tick", &[9]),
+    ]
+    .map(call)
+    .into()
 }
 
 fn statuses() -> Vec<Value> {

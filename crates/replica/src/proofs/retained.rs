@@ -53,7 +53,8 @@ impl RetainedHeights {
     /// The certificate of a retained height, which is then kept for another lifetime.
     pub(super) fn renew(&mut self, now: Time, height: Height) -> Option<Certificate> {
         let retained = self.0.iter_mut().find(|it| it.certificate.header.height == height)?;
-        retained.until = (now + RETAINED_HEIGHT_LIFETIME).clamp(retained.until, retained.since + LIFETIME_MAX);
+        retained.until =
+            (now + RETAINED_HEIGHT_LIFETIME).clamp(retained.until, retained.since + LIFETIME_MAX);
         Some(retained.certificate)
     }
 

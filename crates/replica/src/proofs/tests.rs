@@ -390,6 +390,7 @@ fn readers_keep_at_most_sixteen_old_heights_and_none_for_over_two_minutes() {
     let mut kept_after = |seconds: usize| {
         let read_all = |_| {
             it.run(1000);
+            it.set_x("busy");
             (1..=30).filter(|height| it.query(ReadAt::Exactly(Height(*height)), x()).is_ok()).count()
         };
         (0..seconds).map(read_all).min().unwrap()
@@ -400,9 +401,19 @@ fn readers_keep_at_most_sixteen_old_heights_and_none_for_over_two_minutes() {
 #[test]
 fn each_range_stops_at_its_own_limit() {
     let mut it = Fixture::new();
-    let limited = |start: &[u8], entries, bytes| KeyRange { start: start.into(), limit: keys::Limit { entries, bytes }, ..rows() };
+    let limited = |start: &[u8], entries, bytes| KeyRange {
+        start: start.into(),
+        limit: keys::Limit { entries, bytes },
+        ..rows()
+    };
     let ranges = vec![limited(b"row", 10, u32::MAX), limited(b"row2000", u32::MAX, 3000)];
-    it.ask(A, Request::Query(0, Query { subnet: SUBNET, at: ReadAt::Newest { min: Height(1) }, ranges: ranges.clone() }));
+    it.ask(
+        A,
+        Request::Query(
+            0,
+            Query { subnet: SUBNET, at: ReadAt::Newest { min: Height(1) }, ranges: ranges.clone() },
+        ),
+    );
     let proof = it.results(0).remove(0).unwrap();
 
     let counts = ranges.iter().map(|range| shown(&proof).range(&range.start, &range.end).entries.len());

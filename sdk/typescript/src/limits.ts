@@ -1,0 +1,64 @@
+// How long a source may be silent, and how large a page may be. The numbered rules are those of docs/client-policy.md.
+
+/** Rule T1. These suit a round trip of 30 ms. */
+const SILENCE_MS = { connect: 200, read: 160, page: 1000, call: 350, accepted: 1000, update: 2500 };
+const USUAL_ROUND_TRIP_MS = 30;
+/** TCP, TLS and WebSocket take a round trip each. */
+const HANDSHAKES = 3;
+const EXTRA_MS_MAX = 2000;
+const PAGE_MS = 300;
+const PAGE_BYTES = { first: 16 * 1024, max: 128 * 1024, growthMax: 4 };
+
+/** What a request waits for. */
+export type Awaited = keyof typeof SILENCE_MS;
+
+/** The limits of one client. They grow only on evidence that one source cannot forge, or by a bounded amount. */
+export class Limits {
+  /** Rule T4. It is a power of two, so that a gateway can share one answer between clients. */
+  pageBytes = PAGE_BYTES.first;
+  /** When the last large page arrived. */
+  busyAtMs = -Infinity;
+  readonly #distanceMs: number;
+  readonly #lagsMs: Partial<Record<Awaited, number>> = {};
+  /** How long a full page is expected to be on the wire. */
+  #transferMs = 0;
+  #handshakesMs = Infinity;
+
+  /** Rule T2. */
+  constructor(roundTripMs = USUAL_ROUND_TRIP_MS) {
+    this.#distanceMs = HANDSHAKES * clamp(roundTripMs - USUAL_ROUND_TRIP_MS, 0, EXTRA_MS_MAX);
+  }
+
+  silenceMs(awaited: Awaited): number {
+    const transferMs = awaited === "read" || awaited === "page" ? this.#transferMs : 0;
+    return SILENCE_MS[awaited] + this.#distanceMs + (this.#lagsMs[awaited] ?? 0) + transferMs;
+  }
+
+  /** Rule T3. One source answered after `waitMs`, and another, if one was asked, had been silent for `otherWaitMs`. */
+  noteAnswer(awaited: Awaited, waitMs: number, otherWaitMs?: number): void {
+    const lagFor = (ms: number) => clamp(1.5 * ms - SILENCE_MS[awaited] - this.#distanceMs, 0, EXTRA_MS_MAX);
+    this.#lagsMs[awaited] =
+      otherWaitMs === undefined
+        ? Math.min(lagFor(waitMs), this.#lagsMs[awaited] ?? 0)
+        : lagFor(Math.min(waitMs, otherWaitMs));
+  }
+
+  noteHandshakes(ms: number): void {
+    this.#handshakesMs = Math.min(ms, this.#handshakesMs);
+  }
+
+  /** Rule T4. A verified answer showed this many bytes, `waitMs` after it was asked for. Small ones say nothing. */
+  notePage(bytes: number, waitMs: number): void {
+    if (bytes < PAGE_BYTES.first) return;
+    const bytesPerMs = bytes / Math.max(1, waitMs - this.#handshakesMs / HANDSHAKES);
+    const fitting = 2 ** Math.floor(Math.log2(bytesPerMs * PAGE_MS));
+    const most = Math.min(PAGE_BYTES.max, this.pageBytes * PAGE_BYTES.growthMax);
+    this.pageBytes = clamp(fitting, PAGE_BYTES.first, most);
+    this.#transferMs = Math.min(this.pageBytes / bytesPerMs, EXTRA_MS_MAX);
+    this.busyAtMs = performance.now();
+  }
+}
+
+function clamp(value: number, least: number, most: number): number {
+  return Math.max(least, Math.min(value, most));
+}
