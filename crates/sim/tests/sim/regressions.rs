@@ -282,3 +282,17 @@ fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_bee
     assert!(tess_sim::take_probe_counts().contains_key("consensus: a skip block ends a round"));
     assert_eq!(add(&mut sim, cell, 1), 1);
 }
+
+/// Its votes would otherwise wait for over 6 s behind the flood, which its peers read only at the pace of its budget.
+#[test]
+fn a_liar_that_is_repaired_after_a_flood_is_soon_heard_again() {
+    let mut sim = subnet_of(4);
+    sim.install_probe(0, 1);
+    sim.collude(&[3], tess_sim::Strategy::FLOOD);
+    sim.run_for(SECOND);
+
+    sim.heal([3]);
+    sim.kill([2]);
+
+    finalizes_in_time(&mut sim, 0);
+}
