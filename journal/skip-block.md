@@ -2,7 +2,7 @@
 
 ## The problem
 
-Seeds 807036 and 1007863 stopped finalizing for over 5 s. Every clock was fast, slow disks held a round open until all four makers had made
+Seeds 807036, 1007863 and 900571 stopped finalizing for over 5 s. Every clock was fast, slow disks held a round open until all the makers had made
 a block, and then the clocks were set right. Each block was now dated ahead, and no maker may make a second. The stall lasted as long as the
 step of the clocks, which was 598 s when a reviewer tried ten minutes. Restarting did not help.
 
@@ -30,10 +30,16 @@ The choices within it:
 Stale blocks and payloads without room are now simply refused, unless f + 1 have voted for them. Before, a payload got through after a timeout
 whether or not there was room, so execution did not strictly bound payloads. R4 is gone ([signer.md](signer.md)).
 
-We had expected to delete the rule that makes blocks empty after many unfinalized rounds ([stuck-rounds.md](stuck-rounds.md)), and kept it. It solves
-another problem: rounds that do end, but are not finalized, because the one node with room loses and so cannot vote to finalize. A skip block does
-nothing for that. Making room a fact that a block proves, with an endorsement, would. We did not build it: it adds nine signatures to every block, and
-it widens the window on execution from two heights to three or four.
+## What it does not cure
+
+We had expected to delete the rule that makes blocks empty after many unfinalized rounds ([stuck-rounds.md](stuck-rounds.md)), and to find seed 508299 cured.
+Its trace showed another problem: rounds that do end, but are not finalized. One node of three had room and ranked first four times in a row. Each time its
+payload was refused, an empty block won, and it could not vote to finalize that. A liar had left the round-trip estimate high, so each such round took
+over a second, and the old rule waited for f + 3 of them.
+
+Now a maker acts as if it had no room while a round that it lost is unfinalized. So each of the at most f nodes with room costs one round, and the rule has no
+threshold. With three nodes of four up and one with room, the most rounds unfinalized at once over 300 s fell from 5 to 2. Our first version gave 3: it made the block empty, but the node still opened its rounds sooner than the others, and lost again. Making room a fact that a block proves, with an endorsement, would
+end the disagreement altogether. We did not build that: it adds nine signatures to every block, and it widens the window on execution from two heights to three or four.
 
 ## The rank delay allows for the maker's sync
 

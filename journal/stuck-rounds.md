@@ -32,3 +32,5 @@ pass proves little. The evidence is the rate of failures over new seeds, in [the
 
 Nothing while rounds are finalized. Liars can keep only their own f rounds in a row from being finalized, so they cannot set
 this off by themselves.
+
+This rule was later replaced by one without a threshold ([skip-block.md](skip-block.md#what-it-does-not-cure)).

@@ -217,3 +217,20 @@ fn a_maker_that_only_votes_to_finalize_is_not_skipped() {
     let made = made.filter(|block| block.height <= net.audit.height()).count();
     assert_eq!(made as u64, net.audit.height().above(from), "a first maker had a rival");
 }
+
+/// Seed 508299. A maker whose block loses cannot vote to finalize the winner, and a bare quorum needs every vote.
+#[test]
+fn the_one_maker_with_room_costs_a_bare_quorum_one_finalization_at_most() {
+    let mut net = Net::busy(4);
+    net.power_off([3]);
+    net.processes[1..].iter_mut().for_each(|process| process.has_room = false);
+    let (start, mut unfinalized_max) = (net.audit.height(), 0);
+
+    net.run_until(secs(300), |net| {
+        unfinalized_max = unfinalized_max.max(net.node(1).notarized().above(net.node(1).finalized()));
+        false
+    });
+
+    assert!(net.audit.height() > start.plus(100));
+    assert_eq!(unfinalized_max, 2, "the round that it lost, and the next");
+}

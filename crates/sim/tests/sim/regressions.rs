@@ -265,7 +265,7 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
     assert_eq!(votes.get(), 0);
 }
 
-/// Seeds 807036 and 1007863. The round could once end only with one of those blocks, so it lasted as long as the step.
+/// Seeds 807036, 1007863 and 900571. The round could once end only with one of those blocks, so it lasted as long as the step.
 #[test]
 fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back() {
     let mut sim = subnet_of(4);
