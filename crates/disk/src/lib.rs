@@ -40,6 +40,17 @@ pub trait File: Send + Sync {
 
     fn sync(&self) -> io::Result<()>;
 
-    /// A hint that nobody is about to read it, so that the memory that caches it can be used again.
+    /// Drops what has been written back from the cache, so that its memory can be used again.
     fn shelve(&self) {}
+
+    /// Makes durable all that can be read from now on. To be called before reading what an earlier process wrote.
+    ///
+    /// A sync is not enough. After one has failed, Linux keeps the pages that it could not write, but marks them as
+    /// clean, so they can be read and no later sync writes them. Writing them again would risk tearing bytes that
+    /// were already durable, so they are dropped instead.
+    fn settle(&self) -> io::Result<()> {
+        self.sync()?;
+        self.shelve();
+        Ok(())
+    }
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tess_failpoints::probe;
 
 use crate::segment::{self, Encoder, Frame, VERSION};
 use crate::{Disk, File};
@@ -72,6 +73,7 @@ impl Log {
         let greatest = log.heights.values().copied().max().unwrap_or(0);
         damaged.iter().for_each(|&segment| log.note_height(segment, greatest));
         recovered.damaged = !damaged.is_empty();
+        probe!("log: synced records are found damaged", recovered.damaged);
         Ok((log, recovered))
     }
 
@@ -123,6 +125,7 @@ impl Log {
         let spent: Vec<u64> =
             closed.filter(|&(_, &height)| height < below).map(|(&segment, _)| segment).collect();
         for segment in spent {
+            probe!("pruning: a segment of the log is removed");
             self.disk.remove(&name_of(segment))?;
             self.heights.remove(&segment);
         }
@@ -167,6 +170,9 @@ impl Log {
     fn recover(&mut self, segment: u64, is_last: bool, records: &mut Vec<Bytes>) -> Result<bool, OpenError> {
         let name = name_of(segment);
         let file = self.disk.open(&name)?;
+        if is_last {
+            file.settle()?;
+        }
         let bytes = read_all(&*file)?;
         if let Some(version) = segment::version(&bytes).filter(|&version| version != VERSION) {
             return Err(OpenError::UnknownVersion { name, version });
@@ -187,11 +193,12 @@ impl Log {
         let is_whole = !holds(Frame::Gap) && (closed || is_last);
 
         if is_last {
-            // If only the process died, the tail is readable but may not be durable yet.
+            probe!("log: a torn tail is cut off", tear.is_some());
             file.truncate(end)?;
             file.sync()?;
             self.pending = Encoder::at(segment, end);
             if frames.last().is_some_and(|(_, frame)| *frame != Frame::Seal) {
+                probe!("log: a tail without a seal is kept");
                 self.pending.seal();
                 self.write_pending(&*file)?;
             }

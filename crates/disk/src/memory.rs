@@ -22,7 +22,7 @@ struct Folder {
 
 #[derive(Clone, Default)]
 struct Contents {
-    /// What a read sees: `synced`, with `unsynced` applied.
+    /// What a read sees: `synced`, with `unsynced` applied, and whatever a failed sync has left in the cache.
     current: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Change>,
@@ -87,6 +87,7 @@ impl MemoryDisk {
 
     /// Lets this many more creations, removals, writes, truncations and syncs succeed. The rest
     /// fail as on a full disk, until [`Self::repair`]. A failed write leaves its first half behind.
+    /// After a failed sync, as on Linux, what was written can still be read, but no later sync makes it durable.
     pub fn fail_after(&self, operations: u64) {
         lock(&self.0).operations_left = Some(operations);
     }
@@ -177,10 +178,17 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut folder = self.folder()?;
-        folder.spend_operation()?;
         let Contents { synced, unsynced, .. } = &mut *lock(&self.contents);
-        unsynced.drain(..).for_each(|change| change.apply(synced));
+        let changes = std::mem::take(unsynced);
+        folder.spend_operation()?;
+        changes.iter().for_each(|change| change.apply(synced));
         Ok(())
+    }
+
+    fn shelve(&self) {
+        let Contents { current, synced, unsynced } = &mut *lock(&self.contents);
+        current.clone_from(synced);
+        unsynced.iter().for_each(|change| change.apply(current));
     }
 }
 

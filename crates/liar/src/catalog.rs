@@ -2,7 +2,7 @@
 
 use crate::{
     Action, Audience, Calls, Contents, Dating, Flood, Heartbeats, Junk, Kind, OwnPayload, RULES_MAX, Rule,
-    Spread, Strategy, Victims,
+    Snapshots, Spread, Strategy, Streams, Victims,
 };
 
 /// The largest batches that a maker names before a quorum has acknowledged them, and the largest that it names at all.
@@ -30,6 +30,8 @@ impl Strategy {
         contents: Contents { calls: Calls::Idle, count: 1 },
         dating: Dating::Honest,
         flood: None,
+        snapshots: Snapshots::Honest,
+        streams: Streams::Honest,
         rules: [None; RULES_MAX],
         cycle: None,
     };
@@ -159,6 +161,9 @@ impl Strategy {
         ],
         ..Self::HONEST
     };
+
+    /// Lets the subnet fall idle while a stream holds messages for it, by making blocks that take none of them.
+    pub const STARVE: Self = Self { streams: Streams::Starve { late_ms: 100 }, ..Self::HONEST };
 
     /// Slows the rounds. It seems far away, accuses honest makers, and sends its blocks just in time.
     pub const DAWDLE: Self = Self {

@@ -25,6 +25,8 @@ pub struct Strategy {
     pub contents: Contents,
     pub dating: Dating,
     pub flood: Option<Flood>,
+    pub snapshots: Snapshots,
+    pub streams: Streams,
     /// The first rule that matches a message and a recipient decides what becomes of it.
     pub rules: [Option<Rule>; RULES_MAX],
     /// Lies and behaves by turns, so as to win back its reputation. `None` lies all the time.
@@ -148,6 +150,33 @@ pub enum Junk {
     Votes,
     /// 400 a second of each kind of request: for batches, blocks, certificates, snapshots and their pieces.
     Requests,
+}
+
+/// How a liar answers requests for the pieces of a snapshot. Unless it is honest, it also offers the newest snapshots
+/// that it has heard of, again and again, whether or not it holds them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Snapshots {
+    Honest,
+    /// It says at once that it no longer holds the snapshot.
+    Gone,
+    /// It does not answer.
+    Silent,
+    /// It sends as little as counts as an answer, this late.
+    Trickle {
+        ms: u16,
+    },
+    /// It sends whole subtrees where their hashes were asked for.
+    Oversized,
+}
+
+/// What a liar does about the streams to and from other subnets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Streams {
+    Honest,
+    /// It asks for no slices, so its blocks carry none. It spoils its part of each endorsement, and sends slices late.
+    Starve {
+        late_ms: u16,
+    },
 }
 
 /// What to do with some kinds of message on their way to some honest nodes.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tess_failpoints::probe;
 use tess_peers::RateLimiter;
 use tess_protocol::{NodeIndex, Time};
 use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
@@ -41,6 +42,8 @@ impl SnapshotServer {
         });
         if client.waiting.len() < 2 * REQUESTS_PER_SOURCE {
             client.waiting.push_back(request);
+        } else {
+            probe!("catch-up: a source drops a request for pieces");
         }
     }
 

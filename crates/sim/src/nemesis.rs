@@ -13,7 +13,7 @@ use tess_protocol::{Height, SubnetId, Time};
 
 use crate::dead_branch::DeadBranch;
 use crate::setup::pick;
-use crate::{Lane, Lie, Sim, Weather, strategies};
+use crate::{Lane, Lie, Sim, Strategy, Weather, strategies};
 
 /// A clock that is further ahead is set right when its node is healed.
 pub(crate) const SKEW_TOLERATED: Duration = Duration::from_millis(90);
@@ -100,6 +100,8 @@ pub(crate) struct Nemesis {
     dead_branch: Option<DeadBranch>,
     /// How far ahead the clocks that have been set right may have dragged block time.
     dragged_to: Time,
+    /// Liars that are the last to be healed at the end, so that the others must recover among them.
+    recruits: Vec<usize>,
 }
 
 impl Nemesis {
@@ -121,7 +123,7 @@ impl Nemesis {
             sim.skew([node], SKEW_TOLERATED.mul_f64(rng.f64()));
         }
         sim.save_disk(0..sim.nodes.len());
-        let (repairs, tainted) = Default::default();
+        let (repairs, tainted, recruits) = Default::default();
         Self {
             rng,
             kinds,
@@ -132,7 +134,15 @@ impl Nemesis {
             tainted,
             dead_branch: None,
             dragged_to: Time(0),
+            recruits,
         }
+    }
+
+    /// Has these nodes follow a strategy to the end of the trial. No others of their subnet may be tainted.
+    pub(crate) fn recruit(&mut self, sim: &mut Sim, nodes: &[usize], strategy: Strategy) {
+        tracing::info!(?nodes, "recruiting: {}", strategies::describe(&strategy));
+        self.recruits = self.taint(sim, nodes, Some(Taint::Active));
+        sim.collude(nodes, strategy);
     }
 
     pub(crate) fn act(&mut self, sim: &mut Sim) {
@@ -179,8 +189,13 @@ impl Nemesis {
         for subnet in 0..sim.setup.subnets {
             let mut nodes: Vec<_> = members(sim, subnet).collect();
             self.rng.shuffle(&mut nodes);
+            nodes.sort_by_key(|node| self.recruits.contains(node));
             let left = nodes.split_off(nodes.len() - if self.rng.u8(0..5) == 0 { 0 } else { faults(sim) });
-            let stopped: Vec<_> = left.iter().copied().filter(|_| self.rng.bool()).collect();
+            let stopped: Vec<_> = left
+                .iter()
+                .copied()
+                .filter(|node| self.rng.bool() && !self.recruits.contains(node))
+                .collect();
             tracing::info!(now = ?sim.elapsed(), healed = ?nodes, ?left, ?stopped, "relenting");
             sim.kill(stopped);
             healed.extend(nodes);

@@ -155,6 +155,12 @@ impl Sim {
         Some(self.nodes[number].process.as_ref()?.core.status(self.now))
     }
 
+    /// Zero if the node is not running, or has not counted that yet.
+    pub fn metric(&self, number: usize, name: &str) -> u64 {
+        let mut metrics = self.status(number).into_iter().flat_map(|status| status.metrics);
+        metrics.find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
+    }
+
     /// A line for each running node.
     pub fn describe(&self) -> String {
         let line = |Status { node, phase, notarized, finalized, executed, certificate, backlogs, .. }| {

@@ -228,6 +228,14 @@ impl Arena {
         self.places[index as usize] = place;
     }
 
+    /// The segments that any node in memory, or anything under it, may be read from.
+    pub(crate) fn segments_in_use(&self) -> u64 {
+        let is_placed =
+            |node: &Node| node.holders > 0 && matches!(node.status, Status::Writing | Status::Saved);
+        let placed = self.nodes.iter().zip(&self.places).filter(|(node, _)| is_placed(node));
+        placed.fold(0, |segments, (_, place)| segments | place.segments())
+    }
+
     /// Tells without reading the disk.
     pub(crate) fn is_leaf(&self, id: NodeId) -> bool {
         match self[id].body {

@@ -163,6 +163,25 @@ fn a_log_that_failed_stays_failed() {
 }
 
 #[test]
+fn what_is_recovered_after_a_failed_sync_outlives_a_power_cut() {
+    let disk = disk_with(&["first"], u64::MAX);
+    let (mut log, _) = open(&disk, u64::MAX);
+    log.append(1, b"batch");
+    // The write succeeds, and the sync fails.
+    disk.fail_after(1);
+    log.sync().unwrap_err();
+    disk.repair();
+
+    let (mut log, Recovered { mut records, .. }) = open(&disk, u64::MAX);
+    log.append(1, b"vote");
+    log.sync().unwrap();
+    disk.power_cut(0);
+
+    records.push("vote".into());
+    assert_eq!(recover(&disk).records, records);
+}
+
+#[test]
 fn an_overlong_record_is_an_error() {
     let (mut log, _) = open(&MemoryDisk::new(), 1000);
     log.append(0, &vec![0; RECORD_BYTES_MAX + 1]);

@@ -6,6 +6,8 @@ mod contents;
 mod flood;
 mod member;
 mod rules;
+mod snapshots;
+mod streams;
 mod view;
 
 use std::time::Duration;
@@ -19,6 +21,8 @@ use self::batches::Spreader;
 use self::blocks::Maker;
 use self::flood::Flooder;
 use self::member::Member;
+use self::snapshots::SnapshotSource;
+use self::streams::StreamSpoiler;
 use crate::{Coalition, Cycle, Heartbeats, Strategy, Tamper, Victims};
 
 /// How often a liar acts of its own accord, floods aside.
@@ -31,6 +35,8 @@ pub(crate) struct Adaptive {
     spreader: Spreader,
     maker: Maker,
     flooder: Flooder,
+    snapshots: SnapshotSource,
+    streams: StreamSpoiler,
     next_tick: Time,
     /// The height after which the ranks were last looked up.
     ranked_at: Height,
@@ -44,6 +50,8 @@ impl Adaptive {
             spreader: Spreader::default(),
             maker: Maker::default(),
             flooder: Flooder::default(),
+            snapshots: SnapshotSource::default(),
+            streams: StreamSpoiler::default(),
             next_tick: Time(0),
             ranked_at: Height::GENESIS,
         }
@@ -83,6 +91,7 @@ impl Tamper for Adaptive {
             }
             Input::Peer(from, message) if from.subnet == self.member.subnet() => {
                 self.on_peer(from.index, message)
+                    && self.snapshots.input(&mut self.member, from.index, message)
             }
             _ => true,
         };
@@ -90,6 +99,7 @@ impl Tamper for Adaptive {
     }
 
     fn effect(&mut self, effect: Effect, effects: &mut Vec<Effect>) {
+        let Some(effect) = self.streams.output(&self.member, effect) else { return };
         match effect {
             Effect::Send { subnet, mut to, mut message } if subnet == self.member.subnet() => {
                 if let PeerMessage::Consensus(message) = &mut message {
@@ -103,7 +113,9 @@ impl Tamper for Adaptive {
                     }
                     to = self.maker.equivocate(&mut self.member, to, message);
                 }
-                self.member.send_by_rules(to, message);
+                if self.snapshots.output(&mut self.member, to, &message) {
+                    self.member.send_by_rules(to, message);
+                }
                 effects.append(&mut self.member.effects);
             }
             effect => effects.push(effect),
@@ -132,12 +144,15 @@ impl Tamper for Adaptive {
         }
         self.maker.make_out_of_turn(member);
         self.flooder.tick(member);
+        self.snapshots.tick(member);
+        self.streams.tick(member);
         effects.append(&mut member.effects);
         std::mem::take(&mut member.inputs)
     }
 
     fn deadline(&self) -> Time {
-        self.next_tick.min(self.member.deadline()).min(self.flooder.deadline(&self.member))
+        let delayed = self.member.deadline().min(self.snapshots.deadline()).min(self.streams.deadline());
+        self.next_tick.min(delayed).min(self.flooder.deadline(&self.member))
     }
 }
 

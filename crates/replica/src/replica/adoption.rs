@@ -13,6 +13,9 @@ impl Replica {
         self.tallies.add("tess_states_distrusted_total", 1);
         self.tallies.add("tess_wrong_roots_total", 1);
         self.certified_at = None;
+        probe!("recovery: blocks are executed again", repair == Repair::Reexecute);
+        probe!("recovery: a wrong state is forgotten", repair == Repair::Refetch);
+        probe!("recovery: execution waits for a snapshot past a wrong block", repair == Repair::Skip);
         match repair {
             Repair::Reexecute => self.out.state(StateTask::RollBack),
             Repair::Refetch => {
@@ -31,6 +34,11 @@ impl Replica {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.tallies.add("tess_snapshots_fetched_total", 1);
+                probe!("catch-up: a snapshot leaves a gap in the log", height > self.consensus.finalized());
+                probe!(
+                    "catch-up: a snapshot is older than the checkpoint",
+                    height < self.retention.durable()
+                );
                 let certificate = certificate.expect("a snapshot is of a certified state");
                 let proof = self.consensus.signer().committee().check_certificate(&certificate);
                 self.out.append(Entry::Base(summary.block.clone(), Box::new(certificate)));
@@ -38,6 +46,7 @@ impl Replica {
                 self.batches.pool.skip_ahead();
             }
             Origin::Damage(error) => {
+                probe!("recovery: damage to the state is found while running");
                 tracing::error!("{error}; answering nothing until then, and keeping its files");
                 self.tallies.add("tess_states_distrusted_total", 1);
             }
@@ -48,7 +57,11 @@ impl Replica {
         self.ledger.restart_from(now, &summary.block);
         self.certifier.restart_from(*certificate);
         // Blocks that fill a gap come from peers, and are not logged.
-        let log_from = self.ledger.gap_below().unwrap_or(height);
+        let log_from = self.ledger.unbroken_from().max(height);
+        probe!(
+            "recovery: the log has a gap above the checkpoint",
+            matches!(origin, Origin::Checkpoint) && log_from > height
+        );
         match origin {
             Origin::RollBack => self.retention.roll_back(height),
             Origin::Checkpoint | Origin::Snapshot => {

@@ -34,7 +34,7 @@ impl Replica {
             PeerMessage::FetchBlocks(height) => {
                 out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
             }
-            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(&blocks),
+            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
             PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(now, from, offers),
             PeerMessage::FetchPiece(request) => self.snapshot_server.receive(from, request),

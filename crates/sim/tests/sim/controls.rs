@@ -46,6 +46,16 @@ fn trusting_a_batch_because_it_was_finalized_is_caught() {
     assert_caught(Control::FinalizedBatchesUnchecked, "agreement:");
 }
 
+#[test]
+fn leaving_blocks_unserved_in_the_log_is_caught() {
+    assert_caught(Control::LogNotServed, "progress:");
+}
+
+#[test]
+fn letting_the_same_sources_take_every_request_for_a_snapshot_is_caught() {
+    assert_caught(Control::SourcesDoNotTakeTurns, "progress:");
+}
+
 /// Starting from random strategies, the search must find one that keeps calls out, and that needs the fix to be gone.
 fn assert_found_by_the_search(failpoint: Failpoint) {
     let template =

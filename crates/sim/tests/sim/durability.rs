@@ -10,7 +10,7 @@ use tess_protocol::{CellId, Height};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Lie, Setup, Sim};
 
-use crate::stories::{SECOND, add, comes_back, metric};
+use crate::stories::{SECOND, add, assert_reached, comes_back, metric};
 
 const SAVED: u64 = 100;
 
@@ -228,6 +228,7 @@ fn the_pins_move_on_while_block_time_stands_still() {
     sim.inject(0, 1, &PeerMessage::FetchSnapshots);
     sim.run_for(SECOND);
     assert!(newest.get() > before.plus(200));
+    assert_reached(&["pruning: a pin is taken while block time stands still"]);
 }
 
 #[test]
@@ -253,4 +254,8 @@ fn a_node_that_can_never_execute_as_the_subnet_does_waits_for_snapshots_and_does
     // Three ways of repair, and then one try for each pin.
     assert!((4..=3 + 5).contains(&metric(&sim, 0, "tess_states_distrusted_total")));
     assert!(metric(&sim, 0, "tess_snapshots_fetched_total") >= 2);
+    assert_reached(&[
+        "recovery: a wrong state is forgotten",
+        "recovery: execution waits for a snapshot past a wrong block",
+    ]);
 }

@@ -1,15 +1,15 @@
 //! How snapshots are paced, and what a liar that offers one can do.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tess_protocol::api::Phase;
-use tess_protocol::{NodeSet, encode};
+use tess_protocol::{CellId, NodeSet, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Setup, Sim};
+use tess_sim::{Setup, Sim, Snapshots, Strategy};
 
-use crate::stories::{SECOND, add, comes_back, metric};
+use crate::stories::{SECOND, add, assert_reached, comes_back, metric};
 
 #[test]
 fn a_source_sends_a_wiped_node_no_more_than_its_rate() {
@@ -70,4 +70,72 @@ fn a_liar_cannot_lure_a_node_that_is_needed_into_a_download_without_end() {
     lure_for(&mut sim, 80);
 
     assert_eq!(sim.status(0).unwrap().phase, Phase::Serving, "{}", sim.describe());
+}
+
+fn with_a_state_of(megabytes: u32, nodes: u8) -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    for _ in 0..megabytes * 5 / 2 {
+        let client = sim.new_client();
+        let ticket =
+            sim.begin_call(&client, cell, "run", &vec![probe::Op::Fill { values: 200, bytes: 2_000 }]);
+        sim.wait(&ticket);
+    }
+    sim.run_for(40 * SECOND);
+    (sim, cell)
+}
+
+#[test]
+fn a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send() {
+    let (mut sim, _) = with_a_state_of(40, 4);
+    sim.wipe([0]);
+
+    sim.run_for(3 * SECOND);
+
+    // Two sources at 6 MB a second, a burst, and the requests that were open.
+    assert!((25_000_000..42_000_000).contains(&metric(&sim, 0, "tess_snapshot_received_bytes_total")));
+    assert_reached(&["catch-up: a download waits for its rate"]);
+}
+
+/// Returns how many seconds node 12 takes to serve again, and how many bytes of pieces nodes 4 to 11 send it.
+fn catch_up(sim: &mut Sim, cell: CellId, is_wiped: bool) -> (f64, usize) {
+    sim.kill([12]);
+    add(sim, cell, 1);
+    sim.run_for(60 * SECOND);
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    sim.meddle(move |sending| {
+        if let (4.., PeerMessage::Piece(piece)) = (sending.from, &sending.message) {
+            counted.update(|bytes| bytes + encode(piece).len());
+        }
+    });
+    if is_wiped {
+        sim.wipe([12])
+    } else {
+        sim.start([12])
+    }
+    let start = sim.now();
+    comes_back(sim, 12, 30 * SECOND);
+    (sim.now().since(start).as_secs_f64(), sent.get())
+}
+
+#[test]
+fn however_liars_serve_a_snapshot_they_add_little_time_and_nothing_is_fetched_twice() {
+    let (mut sim, cell) = with_a_state_of(12, 13);
+    for (is_wiped, bytes_max) in [(false, 10_000), (true, 15_000_000)] {
+        sim.heal(0..4);
+        let (seconds, _) = catch_up(&mut sim, cell, is_wiped);
+        for snapshots in
+            [Snapshots::Gone, Snapshots::Silent, Snapshots::Trickle { ms: 150 }, Snapshots::Oversized]
+        {
+            sim.collude(&[0, 1, 2, 3], Strategy { snapshots, ..Strategy::HONEST });
+
+            let (hindered, bytes) = catch_up(&mut sim, cell, is_wiped);
+
+            let figures = format!("{snapshots:?}: {hindered:.1} s against {seconds:.1} s, and {bytes} bytes");
+            println!("{figures}");
+            assert!(hindered < 2.0 * seconds && bytes < bytes_max, "{figures}");
+            assert!(sim.disk_bytes(12) < 2 * sim.disk_bytes(11), "{figures}");
+        }
+    }
 }

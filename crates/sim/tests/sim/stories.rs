@@ -21,6 +21,12 @@ pub(crate) fn metric(sim: &Sim, node: usize, name: &str) -> u64 {
     metrics.into_iter().find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
 }
 
+/// For a branch that random seeds do not reach, shows that this story has.
+pub(crate) fn assert_reached(probes: &[&str]) {
+    let counts = tess_sim::take_probe_counts();
+    assert!(probes.iter().all(|probe| counts.contains_key(probe)), "{probes:?} are not all in {counts:#?}");
+}
+
 pub(crate) fn comes_back(sim: &mut Sim, node: usize, within: Duration) {
     let serves = |sim: &Sim| sim.status(node).is_some_and(|status| status.phase == Phase::Serving);
     assert!(sim.run_until(within, serves), "{}", sim.describe());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tess_crypto::Hash;
+use tess_failpoints::probe;
 
 use super::draft::Graft;
 use super::{SnapshotRequest, SnapshotResponse, WANTS_PER_REQUEST_MAX, Want};
@@ -11,9 +12,12 @@ use crate::{Checkpoint, Error, State, Version, hashing};
 
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 const SPILL_BYTES_MAX: usize = 32 << 20;
+/// Rule J6. A download starts again once it has fetched this many times the size of its largest draft. Most of what
+/// it has on disk is then out of date, and its target is changing about as fast as it can fetch.
+const FETCHED_PER_DRAFT_MAX: u64 = 4;
 
-/// A fetch of the trie under a certified root. It works inside a [`State`], whose versions stay
-/// as they are until [`Download::finish`].
+/// A fetch of the trie under a certified root. It works inside a [`State`], which can go on
+/// making versions until [`Download::finish`].
 ///
 /// If the state fails, the download stands still. After [`State::reset`] it starts again.
 pub struct Download {
@@ -67,6 +71,7 @@ impl Download {
     pub fn requests(&mut self, state: &mut State, window: usize) -> Vec<SnapshotRequest> {
         self.attach(state);
         let is_crowded = state.drafts.unspilled_bytes > state.trie.nodes.budget_bytes / 2;
+        probe!("catch-up: a download waits for the disk", is_crowded);
         let Some(wants) = self.wants.as_mut().filter(|_| !is_crowded) else { return Vec::new() };
 
         let mut requests = Vec::new();
@@ -108,11 +113,17 @@ impl Download {
     /// outlive a restart. Write it like any checkpoint. Without this, a download that is larger
     /// than half the memory budget stands still.
     pub fn spill(&mut self, state: &mut State) -> Result<Option<Checkpoint>, Error> {
-        let due = state.drafts.unspilled_bytes > SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
-        if !due || state.store.is_none() || state.is_checkpointing() {
-            return Ok(None);
+        let interval_bytes = SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
+        let is_due = state.drafts.unspilled_bytes > interval_bytes && !state.is_checkpointing();
+        let Some(store) = state.store.as_ref().filter(|_| is_due) else { return Ok(None) };
+        let spilled_bytes =
+            state.drafts.fetched_bytes - std::mem::take(&mut state.drafts.unspilled_bytes) as u64;
+        if spilled_bytes > FETCHED_PER_DRAFT_MAX * store.largest_draft_bytes() {
+            probe!("catch-up: a download that does not converge starts again");
+            state.drafts.discard(&mut state.trie);
+            self.attach(state);
         }
-        state.drafts.unspilled_bytes = 0;
+        probe!("catch-up: a download is spilled to disk");
         state.checkpoint_drafts().map(Some)
     }
 

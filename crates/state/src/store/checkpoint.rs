@@ -1,6 +1,8 @@
 //! The half of a checkpoint that runs on the state's thread: turning unsaved nodes into records,
 //! a bounded part at a time.
 
+use tess_failpoints::probe;
+
 use super::manifest::{SavedVersion, SegmentEntry};
 use super::part::{Checkpoint, Ending, Written};
 use super::record::{Place, Record};
@@ -39,7 +41,13 @@ pub(super) struct Job {
 
 /// It holds its roots until the job ends.
 enum Goal {
-    Version { version: Version, note: Vec<u8>, root: Root, prunes: bool },
+    /// It `is_alone` if no draft has to be kept, and no later version can be using what a draft has saved.
+    Version {
+        version: Version,
+        note: Vec<u8>,
+        root: Root,
+        is_alone: bool,
+    },
     Drafts(Vec<Draft>),
 }
 
@@ -68,13 +76,21 @@ impl State {
             return Err(Error::OutOfOrder { version, newest: store.floor });
         }
         store.floor = version;
+        let is_past_spills = version >= store.newest_at_spill;
         self.drafts.discard_if_abandoned(&mut self.trie);
-        // A download may build on any segment, so none goes while there is one.
-        self.begin(Goal::Version { version, note, root, prunes: self.drafts.tries.is_empty() })
+        probe!("checkpoint: a version is saved during a download", !self.drafts.tries.is_empty());
+        self.begin(Goal::Version {
+            version,
+            note,
+            root,
+            is_alone: is_past_spills && self.drafts.tries.is_empty(),
+        })
     }
 
     /// Begins to save what has been downloaded, beside the last version saved.
     pub(crate) fn checkpoint_drafts(&mut self) -> Result<Checkpoint, Error> {
+        let newest = self.versions().next_back().unwrap_or(0);
+        self.idle_store()?.newest_at_spill = newest;
         self.begin(Goal::Drafts(self.drafts.tries.clone()))
     }
 
@@ -115,9 +131,7 @@ impl State {
         let nodes = &self.trie.nodes;
         // Old versions can hold unsaved nodes that no checkpoint will take, so ask for growth too.
         let grown = |store: &Store| nodes.unsaved_bytes > store.unsaved_bytes_before + nodes.budget_bytes / 8;
-        self.store.as_ref().is_some_and(|store| !store.writing && grown(store))
-            && nodes.is_pressed()
-            && !self.drafts.is_downloading()
+        self.store.as_ref().is_some_and(|store| !store.writing && grown(store)) && nodes.is_pressed()
     }
 
     /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
@@ -132,7 +146,8 @@ impl State {
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let victims = self.idle_store()?.victims;
-        let victims = if matches!(goal, Goal::Version { prunes: true, .. }) { victims } else { 0 };
+        let victims = if matches!(goal, Goal::Version { is_alone: true, .. }) { victims } else { 0 };
+        probe!("checkpoint: segments are cleaned", victims != 0);
         let roots = goal.roots().into_iter();
         let pending = roots.map(|root| Visit::Enter(self.trie.nodes.hold(root))).collect();
         self.next_part(Job { goal, pending, in_part: Vec::new(), victims })
@@ -210,29 +225,46 @@ impl Job {
 }
 
 impl Store {
-    /// Moves the manifest on to a goal whose nodes all have places.
+    /// Moves the manifest on to a goal whose nodes all have places, and retires the segments that nothing needs.
     fn end(&mut self, goal: &Goal, trie: &mut Trie) -> Ending {
         let manifest = &mut self.manifest;
+        let saved = |id: NodeId| (trie.nodes[id].hash, trie.nodes.place(id));
         let mut replaced = Vec::new();
         match goal {
-            Goal::Version { version, note, root, prunes } => {
-                let root = root.map(|id| (trie.nodes[id].hash, trie.nodes.place(id)));
-                manifest.saved = Some(SavedVersion { version: *version, note: note.clone(), root });
-                if *prunes {
-                    manifest.drafts.clear();
-                    let needed = root.map_or(0, |(_, place)| place.segments());
-                    replaced
-                        .extend(trie.segments.retire(needed, *version).into_iter().map(segments::file_name));
-                }
+            Goal::Version { version, note, root, is_alone } => {
+                manifest.saved =
+                    Some(SavedVersion { version: *version, note: note.clone(), root: root.map(saved) });
+                manifest.drafts.retain(|_| !is_alone);
                 replaced.append(&mut self.unusable_files);
             }
-            Goal::Drafts(_) if !self.unusable_files.is_empty() => return Ending { manifest: None, replaced },
             Goal::Drafts(drafts) => {
-                let entry = |draft: &Draft| {
-                    (trie.nodes[draft.root].hash, trie.nodes.place(draft.root), draft.fetched_bytes)
-                };
+                let entry = |draft: &Draft| (saved(draft.root).0, saved(draft.root).1, draft.fetched_bytes);
                 manifest.drafts = drafts.iter().map(entry).collect();
             }
+        }
+        let roots = manifest.saved.iter().filter_map(|saved| Some(saved.root?.1));
+        let roots = roots.chain(manifest.drafts.iter().map(|(_, place, _)| *place));
+        let mut needed = roots.fold(0, |needed, place| needed | place.segments());
+        let is_beside_damage = !self.unusable_files.is_empty();
+        if is_beside_damage {
+            needed = manifest.segments.iter().fold(needed, |needed, entry| needed | 1 << entry.slot);
+        }
+        let retired = match goal {
+            Goal::Version { version, is_alone: true, .. } => trie.segments.retire(needed, *version),
+            _ => trie.segments.retire(needed | trie.nodes.segments_in_use(), 0),
+        };
+        probe!(
+            "pruning: a checkpoint removes segments",
+            !retired.is_empty() && matches!(goal, Goal::Version { .. })
+        );
+        probe!(
+            "pruning: a download removes segments",
+            !retired.is_empty() && matches!(goal, Goal::Drafts(_))
+        );
+        replaced.extend(retired.into_iter().map(segments::file_name));
+        if is_beside_damage {
+            probe!("checkpoint: drafts are saved beside a damaged checkpoint");
+            return Ending { manifest: None, replaced };
         }
         manifest.sequence += 1;
         manifest.segments = (trie.segments.live())

@@ -54,6 +54,8 @@ impl Manifest {
 
     pub(super) fn read(disk: &dyn Disk, name: &str) -> Result<Self, Error> {
         let file = disk.open(name)?;
+        // The manifest before this one is about to go.
+        file.settle()?;
         let mut bytes = vec![0; file.size()? as usize];
         file.read_at(0, &mut bytes)?;
         let garbled = || Error::Damaged(format!("{name} is torn or garbled"));

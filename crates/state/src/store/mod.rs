@@ -35,6 +35,8 @@ pub(crate) struct Store {
     manifest: Manifest,
     /// Versions before this may use segments that are gone, and so cannot be saved.
     pub(crate) floor: Version,
+    /// The newest version when drafts were last saved. It may share nodes with them that no older version has.
+    newest_at_spill: Version,
     /// The segments that the next checkpoint should empty.
     victims: u64,
     /// What the last checkpoint left unsaved.
@@ -53,6 +55,7 @@ impl Store {
             disk,
             manifest: Manifest::default(),
             floor: 0,
+            newest_at_spill: 0,
             victims: 0,
             unsaved_bytes_before: 0,
             job: None,
@@ -60,5 +63,10 @@ impl Store {
             damage_at_open: Vec::new(),
             unusable_files: Vec::new(),
         }
+    }
+
+    /// The size on disk of the largest draft, as last saved.
+    pub(crate) fn largest_draft_bytes(&self) -> u64 {
+        self.manifest.drafts.iter().map(|(_, place, _)| place.subtree_bytes).max().unwrap_or(0)
     }
 }

@@ -24,7 +24,7 @@ pub struct Checkpoint {
 pub(super) struct Ending {
     /// Absent for a download's drafts while a manifest would overwrite that of a damaged checkpoint.
     pub(super) manifest: Option<Manifest>,
-    /// The files that the new manifest replaces.
+    /// The files that nothing needs once the manifest is written.
     pub(super) replaced: Vec<String>,
 }
 
@@ -52,14 +52,11 @@ impl Checkpoint {
         let Some(ending) = self.ending else {
             return Ok(Written { slot: self.slot, file, victims: None });
         };
-        let Some(manifest) = ending.manifest else {
-            return Ok(Written { slot: self.slot, file, victims: Some(0) });
-        };
-        manifest.write(&*self.disk)?;
+        ending.manifest.iter().try_for_each(|manifest| manifest.write(&*self.disk))?;
         ending.replaced.iter().try_for_each(|name| self.disk.remove(name))?;
         // What a download has spilled would pass for garbage.
-        let Manifest { saved, drafts, .. } = manifest;
-        let root = saved.and_then(|saved| saved.root).filter(|_| drafts.is_empty());
+        let alone = ending.manifest.filter(|manifest| manifest.drafts.is_empty());
+        let root = alone.and_then(|manifest| manifest.saved?.root);
         let victims = root.map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place));
         Ok(Written { slot: self.slot, file, victims: Some(victims) })
     }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use tess_disk::Disk;
+use tess_failpoints::probe;
 
 use super::Store;
 use super::manifest::{self, Manifest};
@@ -43,8 +44,6 @@ impl State {
         for manifest in manifests {
             match Self::restore(&*disk, &names, &manifest) {
                 Ok(restored) => {
-                    // That it can be read does not show that it was synced, and the one before is about to go.
-                    disk.open(manifest.file_name())?.sync()?;
                     keep.extend(manifest.segments.iter().map(|entry| segments::file_name(entry.number)));
                     keep.push(manifest.file_name().into());
                     (state, store.manifest) = (restored, manifest);
@@ -59,6 +58,8 @@ impl State {
             // These belong to a checkpoint that has been replaced, or to one that was never finished.
             others.try_for_each(|name| disk.remove(name))?;
         } else {
+            probe!("recovery: a damaged checkpoint is passed over for another", !keep.is_empty());
+            probe!("recovery: no checkpoint is sound", keep.is_empty());
             store.unusable_files = others.cloned().collect();
             let taken = store.unusable_files.iter().filter_map(|name| segments::number_of(name));
             let next_number = &mut store.manifest.next_segment_number;
@@ -91,7 +92,9 @@ impl State {
         }
         for &(hash, place, fetched_bytes) in &manifest.drafts {
             let root = state.trie.nodes.add_cold(hash, place);
+            probe!("recovery: a download's draft is found on disk");
             state.drafts.tries.push(Draft { root, fetched_bytes });
+            state.drafts.fetched_bytes += fetched_bytes;
         }
         Ok(state)
     }
@@ -109,11 +112,19 @@ impl State {
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;
         self.trie.segments.active = None;
+        probe!("recovery: the state is forgotten during a checkpoint", store.writing);
         if !store.writing {
             // A part that failed while it was encoded may have taken a slot, and created no file.
             self.trie.segments.slots.iter_mut().for_each(|slot| _ = slot.take_if(|it| it.file.is_none()));
         }
-        self.store = Some(Store { floor: 0, victims: 0, unsaved_bytes_before: 0, job: None, ..store });
+        self.store = Some(Store {
+            floor: 0,
+            newest_at_spill: 0,
+            victims: 0,
+            unsaved_bytes_before: 0,
+            job: None,
+            ..store
+        });
         self.close_retired_segments();
     }
 }

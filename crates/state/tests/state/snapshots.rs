@@ -231,3 +231,76 @@ fn a_download_starts_again_after_damage_to_what_it_builds_on() {
     scene.client.reset();
     scene.finish();
 }
+
+#[test]
+fn what_outlives_its_neighbours_is_not_fetched_again() {
+    let rng = &mut Rng::with_seed(7);
+    let mut model = rows(60_000, rng);
+    let (client, _) = state_of(&model, 0);
+    // The branches above the rows that are left go with the others, so the two tries differ in depth.
+    let first_kept = model.keys().nth(50_000).unwrap().clone();
+    model = model.split_off(&first_kept);
+    let mut scene = Scene::new(model.clone(), client);
+    scene.move_on(2, rng, 1000);
+
+    assert!(scene.finish().1 < size(&model) / 10);
+}
+
+#[test]
+fn a_download_that_cannot_keep_up_takes_a_bounded_part_of_the_disk() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(8));
+    let model = rows(40_000, rng);
+    let mut scene = Scene::new(model.clone(), open(&disk, 2 << 20).0);
+
+    for version in 2..42 {
+        let before = scene.bytes;
+        scene.run_until(|scene| scene.bytes > before + size(&model) / 3);
+        assert!(disk.bytes_used() < 8 * size(&model) as u64, "{} after {}", disk.bytes_used(), scene.bytes);
+        scene.move_on(version, rng, 3);
+    }
+
+    assert!(scene.bytes > 12 * size(&model));
+    assert!(
+        tess_failpoints::take_probe_counts()
+            .contains_key("catch-up: a download that does not converge starts again")
+    );
+    scene.finish();
+}
+
+#[test]
+fn a_download_outlasts_more_targets_than_it_keeps_drafts_for() {
+    let rng = &mut Rng::with_seed(9);
+    let mut scene = Scene::new(rows(20_000, rng), State::in_memory());
+
+    for version in 2..22 {
+        scene.round(|_, _| {});
+        scene.move_on(version, rng, 1000);
+    }
+
+    scene.finish();
+    assert!(
+        tess_failpoints::take_probe_counts().contains_key("catch-up: the least of many drafts is given up")
+    );
+}
+
+/// A spill saves nodes of version 1, which the draft shares. Saving version 0 must not remove them.
+#[test]
+fn versions_that_share_nodes_with_an_abandoned_download_can_still_be_saved() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(10));
+    let (mut client, _) = open(&disk, 8 << 20);
+    client.commit(0).unwrap();
+    let mut model = rows(40_000, rng);
+    rewrite(&mut client, &mut model, rng, 1);
+    client.commit(1).unwrap();
+    let mut scene = Scene::new(model.clone(), client);
+    scene.move_on(2, rng, 30);
+    scene.run_until(|scene| disk.bytes_used() > size(&model) as u64 / 2 && scene.spilling.is_none());
+
+    let Scene { mut client, download, .. } = scene;
+    drop(download);
+    save(&mut client, 0);
+    save(&mut client, 1);
+
+    disk.power_cut(1);
+    assert_holds(&mut open(&disk, usize::MAX).0, 1, &model);
+}

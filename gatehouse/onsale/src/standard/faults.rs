@@ -15,7 +15,10 @@ const LIES: [Lie; 3] = [Lie::Equivocate, Lie::Mute, Lie::Corrupt];
 /// The strategies that made waits longest. One is never dropped or weakened, even once it does no more harm.
 const STRATEGIES: &[Lie] = {
     use Lie::*;
-    &[Capture, Stall, Freeze, Withhold, Flood, Stuff, Pad, Choke, Slander, Fill, Crumbs, Censor, Clog, Bulk]
+    &[
+        Capture, Stall, Freeze, Withhold, Flood, Stuff, Pad, Choke, Slander, Fill, Crumbs, Censor, Clog,
+        Bulk, Starve,
+    ]
 };
 /// A strategy is played for at least this long, which is as long as the checker lets a subnet stall.
 const TURN_US_MIN: u64 = 5 * SECOND_US;

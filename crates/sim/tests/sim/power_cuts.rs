@@ -1,0 +1,134 @@
+//! After a power cut of all nodes, any n - f resume by themselves. See `journal/serving-the-log.md`.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tess_client::Receipt;
+use tess_protocol::api::Phase;
+use tess_protocol::{CellId, Height};
+use tess_replica::PeerMessage;
+use tess_sim::{Lane, Setup, Sim, Snapshots, Strategy, Ticket};
+
+use crate::stories::{SECOND, comes_back, metric};
+
+/// A subnet of 13 that takes 20 calls a second.
+struct Busy {
+    sim: Sim,
+    cell: CellId,
+    calls: Vec<Ticket<Receipt>>,
+}
+
+impl Busy {
+    /// Every node has a checkpoint, and will not finish another.
+    fn with_slow_checkpoints() -> Self {
+        let mut sim = Sim::new(Setup { real_signatures: false, ..Setup::default() });
+        let mut busy = Self { cell: sim.install_probe(0, 1), sim, calls: Vec::new() };
+        busy.run_until(|sim| (0..13).all(|node| metric(sim, node, "tess_checkpoint_height") > 0));
+        busy.sim.slow(0..13, Lane::Checkpoint, 600 * SECOND);
+        busy
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Sim) -> bool) {
+        let start = self.sim.now();
+        while !is_done(&self.sim) {
+            assert!(self.sim.now().since(start) < 60 * SECOND, "{}", self.sim.describe());
+            let client = self.sim.new_client();
+            self.calls.push(self.sim.begin_call(&client, self.cell, "add", &1u64));
+            self.sim.run_for(SECOND / 20);
+        }
+    }
+
+    /// The nodes miss all of consensus until each has adopted a snapshot, which leaves a gap in its log.
+    fn force_snapshot(&mut self, nodes: &[usize]) {
+        self.sim.deafen(nodes.iter().copied(), true);
+        self.run_until(|sim| nodes.iter().all(|node| metric(sim, *node, "tess_snapshots_fetched_total") > 0));
+        self.sim.deafen(nodes.iter().copied(), false);
+        let end = self.sim.now() + 3 * SECOND;
+        self.run_until(|sim| sim.now() >= end);
+    }
+
+    fn resumes_after_a_power_cut(mut self, survivors: &[usize]) {
+        let saved = self.calls.iter().filter(|call| matches!(call.answer(), Some(Ok(_)))).count();
+        self.sim.power_off(0..13);
+        self.sim.heal(0..13);
+        self.sim.start(survivors.iter().copied());
+
+        let serve =
+            |sim: &Sim| survivors.iter().all(|node| sim.status(*node).unwrap().phase == Phase::Serving);
+        assert!(self.sim.run_until(15 * SECOND, serve), "{}", self.sim.describe());
+        assert!(self.sim.read::<u64>(self.cell, b"count") >= Some(saved as u64));
+    }
+}
+
+#[test]
+fn a_subnet_resumes_though_every_log_has_a_gap_above_every_checkpoint() {
+    for survivors in [9, 13].map(|count| Vec::from_iter(0..count)) {
+        let mut busy = Busy::with_slow_checkpoints();
+
+        survivors.chunks(4).for_each(|group| busy.force_snapshot(group));
+
+        busy.resumes_after_a_power_cut(&survivors);
+    }
+}
+
+/// Consensus can lead node 8 no further than the first gap, and the snapshots past the gaps were only in memory.
+#[test]
+fn so_it_does_when_it_needs_a_node_that_was_down_since_before_those_gaps() {
+    let mut busy = Busy::with_slow_checkpoints();
+    busy.sim.kill([8]);
+
+    Vec::from_iter(0..8).chunks(3).for_each(|group| busy.force_snapshot(group));
+
+    busy.resumes_after_a_power_cut(&Vec::from_iter(0..9));
+}
+
+#[test]
+fn a_node_serves_the_blocks_that_its_slow_checkpoint_keeps_in_its_log() {
+    let mut busy = Busy::with_slow_checkpoints();
+    let (durable, end) = (metric(&busy.sim, 0, "tess_checkpoint_height"), busy.sim.now() + 30 * SECOND);
+    busy.run_until(|sim| sim.now() >= end);
+
+    let newest = Rc::new(Cell::new(None));
+    let seen = newest.clone();
+    busy.sim.meddle(move |sending| {
+        if let PeerMessage::Blocks(blocks) = &sending.message {
+            seen.set(blocks.first().map(|block| block.height));
+        }
+    });
+    busy.sim.inject(1, 0, &PeerMessage::FetchBlocks(Height(durable + 2)));
+    busy.sim.run_for(SECOND);
+
+    assert_eq!(newest.get(), Some(Height(durable + 1)));
+}
+
+/// Nodes 0 to 3 offer the last certificate after the cut, and serve none of its state.
+#[test]
+fn liars_that_offer_snapshots_do_not_keep_nodes_from_executing_their_own_logs() {
+    let seconds_to_serve = |snapshots| {
+        let mut busy = Busy::with_slow_checkpoints();
+        let end = busy.sim.now() + 20 * SECOND;
+        busy.run_until(|sim| sim.now() >= end);
+        let Busy { mut sim, .. } = busy;
+        let last = PeerMessage::Snapshots(vec![sim.status(4).unwrap().certificate.unwrap()]);
+        sim.power_off(0..13);
+        sim.heal(0..13);
+        sim.slow(0..13, Lane::State, SECOND / 50);
+        sim.collude(&[0, 1, 2, 3], Strategy { snapshots, ..Strategy::HONEST });
+        sim.start(4..13);
+        if snapshots != Snapshots::Honest {
+            sim.start(0..4);
+            sim.slow(0..4, Lane::State, 600 * SECOND);
+            (0..4).for_each(|liar| sim.inject(4, liar, &last));
+        }
+        let start = sim.now();
+        (4..13).for_each(|node| comes_back(&mut sim, node, 120 * SECOND));
+        sim.now().since(start).as_secs_f64()
+    };
+
+    let alone = seconds_to_serve(Snapshots::Honest);
+    for lie in [Snapshots::Silent, Snapshots::Gone] {
+        let hindered = seconds_to_serve(lie);
+        println!("{lie:?}: {hindered:.1} s against {alone:.1} s");
+        assert!(hindered < 1.5 * alone, "{lie:?}: {hindered:.1} s against {alone:.1} s");
+    }
+}
