@@ -52,7 +52,7 @@ impl Maker {
     }
 
     fn poll(&mut self, turn: Option<Height>) -> Vec<(u8, StreamMessage)> {
-        let sent = self.receiver.poll(turn, || self.chain.clone());
+        let sent = self.receiver.poll(turn, false, || self.chain.clone());
         sent.into_iter().map(|(to, message)| (to.index.0, message)).collect()
     }
 
@@ -327,7 +327,7 @@ fn every_node_of_a_larger_subnet_is_somebodys_partner() {
     let mut receiver = StreamReceiver::new(network.into(), node(DESTINATION, 0));
     receiver.executed(START, Height(1), &[(SOURCE, StreamHead::default())], true);
 
-    let asked = receiver.poll(Some(Height(2)), Vec::new).into_iter().map(|(to, _)| to.index.0);
+    let asked = receiver.poll(Some(Height(2)), false, Vec::new).into_iter().map(|(to, _)| to.index.0);
 
     assert_eq!(Vec::from_iter(asked), [0, 4, 8, 12]);
 }
