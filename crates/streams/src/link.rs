@@ -1,5 +1,6 @@
 //! What a receiver has asked of one node of another subnet, and what it holds from that node.
 
+use tess_failpoints::probe;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
 use tess_protocol::{CertifiedSlice, Height};
 use tess_routing::SliceSpan;
@@ -26,6 +27,12 @@ pub(crate) struct Link {
     position: Progress,
     /// The first slice that the node was asked for and has not sent, and the executed height since which it is owed.
     owed: Option<(u64, Height)>,
+    /// Whether the last slice that came was large.
+    is_bulky: bool,
+    /// The slice that is being watched for, if a watch has replaced the request.
+    watched: Option<u64>,
+    /// The slice that the node has said is in the stream. Its word is believed until the end of the next turn.
+    announced: Option<u64>,
 }
 
 /// A certified slice whose witness matches its header.
@@ -55,6 +62,7 @@ impl Link {
         // The last request skipped slices that were in a block which has since been abandoned.
         let has_gap = self.position_after(chain).next_slice < self.position.next_slice;
         if has_gap {
+            probe!("streams: a request skipped the slices of a block that lost");
             self.held.clear();
         }
         if self.renewal == Renewal::NextTurn || (has_gap && self.renewal == Renewal::WhenSpent) {
@@ -77,10 +85,44 @@ impl Link {
     /// Asks for what comes after `chain` and after what is held.
     pub(crate) fn request(&mut self, chain: Progress, executed: Height) -> Request {
         self.position = self.position_after(chain);
-        (self.credit, self.renewal) = (CREDIT, Renewal::WhenSpent);
+        (self.credit, self.renewal, self.watched) = (CREDIT, Renewal::WhenSpent, None);
         // An older debt stands, or a node could put off its judgement by provoking requests.
         self.owed = self.owed.or(self.position.next_slice.map(|next| (next, executed)));
         Request { next_slice: self.position.next_slice, acknowledged: self.position.acknowledged }
+    }
+
+    /// Rule L6. Out of turn, returns the slice to watch for if a watch is due.
+    ///
+    /// Large slices would only be wasted until the next turn, so the credit for them is withdrawn. And in an idle
+    /// subnet, a node that would not otherwise hear of the next slice must, because the next makers may be liars.
+    pub(crate) fn take_watch(&mut self, chain: Progress, is_idle: bool) -> Option<u64> {
+        self.announced = self.announced.filter(|_| self.watched.is_some());
+        let next = self.position_after(chain).next_slice?;
+        let has_request = self.credit > 0 && self.renewal == Renewal::WhenSpent;
+        let is_unaware = is_idle && Some(next) == chain.next_slice && self.watched != Some(next);
+        let is_due = if has_request { self.is_bulky } else { is_unaware };
+        if !is_due {
+            return None;
+        }
+        probe!("streams: credit for large slices is withdrawn", has_request);
+        if self.renewal == Renewal::WhenSpent {
+            self.renewal = Renewal::InTurn;
+        }
+        self.watched = Some(next);
+        Some(next)
+    }
+
+    pub(crate) fn announced(&mut self, slice: u64) {
+        if self.watched == Some(slice) {
+            probe!("streams: a watch is answered");
+            (self.announced, self.owed) = (Some(slice), None);
+        }
+    }
+
+    /// Whether the node has sent the slice that comes after `chain`, or says that it has it.
+    pub(crate) fn has_slice_after(&self, chain: Progress) -> bool {
+        let is_announced = self.announced.is_some_and(|slice| Some(slice) == chain.next_slice);
+        is_announced || self.held.iter().any(|held| chain.slice_after(&held.span).is_some())
     }
 
     fn position_after(&self, mut chain: Progress) -> Progress {
@@ -100,11 +142,13 @@ impl Link {
     /// Keeps a slice if it continues from the last. One that is old or lies past a gap pays no debt.
     pub(crate) fn receive(&mut self, span: SliceSpan, slice: CertifiedSlice, executed: Height) {
         if !self.position.is_advanced_by(&span) {
+            probe!("streams: a useless slice comes");
             self.renewal = Renewal::NextTurn;
             return;
         }
         if let Some(next) = self.position.slice_after(&span) {
-            self.owed = (self.credit > 0).then_some((next, executed));
+            self.owed = (self.credit > 0 && self.watched.is_none()).then_some((next, executed));
+            self.is_bulky = slice.size() > SLICE_OVERHEAD_BYTES;
         }
         self.position.advance(&span);
         self.held.push(Held { span, slice, is_verified: false });

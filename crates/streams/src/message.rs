@@ -19,6 +19,10 @@ pub enum StreamMessage {
     Slice(CertifiedSlice),
     /// Rule L4. The sender has unacknowledged slices, and asks for a new request in case the last was lost.
     Probe,
+    /// Rule L6. Withdraws the requester's credit, and asks to be told when the stream has the slice with this number.
+    Watch(u64),
+    /// The answer to that. It is not proof, and only makes the requester expect a block.
+    Available(u64),
 }
 
 /// Says how far the requester has got, and grants [`CREDIT`]. It replaces the requester's earlier requests.

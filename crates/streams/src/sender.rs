@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_failpoints::probe;
 use tess_peers::RateLimiter;
 use tess_protocol::{Endorsement, NodeId, SubnetId, Time};
 use tess_routing::StreamHead;
@@ -24,6 +25,10 @@ pub struct StreamSender {
     endorsement: Option<Arc<Endorsement>>,
     streams: BTreeMap<SubnetId, Stream>,
     requesters: BTreeMap<NodeId, Requester>,
+    /// The slice that each node is watching for.
+    watches: BTreeMap<NodeId, u64>,
+    /// Whether a watch may have come due since the last look.
+    has_news: bool,
     /// The requesters that may have become due something since the last poll.
     to_review: BTreeSet<NodeId>,
 }
@@ -51,7 +56,7 @@ struct Requester {
 impl StreamSender {
     /// Serves from this state from now on. Its version must be kept until the next is endorsed.
     pub fn endorsed(&mut self, now: Time, state: EndorsedState) {
-        self.endorsement = Some(state.endorsement);
+        (self.endorsement, self.has_news) = (Some(state.endorsement), true);
         for (subnet, head) in state.heads {
             let stream = self.streams.entry(subnet).or_default();
             if head.sent > stream.head.sent {
@@ -75,6 +80,28 @@ impl StreamSender {
         });
         (requester.wants, requester.credit) = (request, CREDIT);
         self.to_review.insert(from);
+        self.watches.remove(&from);
+    }
+
+    /// Rule L6. Takes a watch, which replaces the node's request.
+    pub fn watched(&mut self, from: NodeId, slice: u64) {
+        self.requesters.entry(from).and_modify(|requester| requester.credit = 0);
+        self.watches.insert(from, slice);
+        self.has_news = true;
+    }
+
+    /// Returns the answers to the watches whose slices are now in the stream.
+    pub fn take_announcements(&mut self) -> Vec<(NodeId, StreamMessage)> {
+        if !std::mem::take(&mut self.has_news) {
+            return Vec::new();
+        }
+        let is_sent = |node: &NodeId, slice: &mut u64| {
+            self.streams.get(&node.subnet).is_some_and(|it| it.head.sent > *slice)
+        };
+        self.watches
+            .extract_if(.., is_sent)
+            .map(|(node, slice)| (node, StreamMessage::Available(slice)))
+            .collect()
     }
 
     /// Returns the proofs to make. What has to wait is looked at again when the next state is endorsed.
@@ -95,10 +122,12 @@ impl StreamSender {
         let Some(requester) = self.requesters.get_mut(&job.to) else { return Vec::new() };
         requester.is_proving = false;
         if certified.is_empty() {
+            probe!("streams: the endorsed state is gone before it is proved");
             return Vec::new();
         }
         self.to_review.insert(job.to);
         if requester.is_repeat(&job) {
+            probe!("streams: slices are sent again");
             let bytes: usize = certified.iter().map(|slice| slice.size() + SLICE_OVERHEAD_BYTES).sum();
             requester.repeats.spend(now, bytes as u64);
         }
@@ -112,7 +141,7 @@ impl StreamSender {
             if next.max(stream.head.acknowledged) >= job.slices.start { next.max(end) } else { next }
         });
         wants.acknowledged = wants.acknowledged.max(job.acknowledges);
-        requester.credit -= certified.len() as u8;
+        requester.credit = requester.credit.saturating_sub(certified.len() as u8);
         certified.into_iter().map(|slice| (job.to, StreamMessage::Slice(slice))).collect()
     }
 }

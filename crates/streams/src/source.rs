@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tess_failpoints::probe;
 use tess_peers::{PeerHealth, RateLimiter};
 use tess_protocol::{CertifiedSlice, Height, NodeIndex, NodeSet, Subnet, SubnetId, Time};
-use tess_routing::{SliceSpan, StreamHead};
+use tess_routing::StreamHead;
 
 use crate::link::{Held, Link, Renewal};
 use crate::progress::Progress;
@@ -98,6 +99,7 @@ impl Source {
             backup.filter(is_healthy).or_else(|| self.backups.iter().copied().find(is_healthy)).or(backup)
         };
         if wanted != backup {
+            probe!("streams: a backup is asked", wanted.is_some());
             self.links.retain(|node, _| Some(*node) != backup);
             // A backup is asked at once, so that it is connected and tried before this node's turn depends on it.
             wanted.into_iter().for_each(|node| self.links.entry(node).or_default().renewal = Renewal::Now);
@@ -124,6 +126,7 @@ impl Source {
         if let (Some(limit), Some(link)) = (self.partners.get_mut(&from), self.links.get_mut(&from))
             && limit.allows(now)
         {
+            probe!("streams: a probe is answered");
             limit.spend(now, 1);
             link.renewal = Renewal::Now;
         }
@@ -151,6 +154,7 @@ impl Source {
         if !self.health.is_suspect(now, node) {
             tracing::warn!(subnet = %self.id, %node, "a node sent a false stream slice");
         }
+        probe!("streams: a false slice is rejected");
         self.health.failed(now, node);
         self.links.entry(node).and_modify(Link::reject);
     }
@@ -163,9 +167,5 @@ impl Source {
         held.filter(|(_, _, held)| progress.is_advanced_by(&held.span)).max_by_key(|(node, _, held)| {
             (progress.slice_after(&held.span), !self.health.is_suspect(now, *node), held.span.acknowledges)
         })
-    }
-
-    pub(crate) fn spans(&self) -> impl Iterator<Item = &SliceSpan> {
-        self.links.values().flat_map(|link| &link.held).map(|held| &held.span)
     }
 }

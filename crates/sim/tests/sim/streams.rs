@@ -4,12 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, encode};
+use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, decode, encode};
 use tess_replica::{PeerMessage, StreamMessage};
-use tess_sim::{Lane, Lie, Setup, Sim};
+use tess_sim::{Lane, Lie, Setup, Sim, Strategy};
 use tess_state::Witness;
 
-use crate::stories::{SECOND, add_at};
+use crate::stories::{SECOND, add_at, metric};
 
 /// Two subnets of 13, with a cell on each.
 fn pair() -> (Sim, CellId, CellId) {
@@ -199,4 +199,61 @@ fn a_stream_resumes_after_every_request_has_been_lost() {
 
         assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
     }
+}
+
+/// For 10 seconds, puts 160 kB a second into the stream for each of `copies`, and sends 20 small calls a second across.
+/// Returns how long those waited, shortest first.
+fn waits_beside_bulk(sim: &mut Sim, here: CellId, there: CellId, copies: u32) -> Vec<Duration> {
+    let script = [probe::Op::Reply(vec![0; 8_000]), probe::Op::Add(0)];
+    let bulk =
+        vec![probe::Op::Flood(probe::Message::run(decode(&encode(&there)).unwrap(), &script, 0), copies)];
+    let (mut open, mut waits) = (Vec::new(), Vec::new());
+    for step in 0..3_000 {
+        if step % 5 == 0 && step < 1_000 {
+            let client = sim.new_client();
+            open.push((sim.now(), sim.begin_call(&client, here, "run", &add_at(there))));
+            sim.begin_call(&client, here, "run", &bulk);
+        }
+        sim.run_for(SECOND / 100);
+        let answered = open.extract_if(.., |(_, call)| matches!(call.answer(), Some(Ok(_))));
+        waits.extend(answered.map(|(sent, _)| sim.now().since(sent)));
+    }
+    waits.sort();
+    waits
+}
+
+/// When both ends lie, the few makers that can carry the stream fill their links. `SECURITY.md` lists that.
+#[test]
+fn liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle() {
+    for (copies, source_lies, p99_max) in
+        [(0, false, SECOND), (10, false, 2 * SECOND), (10, true, 4 * SECOND)]
+    {
+        let (mut sim, here, there) = pair();
+        sim.collude(&[17, 18, 19, 20], Strategy::STARVE);
+        sim.collude(if source_lies { &[0, 1, 2, 3] } else { &[] }, Strategy::STARVE);
+
+        let waits = waits_beside_bulk(&mut sim, here, there, copies);
+
+        assert_eq!(waits.len(), 200);
+        println!("{copies} copies, {source_lies}: p50 {:.2?}, p99 {:.2?}", waits[100], waits[198]);
+        assert!(waits[198] < p99_max, "{copies} copies, {source_lies}: {:?}", waits[198]);
+    }
+}
+
+#[test]
+fn large_slices_stop_coming_when_a_makers_turn_is_over() {
+    let (mut sim, here, there) = pair();
+    let heard = overhear(&mut sim);
+    let taken = |sim: &Sim| metric(sim, 13, "tess_finalized_bytes_total");
+    let before = taken(&sim);
+
+    waits_beside_bulk(&mut sim, here, there, 10);
+
+    let size = |message| match message {
+        StreamMessage::Slice(slice) if slice.endorsement.header.subnet == here.subnet => slice.size(),
+        _ => 0,
+    };
+    let ratio = heard.take().into_iter().map(size).sum::<usize>() as f64 / (taken(&sim) - before) as f64;
+    println!("{ratio:.2} copies were sent for each that was taken");
+    assert!(ratio < 3.3, "{ratio:.2}");
 }

@@ -331,3 +331,24 @@ fn every_node_of_a_larger_subnet_is_somebodys_partner() {
 
     assert_eq!(Vec::from_iter(asked), [0, 4, 8, 12]);
 }
+
+#[test]
+fn in_an_idle_subnet_a_node_without_credit_watches_and_expects_a_block_until_its_turn_is_over() {
+    let mut maker = Maker::new(&SourceSubnet::new());
+    let idle = |maker: &mut Maker| {
+        maker.receiver.executed(maker.now, maker.height, &[(SOURCE, maker.head)], true);
+        maker.receiver.poll(None, true, Vec::new)
+    };
+    assert_eq!(idle(&mut maker), [(node(SOURCE, PARTNER), StreamMessage::Watch(0))]);
+    assert_eq!(idle(&mut maker), []);
+
+    maker.receiver.announced(node(SOURCE, BACKUP), 0);
+    maker.receiver.announced(node(SOURCE, PARTNER), 1);
+    assert!(!maker.receiver.has_messages(&[]));
+    maker.receiver.announced(node(SOURCE, PARTNER), 0);
+    assert_eq!(maker.turn(), [request(PARTNER, 0)]);
+    assert!(maker.receiver.has_messages(&[]));
+
+    maker.execute(1);
+    assert!(!maker.receiver.has_messages(&[]));
+}

@@ -134,3 +134,16 @@ fn a_version_that_is_gone_is_not_tried_again_and_costs_no_credit() {
 
     assert_eq!([(); 3].map(|()| server.block(1, 5_000)).concat(), [0..2, 2..3, 3..4]);
 }
+
+#[test]
+fn a_watch_withdraws_credit_and_is_answered_once() {
+    let mut server = Server::new();
+    server.request(Some(0), 0);
+    server.sender.watched(node(DESTINATION, 0), 0);
+    assert_eq!(server.sender.take_announcements(), []);
+
+    assert_eq!(server.block(1, 5_000), []);
+    assert_eq!(server.sender.take_announcements(), [(node(DESTINATION, 0), StreamMessage::Available(0))]);
+    server.block(1, 5_000);
+    assert_eq!(server.sender.take_announcements(), []);
+}
