@@ -143,8 +143,13 @@ impl Gateway {
         Probe::send(&self.admin, "/metrics")?.metrics()
     }
 
+    /// `None` once it has been killed.
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref().map(Child::id)
+    }
+
     pub fn usage(&self) -> GatewayUsage {
-        let Some(pid) = self.process.as_ref().map(Child::id) else { return self.past };
+        let Some(pid) = self.pid() else { return self.past };
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         GatewayUsage {
             cpu: self.past.cpu + process_cpu(pid).unwrap_or_default(),

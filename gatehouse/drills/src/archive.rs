@@ -58,6 +58,11 @@ impl Archive {
         Ok(archive)
     }
 
+    /// The cell that holds this row.
+    pub(crate) fn cell(row: u32) -> CellId {
+        CellId { subnet: SUBNET, tenant: TENANT, number: 1 + row / ROWS_A_CELL }
+    }
+
     pub(crate) fn shelves(&self) -> u32 {
         self.rows / ROWS_A_SHELF
     }
@@ -95,7 +100,7 @@ impl Archive {
     }
 
     fn sign(&self, user: u32, first: u32, count: u32, step: u32) -> Result<(&Client, SignedCall)> {
-        let cell = CellId { subnet: SUBNET, tenant: TENANT, number: 1 + first / ROWS_A_CELL };
+        let cell = Self::cell(first);
         let (user, args) =
             (&self.users[(user % USERS) as usize], encode(&(first % ROWS_A_CELL, count, step)));
         Ok((user, user.sign(self.pool.network().id, cell, "revise", &args)?))

@@ -36,6 +36,9 @@ pub struct Choices {
     /// For `hostile`: plays only this attack. It may be given more than once.
     #[arg(long = "attack", value_name = "NAME")]
     pub attacks: Vec<String>,
+    /// For `storms`: plays only this scenario. It may be given more than once.
+    #[arg(long = "scenario", value_name = "NAME")]
+    pub scenarios: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -90,6 +90,10 @@ impl Figures {
         self.rows.extend(figures.rows.into_iter().map(rename));
     }
 
+    pub fn append(&mut self, figures: Self) {
+        self.rows.extend(figures.rows);
+    }
+
     pub fn are_met(&self) -> bool {
         self.rows.iter().all(|figure| figure.met)
     }

@@ -29,6 +29,7 @@ mod player;
 mod slow_execution;
 mod slow_subnet;
 mod soak;
+mod storms;
 mod stranger;
 mod watchers;
 mod weak_makers;
@@ -74,6 +75,8 @@ pub enum Name {
     ManyModules,
     /// New keys, forgeries and false passes flood a tenant that requires passes
     FreshKeys,
+    /// Crowds of buyers must calm down by themselves after a pause, a cold start or a stall
+    Storms,
 }
 
 impl Name {
@@ -97,6 +100,7 @@ impl Name {
             Self::Hostile => hostile::run(drill),
             Self::ManyModules => many_modules::run(drill),
             Self::FreshKeys => fresh_keys::run(drill),
+            Self::Storms => storms::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;
         Ok(figures)

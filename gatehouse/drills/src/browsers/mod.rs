@@ -7,6 +7,7 @@ mod plan;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,7 +21,8 @@ use serde::Deserialize;
 use tess_cluster::{Binary, Gateway};
 use tess_protocol::Network;
 
-use crate::distance::at_a_distance;
+use crate::archive::Archive;
+use crate::distance::{NarrowLink, at_a_distance};
 use crate::player::Player;
 use crate::{Drill, Figures};
 
@@ -30,16 +32,29 @@ const GATEWAYS: usize = 6;
 const CLIENTS_A_PROCESS: usize = 19;
 /// With faults, a read must reflect every outcome that was verified this long before it was due.
 const FRESHNESS_MS: f64 = 2_000.0;
+/// Every tenth client has a link of 1 Mbit/s, and reads a map of 430 rows of 1 KiB once.
+const CLIENTS_A_SLOW_ONE: usize = 10;
+const SLOW_BITS_PER_S: f64 = 1e6;
+const MAP_KIB: u32 = 430;
+const MAP_S_MAX: f64 = 10.0;
 
 /// What one process saw. `gatehouse/storefront/drill/visits.ts` writes it.
 #[derive(Deserialize)]
 struct Results {
     timings: Vec<Timing>,
+    maps: Vec<MapRead>,
     troubles: Vec<Trouble>,
     /// Only a page has one.
     longest_task_ms: Option<f64>,
     /// Only a Node.js process has one.
     busy_percent: Option<f64>,
+}
+
+/// A read of the large map. One that failed has no bytes.
+#[derive(Deserialize)]
+struct MapRead {
+    wait_ms: f64,
+    bytes: u32,
 }
 
 /// Something that a client worked around.
@@ -52,6 +67,7 @@ struct Trouble {
 #[derive(Deserialize)]
 struct Timing {
     op: Kind,
+    is_slow: bool,
     due_ms: f64,
     #[serde(flatten)]
     ending: Ending,
@@ -73,9 +89,12 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let round_trip = Duration::from_millis(standard.rtt_ms);
     let mut network = Network::clone(stage.cluster.network());
-    for gateway in fleet.addresses() {
-        network.gateways.push(format!("https://{}", runtime.block_on(at_a_distance(*gateway, round_trip))?));
-    }
+    let gateways_by = |link: Option<Arc<NarrowLink>>| {
+        let proxy = |gateway: &_| runtime.block_on(at_a_distance(*gateway, round_trip, link.clone()));
+        fleet.addresses().iter().map(|it| Ok(format!("https://{}", proxy(it)?))).collect::<Result<Vec<_>>>()
+    };
+    network.gateways = gateways_by(None)?;
+    Archive::lay_out(&stage, u64::from(MAP_KIB) << 10, drill.progress)?;
 
     let users = (in_node + in_chromium) as u32 * plan::visits_a_client(standard.seconds);
     let world = World { users, wallets: 16, sections: 8, cell_kib: 0, ..script.world };
@@ -84,12 +103,21 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
     drill.progress.show("starting the clients");
     let mut clients = draw_clients(&shop, in_node + in_chromium, &standard);
+    let mut rng = Rng::with_seed(standard.seed);
+    for visits in clients.iter_mut().rev().step_by(CLIENTS_A_SLOW_ONE) {
+        let gateways = gateways_by(Some(NarrowLink::new(SLOW_BITS_PER_S)))?;
+        visits.iter_mut().for_each(|visit| visit.slow_gateways = Some(gateways.clone()));
+        let reader = rng.choice(visits).expect("a client has a visit");
+        reader.map_at_ms = rng.choice(&reader.events).map(|event| event.at_ms);
+    }
+    let map = serde_json::json!({ "cell": Archive::cell(0).to_string(), "rows": MAP_KIB });
     let pages = clients.split_off(in_node);
     let groups = clients.chunks(CLIENTS_A_PROCESS).map(|group| (group, "node"));
     let groups = groups.chain(pages.chunks(1).map(|page| (page, "chromium")));
     let start = |(index, (group, place)): (_, (&[Vec<Visit>], _))| {
         let visits: Vec<_> = group.iter().flatten().collect();
-        let plan = serde_json::json!({ "network": network, "shop": shop.to_json(), "visits": visits });
+        let plan =
+            serde_json::json!({ "network": network, "shop": shop.to_json(), "map": map, "visits": visits });
         let file = std::path::absolute(drill.out.join(format!("plan-{index}.json")))?;
         std::fs::write(&file, plan.to_string())?;
         start_player(&file, place, fleet.certificate_file())
@@ -120,7 +148,13 @@ fn draw_clients(shop: &Shop, count: usize, standard: &Standard) -> Vec<Vec<Visit
     let (mut rng, mut users) = (Rng::with_seed(standard.seed), 0..);
     let mut visit = |events| {
         let user = users.next().expect("the range is endless");
-        Visit { user, secret_key: hex::encode(shop.user_key(user).seed()), events }
+        Visit {
+            user,
+            secret_key: hex::encode(shop.user_key(user).seed()),
+            events,
+            slow_gateways: None,
+            map_at_ms: None,
+        }
     };
     let client =
         |_| plan::draw(&shop.world, standard.seconds, &mut rng).into_iter().map(&mut visit).collect();
@@ -142,7 +176,7 @@ fn judge(results: &[Results], figures: &mut Figures) {
         Ending::Verified { .. } => None,
     });
     figures.none_of("clients' events without an answer", errors);
-    for (op, waits) in waits_by_op(timings.iter().copied()) {
+    for (op, waits) in waits_by_op(timings.iter().copied().filter(|timing| !timing.is_slow)) {
         let spread = waits.spread();
         figures.add(format!("{}: median", op.name()), spread.p50_ms.ms().unwrap_or(f64::INFINITY), "ms");
         let p99_ms = spread.worst_window_p99_ms.ms().unwrap_or(f64::INFINITY);
@@ -151,8 +185,19 @@ fn judge(results: &[Results], figures: &mut Figures) {
     }
     figures.add("fresh reads", fresh_percent(&timings), "%").in_full().at_least(99.0);
 
+    let maps = || results.iter().flat_map(|results| &results.maps);
+    figures.add("large maps read on slow links", maps().count() as f64, "").at_least(1.0);
+    let least_kib = maps().map(|map| map.bytes >> 10).min().unwrap_or(0);
+    figures.add("smallest of them", least_kib.into(), "KiB").at_least(MAP_KIB.into());
+    let longest_s = maps().map(|map| map.wait_ms / 1e3).fold(0.0, f64::max);
+    figures.add("longest wait for one", longest_s, "s").in_full().at_most(MAP_S_MAX);
+    for (op, waits) in waits_by_op(timings.iter().copied().filter(|timing| timing.is_slow)) {
+        let max_ms = waits.spread().max_ms.ms().unwrap_or(f64::INFINITY);
+        figures.add(format!("{}: longest on a slow link", op.name()), max_ms, "ms");
+    }
+
     let pages = || results.iter().filter(|results| results.longest_task_ms.is_some());
-    for (op, waits) in waits_by_op(pages().flat_map(|page| &page.timings)) {
+    for (op, waits) in waits_by_op(pages().flat_map(|page| &page.timings).filter(|timing| !timing.is_slow)) {
         let max_ms = waits.spread().max_ms.ms().unwrap_or(f64::INFINITY);
         figures.add(format!("{}: longest in Chromium", op.name()), max_ms, "ms");
     }

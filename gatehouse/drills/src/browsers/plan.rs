@@ -14,12 +14,16 @@ pub(super) struct Visit {
     pub(super) user: u32,
     pub(super) secret_key: String,
     pub(super) events: Vec<Event>,
+    /// If its link is slow, the gateways' addresses at the far end of that.
+    pub(super) slow_gateways: Option<Vec<String>>,
+    /// When it reads the large map, if it does.
+    pub(super) map_at_ms: Option<u64>,
 }
 
 /// Every field is filled in, and each op uses those that it needs.
 #[derive(Serialize)]
 pub(super) struct Event {
-    at_ms: u64,
+    pub(super) at_ms: u64,
     op: Kind,
     section: u32,
     seats: Vec<u32>,

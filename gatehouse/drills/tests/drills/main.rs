@@ -90,3 +90,8 @@ fn greedy_tenant() {
 fn watchers() {
     passes(Name::Watchers);
 }
+
+#[test]
+fn storms() {
+    passes(Name::Storms);
+}

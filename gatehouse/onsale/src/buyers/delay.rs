@@ -3,14 +3,33 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
+
+/// Users' addresses are counted from here, in the half of the loopback network that has room for 8 million.
+const FIRST_USER: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
+
+/// Connects from this user's own address, unless the server is on another machine. Servers share by address, and the
+/// kernel is slow to find a port once one address has some 14,000 connections to the same server.
+pub async fn connect_as(user: u32, server: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if server.is_ipv4() && server.ip().is_loopback() {
+        let socket = TcpSocket::new_v4()?;
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind((Ipv4Addr::from_bits(FIRST_USER.to_bits() + user % 8_000_000), 0).into())?;
+        socket.connect(server).await?
+    } else {
+        TcpStream::connect(server).await?
+    };
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
 
 /// Holds every byte for half a round trip in each direction, so each handshake above it pays its own round trips.
 ///
@@ -27,10 +46,9 @@ pub(super) struct Delayed {
 
 impl Delayed {
     /// It takes a round trip to be accepted or refused.
-    pub(super) async fn connect(address: SocketAddr, round_trip: Duration) -> io::Result<Self> {
+    pub(super) async fn connect(user: u32, address: SocketAddr, round_trip: Duration) -> io::Result<Self> {
         sleep(round_trip).await;
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+        let socket = connect_as(user, address).await?;
         let (outgoing, incoming, timer) =
             (VecDeque::new(), VecDeque::new(), Box::pin(sleep_until(Instant::now())));
         Ok(Self { socket, one_way: round_trip / 2, outgoing, incoming, has_ended: false, timer })

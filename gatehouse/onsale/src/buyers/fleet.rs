@@ -38,6 +38,15 @@ const FAULTS: [Fault; 3] = [Fault::Lie(GatewayLie::Replay), Fault::Lie(GatewayLi
 impl Fleet {
     /// Starts `count` gateways for clients, and any upstream ones. `binary` must be the test build if they are to lie.
     pub fn start(folder: &Folder, binary: &Path, count: usize) -> Result<Self> {
+        Self::start_with(folder, binary, count, true)
+    }
+
+    pub(super) fn start_with(
+        folder: &Folder,
+        binary: &Path,
+        count: usize,
+        handshake_queue: bool,
+    ) -> Result<Self> {
         let host = private_host()?;
         let dir = folder.path().join("gateways").join(&host);
         let tls = ApiTls { certificate: dir.join("certificate.pem"), key: dir.join("key.pem") };
@@ -54,6 +63,7 @@ impl Fleet {
         let start = |(index, address): (usize, &String)| {
             let mut config = Gateway::config(folder, address)?;
             if index < count {
+                config.listen.handshake_queue = handshake_queue;
                 config.api_tls = Some(tls.clone());
                 config.upstream.gateways = addresses[count..].to_vec();
                 config.upstream.trusted = total > count;

@@ -11,8 +11,11 @@ mod buyer;
 mod connection;
 mod crowd;
 mod delay;
+mod dials;
 mod fleet;
 mod freshness;
+mod limits;
+mod links;
 mod player;
 mod request;
 mod sources;
@@ -25,9 +28,9 @@ use std::time::{Instant, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail};
-use crowd::Connections;
+pub use delay::connect_as;
 pub use fleet::Fleet;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 pub(crate) use player::Player;
 pub use player::run_player;
 use player::{Assignment, Update};
@@ -52,8 +55,22 @@ pub struct Setup {
     pub faults_us: Option<Range<u64>>,
     /// Whether the gateways are of the test build even without `faults_us`.
     pub can_lie: bool,
+    /// Turning this off shows that a crowd can collapse its gateways.
+    pub handshake_queue: bool,
+    /// Whether replicas refuse buyers, as at launch size they must refuse most.
+    pub replicas_refuse: bool,
+    /// The buyers' round trip to the gateways, if it is not the world's.
+    pub rtt_ms: Option<u64>,
+    pub behaviour: Behaviour,
+}
+
+/// The ways in which buyers can be made to break the client policy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Behaviour {
     /// Turning this off shows that the report's freshness can fail.
     pub checks_freshness: bool,
+    /// Whether each request dials as it likes.
+    pub redials: bool,
 }
 
 /// One machine's gateways and players, ready for a sale. Dropping it stops them.
@@ -69,13 +86,20 @@ struct PlayerProcess {
     child: Child,
     stdin: ChildStdin,
     stdout: Lines<BufReader<ChildStdout>>,
-    connections: Connections,
+    usage: BuyersUsage,
     cpu_s: f64,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { gateways: None, faults_us: None, can_lie: false, checks_freshness: true }
+        let (gateways, faults_us, can_lie, replicas_refuse, rtt_ms, behaviour) = Default::default();
+        Self { gateways, faults_us, can_lie, handshake_queue: true, replicas_refuse, rtt_ms, behaviour }
+    }
+}
+
+impl Default for Behaviour {
+    fn default() -> Self {
+        Self { checks_freshness: true, redials: false }
     }
 }
 
@@ -96,7 +120,7 @@ impl Buyers {
         let players = users.div_ceil(files / 2) as u32;
         let binary =
             if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
-        let fleet = Fleet::start(folder, &binary, gateways)?;
+        let fleet = Fleet::start_with(folder, &binary, gateways, setup.handshake_queue)?;
 
         let spawn = |part| {
             let assignment = Assignment {
@@ -105,7 +129,7 @@ impl Buyers {
                 record: out.into(),
                 gateways: fleet.addresses().to_vec(),
                 certificate: fleet.certificate_file().into(),
-                checks_freshness: setup.checks_freshness,
+                setup: setup.clone(),
             };
             PlayerProcess::spawn(program, &assignment, script).map(Mutex::new)
         };
@@ -119,9 +143,9 @@ impl Buyers {
         })
     }
 
-    /// The gateways, for a drill or a test to meddle with before the sale.
-    pub fn fleet(&mut self) -> &mut Fleet {
-        self.fleet.get_mut()
+    /// The gateways, for a drill or a test to meddle with.
+    pub fn fleet(&self) -> MutexGuard<'_, Fleet> {
+        self.fleet.lock()
     }
 
     pub(crate) fn players(&self) -> usize {
@@ -142,9 +166,9 @@ impl Buyers {
         loop {
             match player.receive()? {
                 Update::Ready => {}
-                Update::Playing { counts, connections, has_sent_all } => {
+                Update::Playing { counts, usage, has_sent_all } => {
                     ledger.set_counts(counts);
-                    player.connections = connections;
+                    player.usage = usage;
                     sent.take_if(|_| has_sent_all).into_iter().for_each(|sent| sent());
                 }
                 Update::Finished { cpu_s } => {
@@ -161,16 +185,15 @@ impl Buyers {
     pub(crate) fn run_gateways(&self, clock: Clock, end_us: u64) -> Result<()> {
         let sleep_until =
             |at_us| thread::sleep(clock.instant(at_us).saturating_duration_since(Instant::now()));
-        let mut fleet = self.fleet.lock();
         sleep_until(0);
-        let before = fleet.usage();
+        let before = self.fleet().usage();
         if let Some(Range { start, end }) = self.faults_us {
-            fleet.suffer_faults(clock.instant(start)..clock.instant(end))?;
+            self.fleet().suffer_faults(clock.instant(start)..clock.instant(end))?;
         }
         sleep_until(end_us);
-        let after = fleet.usage();
+        let after = self.fleet().usage();
         let mut usage = self.usage.lock();
-        usage.gateways = fleet.gateways().len() as u64;
+        usage.gateways = self.fleet().gateways().len() as u64;
         usage.gateway_cpu_s = (after.cpu - before.cpu).as_secs_f64();
         usage.gateway_peak_rss_mib = after.peak_rss_bytes as f64 / f64::from(1 << 20);
         Ok(())
@@ -180,8 +203,7 @@ impl Buyers {
     pub(crate) fn add_to(&self, measured: &mut Measured, record: &Record) {
         let mut usage = *self.usage.lock();
         for player in self.players.iter().map(Mutex::lock) {
-            usage.connections += player.connections.users;
-            usage.handshakes += player.connections.opened;
+            usage = usage + player.usage;
             measured.driver_cpu_s += player.cpu_s;
         }
         measured.buyers = Some(usage);
@@ -201,7 +223,7 @@ impl PlayerProcess {
         let mut child = spawned.with_context(|| format!("cannot start {}", program.display()))?;
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both were piped above");
         let stdout = BufReader::new(stdout).lines();
-        let mut player = Self { child, stdin, stdout, connections: Connections::default(), cpu_s: 0.0 };
+        let mut player = Self { child, stdin, stdout, usage: BuyersUsage::default(), cpu_s: 0.0 };
         player.send(assignment)?;
         player.send(script)?;
         Ok(player)

@@ -65,6 +65,17 @@ pub struct BuyersUsage {
     pub connections: u64,
     /// How many connections they opened in all, for hedges, resends and failing over too.
     pub handshakes: u64,
+    /// How many users tried to open one.
+    #[serde(default)]
+    pub dialers: u64,
+    /// How often they tried, whether or not they succeeded, and how many of those tries were at replicas.
+    #[serde(default)]
+    pub dials: u64,
+    #[serde(default)]
+    pub replica_dials: u64,
+    /// How many requests they sent, each page and each copy included.
+    #[serde(default)]
+    pub copies: u64,
     /// These three count the upstream gateways too.
     pub gateways: u64,
     pub gateway_cpu_s: f64,
@@ -79,6 +90,10 @@ impl std::ops::Add for BuyersUsage {
         Self {
             connections: self.connections + other.connections,
             handshakes: self.handshakes + other.handshakes,
+            dialers: self.dialers + other.dialers,
+            dials: self.dials + other.dials,
+            replica_dials: self.replica_dials + other.replica_dials,
+            copies: self.copies + other.copies,
             gateways: self.gateways + other.gateways,
             gateway_cpu_s: self.gateway_cpu_s + other.gateway_cpu_s,
             gateway_peak_rss_mib: self.gateway_peak_rss_mib + other.gateway_peak_rss_mib,

@@ -254,8 +254,9 @@ impl fmt::Display for Report {
                 self.ops.values().map(|op| op.count).sum::<u64>() + self.bot_events + self.forged_calls;
             writeln!(
                 f,
-                "{} buyers opened {} connections; {} gateways used {:.1} cores, {:.2} yardsticks an event and {:.1} KiB a buyer",
+                "{} buyers dialled {} times and opened {} connections; {} gateways used {:.1} cores, {:.2} yardsticks an event and {:.1} KiB a buyer",
                 buyers.connections,
+                buyers.dials,
                 buyers.handshakes,
                 buyers.gateways,
                 buyers.gateway_cpu_s / self.seconds as f64,

@@ -1,6 +1,6 @@
 //! Sales in which every user has a connection of its own.
 
-use gatehouse_onsale::buyers::{Buyers, Fleet, Setup};
+use gatehouse_onsale::buyers::{Behaviour, Buyers, Fleet, Setup};
 use gatehouse_onsale::record::Entry;
 use gatehouse_onsale::sale::{Options, Part};
 use gatehouse_onsale::trace::{Kind, Trace, World};
@@ -16,10 +16,10 @@ fn play(trace: Trace, setup: &Setup, meddle: impl FnOnce(&mut Fleet)) -> (Report
     let dir = tempfile::tempdir().unwrap();
     let (out, script) = (dir.path(), Script::prepare(trace, dir.path()).unwrap());
     let stage = Stage::set(&script, Stage::cluster_options(&script).unwrap(), out, Progress::Hidden).unwrap();
-    let mut buyers =
+    let buyers =
         Buyers::start(setup, PROGRAM.as_ref(), stage.cluster.folder(), &script, Part::default(), out)
             .unwrap();
-    meddle(buyers.fleet());
+    meddle(&mut buyers.fleet());
     stage.play_with(Some(&buyers), &script, &Options::default(), |_| Ok(())).unwrap();
     drop((buyers, stage));
 
@@ -49,6 +49,7 @@ fn buyers_keep_every_promise_through_faulty_gateways_crashed_nodes_and_bots() {
         buyers.gateways == 6 && buyers.connections > 500 && buyers.handshakes > buyers.connections,
         "{buyers:?}"
     );
+    assert!(buyers.dials > buyers.handshakes, "the dials to dead gateways are not counted");
     assert!(report.bot_calls_run > 0);
 }
 
@@ -80,7 +81,11 @@ fn freshness_fails_against_a_gateway_that_replays_only_if_buyers_do_not_check() 
         (0..50).map(|user| look(0, user)).chain([hold]).chain((50..150).map(|user| look(8_000_000, user)));
     let lines = lines.collect::<Vec<_>>().join("\n");
     let fresh_percent = |checks_freshness| {
-        let setup = Setup { checks_freshness, can_lie: true, ..Setup::default() };
+        let setup = Setup {
+            behaviour: Behaviour { checks_freshness, ..Behaviour::default() },
+            can_lie: true,
+            ..Setup::default()
+        };
         let replay = |fleet: &mut Fleet| fleet.gateways()[0].lie(Some(GatewayLie::Replay)).unwrap();
         play(trace(World { users: 150, ..VILLAGE }, &lines), &setup, replay).0.fresh_reads_percent
     };

@@ -1,13 +1,12 @@
 //! Which answers a buyer accepts.
 
-use tess_client::{CellReading, Invalid, Reading};
-use tess_protocol::api::{ReadAt, Response, Tag};
+use tess_client::{CellReading, Invalid, Page, Reading};
+use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::{Proof, Verdict};
 
 use super::{Buyer, Context};
-use crate::buyers::request::{
-    ACCEPTED_SILENCE, CONNECT_SILENCE, Comparison, Kind, READ_SILENCE, Request, Stage,
-};
+use crate::buyers::limits::Awaited;
+use crate::buyers::request::{Kind, Request, Stage};
 use crate::buyers::sources::Source;
 
 impl Buyer {
@@ -17,17 +16,17 @@ impl Buyer {
             Response::Read(tag, Ok(proof)) => {
                 self.read_at(from, tag).map_or(Ok(()), |index| self.page(cx, index, from, &proof))
             }
-            Response::Read(tag, Err(_)) => {
-                self.read_at(from, tag).into_iter().for_each(|index| self.rejected(cx, index, from));
+            Response::Read(tag, Err(why)) => {
+                self.read_at(from, tag).into_iter().for_each(|index| self.rejected(cx, index, from, &why));
                 Ok(())
             }
-            Response::NotAccepted(id, _) => {
+            Response::NotAccepted(id, why) => {
                 for index in 0..self.requests.len() {
                     let request = &self.requests[index];
                     if request.call().is_some_and(|call| call.id() == id)
                         && request.attempt_at(from).is_some()
                     {
-                        self.rejected(cx, index, from);
+                        self.rejected(cx, index, from, &why);
                     }
                 }
                 Ok(())
@@ -35,16 +34,8 @@ impl Buyer {
             Response::Certificate(..) | Response::Status(..) | Response::Update(..) => Ok(()),
         };
         if judged.is_err() {
-            self.drop_source(cx, from, true);
+            self.disconnected(cx, from);
         }
-    }
-
-    /// Rule F4. From now on two gateways are enough.
-    pub(super) fn third_is_late(&mut self, cx: &mut Context, index: usize) {
-        if let Kind::Read(read) = &mut self.requests[index].kind {
-            read.comparison.iter_mut().for_each(|comparison| comparison.third_late_at = None);
-        }
-        self.accept_newest_if_enough(cx, index);
     }
 
     fn read_at(&self, source: Source, tag: Tag) -> Option<usize> {
@@ -54,11 +45,15 @@ impl Buyer {
         self.requests.iter().position(is_it)
     }
 
-    /// Rule H3.
-    fn rejected(&mut self, cx: &mut Context, index: usize, by: Source) {
+    /// Rules H3 and H4.
+    fn rejected(&mut self, cx: &mut Context, index: usize, by: Source, why: &Rejection) {
+        if *why == Rejection::Unavailable {
+            self.links.note_stall(by, self.requests[index].cell.subnet);
+        }
         self.requests[index].withdraw_from(by);
         self.hedge_now(cx, index);
-        if self.requests[index].is_later_page() && self.requests[index].attempts.is_empty() {
+        let request = &self.requests[index];
+        if request.is_later_page() && request.waiting().next().is_none() && *why != Rejection::Overloaded {
             self.restart_paging(cx, index);
         }
     }
@@ -93,25 +88,26 @@ impl Buyer {
     }
 
     /// The source that showed `Accepted` alone has its time to send the last verdict.
-    fn accepted(&mut self, cx: &Context, index: usize, by: Source) {
-        let Kind::Call { is_accepted: is_accepted @ false, .. } = &mut self.requests[index].kind else {
+    fn accepted(&mut self, cx: &mut Context, index: usize, by: Source) {
+        if self.requests[index].awaited() != Awaited::Call {
             return;
-        };
-        *is_accepted = true;
+        }
         self.prefer(cx, index, by);
-        let overdue_at = self.after(cx, ACCEPTED_SILENCE);
         let request = &mut self.requests[index];
+        if let Kind::Call { is_accepted, .. } = &mut request.kind {
+            *is_accepted = true;
+        }
         request.attempts.retain(|attempt| attempt.source == by);
-        (request.tried, request.rounds, request.overdue_at) = (vec![by], 0, overdue_at);
+        (request.steps, request.began) = (0, cx.now);
+        request.overdue_at = cx.now + self.limits.silence(Awaited::LastVerdict);
     }
 
     fn page(&mut self, cx: &mut Context, index: usize, from: Source, proof: &Proof) -> Result<(), Invalid> {
-        let third_late_at = self.after(cx, CONNECT_SILENCE + READ_SILENCE);
-        let (request, header) = (&mut self.requests[index], &proof.certificate.header);
-        let (Some(attempt), Kind::Read(read)) = (request.attempt_at(from), &mut request.kind) else {
+        let (request, header) = (&self.requests[index], &proof.certificate.header);
+        let (Some(attempt), Kind::Read(read)) = (request.attempt_at(from), &request.kind) else {
             return Ok(());
         };
-        let (at, ranges) = read.query(attempt.height_min);
+        let (at, ranges) = read.query(&attempt);
         let is_as_asked = match at {
             ReadAt::Newest { min } | ReadAt::Retained { min } => header.height >= min,
             ReadAt::Exactly(height) => header.height == height,
@@ -119,51 +115,23 @@ impl Buyer {
         if !is_as_asked {
             return Err(Invalid::Height);
         }
-        let reading = cx.verifier.reading(request.cell.subnet, proof, ranges)?;
+        let reading = cx.verifier.reading(request.cell.subnet, proof, &ranges)?;
+        let wait = cx.now - attempt.written.unwrap_or(cx.now);
+        self.limits.note_page(cx.now, reading.pages.iter().map(Page::bytes).sum(), wait);
+        self.freshness.observe(cx.now, header);
+
         if matches!(at, ReadAt::Exactly(_)) {
             self.accept(cx, index, from, reading);
-            return Ok(());
-        }
-
-        self.freshness.observe(cx.now, header);
-        if !cx.checks_freshness || self.freshness.is_fresh(cx.now, header, read.made) {
-            self.accept_unless_overtaken(cx, index, from, reading);
-        } else {
-            let new = Comparison { answers: Vec::new(), third_late_at: Some(third_late_at) };
-            let Comparison { answers, .. } = read.comparison.get_or_insert(new);
-            answers.retain(|(source, ..)| *source != from);
-            answers.push((from, reading, cx.now));
-            self.hedge_now(cx, index);
-            self.accept_newest_if_enough(cx, index);
-        }
-        Ok(())
-    }
-
-    /// Rules F4 and F5.
-    fn accept_newest_if_enough(&mut self, cx: &mut Context, index: usize) {
-        let request = &self.requests[index];
-        let Some(Comparison { answers, third_late_at }) = request.comparison() else { return };
-        let sources = answers.iter().map(|(source, ..)| *source);
-        if self.sources.are_enough(sources, cx.faults(request.cell.subnet), third_late_at.is_none())
-            && let Some((source, reading, arrived)) =
-                answers.iter().max_by_key(|(_, reading, _)| reading.certificate.header.height).cloned()
-        {
-            self.freshness.adopt(&reading.certificate.header, arrived);
-            self.accept_unless_overtaken(cx, index, source, reading);
-        }
-    }
-
-    /// Rule F1.
-    fn accept_unless_overtaken(&mut self, cx: &mut Context, index: usize, from: Source, reading: Reading) {
-        if let Kind::Read(read) = &mut self.requests[index].kind {
-            read.comparison = None;
-        }
-        let header = &reading.certificate.header;
-        if self.client.see(header.subnet, header.height) {
+        } else if cx.behaviour.checks_freshness && !self.freshness.is_fresh(header, read.made) {
+            // Rule F4. A stale answer would not stop the clock, so the buyer goes on as if it had none.
+            self.rejected(cx, index, from, &Rejection::Unavailable);
+        } else if self.client.see(header.subnet, header.height) {
             self.accept(cx, index, from, reading);
         } else {
+            // Rule F1.
             self.send_to(cx, index, from);
         }
+        Ok(())
     }
 
     /// Ends the read, or asks for its next page.
@@ -184,7 +152,7 @@ impl Buyer {
                 if is_retained {
                     read.stage = Stage::Later { so_far: Box::new(so_far), unread };
                 }
-                self.restart_at_primary(cx, index);
+                self.restart(cx, index);
             }
             whole => {
                 if let Kind::Read(read) = self.requests.remove(index).kind {

@@ -1,0 +1,8 @@
+//! Plays some of the buyers of `cargo xtask drill storms`, which starts it.
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> anyhow::Result<()> {
+    gatehouse_onsale::buyers::run_player()
+}

@@ -1,0 +1,262 @@
+//! A buyer's connections: when it dials, whom, and what it closes. The numbered rules are those of
+//! `docs/client-policy.md`.
+
+use std::time::{Duration, Instant};
+
+use tess_protocol::SubnetId;
+
+use super::buyer::{Action, Context};
+use super::dials::DialBudget;
+use super::limits::Awaited;
+use super::sources::{Source, Sources};
+
+/// Between a buyer's second and third dial, and between a request's second and third copy.
+pub(super) const STAGGER: Duration = Duration::from_millis(80);
+const LINKS_MAX: usize = 3;
+const SPARE_KEPT_FOR: Duration = Duration::from_secs(10);
+/// Rule C6.
+const FAILURES_BEFORE_REPLICAS: usize = 3;
+const REPLICAS_AFTER: Duration = Duration::from_secs(20);
+const REPLICAS_AFTER_STALL: Duration = Duration::from_secs(120);
+
+/// The connections of one buyer, which all its requests share.
+pub(super) struct Links {
+    pub(super) sources: Sources,
+    /// Oldest first.
+    links: Vec<Link>,
+    budget: DialBudget,
+    last_dialed: Option<Source>,
+    /// Connections to gateways that have failed since one last answered.
+    failures: usize,
+}
+
+/// A connection, open or opening, and what the buyer has learned on it.
+struct Link {
+    source: Source,
+    dialed: Instant,
+    is_open: bool,
+    /// The kinds of request that it has answered well.
+    proven: [bool; Awaited::KINDS],
+    /// The subnets of which its last word was that they are unavailable, or an old proof.
+    stalled: Vec<SubnetId>,
+    /// Until when it may be the spare. It is set when the link is no longer needed.
+    spare_until: Option<Instant>,
+}
+
+impl Links {
+    pub(super) fn new(gateways: usize, now: Instant) -> Self {
+        let (sources, budget) = (Sources::shuffled(gateways), DialBudget::new(now));
+        Self { sources, links: Vec::new(), budget, last_dialed: None, failures: 0 }
+    }
+
+    /// The sources that have a connection, oldest first.
+    pub(super) fn all(&self) -> impl DoubleEndedIterator<Item = Source> {
+        self.links.iter().map(|link| link.source)
+    }
+
+    pub(super) fn has(&self, source: Source) -> bool {
+        self.get(source).is_some()
+    }
+
+    pub(super) fn is_open(&self, source: Source) -> bool {
+        self.get(source).is_some_and(|link| link.is_open)
+    }
+
+    pub(super) fn is_proven(&self, source: Source, awaited: Awaited) -> bool {
+        self.get(source).is_some_and(|link| link.proven[awaited as usize])
+    }
+
+    /// Rule C2. The sources of this subnet that have an open connection. The first is the primary.
+    pub(super) fn open(&self, now: Instant, subnet: SubnetId) -> Vec<Source> {
+        let mut open: Vec<_> = self.serving(subnet).filter(|it| it.is_open).map(|it| it.source).collect();
+        open.sort_by_key(|source| self.sources.rank(now, *source));
+        open
+    }
+
+    /// Rule C5. Dials if a buyer without an open connection should do so now, and returns when to ask again.
+    pub(super) fn race(
+        &mut self,
+        cx: &mut Context,
+        subnet: SubnetId,
+        waited: Duration,
+        head_start: Duration,
+    ) -> Instant {
+        let now = cx.now;
+        let next = |links: &Self| {
+            let gap = if links.serving(subnet).count() == 1 { head_start } else { STAGGER };
+            let due = links.serving(subnet).last().map(|newest| newest.dialed + gap);
+            due.unwrap_or(now).max(links.budget.next(now, due.is_some()))
+        };
+        if next(self) <= now {
+            self.dial_next(cx, subnet, waited);
+        }
+        Some(next(self)).filter(|next| *next > now).unwrap_or(now + head_start)
+    }
+
+    /// Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if
+    /// that is allowed. `heeds_stall` is false for the first hedge.
+    pub(super) fn next(
+        &mut self,
+        cx: &mut Context,
+        subnet: SubnetId,
+        has_tried: impl Fn(Source) -> bool,
+        waited: Duration,
+        heeds_stall: bool,
+    ) -> Option<Source> {
+        let mut linked =
+            self.open(cx.now, subnet).into_iter().chain(self.serving(subnet).map(|it| it.source));
+        let untried = linked.find(|source| !has_tried(*source));
+        drop(linked);
+        let waits = heeds_stall && self.is_stalled(subnet) && waited < REPLICAS_AFTER;
+        let may_dial = !waits && self.budget.next(cx.now, true) <= cx.now;
+        untried.or_else(|| may_dial.then(|| self.dial_next(cx, subnet, waited))?)
+    }
+
+    /// Dials whatever the rules say.
+    pub(super) fn dial(&mut self, cx: &mut Context, source: Source) {
+        self.budget.spend(cx.now);
+        self.last_dialed = Some(source);
+        let (is_open, proven, stalled, spare_until) = Default::default();
+        self.links.push(Link { source, dialed: cx.now, is_open, proven, stalled, spare_until });
+        cx.actions.push(Action::Connect(source));
+    }
+
+    /// Returns how long its handshakes took.
+    pub(super) fn note_open(&mut self, now: Instant, source: Source) -> Option<Duration> {
+        let link = self.get_mut(source)?;
+        link.is_open = true;
+        Some(now - link.dialed)
+    }
+
+    /// Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
+    pub(super) fn end_race(&mut self, cx: &mut Context, winner: Source) {
+        let is_rival = |link: &&Link| match winner {
+            Source::Replica(node) => link.source != winner && link.source.serves(node.subnet),
+            Source::Gateway(_) => link.source != winner,
+        };
+        if !self.links.iter().filter(is_rival).any(|link| link.is_open) {
+            let losers: Vec<_> = self.links.iter().filter(is_rival).map(|link| link.source).collect();
+            losers.into_iter().for_each(|loser| self.close(cx, loser));
+        }
+    }
+
+    pub(super) fn note_answer(
+        &mut self,
+        cx: &mut Context,
+        source: Source,
+        subnet: SubnetId,
+        awaited: Awaited,
+    ) {
+        if let Some(link) = self.get_mut(source) {
+            link.proven[awaited as usize] = true;
+            link.stalled.retain(|stalled| *stalled != subnet);
+        }
+        if source.is_gateway() {
+            self.failures = 0;
+        } else if self.budget.is_rested(cx.now) && !self.all().any(Source::is_gateway) {
+            // Rule C6. A buyer that has fallen back on a replica goes on looking for a gateway.
+            self.make_room(cx, subnet);
+            self.dial(cx, self.sources.gateways()[0]);
+        }
+    }
+
+    /// Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it.
+    pub(super) fn note_stall(&mut self, source: Source, subnet: SubnetId) {
+        if let Some(link) = self.get_mut(source).filter(|link| !link.stalled.contains(&subnet)) {
+            link.proven = Default::default();
+            link.stalled.push(subnet);
+        }
+    }
+
+    /// Rule H5. The source lost despite a head start, so it is not worth keeping as the spare.
+    pub(super) fn note_defeat(&mut self, now: Instant, source: Source) {
+        self.get_mut(source).into_iter().for_each(|link| link.spare_until = Some(now));
+    }
+
+    /// The connection was refused or has broken, or its source has lied.
+    pub(super) fn fail(&mut self, cx: &mut Context, source: Source) {
+        self.failures += usize::from(source.is_gateway());
+        self.close(cx, source);
+    }
+
+    pub(super) fn close(&mut self, cx: &mut Context, source: Source) {
+        self.links.retain(|link| link.source != source);
+        self.sources.demote(source);
+        cx.actions.push(Action::Close(source));
+    }
+
+    /// Rule H5. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too.
+    /// Returns when the spare's time ends.
+    pub(super) fn close_idle(
+        &mut self,
+        cx: &mut Context,
+        is_used: impl Fn(Source) -> bool,
+    ) -> Option<Instant> {
+        let gateways = self.links.iter().filter(|link| link.source.is_gateway());
+        let best =
+            gateways.min_by_key(|it| (!it.is_open, it.is_open.then(|| self.sources.rank(cx.now, it.source))));
+        let (gateway, mut spare_until, mut place) = (best.map(|link| link.source), None, 0);
+        while let Some(&Link { source, is_open, .. }) = self.links.get(place) {
+            let primary = match source {
+                Source::Gateway(_) => gateway,
+                Source::Replica(node) => self.open(cx.now, node.subnet).first().copied(),
+            };
+            if primary == Some(source) {
+                self.links[place].spare_until = None;
+            } else if !is_used(source) {
+                let until = *self.links[place].spare_until.get_or_insert(cx.now + SPARE_KEPT_FOR);
+                if spare_until.is_some() || !source.is_gateway() || !is_open || until <= cx.now {
+                    self.close(cx, source);
+                    continue;
+                }
+                spare_until = Some(until);
+            }
+            place += 1;
+        }
+        spare_until
+    }
+
+    /// Rule C6. Even when replicas are allowed, every other dial goes to a gateway.
+    fn dial_next(&mut self, cx: &mut Context, subnet: SubnetId, waited: Duration) -> Option<Source> {
+        let are_gateways_down = self.failures >= FAILURES_BEFORE_REPLICAS.min(self.sources.gateways().len())
+            && !self.all().any(Source::is_gateway);
+        let replicas_after = if self.is_stalled(subnet) { REPLICAS_AFTER_STALL } else { REPLICAS_AFTER };
+        let source = if are_gateways_down || waited >= replicas_after {
+            let is_gateways_turn =
+                matches!(self.last_dialed, Some(Source::Replica(it)) if it.subnet == subnet);
+            let all = self.sources.all(cx.verifier.network(), subnet).into_iter();
+            all.filter(|it| !self.has(*it)).min_by_key(|it| it.is_gateway() != is_gateways_turn)?
+        } else {
+            self.sources.gateways().iter().copied().find(|it| !self.has(*it))?
+        };
+        self.make_room(cx, subnet);
+        self.dial(cx, source);
+        Some(source)
+    }
+
+    /// Rule C3. The newest connection goes, so that the buyer keeps its place in the queue of the oldest.
+    fn make_room(&mut self, cx: &mut Context, subnet: SubnetId) {
+        if self.links.len() >= LINKS_MAX {
+            let primary = self.open(cx.now, subnet).first().copied();
+            let newest = self.all().rfind(|source| Some(*source) != primary);
+            self.close(cx, newest.expect("only one is the primary"));
+        }
+    }
+
+    fn is_stalled(&self, subnet: SubnetId) -> bool {
+        self.links.iter().filter(|link| link.source.is_gateway() && link.stalled.contains(&subnet)).count()
+            >= 2
+    }
+
+    fn serving(&self, subnet: SubnetId) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(move |link| link.source.serves(subnet))
+    }
+
+    fn get(&self, source: Source) -> Option<&Link> {
+        self.links.iter().find(|link| link.source == source)
+    }
+
+    fn get_mut(&mut self, source: Source) -> Option<&mut Link> {
+        self.links.iter_mut().find(|link| link.source == source)
+    }
+}
