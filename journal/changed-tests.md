@@ -157,3 +157,5 @@ No second reader has checked these yet.
 | The simulator closes a node's links when its process ends | Seed 2101066 failed on a backlog that outlived both processes. No limit changed |
 | The excuse for block time is worked out whenever a clock step ends, as well as at the healing | The new fault sets clocks right in mid-storm. The rule is the same: only more than f wrong clocks and liars excuse it |
 | The test of paging at one height waits 9.9 s between pages, not 3.3 s, and 10 s at the end, not 0.4 s | The rule changed: a height now lasts 10 s from its last page. It still must expire and be released, and a new test holds the two bounds on renewal |
+| `forgeries_do_not_count_against_the_client_that_they_name` has a rival with eight calls, not one | One call no longer puts a client behind a new one. Had the 200 forgeries counted, the victim would still lose |
+| Two tests of passes, one of suspension and one TypeScript test expect `PassRequired` and `Suspended` | These used to be reported as `TenantFull` and `Overloaded`. The suspension tests read `summary.suspended` |

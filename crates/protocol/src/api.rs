@@ -100,7 +100,7 @@ pub enum Rejection {
     UnknownCell(CellId),
     #[error("only the tenant's owner may call its manager, so the call was not accepted")]
     NotOwner,
-    #[error("the tenant has no room for this client: its storage is full, or it requires a pass")]
+    #[error("the tenant has no room for this client: its storage is full")]
     TenantFull,
     #[error("this nonce is used up (the next is {next}), and this replica has no outcome for the call")]
     NonceUsed { next: Nonce },
@@ -121,6 +121,24 @@ pub enum Rejection {
     /// Only ever the answer to [`Request::CallWithPass`], so clients that do not know it never receive it.
     #[error("the pass is not the tenant's, is for another key, or is not valid at this time; get a new one")]
     BadPass,
+    #[error("the operator has suspended the tenant, so the call was not accepted")]
+    Suspended,
+    #[error("the tenant requires a pass and the call came without one, so it was not accepted")]
+    PassRequired,
+}
+
+impl Rejection {
+    /// How many kinds there are. A client names this number in its URL, as `rejections`, to be sent all of them.
+    pub const KINDS: u8 = 16;
+
+    /// What stands in for this rejection with a client that knows only the first `kinds`, if anything must.
+    pub fn older_form(&self, kinds: u8) -> Option<Self> {
+        match self {
+            Self::Suspended if kinds <= 14 => Some(Self::Overloaded),
+            Self::PassRequired if kinds <= 15 => Some(Self::TenantFull),
+            _ => None,
+        }
+    }
 }
 
 /// How a replica sees itself. For people and dashboards: only the certificate can be trusted.

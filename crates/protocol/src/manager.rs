@@ -46,7 +46,8 @@ pub struct Tenant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Quotas {
     pub cells: u32,
-    /// Everything stored for the tenant: modules, its cells' entries and logs, nonces and timers.
+    /// Everything stored for the tenant: modules, its cells' entries and logs, nonces and timers. The outcomes of its
+    /// calls may take as much again.
     pub storage_bytes: u64,
     /// Unanswered calls from one of its cells to one subnet.
     pub cell_calls_in_flight: u32,

@@ -120,6 +120,8 @@ pub(crate) fn reason(rejection: &Rejection) -> &'static str {
         Rejection::Stale { .. } => "stale",
         Rejection::ReadTooLarge => "read_too_large",
         Rejection::BadPass => "bad_pass",
+        Rejection::Suspended => "suspended",
+        Rejection::PassRequired => "pass_required",
         Rejection::HeightNotRetained(_) => "height_not_retained",
     }
 }

@@ -87,11 +87,17 @@ impl Router {
         ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
     }
 
+    /// Whether ingress should tell the tenant's callers to come back later (rules G5 and O4).
+    pub fn is_overloaded(&self, tenant: TenantId) -> bool {
+        let account = self.account(tenant).filter(|account| !account.controls.is_suspended);
+        account.is_some_and(|account| self.is_congested(tenant) || !account.has_room_for_outcomes())
+    }
+
     pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
         self.backlogs.congested.iter().copied()
     }
 
-    /// A suspended tenant counts as congested, so that ingress refuses its calls and its timers wait.
+    /// A suspended tenant counts as congested, so that its timers wait.
     pub fn is_congested(&self, tenant: TenantId) -> bool {
         let is_full =
             |it: &Account| it.controls.is_suspended || it.usage.waiting >= TENANT_CONGESTED_MESSAGES;

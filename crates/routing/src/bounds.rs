@@ -44,6 +44,9 @@ pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;
 pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
 
+/// A tenant's outcomes may take as much as its storage quota, and at least this.
+pub const OUTCOME_QUOTA_BYTES_MIN: u64 = MIB;
+
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;
 

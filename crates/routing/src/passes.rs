@@ -1,4 +1,4 @@
-//! A tenant's pass policy, and the cap on the nonces of callers without a pass. Admission checks the passes.
+//! A tenant's pass policy, and the caps on the nonces of callers without a pass. Admission checks the passes.
 
 use tess_protocol::api::Rejection;
 use tess_protocol::{PassPolicy, SignedCall, TenantId, keys};
@@ -16,19 +16,26 @@ impl Traffic {
         }
     }
 
-    /// Rule U6. Counts a new nonce against the guests' cap, if the call is a guest's. An error changes nothing.
+    /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. An error changes nothing.
     pub(crate) fn reserve_guest_nonce(&mut self, call: &SignedCall, bytes: u64) -> Result<(), Rejection> {
         let tenant = call.cell().tenant;
         let is_guest = |owner| !call.has_checked_pass() && call.sender() != owner;
-        let account = self.router.account(tenant).filter(|account| is_guest(account.terms.owner));
-        let Some(policy) = account.and_then(|account| account.pass_policy) else { return Ok(()) };
-
-        let key = layout::guest_nonce_bytes(tenant);
-        let used = self.state.read::<u64>(&key).unwrap_or(0) + bytes;
-        if used > policy.guest_nonce_bytes {
+        let Some(account) = self.router.account(tenant).filter(|it| is_guest(it.terms.owner)) else {
+            return Ok(());
+        };
+        // Keys are free and nonces stay for ever, so strangers could otherwise leave the owner no room for a module.
+        if account.usage.passless_nonce_bytes + bytes > account.terms.quotas.storage_bytes / 2 {
             return Err(Rejection::TenantFull);
         }
-        self.state.write(&key, &used);
+        if let Some(policy) = account.pass_policy {
+            let key = layout::guest_nonce_bytes(tenant);
+            let used = self.state.read::<u64>(&key).unwrap_or(0) + bytes;
+            if used > policy.guest_nonce_bytes {
+                return Err(Rejection::PassRequired);
+            }
+            self.state.write(&key, &used);
+        }
+        self.usage_mut(tenant).passless_nonce_bytes += bytes;
         Ok(())
     }
 }

@@ -121,7 +121,7 @@ export class Buyer {
   constructor(readonly page: Page) {}
 
   async interceptSockets(): Promise<void> {
-    await this.page.routeWebSocket("**/v1/socket", (socket) => {
+    await this.page.routeWebSocket("**/v1/socket*", (socket) => {
       const server = socket.connectToServer();
       const link: Link = {
         url: socket.url(),

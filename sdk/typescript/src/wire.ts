@@ -38,6 +38,8 @@ const REJECTIONS = [
   ["ReadTooLarge", 0, true],
   ["HeightNotRetained", 8, false],
   ["BadPass", 0, true],
+  ["Suspended", 0, true],
+  ["PassRequired", 0, true],
 ] as const;
 
 /** A range, of which only the first `limit` entries are wanted. */
@@ -49,6 +51,9 @@ export interface Selection extends KeyRange {
 export interface Asked extends Selection {
   bytes?: number;
 }
+
+/** A server sends a client only as many kinds of rejection as its URL says that it knows. */
+export const REJECTION_KINDS = REJECTIONS.length;
 
 /** One source's word, so its numbers are not worth keeping. It never proves that a call did not run. */
 export interface Rejection {

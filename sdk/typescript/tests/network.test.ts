@@ -409,7 +409,7 @@ test("a tenant that requires passes takes the same call once it comes with one",
   try {
     const turnedAway = await add(counter, 1).catch((error) => error);
     assert(turnedAway instanceof NoOutcome);
-    assert.deepEqual([turnedAway.state, turnedAway.rejection?.kind], ["unknown", "TenantFull"]);
+    assert.deepEqual([turnedAway.state, turnedAway.rejection?.kind], ["unknown", "PassRequired"]);
 
     client.usePass(
       counter.id.tenant,

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use probe::Op::{Add, Forward, Refuse, Reply, Trap};
+use tess_protocol::api::Rejection;
 use tess_protocol::limits::{OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME};
+use tess_protocol::manager::{DEPLOY, Quotas};
 use tess_protocol::{Verdict, keys};
 
 use crate::net::*;
@@ -75,4 +77,28 @@ fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
 
     assert_eq!(net.entries(0, keys::outcomes()), []);
     assert_eq!(net.subnets[0].summary.outcomes_from, height.next());
+}
+
+#[test]
+fn a_tenant_whose_outcomes_fill_its_quota_takes_no_calls_until_they_have_had_their_time() {
+    let mut net = Net::of(1);
+    net.admit(SHOP, Quotas { storage_bytes: 2 << 20, ..Quotas::default() });
+    net.admit(RIVAL, Quotas::default());
+    let (cell, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
+    let reply = [Reply(vec![0; 16_000])];
+    (0..131).for_each(|_| _ = net.run(cell, &reply));
+    let outcomes = net.entries(0, keys::outcomes());
+
+    let refused = net.sign(BOB, cell, 0, &reply);
+    net.submit(&refused);
+    assert_eq!(net.block(0).summary.congested_tenants, [SHOP]);
+    assert_eq!(net.rejection(refused.id()), Some(Rejection::Overloaded));
+    assert_eq!(net.entries(0, keys::outcomes()), outcomes);
+    assert!(matches!(net.run(rival, &reply), Verdict::Replied(_)));
+    assert!(matches!(net.manage(manager(0, SHOP), DEPLOY, &PROBE), Verdict::Replied(_)));
+
+    net.wait(OUTCOME_LIFETIME.as_secs() + 1);
+    net.submit(&refused);
+    net.settle();
+    assert!(matches!(net.verdict(refused.id()), Verdict::Replied(_)));
 }

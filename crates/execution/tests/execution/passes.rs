@@ -35,8 +35,25 @@ fn callers_without_a_pass_fill_only_their_own_part_of_the_storage() {
     let (known_guest, holder) = (call(&net, cell, 101, 1), call(&net, cell, 104, 0).with_checked_pass());
     let latecomer = call(&net, cell, 105, 0);
 
-    assert_eq!(guests.map(|call| rejection(&mut net, call)), [None, None, Some(Rejection::TenantFull)]);
+    assert_eq!(guests.map(|call| rejection(&mut net, call)), [None, None, Some(Rejection::PassRequired)]);
     assert_eq!([known_guest, holder].map(|call| rejection(&mut net, call)), [None, None]);
     set(&mut net, None);
     assert_eq!(rejection(&mut net, latecomer), None);
+}
+
+#[test]
+fn keys_without_passes_cannot_keep_an_owner_from_deploying() {
+    let mut net = Net::of(1);
+    let storage_bytes = 5 * PROBE.len() as u64;
+    net.admit(SHOP, tess_protocol::manager::Quotas { storage_bytes, ..Default::default() });
+    let [cell] = net.probes([0]);
+
+    let strangers =
+        Vec::from_iter((0..storage_bytes / 64).map(|number| net.send(1000 + number as u32, cell, &[])));
+    net.settle();
+
+    assert!(strangers.iter().any(|call| net.rejection(*call) == Some(Rejection::TenantFull)));
+    let another = [&PROBE[..], &[0, 1, 0]].concat();
+    let verdict = net.manage(manager(0, SHOP), tess_protocol::manager::DEPLOY, &another);
+    assert!(matches!(verdict, tess_protocol::Verdict::Replied(_)), "{verdict:?}");
 }

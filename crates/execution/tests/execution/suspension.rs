@@ -28,8 +28,8 @@ fn a_suspended_tenant_takes_no_calls_until_it_is_resumed() {
 
     let call = net.sign(ALICE, cell, 0, &[Add(1)]);
     net.submit(&call);
-    assert_eq!(net.block(0).summary.congested_tenants, [SHOP]);
-    assert_eq!(net.rejection(call.id()), Some(Rejection::Overloaded));
+    assert_eq!(net.block(0).summary.suspended, [SHOP]);
+    assert_eq!(net.rejection(call.id()), Some(Rejection::Suspended));
     assert_eq!(net.manage(manager(0, SHOP), DEPLOY, &PROBE), suspended());
 
     resume(&mut net, 0);
@@ -45,7 +45,7 @@ fn only_the_operator_suspends_and_never_itself() {
     let verdicts = [own, suspend(&mut net, 0, TenantId::OPERATOR, 0), suspend(&mut net, 0, RIVAL, 0)];
 
     assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Failed(Failure::Invalid(_)))));
-    assert_eq!(net.block(0).summary.congested_tenants, []);
+    assert_eq!(net.block(0).summary.suspended, []);
 }
 
 #[test]

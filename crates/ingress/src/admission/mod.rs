@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! offer -> unverified calls -> signature check -> admission queue -> take
-//!          (by connection)     (on a worker)      (by tenant, then by client)
+//!          (by origin)         (on a worker)      (by tenant, class of caller and origin)
 //! ```
 //!
 //! Anyone can put any sender and tenant in a call. So until its signature is checked, a call counts only against the
-//! connection that it came by.
+//! connection that it came by, and that connection's origin.
 
 mod check;
 mod overload;
@@ -21,6 +21,7 @@ pub use check::{CheckedCalls, SignatureCheck};
 use check::{ClaimedPass, Unverified};
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
+use tess_fair::ConnectionId;
 use tess_peers::RateLimiter;
 use tess_protocol::api::Rejection;
 use tess_protocol::{CallId, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode};
@@ -42,40 +43,41 @@ pub struct TenantTerms {
     /// Tenants that all want more than there is share the subnet in proportion to this.
     pub weight: u64,
     pub pass_policy: Option<PassPolicy>,
+    pub is_suspended: bool,
+    /// Whether only its owner may call it.
+    pub is_private: bool,
 }
 
 /// A call that admission has given up, and the connection that must be told.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Refusal<C> {
-    pub connection: C,
+pub struct Refusal {
+    pub connection: ConnectionId,
     pub call: CallId,
     pub why: Rejection,
 }
 
 /// Calls that have left the queue, with their connections.
-pub struct Taken<C> {
+pub struct Taken {
     /// For the batch.
-    pub calls: Vec<(SignedCall, C)>,
+    pub calls: Vec<(SignedCall, ConnectionId)>,
     /// Copies of calls that were executed while these waited. They take nothing from anyone's share.
-    pub executed: Vec<(SignedCall, C)>,
+    pub executed: Vec<(SignedCall, ConnectionId)>,
 }
 
 /// Decides which of the calls that clients send to this node go into its batches, and in which order.
-///
-/// `C` names a connection.
-pub struct Admission<C> {
+pub struct Admission {
     tenants: BTreeMap<TenantId, TenantTerms>,
     /// This node's part of the allowance of each tenant that requires passes.
     guests: BTreeMap<TenantId, RateLimiter>,
-    unverified: UnverifiedCalls<C>,
-    queue: Queue<C>,
-    refusals: Vec<Refusal<C>>,
+    unverified: UnverifiedCalls,
+    queue: Queue,
+    refusals: Vec<Refusal>,
     nodes: usize,
     /// The time of the last block executed, and when it was executed by this node's own clock.
     block_time: (Time, Time),
 }
 
-impl<C: Copy + Ord> Admission<C> {
+impl Admission {
     /// `nodes` is the size of the subnet. `seed` must be secret.
     pub fn new(nodes: usize, seed: u64) -> Self {
         Self {
@@ -109,13 +111,14 @@ impl<C: Copy + Ord> Admission<C> {
         now: Time,
         call: SignedCall,
         pass: Option<&[u8]>,
-        from: C,
+        from: ConnectionId,
     ) -> Result<(), Rejection> {
         let cell = call.cell();
         let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
         let is_owner = || call.sender() == terms.owner;
         let (standing, pass) = match (terms.pass_policy, pass) {
-            _ if cell.is_manager() && !is_owner() => return Err(Rejection::NotOwner),
+            _ if terms.is_suspended => return Err(Rejection::Suspended),
+            _ if (cell.is_manager() || terms.is_private) && !is_owner() => return Err(Rejection::NotOwner),
             // An owner's calls go first, so anyone who has kept its old ones could otherwise hold up all others.
             _ if cell.is_manager() && call.nonce() < terms.owner_nonce => {
                 return Err(Rejection::NonceUsed { next: terms.owner_nonce });
@@ -124,12 +127,12 @@ impl<C: Copy + Ord> Admission<C> {
             (None, _) => (Standing::Client, None),
             _ if is_owner() => (Standing::Client, None),
             (Some(policy), Some(pass)) => (Standing::Client, Some(self.claimed_pass(now, policy, pass)?)),
-            (Some(policy), None) if policy.guest_calls_per_s == 0 => return Err(Rejection::TenantFull),
+            (Some(policy), None) if policy.guest_calls_per_s == 0 => return Err(Rejection::PassRequired),
             (Some(_), None) => (Standing::Guest, None),
         };
         let is_over_allowance = standing == Standing::Guest
             && self.guests.get(&cell.tenant).is_some_and(|limiter| !limiter.allows(now));
-        if is_over_allowance || !self.queue.has_room(&call, standing) {
+        if is_over_allowance || !self.queue.has_room(&call, standing, from) {
             return Err(Rejection::Overloaded);
         }
         self.unverified.push(Unverified { call, pass, standing, from, since: now }, &mut self.refusals);
@@ -145,7 +148,7 @@ impl<C: Copy + Ord> Admission<C> {
     }
 
     /// Forgets a closed connection, and those of its calls that have not been checked.
-    pub fn closed(&mut self, connection: C) {
+    pub fn closed(&mut self, connection: ConnectionId) {
         self.unverified.forget(connection);
     }
 
@@ -155,12 +158,12 @@ impl<C: Copy + Ord> Admission<C> {
     }
 
     /// The signatures to check now, if it is time. There is no further check until this one is finished.
-    pub fn start_check(&mut self, now: Time, next_take: Time) -> Option<SignatureCheck<C>> {
+    pub fn start_check(&mut self, now: Time, next_take: Time) -> Option<SignatureCheck> {
         (self.next_check(next_take) <= now).then(|| self.unverified.start_check(now, &mut self.refusals))
     }
 
     /// Queues the calls whose signatures were good, and charges the others to their connections.
-    pub fn finish_check(&mut self, now: Time, checked: CheckedCalls<C>) {
+    pub fn finish_check(&mut self, now: Time, checked: CheckedCalls) {
         self.unverified.finish_check(now, &checked);
         let (verified, forged) = checked.into_parts();
         self.refusals.extend(forged);
@@ -196,7 +199,7 @@ impl<C: Copy + Ord> Admission<C> {
 
     /// The calls for the next batch. It stops at the call that reaches `bytes_max`, which may
     /// therefore pass it, so that a large call neither starves nor blocks others. The calls always fit in a batch.
-    pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken<C> {
+    pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken {
         self.queue.take(now, bytes_max, is_executed)
     }
 
@@ -218,7 +221,7 @@ impl<C: Copy + Ord> Admission<C> {
     }
 
     /// The calls that have been given up since the last time.
-    pub fn take_refusals(&mut self, now: Time) -> Vec<Refusal<C>> {
+    pub fn take_refusals(&mut self, now: Time) -> Vec<Refusal> {
         if now >= self.next_expiry() {
             self.queue.shed(now, &mut self.refusals);
         }

@@ -1,13 +1,14 @@
 //! The calls that wait for their signatures to be checked (rule V1).
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tess_fair::{Account, ConnectionId, Cost, FairQueue};
 use tess_protocol::Time;
 use tess_protocol::api::Rejection;
 
 use super::check::{CheckedCalls, SignatureCheck, Unverified};
+use super::queue::Standing;
 use super::{BYTES_MAX, Refusal, WAIT_MAX};
 
 /// The size of one check. It takes a few milliseconds, so peers' batches never wait long behind it.
@@ -19,18 +20,17 @@ const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// A connection's record covers about this many of its calls.
 const RECORD_CALLS: u64 = 4096;
 
-/// Shares the signature checks between connections, by weighted fair queueing.
-///
-/// A connection's weight falls with the share of its calls that were forged. Connections that have yet to send a good
-/// call get half of the checks together, so opening new ones does not get round that.
-pub(super) struct UnverifiedCalls<C> {
-    connections: BTreeMap<C, Connection<C>>,
-    /// The connections that have calls waiting and have sent a good one.
-    proven: Turns<C>,
-    /// The other connections that have calls waiting.
-    unproven: Turns<C>,
-    calls: usize,
-    bytes: usize,
+// Each class has an equal share, so opening new connections is no way round a bad record.
+/// Connections that have sent a good call.
+const PROVEN: Account = Account::new(0);
+const UNPROVEN: Account = Account::new(1);
+/// Calls that claim to be an owner's, from connections that have sent no forgery lately.
+const OWNERS: Account = Account::new(2);
+
+/// Shares the signature checks between origins. A connection's calls cost more as more of them turn out to be forged.
+pub(super) struct UnverifiedCalls {
+    calls: FairQueue<Unverified>,
+    records: BTreeMap<ConnectionId, Record>,
     /// What the next check would cost, as far as is known. It is a whole check if the last one left calls behind.
     next_cost: usize,
     is_checking: bool,
@@ -39,28 +39,18 @@ pub(super) struct UnverifiedCalls<C> {
     turnaround: Duration,
 }
 
-/// One connection's waiting calls, and the record of those that were checked.
-struct Connection<C> {
-    calls: VecDeque<Unverified<C>>,
-    bytes: usize,
+/// How many of a connection's recent calls were good, and how many forged.
+#[derive(Clone, Copy, Default)]
+struct Record {
     good: u64,
     forged: u64,
 }
 
-/// Connections in order of the virtual time of their next call. One whose calls have been dropped is skipped.
-struct Turns<C> {
-    order: BTreeSet<(u64, C)>,
-    virtual_time: u64,
-}
-
-impl<C: Copy + Ord> UnverifiedCalls<C> {
+impl UnverifiedCalls {
     pub(super) fn new() -> Self {
         Self {
-            connections: BTreeMap::new(),
-            proven: Turns { order: BTreeSet::new(), virtual_time: 0 },
-            unproven: Turns { order: BTreeSet::new(), virtual_time: 0 },
-            calls: 0,
-            bytes: 0,
+            calls: FairQueue::new(BYTES_MAX),
+            records: BTreeMap::new(),
             next_cost: 0,
             is_checking: false,
             started_at: Time::default(),
@@ -69,54 +59,26 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.calls
+        self.calls.len()
     }
 
-    pub(super) fn push(&mut self, call: Unverified<C>, refusals: &mut Vec<Refusal<C>>) {
-        let (id, bytes) = (call.from, call.call.bytes().len());
-        let connection = self.connections.entry(id).or_insert_with(Connection::new);
-        if connection.calls.is_empty() {
-            connection.take_turn(id, &mut self.proven, &mut self.unproven);
-        }
-        self.next_cost += connection.cost();
-        connection.calls.push_back(call);
-        connection.bytes += bytes;
-        (self.calls, self.bytes) = (self.calls + 1, self.bytes + bytes);
-        if self.bytes > BYTES_MAX {
-            self.shed(refusals);
-        }
+    pub(super) fn push(&mut self, call: Unverified, refusals: &mut Vec<Refusal>) {
+        let record = *self.records.entry(call.from).or_default();
+        let class = match record {
+            Record { forged: 0, .. } if call.standing == Standing::Owner => OWNERS,
+            Record { good: 0, .. } => UNPROVEN,
+            _ => PROVEN,
+        };
+        self.next_cost += record.cost();
+        let (path, cost) =
+            (path(call.from, class), Cost { work: record.price(), bytes: call.call.bytes().len() });
+        refusals.extend(self.calls.push(&path, call, cost).iter().map(|it| it.refuse(Rejection::Overloaded)));
     }
 
-    /// Refuses the calls of the connections with the longest way to go. It frees a quarter, so that it sorts rarely.
-    fn shed(&mut self, refusals: &mut Vec<Refusal<C>>) {
-        let mut connections: Vec<_> = self.connections.values_mut().filter(|it| it.bytes > 0).collect();
-        connections.sort_by_key(|it| Reverse((it.bytes as u64 * it.price(), it.good == 0)));
-        for connection in connections {
-            while self.bytes > BYTES_MAX / 4 * 3
-                && let Some(unverified) = connection.calls.pop_back()
-            {
-                let bytes = unverified.call.bytes().len();
-                connection.bytes -= bytes;
-                (self.calls, self.bytes) = (self.calls - 1, self.bytes - bytes);
-                refusals.push(unverified.refuse(Rejection::Overloaded));
-            }
-        }
-        self.drop_idle_turns();
-    }
-
-    fn drop_idle_turns(&mut self) {
-        let is_waiting = |(_, id): &(u64, C)| self.connections.get(id).is_some_and(|it| !it.calls.is_empty());
-        self.proven.order.retain(is_waiting);
-        self.unproven.order.retain(is_waiting);
-    }
-
-    pub(super) fn forget(&mut self, id: C) {
-        if let Some(connection) = self.connections.remove(&id) {
-            self.calls -= connection.calls.len();
-            self.bytes -= connection.bytes;
-        }
-        if self.proven.order.len() + self.unproven.order.len() > 2 * self.connections.len() {
-            self.drop_idle_turns();
+    pub(super) fn forget(&mut self, connection: ConnectionId) {
+        self.records.remove(&connection);
+        for class in [PROVEN, UNPROVEN, OWNERS] {
+            self.calls.extract(&path(connection, class), |_| true);
         }
     }
 
@@ -126,7 +88,7 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
 
     /// A check that is not full starts just in time for the next batch, so that there is one check a round.
     pub(super) fn next_check(&self, next_take: Time) -> Time {
-        if self.is_checking || self.calls == 0 {
+        if self.is_checking || self.calls.is_empty() {
             Time::NEVER
         } else if self.next_cost >= CHECK_CALLS_MAX {
             self.started_at
@@ -136,54 +98,41 @@ impl<C: Copy + Ord> UnverifiedCalls<C> {
         }
     }
 
-    pub(super) fn start_check(&mut self, now: Time, refusals: &mut Vec<Refusal<C>>) -> SignatureCheck<C> {
+    pub(super) fn start_check(&mut self, now: Time, refusals: &mut Vec<Refusal>) -> SignatureCheck {
         (self.is_checking, self.started_at) = (true, now);
         let mut check = SignatureCheck { trusted: Vec::new(), suspect: Vec::new() };
-        let (mut proven_cost, mut unproven_cost) = (0, 0);
-        while self.calls > 0 && proven_cost + unproven_cost < CHECK_CALLS_MAX {
-            let is_provens_turn = self.unproven.order.is_empty()
-                || !self.proven.order.is_empty() && proven_cost <= unproven_cost;
-            let (turns, cost) = match is_provens_turn {
-                true => (&mut self.proven, &mut proven_cost),
-                false => (&mut self.unproven, &mut unproven_cost),
-            };
-            let Some(id) = turns.next() else { break };
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
-            let Some(unverified) = connection.calls.pop_front() else { continue };
-            let bytes = unverified.call.bytes().len();
-            connection.bytes -= bytes;
-            (self.calls, self.bytes) = (self.calls - 1, self.bytes - bytes);
-            if !connection.calls.is_empty() {
-                connection.take_turn(id, &mut self.proven, &mut self.unproven);
-            }
-
+        let mut cost = 0;
+        while cost < CHECK_CALLS_MAX
+            && let Some(unverified) = self.calls.pop()
+        {
             if now.since(unverified.since) > WAIT_MAX {
                 refusals.push(unverified.refuse(Rejection::Overloaded));
                 continue;
             }
-            *cost += connection.cost();
-            if connection.is_suspect() { &mut check.suspect } else { &mut check.trusted }.push(unverified);
+            let record = self.records[&unverified.from];
+            cost += record.cost();
+            if record.is_suspect() { &mut check.suspect } else { &mut check.trusted }.push(unverified);
         }
-        self.next_cost = if self.calls > 0 { CHECK_CALLS_MAX } else { 0 };
+        self.next_cost = if self.calls.is_empty() { 0 } else { CHECK_CALLS_MAX };
         check
     }
 
-    pub(super) fn finish_check(&mut self, now: Time, checked: &CheckedCalls<C>) {
+    pub(super) fn finish_check(&mut self, now: Time, checked: &CheckedCalls) {
         self.is_checking = false;
         self.turnaround = (7 * self.turnaround + now.since(self.started_at)) / 8;
-        for (id, is_genuine) in checked.verdicts() {
-            if let Some(connection) = self.connections.get_mut(&id) {
-                connection.record(is_genuine);
-            }
+        for (connection, is_genuine) in checked.verdicts() {
+            self.records.entry(connection).and_modify(|record| record.add(is_genuine));
         }
     }
 }
 
-impl<C: Copy + Ord> Connection<C> {
-    fn new() -> Self {
-        Self { calls: VecDeque::new(), bytes: 0, good: 0, forged: 0 }
-    }
+/// Named gateways come before the classes, so that they have their half whatever strangers claim.
+fn path(connection: ConnectionId, class: Account) -> [Account; 4] {
+    let [origin_class, address, connection] = connection.path();
+    [origin_class, class, address, connection]
+}
 
+impl Record {
     fn is_suspect(&self) -> bool {
         self.forged > 0
     }
@@ -193,29 +142,16 @@ impl<C: Copy + Ord> Connection<C> {
         if self.is_suspect() { FORGERY_COST } else { 1 }
     }
 
-    /// The virtual time that one of its calls takes. It grows without limit only if nearly all of them are forged, so a
+    /// What one of its calls is charged. It grows without limit only if nearly all of them are forged, so a
     /// socket that real users share with a forger keeps a useful share.
     fn price(&self) -> u64 {
         1 + self.forged / (self.good + 1)
     }
 
-    fn take_turn(&self, id: C, proven: &mut Turns<C>, unproven: &mut Turns<C>) {
-        let turns = if self.good > 0 { proven } else { unproven };
-        turns.order.insert((turns.virtual_time + self.price(), id));
-    }
-
-    fn record(&mut self, is_genuine: bool) {
+    fn add(&mut self, is_genuine: bool) {
         *(if is_genuine { &mut self.good } else { &mut self.forged }) += 1;
         if self.good + self.forged > RECORD_CALLS {
             (self.good, self.forged) = (self.good / 2, self.forged / 2);
         }
-    }
-}
-
-impl<C: Copy + Ord> Turns<C> {
-    fn next(&mut self) -> Option<C> {
-        let (virtual_time, id) = self.order.pop_first()?;
-        self.virtual_time = virtual_time;
-        Some(id)
     }
 }

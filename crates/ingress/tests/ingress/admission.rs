@@ -30,9 +30,9 @@ fn forgeries_do_not_count_against_the_client_that_they_name() {
     let mut node = Node::new();
     node.offer("forger", &forged(&call(1, 1, 0, 100)), 200);
     node.round(usize::MAX);
-    node.admission.observe(&[call(2, 1, 0, 100)]);
+    node.admission.observe(&vec![call(2, 1, 0, 100); 8]);
 
-    node.offer("has called once", &call(2, 1, 1, 100), 1);
+    node.offer("has called eight times", &call(2, 1, 1, 100), 1);
     node.offer("victim", &call(1, 1, 0, 100), 1);
 
     assert_eq!(node.round(1)[0].1, "victim");
@@ -87,7 +87,8 @@ fn the_unchecked_calls_of_a_closed_connection_are_dropped() {
     node.offer("gone", &call(1, 1, 0, 100), 100);
     node.offer("person", &call(2, 1, 0, 100), 1);
 
-    node.admission.closed("gone");
+    let gone = node.connection("gone");
+    node.admission.closed(gone);
 
     assert_eq!((node.admission.waiting_calls(), node.round(usize::MAX).len()), (1, 1));
 }
@@ -137,7 +138,84 @@ fn copies_of_a_call_that_has_been_executed_meanwhile_take_no_room() {
 
     let taken = node.admission.take(node.now, 1000, |call| call == copied.id());
 
-    assert_eq!((count(&taken.calls, "person"), taken.calls.len(), taken.executed.len()), (1, 1, 100));
+    let calls = node.named(taken.calls);
+    assert_eq!((count(&calls, "person"), calls.len(), taken.executed.len()), (1, 1, 100));
+}
+
+#[test]
+fn one_address_gets_one_share_of_the_checks_and_many_get_half_beside_a_named_gateway() {
+    for (victim, addresses) in [("person@1", 1), ("named gateway", 300)] {
+        let (mut node, good) = (Node::new(), call(2, 1, 0, 100));
+        let forgers =
+            Vec::from_iter((0..300).map(|number| &*format!("{number}@{}", 2 + number % addresses).leak()));
+        forgers.iter().chain(&[victim]).for_each(|name| node.offer(name, &good, 1));
+        node.round(usize::MAX);
+
+        forgers
+            .iter()
+            .for_each(|name| [&good, &forged(&good)].into_iter().for_each(|call| node.offer(name, call, 3)));
+        node.offer(victim, &call(1, 1, 0, 100), 500);
+        node.check_once();
+
+        assert_eq!(count(&node.take(usize::MAX), victim), 128);
+    }
+}
+
+#[test]
+fn an_owners_call_is_checked_at_once_however_many_addresses_send_other_calls() {
+    let mut node = Node::new();
+    (1..2000).for_each(|address| node.offer(format!("@{address}").leak(), &call(2, 1, 0, 100), 1));
+    node.offer("operator", &to_manager(OWNER, 0, 100), 1);
+
+    node.check_once();
+
+    assert_eq!(count(&node.take(usize::MAX), "operator"), 1);
+}
+
+#[test]
+fn fresh_keys_with_large_calls_starve_neither_second_calls_nor_first_ones() {
+    let (mut node, mut served) = (Node::new(), Vec::new());
+    let stranger = |number: u32| {
+        let key = tess_crypto::SecretKey::from_seed(tess_crypto::Hash::of(&number.to_le_bytes()).0);
+        let (cell, args) = (call(1, 1, 0, 0).cell(), &[0; 16_000]);
+        tess_protocol::Call { network: NetworkId([0; 8]), cell, nonce: Nonce(0), method: "x", args }
+            .sign(&key)
+            .unwrap()
+    };
+
+    for round in 1..=40 {
+        (0..10).for_each(|number| node.offer("gateway", &stranger(10 * u32::from(round) + number), 1));
+        node.offer("first", &call(round, 1, 0, 100), 1);
+        node.offer("second", &call(round - 1, 1, 1, 100), 1);
+        served.extend(node.round(48 << 10));
+    }
+
+    assert_eq!((count(&served, "first"), count(&served, "second")), (40, 40));
+}
+
+#[test]
+fn fresh_keys_from_one_address_leave_half_of_the_first_calls_to_another() {
+    let mut node = Node::new();
+    (0..200).for_each(|client| node.offer("stranger@1", &call(client, 1, 0, 100), 1));
+    (200..240).for_each(|client| node.offer("people@2", &call(client, 1, 0, 100), 1));
+
+    assert_eq!(count(&node.round(40 * call(0, 1, 0, 100).bytes().len()), "people@2"), 20);
+}
+
+#[test]
+fn a_suspended_tenant_and_the_operators_take_no_strangers_bytes() {
+    let mut node = Node::with(|terms| terms.is_suspended = true);
+
+    node.offer("owner", &to_manager(OWNER, 1, MODULE_BYTES_MAX), 1);
+    node.offer("person", &call(1, 1, 0, 100), 1);
+    node.offer("stranger", &call(1, 0, 0, 100), 1);
+
+    let expected = [
+        ("owner", Rejection::Suspended),
+        ("person", Rejection::Suspended),
+        ("stranger", Rejection::NotOwner),
+    ];
+    assert_eq!((node.refusals(), node.admission.waiting_calls()), (expected.into(), 0));
 }
 
 fn pass(issuer: u8, client: u8, tenant: u16, valid_until: Time) -> Pass {
@@ -171,7 +249,7 @@ fn only_the_issuers_current_pass_for_this_key_and_tenant_lets_a_call_in() {
 
     assert_eq!(node.round(usize::MAX), [(person.with_checked_pass(), "holder")]);
     let mut expected = vec![("cheat", Rejection::BadPass); 6];
-    expected.extend([("guest", Rejection::TenantFull), ("thief", Rejection::BadSignature)]);
+    expected.extend([("guest", Rejection::PassRequired), ("thief", Rejection::BadSignature)]);
     assert_eq!(node.refusals(), expected);
 }
 

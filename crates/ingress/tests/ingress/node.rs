@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tess_crypto::SecretKey;
+use tess_fair::{ConnectionId, Origin};
 use tess_ingress::{Admission, TenantTerms};
 use tess_protocol::api::Rejection;
 use tess_protocol::{Call, CellId, NetworkId, Nonce, SignedCall, SubnetId, TenantId, Time};
@@ -15,10 +16,13 @@ pub(crate) const ROUND: Duration = Duration::from_millis(50);
 pub(crate) const OWNER: u8 = 250;
 pub(crate) const ISSUER: u8 = 251;
 
+/// Names a connection. One like `forger@7` comes from address 7, and any other from address 0. A `named gateway` is named.
 pub(crate) type Name = &'static str;
 
 pub(crate) struct Node {
-    pub(crate) admission: Admission<Name>,
+    pub(crate) admission: Admission,
+    /// By the numbers of their connections.
+    names: Vec<Name>,
     pub(crate) now: Time,
     refused_at_once: Vec<(Name, Rejection)>,
 }
@@ -57,22 +61,40 @@ impl Node {
             owner_nonce: Nonce(0),
             weight: 1000,
             pass_policy: None,
+            is_suspended: false,
+            is_private: false,
         }; 3];
+        terms[0].is_private = true;
         adjust(&mut terms[1]);
         let mut admission = Admission::new(NODES, 0);
         admission.follow(START, START, (0..).map(TenantId).zip(terms).collect());
-        Self { admission, now: START, refused_at_once: Vec::new() }
+        Self { admission, names: Vec::new(), now: START, refused_at_once: Vec::new() }
+    }
+
+    pub(crate) fn connection(&mut self, name: Name) -> ConnectionId {
+        let number = self.names.iter().position(|known| *known == name).unwrap_or_else(|| {
+            self.names.push(name);
+            self.names.len() - 1
+        });
+        let address = name.split_once('@').map_or(0, |(_, address)| address.parse().unwrap());
+        ConnectionId { origin: Origin { address, is_named: name == "named gateway" }, number: number as u64 }
+    }
+
+    pub(crate) fn named(&self, calls: Vec<(SignedCall, ConnectionId)>) -> Vec<(SignedCall, Name)> {
+        calls.into_iter().map(|(call, from)| (call, self.names[from.number as usize])).collect()
     }
 
     pub(crate) fn offer(&mut self, from: Name, call: &SignedCall, copies: usize) {
+        let connection = self.connection(from);
         for _ in 0..copies {
-            let offered = self.admission.offer(self.now, call.clone(), None, from);
+            let offered = self.admission.offer(self.now, call.clone(), None, connection);
             self.refused_at_once.extend(offered.err().map(|why| (from, why)));
         }
     }
 
     pub(crate) fn offer_with_pass(&mut self, from: Name, call: &SignedCall, pass: &[u8]) {
-        let offered = self.admission.offer(self.now, call.clone(), Some(pass), from);
+        let connection = self.connection(from);
+        let offered = self.admission.offer(self.now, call.clone(), Some(pass), connection);
         self.refused_at_once.extend(offered.err().map(|why| (from, why)));
     }
 
@@ -93,7 +115,8 @@ impl Node {
     }
 
     pub(crate) fn take(&mut self, bytes_max: usize) -> Vec<(SignedCall, Name)> {
-        self.admission.take(self.now, bytes_max, |_| false).calls
+        let taken = self.admission.take(self.now, bytes_max, |_| false);
+        self.named(taken.calls)
     }
 
     /// Checks all that was offered, and takes a batch at the end of the round.
@@ -107,7 +130,12 @@ impl Node {
     /// Those since the last time, in order of connection.
     pub(crate) fn refusals(&mut self) -> Vec<(Name, Rejection)> {
         let mut refusals = std::mem::take(&mut self.refused_at_once);
-        refusals.extend(self.admission.take_refusals(self.now).into_iter().map(|it| (it.connection, it.why)));
+        refusals.extend(
+            self.admission
+                .take_refusals(self.now)
+                .into_iter()
+                .map(|it| (self.names[it.connection.number as usize], it.why)),
+        );
         refusals.sort_by_key(|(name, _)| *name);
         refusals
     }

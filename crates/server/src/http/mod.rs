@@ -50,6 +50,11 @@ pub fn reply(status: StatusCode, content_type: &'static str, body: impl Into<Byt
     reply
 }
 
+/// The value of a parameter in a URI's query.
+pub fn parameter<'a>(uri: &'a Uri, name: &str) -> Option<&'a str> {
+    uri.query()?.split('&').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
+}
+
 pub(crate) async fn serve(client: Client, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
     // Each stage is boxed, so that a long-lived WebSocket does not keep the memory of the earlier ones.
     match transport::open(&client.connection, socket, tls.as_ref()).await? {

@@ -17,7 +17,7 @@ use tess_state::Witness;
 use tokio::time;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
-use super::{Reply, reply};
+use super::{Reply, parameter, reply};
 use crate::requests::Screened;
 use crate::server::Client;
 use crate::session::{HEADER_ROOM, Outgoing, Session};
@@ -183,10 +183,6 @@ fn only(request: Request) -> Screened {
     let mut screened = Screened::default();
     screened.add(request);
     screened
-}
-
-fn parameter<'a>(uri: &'a Uri, name: &str) -> Option<&'a str> {
-    uri.query()?.split('&').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
 
 fn has_last_verdict(proof: &Proof, call: CallId) -> bool {
