@@ -159,3 +159,5 @@ No second reader has checked these yet.
 | The test of paging at one height waits 9.9 s between pages, not 3.3 s, and 10 s at the end, not 0.4 s | The rule changed: a height now lasts 10 s from its last page. It still must expire and be released, and a new test holds the two bounds on renewal |
 | `forgeries_do_not_count_against_the_client_that_they_name` has a rival with eight calls, not one | One call no longer puts a client behind a new one. Had the 200 forgeries counted, the victim would still lose |
 | Two tests of passes, one of suspension and one TypeScript test expect `PassRequired` and `Suspended` | These used to be reported as `TenantFull` and `Overloaded`. The suspension tests read `summary.suspended` |
+| `greedy_connections_leave_room…` gives its connections a reserved origin | Other addresses now have a limit of their own, with a new test. The figures are the same |
+| `tess`'s tests of suspension and of passes expect the new rejections | A suspended owner's deployment is now refused at admission (exit 4), and no longer ordered and failed (exit 3). The suspended call must now give its reason, where any failure used to do |

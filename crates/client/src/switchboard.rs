@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
-use bytes::Bytes;
 use tess_protocol::api::Request;
 use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
 use tess_protocol::{NodeIndex, Time};
@@ -12,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::dispatch::{Dispatcher, Job};
-use crate::link::{Event, Link};
+use crate::link::{Event, Frame, Link};
 
 /// When this many frames wait to be verified, the links stop reading.
 const EVENTS_QUEUED_MAX: usize = 64;
@@ -140,20 +139,21 @@ impl Switchboard {
 }
 
 /// Encodes as many requests as make one frame, as a Borsh `Vec`.
-fn take_frame(requests: &mut &[Request]) -> Bytes {
+fn take_frame(requests: &mut &[Request]) -> Frame {
     let mut frame = Vec::with_capacity(FRAME_BYTES.min(requests.len() * 192));
     let mut count = 0u32;
     frame.extend(count.to_le_bytes());
-    let mut statuses = 0;
+    let (mut statuses, mut asks) = (0, 0);
     while frame.len() < FRAME_BYTES
         && (count as usize) < FRAME_REQUESTS_MAX
         && statuses < FRAME_STATUS_REQUESTS_MAX
         && let Some(request) = requests.split_off_first()
     {
         statuses += usize::from(matches!(request, Request::Status(_)));
+        asks += u64::from(!matches!(request, Request::Unsubscribe(_)));
         request.serialize(&mut frame).expect("writing to memory cannot fail");
         count += 1;
     }
     frame[..4].copy_from_slice(&count.to_le_bytes());
-    frame.into()
+    (frame.into(), asks)
 }

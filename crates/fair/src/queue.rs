@@ -74,14 +74,14 @@ impl<T> FairQueue<T> {
         self.root.len == 0
     }
 
-    /// The memory that the items hold.
-    pub fn bytes(&self) -> usize {
-        self.root.bytes
-    }
-
     /// How many items have a path that starts with `under`.
     pub fn len_under(&self, under: &[Account]) -> usize {
         self.root.find(under).map_or(0, |node| node.len)
+    }
+
+    /// The memory that those items hold.
+    pub fn bytes_under(&self, under: &[Account]) -> usize {
+        self.root.find(under).map_or(0, |node| node.bytes)
     }
 
     /// Adds an item, and returns those that had to be dropped to stay within the bound. The new item may be among them.

@@ -1,58 +1,89 @@
-//! The bound on requests under way, for each connection and for each subnet.
+//! The bound on requests under way, for each connection, address and subnet.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::rc::Rc;
 
+use tess_fair::Origin;
 use tess_protocol::SubnetId;
+
+/// An address that is not reserved has room for this many full connections.
+const ADDRESS_CONNECTIONS: usize = 4;
+
+/// Once half of a subnet's room is in use, such an address has only this much. So it takes thousands to use up the rest.
+const ADDRESS_ROOM_MIN: usize = 8;
 
 /// Shares out room for requests. Each subnet has its own, so one that stalls cannot use up that of the others.
 pub(crate) struct Budget {
-    subnets: Vec<Account>,
+    subnets: Vec<Used>,
+    addresses: HashMap<Origin, Used>,
     subnet_max: usize,
     connection_max: usize,
 }
 
-/// How much room one connection, or one subnet, has in use.
+/// How much room one connection, address or subnet has in use.
 #[derive(Clone, Default)]
-pub(crate) struct Account(Rc<Cell<usize>>);
+pub(crate) struct Used(Rc<Cell<usize>>);
 
 /// Room that is in use until this is dropped.
 pub(crate) struct Permit {
-    accounts: [Account; 2],
+    holders: [Used; 3],
     cost: usize,
 }
 
 impl Budget {
     pub(crate) fn new(subnets: usize, subnet_max: usize, connection_max: usize) -> Self {
-        Self { subnets: (0..subnets).map(|_| Account::default()).collect(), subnet_max, connection_max }
+        let subnets = (0..subnets).map(|_| Used::default()).collect();
+        Self { subnets, addresses: HashMap::new(), subnet_max, connection_max }
     }
 
-    /// A connection never holds more than is still free (Choudhury and Hahne's dynamic threshold). So as room runs
-    /// out, those who hold most are refused first.
-    pub(crate) fn take(&self, connection: &Account, subnet: SubnetId, cost: usize) -> Option<Permit> {
-        let subnet = self.subnets.get(usize::from(subnet.0))?;
-        if connection.used() + cost > self.connection_max.min(self.subnet_max - subnet.used()) {
+    /// A connection never holds more than its address and the subnet still have free
+    /// (Choudhury and Hahne's dynamic threshold). So as room runs out, those who hold most are refused first.
+    pub(crate) fn take(
+        &mut self,
+        origin: Origin,
+        connection: &Used,
+        subnet: SubnetId,
+        cost: usize,
+    ) -> Option<Permit> {
+        let (subnet, address) =
+            (self.subnets.get(usize::from(subnet.0))?, self.addresses.entry(origin).or_default());
+        let mut free = self.subnet_max - subnet.get();
+        if !origin.is_named {
+            let room = if free > self.subnet_max / 2 {
+                ADDRESS_CONNECTIONS * self.connection_max
+            } else {
+                ADDRESS_ROOM_MIN
+            };
+            free = free.min(room.checked_sub(address.get())?);
+        }
+        if connection.get() + cost > self.connection_max || cost > free || connection.get() >= free {
             return None;
         }
-        let accounts = [connection.clone(), subnet.clone()];
-        accounts.iter().for_each(|account| account.0.update(|used| used + cost));
-        Some(Permit { accounts, cost })
+        let holders = [connection.clone(), address.clone(), subnet.clone()];
+        holders.iter().for_each(|used| used.0.update(|used| used + cost));
+        Some(Permit { holders, cost })
+    }
+
+    /// Forgets the addresses that hold nothing.
+    pub(crate) fn sweep(&mut self) {
+        self.addresses.retain(|_, used| used.get() > 0);
     }
 
     pub(crate) fn used(&self) -> usize {
-        self.subnets.iter().map(Account::used).sum()
+        self.subnets.iter().map(Used::get).sum()
     }
 }
 
-impl Account {
-    pub(crate) fn used(&self) -> usize {
+impl Used {
+    pub(crate) fn get(&self) -> usize {
         self.0.get()
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.accounts.iter().for_each(|account| account.0.update(|used| used - self.cost));
+        self.holders.iter().for_each(|used| used.0.update(|used| used - self.cost));
     }
 }
 
@@ -60,21 +91,36 @@ impl Drop for Permit {
 mod tests {
     use super::*;
 
-    fn take_all(budget: &Budget, subnet: u16) -> Vec<Permit> {
-        let connection = Account::default();
-        std::iter::from_fn(|| budget.take(&connection, SubnetId(subnet), 1)).collect()
+    fn take_all(budget: &mut Budget, origin: Origin, subnet: u16) -> Vec<Permit> {
+        let connection = Used::default();
+        std::iter::from_fn(|| budget.take(origin, &connection, SubnetId(subnet), 1)).collect()
     }
 
     #[test]
     fn greedy_connections_leave_room_for_a_newcomer_and_all_of_another_subnet() {
-        let budget = Budget::new(2, 1000, 400);
+        let (mut budget, origin) = (Budget::new(2, 1000, 400), Origin { address: 0, is_named: true });
 
-        let greedy: Vec<_> = (0..5).map(|_| take_all(&budget, 0)).collect();
+        let greedy: Vec<_> = (0..5).map(|_| take_all(&mut budget, origin, 0)).collect();
 
         assert_eq!(greedy.iter().map(Vec::len).collect::<Vec<_>>(), [400, 300, 150, 75, 38]);
-        assert!(!take_all(&budget, 0).is_empty());
-        assert_eq!(take_all(&budget, 1).len(), 400);
+        assert!(!take_all(&mut budget, origin, 0).is_empty());
+        assert_eq!(take_all(&mut budget, origin, 1).len(), 400);
         drop(greedy);
         assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn an_address_gets_no_more_room_by_opening_more_connections() {
+        let (mut budget, from) = (Budget::new(1, 65_536, 256), |address| Origin { address, is_named: false });
+
+        let _greedy: Vec<_> = (0..1000).map(|_| take_all(&mut budget, from(1), 0)).collect();
+        budget.sweep();
+
+        assert_eq!((budget.used(), take_all(&mut budget, from(1), 0).len()), (1024, 0));
+        assert_eq!(take_all(&mut budget, from(2), 0).len(), 256);
+
+        let _crowd: Vec<_> =
+            (0..8000).map(|number| take_all(&mut budget, from(10 + number / 8), 0)).collect();
+        assert_eq!(take_all(&mut budget, from(3), 0).len(), 4);
     }
 }

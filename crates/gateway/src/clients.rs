@@ -3,13 +3,15 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use tess_client::CancelOnDrop;
 use tess_crypto::Signature;
-use tess_protocol::api::{Request, Response};
+use tess_protocol::api::{Rejection, Request, Response};
 use tess_protocol::{CallId, SubnetId};
 use tess_server::{Server, SessionId};
 
-use crate::budget::{Account, Permit};
+use crate::budget::{Permit, Used};
+use crate::deliveries::{Deliveries, Delivery};
 use crate::metrics::Counters;
 
 /// Sees all that passes between a gateway and its clients. The test build uses it to lie.
@@ -35,6 +37,7 @@ pub(crate) struct Clients {
     pub(crate) server: Rc<Server>,
     pub(crate) interceptor: Rc<dyn Interceptor>,
     pub(crate) sessions: HashMap<SessionId, Session>,
+    pub(crate) deliveries: Deliveries,
     pub(crate) counters: Counters,
 }
 
@@ -43,16 +46,32 @@ pub(crate) struct Clients {
 pub(crate) struct Session {
     /// The subnet of those requests that name none.
     pub(crate) subnet: SubnetId,
-    pub(crate) account: Account,
+    pub(crate) used: Used,
     /// The calls that have gone upstream and have no last verdict yet.
-    pub(crate) calls: HashMap<CallId, (Signature, Permit)>,
+    pub(crate) calls: HashMap<CallId, Relayed>,
     pub(crate) cancel: CancelOnDrop,
-    pub(crate) has_forged: bool,
+}
+
+/// What came with a call that has gone upstream. Anyone can send a copy with another signature or pass.
+pub(crate) struct Relayed {
+    pub(crate) signature: Signature,
+    pub(crate) pass: Option<Bytes>,
+    pub(crate) permit: Permit,
 }
 
 impl Clients {
     pub(crate) fn respond(&self, session: SessionId, response: &Response) {
         self.interceptor.response(session, response);
         self.server.respond(session, response);
+    }
+
+    /// Queues a proof of `bytes` that this turn has no time for.
+    pub(crate) fn deliver_later(&mut self, delivery: Delivery, bytes: usize) {
+        for dropped in self.deliveries.push(delivery, bytes) {
+            if let Delivery::Read(session, tag, ..) = dropped {
+                self.counters.overloaded += 1;
+                self.respond(session, &Response::Read(tag, Err(Rejection::Overloaded)));
+            }
+        }
     }
 }

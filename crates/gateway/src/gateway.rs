@@ -12,24 +12,26 @@ use tess_client::dispatch::Question;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{Height, SignedCall, SubnetId};
-use tess_server::{Server, Service, SessionId};
+use tess_server::{Server, Service, SessionId, parameter};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep_until;
 
 use crate::budget::{Budget, Permit};
 use crate::calls::{Calls, Unchecked};
 use crate::clients::{Clients, Session};
+use crate::deliveries::{Deliveries, Delivery};
 use crate::metrics::{Counters, exposition};
 use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
 use crate::subscriptions::Subscriptions;
-use crate::upstream::{Event, Selection, Upstream};
+use crate::upstream::{Event, READ_TIMEOUT, Selection, Upstream};
+use crate::window::{ADDRESS_WINDOW_BYTES, Slot, Window};
 use crate::{Interceptor, Limits};
 
 /// A call counts as one more request for each this many bytes.
 const CALL_BYTES_A_REQUEST: usize = 4 << 10;
-/// A status is large, and a replica makes it on the thread that votes.
-const STATUS_COST: usize = 64;
+/// A replica makes a status on the thread that votes, so one takes the whole of an address's window.
+const STATUS_BYTES: usize = ADDRESS_WINDOW_BYTES;
 /// How often a subnet is asked for its height if no client's traffic has shown a new one.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A subnet counts as up for this long after it has shown a new height.
@@ -51,8 +53,10 @@ struct State {
     subscriptions: Subscriptions,
     /// Requests other than calls that have been admitted since the last turn.
     admitted: Vec<Admitted>,
+    /// For each subnet, those that wait to go upstream.
+    windows: Vec<Window<Admitted>>,
     /// Requests that have gone upstream by themselves, by number.
-    unshared: HashMap<u64, (SessionId, Permit)>,
+    unshared: HashMap<u64, (SessionId, SubnetId, Slot, Permit)>,
     unshared_count: u64,
     /// For each subnet, its newest height at the last probe, and when that last rose.
     progress: Vec<(Height, Option<Instant>)>,
@@ -66,6 +70,7 @@ struct Admitted {
     selection: Selection,
     kind: Kind,
     permit: Permit,
+    since: Instant,
 }
 
 enum Kind {
@@ -84,14 +89,22 @@ impl Gateway {
         interceptor: Rc<dyn Interceptor>,
     ) -> Rc<Self> {
         let subnets = upstream.network().subnets.len();
+        let deliveries = Deliveries::new(limits.buffers_mib.saturating_mul(1 << 20));
         let state = State {
-            clients: Clients { server, interceptor, sessions: HashMap::new(), counters: Counters::default() },
+            clients: Clients {
+                server,
+                interceptor,
+                sessions: HashMap::new(),
+                deliveries,
+                counters: Counters::default(),
+            },
             upstream,
             budget: Budget::new(subnets, limits.requests_a_subnet, limits.requests_a_connection),
-            calls: Calls::default(),
+            calls: Calls::new(),
             reads: Reads::default(),
             subscriptions: Subscriptions::new(limits),
             admitted: Vec::new(),
+            windows: (0..subnets).map(|_| Window::new()).collect(),
             unshared: HashMap::new(),
             unshared_count: 0,
             progress: vec![(Height::GENESIS, None); subnets],
@@ -115,7 +128,7 @@ impl Gateway {
             let now = Instant::now();
             self.state.borrow_mut().turn(now, gathered.drain(..));
             if now >= next_probe {
-                self.state.borrow_mut().probe(now);
+                self.state.borrow_mut().each_second(now);
                 next_probe = now + PROBE_INTERVAL;
             }
         }
@@ -128,7 +141,7 @@ impl Gateway {
         let Clients { sessions, server, .. } = &state.clients;
         sessions
             .iter()
-            .filter(|(_, session)| session.account.used() == 0)
+            .filter(|(_, session)| session.used.get() == 0)
             .for_each(|(id, _)| server.close(*id, reason));
         !sessions.is_empty()
     }
@@ -176,10 +189,9 @@ impl Gateway {
 
 impl Service for Gateway {
     fn opened(&self, session: SessionId, uri: &Uri) {
-        let named =
-            uri.query().and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("subnet=")));
         // A number that does not parse names no subnet, so that its requests are rejected and not misrouted.
-        let subnet = SubnetId(named.map_or(0, |number| number.parse().unwrap_or(u16::MAX)));
+        let subnet =
+            SubnetId(parameter(uri, "subnet").map_or(0, |number| number.parse().unwrap_or(u16::MAX)));
         self.state.borrow_mut().clients.sessions.insert(session, Session { subnet, ..Session::default() });
     }
 
@@ -197,11 +209,15 @@ impl Service for Gateway {
     fn drained(&self, session: SessionId) {
         let state = &mut *self.state.borrow_mut();
         state.subscriptions.drained(Instant::now(), session, &mut state.clients);
+        self.has_requests.notify_one();
     }
 
     fn closed(&self, session: SessionId) {
         let state = &mut *self.state.borrow_mut();
-        state.clients.sessions.remove(&session);
+        let calls = state.clients.sessions.remove(&session).into_iter().flat_map(|session| session.calls);
+        state.calls.closed(Instant::now(), session, calls.map(|(_, relayed)| relayed.permit));
+        state.windows.iter_mut().for_each(|window| window.closed(session));
+        state.clients.deliveries.closed(session);
         state.subscriptions.closed(session);
     }
 }
@@ -225,8 +241,10 @@ impl State {
                 self.enqueue(session, tag, nothing(), kind).err().map(|_| Response::Certificate(tag, None))
             }
             Request::Status(tag) => {
-                // The protocol has no way to refuse a status, so the client's own timeout must do.
-                _ = self.enqueue(session, tag, nothing(), Kind::Ask(Question::Status));
+                // The protocol has no way to refuse a status, except to close the connection.
+                if let Err(why) = self.enqueue(session, tag, nothing(), Kind::Ask(Question::Status)) {
+                    self.clients.server.close(session, &why.to_string());
+                }
                 None
             }
             Request::Subscribe(tag, subscription) => {
@@ -245,7 +263,7 @@ impl State {
         self.clients.counters.calls += 1;
         // A repeat needs no room. To refuse it would make its sender give up on the original.
         let under_way = self.clients.sessions[&session].calls.get(&call.id());
-        if under_way.is_some_and(|(signature, _)| *signature == call.signature()) {
+        if under_way.is_some_and(|it| it.signature == call.signature() && it.pass == pass) {
             return None;
         }
         let permit = if call.network() == self.upstream.network().id {
@@ -255,8 +273,7 @@ impl State {
         };
         match permit {
             Ok(permit) => {
-                let is_suspect = self.clients.sessions[&session].has_forged;
-                self.calls.push(Unchecked { session, call, pass, permit }, is_suspect);
+                self.calls.push(Unchecked { session, call, pass, permit });
                 None
             }
             Err(Rejection::WrongSubnet(_)) => {
@@ -290,9 +307,9 @@ impl State {
         let Subscription { subnet, height_min, interval_ms, ranges } = subscription;
         let (permit, selection) = (self.permit(session, subnet, 1)?, Selection { subnet, ranges });
         let terms = (height_min, Duration::from_millis(interval_ms.into()).min(SUBSCRIPTION_HEARTBEAT));
-        self.subscriptions.subscribe(Instant::now(), (session, tag), &selection, terms, &self.upstream)?;
+        self.subscriptions.subscribe(Instant::now(), (session, tag), &selection, terms)?;
         let kind = Kind::Shared(Purpose::FirstUpdate, height_min);
-        self.admitted.push(Admitted { session, tag, selection, kind, permit });
+        self.admitted.push(Admitted { session, tag, selection, kind, permit, since: Instant::now() });
         Ok(())
     }
 
@@ -303,9 +320,8 @@ impl State {
         selection: Selection,
         kind: Kind,
     ) -> Result<(), Rejection> {
-        let cost = if matches!(kind, Kind::Ask(Question::Status)) { STATUS_COST } else { 1 };
-        let permit = self.permit(session, selection.subnet, cost)?;
-        self.admitted.push(Admitted { session, tag, selection, kind, permit });
+        let permit = self.permit(session, selection.subnet, 1)?;
+        self.admitted.push(Admitted { session, tag, selection, kind, permit, since: Instant::now() });
         Ok(())
     }
 
@@ -315,26 +331,65 @@ impl State {
         } else if self.is_draining {
             return Err(Rejection::Unavailable);
         }
-        let permit = self.budget.take(&self.clients.sessions[&session].account, subnet, cost);
+        let permit = self.budget.take(session.origin, &self.clients.sessions[&session].used, subnet, cost);
         self.clients.counters.overloaded += u64::from(permit.is_none());
         permit.ok_or(Rejection::Overloaded)
     }
 
     fn deadline(&self) -> Option<Instant> {
-        self.calls.deadline(Instant::now()).into_iter().chain(self.subscriptions.deadline()).min()
+        let now = Instant::now();
+        let deliveries = (!self.clients.deliveries.is_empty()).then_some(now);
+        [deliveries, self.calls.deadline(now), self.subscriptions.deadline()].into_iter().flatten().min()
     }
 
     /// Handles all that has gathered. Answers come first, so that new reads find them in the cache.
     fn turn(&mut self, now: Instant, events: impl Iterator<Item = Event>) {
         self.reads.expire(now);
+        self.clients.deliveries.begin_turn();
         events.for_each(|event| self.handle(now, event));
         self.calls.deliver(&mut self.clients);
         for admitted in std::mem::take(&mut self.admitted) {
-            self.start(admitted);
+            if self.clients.sessions.contains_key(&admitted.session)
+                && let Some(admitted) =
+                    self.window(admitted.selection.subnet).push(admitted.session, admitted)
+            {
+                self.start(now, admitted);
+            }
         }
-        for (Reader { session, tag, purpose, .. }, selection, answer) in self.reads.drain_served() {
+        for subnet in 0..self.windows.len() {
+            while let Some(admitted) = self.windows[subnet].pop() {
+                self.start(now, admitted);
+            }
+        }
+        self.answer_readers(now);
+        self.subscriptions.run_timers(now, &mut self.clients);
+        while let Some(delivery) = self.clients.deliveries.pop() {
+            match delivery {
+                Delivery::Read(session, tag, proof, _permit) => {
+                    self.clients.respond(session, &Response::Read(tag, Ok(proof)))
+                }
+                Delivery::Update(session, tag) => {
+                    self.subscriptions.deliver(now, (session, tag), &mut self.clients)
+                }
+            }
+        }
+        self.calls.forward(now, &mut self.clients, &self.upstream);
+    }
+
+    fn window(&mut self, subnet: SubnetId) -> &mut Window<Admitted> {
+        &mut self.windows[usize::from(subnet.0)]
+    }
+
+    fn answer_readers(&mut self, now: Instant) {
+        for (Reader { session, tag, purpose, permit, .. }, selection, answer) in self.reads.drain_served() {
             match purpose {
-                Purpose::Read => self.clients.respond(session, &Response::Read(tag, answer)),
+                Purpose::Read => match answer {
+                    Ok(proof) if !self.clients.deliveries.try_send(proof.witness.len()) => {
+                        let bytes = proof.witness.len();
+                        self.clients.deliver_later(Delivery::Read(session, tag, proof, permit), bytes);
+                    }
+                    answer => self.clients.respond(session, &Response::Read(tag, answer)),
+                },
                 Purpose::NewestCertificate => {
                     let certificate = answer.ok().map(|proof| proof.certificate);
                     self.clients.respond(session, &Response::Certificate(tag, certificate));
@@ -346,56 +401,86 @@ impl State {
                         &selection,
                         answer,
                         &mut self.clients,
+                        &self.upstream,
                     );
                 }
             }
         }
-        self.subscriptions.run_timers(now, &mut self.clients);
-        self.calls.forward(now, &mut self.clients, &self.upstream);
     }
 
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
             Event::Outcome(outcome) => self.calls.push_outcome(outcome),
             Event::CallEnded(session, call, rejection) => {
-                Calls::end(&mut self.clients, session, call, rejection)
+                self.calls.end(now, &mut self.clients, session, call, rejection)
             }
             Event::Fetched(selection, result) => {
-                self.reads.fetched(now, selection, result, &self.upstream, &mut self.clients.counters);
+                let (subnet, bytes) =
+                    (selection.subnet, result.as_ref().map_or(0, |proof| proof.witness.len()));
+                let slot =
+                    self.reads.fetched(now, selection, result, &self.upstream, &mut self.clients.counters);
+                slot.into_iter().for_each(|slot| self.window(subnet).release(slot, bytes));
             }
             Event::Update(selection, update) => {
                 self.subscriptions.update(now, &selection, update, &mut self.clients)
             }
             Event::Answered(number, response) => {
-                if let (Some((session, _)), Some(response)) = (self.unshared.remove(&number), response) {
-                    self.clients.respond(session, &response);
-                }
+                let Some((session, subnet, slot, _permit)) = self.unshared.remove(&number) else { return };
+                let bytes =
+                    if let Some(Response::Read(_, Ok(proof))) = &response { proof.witness.len() } else { 0 };
+                self.window(subnet).release(slot, bytes);
+                response.inspect(|response| self.clients.respond(session, response));
             }
         }
     }
 
-    fn start(&mut self, Admitted { session, tag, selection, kind, permit }: Admitted) {
-        let number = self.unshared_count;
+    /// Sends a request upstream, now that the window has room for it.
+    fn start(&mut self, now: Instant, Admitted { session, tag, selection, kind, permit, since }: Admitted) {
+        let (number, subnet) = (self.unshared_count, selection.subnet);
+        let window = &mut self.windows[usize::from(subnet.0)];
+        let bytes_min = if matches!(kind, Kind::Ask(Question::Status)) { STATUS_BYTES } else { 0 };
         match kind {
-            _ if !self.clients.sessions.contains_key(&session) => return,
+            // Otherwise the requests for a subnet that has stopped would each wait out all those ahead of them.
+            _ if now >= since + READ_TIMEOUT => return self.give_up(session, tag, &kind),
             Kind::Shared(purpose, height_min) => {
-                let reader = Reader { session, tag, purpose, height_min, _permit: permit };
+                let (reader, occupy) = (Reader { session, tag, purpose, height_min, permit }, || {
+                    window.occupy(session.origin, 0)
+                });
                 return self.reads.read(
                     Arc::new(selection),
                     reader,
+                    occupy,
                     &self.upstream,
                     &mut self.clients.counters,
                 );
             }
             Kind::Page(at) => self.upstream.query(number, tag, selection, at),
-            Kind::Ask(question) => self.upstream.ask(number, tag, selection.subnet, question),
+            Kind::Ask(question) => self.upstream.ask(number, tag, subnet, question),
         }
-        self.unshared.insert(number, (session, permit));
+        self.unshared.insert(number, (session, subnet, window.occupy(session.origin, bytes_min), permit));
         self.unshared_count += 1;
     }
 
-    /// Notes which subnets have shown a new height, and asks the others for one.
-    fn probe(&mut self, now: Instant) {
+    fn give_up(&mut self, session: SessionId, tag: Tag, kind: &Kind) {
+        let why = Rejection::Unavailable;
+        let refusal = match kind {
+            Kind::Shared(Purpose::Read, _) | Kind::Page(_) => Response::Read(tag, Err(why)),
+            Kind::Shared(Purpose::FirstUpdate, _) => {
+                self.subscriptions.unsubscribe((session, tag));
+                Response::Update(tag, Err(why))
+            }
+            Kind::Ask(Question::Status) => return self.clients.server.close(session, &why.to_string()),
+            Kind::Shared(Purpose::NewestCertificate, _) | Kind::Ask(_) => Response::Certificate(tag, None),
+        };
+        self.clients.respond(session, &refusal);
+    }
+
+    /// Lets what the accounts have used fade, notes which subnets have shown a new height, and asks the others for one.
+    fn each_second(&mut self, now: Instant) {
+        self.budget.sweep();
+        self.calls.sweep(now);
+        self.windows.iter_mut().for_each(Window::sweep);
+        self.subscriptions.sweep();
         for (subnet, progress) in self.upstream.network().subnet_ids().zip(&mut self.progress) {
             match self.upstream.newest(subnet) {
                 newest if newest > progress.0 => *progress = (newest, Some(now)),

@@ -11,6 +11,8 @@ mod budget;
 mod calls;
 mod clients;
 mod config;
+mod deliveries;
+mod feeds;
 mod gateway;
 mod metrics;
 mod pacer;
@@ -18,6 +20,7 @@ mod process;
 mod reads;
 mod subscriptions;
 mod upstream;
+mod window;
 
 pub use clients::Interceptor;
 pub use config::{Config, Limits, Listen, UpstreamConfig};

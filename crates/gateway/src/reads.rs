@@ -11,6 +11,7 @@ use tess_server::SessionId;
 use crate::budget::Permit;
 use crate::metrics::Counters;
 use crate::upstream::{Selection, Upstream};
+use crate::window::Slot;
 
 /// Without other traffic the gateway would not learn of a newer height, so a proof is not kept for longer.
 const CACHE_LIFETIME: Duration = Duration::from_millis(100);
@@ -23,7 +24,7 @@ pub(crate) struct Reader {
     pub(crate) tag: Tag,
     pub(crate) purpose: Purpose,
     pub(crate) height_min: Height,
-    pub(crate) _permit: Permit,
+    pub(crate) permit: Permit,
 }
 
 /// Which request a reader made.
@@ -37,21 +38,25 @@ pub(crate) enum Purpose {
 /// A reader, what it asked for, and what to tell it.
 pub(crate) type Served = (Reader, Arc<Selection>, Result<Proof, Rejection>);
 
+/// Those who wait for one fetch, each with the number of fetches that were too old for it.
+type Readers = Vec<(Reader, u8)>;
+
 /// The fetches that are under way, and the proofs that recent ones brought.
 #[derive(Default)]
 pub(crate) struct Reads {
-    /// Each reader has the number of fetches that were too old for it.
-    fetching: HashMap<Arc<Selection>, Vec<(Reader, u8)>>,
+    fetching: HashMap<Arc<Selection>, (Slot, Readers)>,
     cache: HashMap<Arc<Selection>, (Instant, Proof)>,
     expiries: VecDeque<(Instant, Arc<Selection>)>,
     served: Vec<Served>,
 }
 
 impl Reads {
+    /// Calls `occupy` if the read needs a fetch of its own.
     pub(crate) fn read(
         &mut self,
         selection: Arc<Selection>,
         reader: Reader,
+        occupy: impl FnOnce() -> Slot,
         upstream: &Upstream,
         counters: &mut Counters,
     ) {
@@ -60,13 +65,14 @@ impl Reads {
             && proof.certificate.header.height >= height_min
         {
             self.served.push((reader, selection, Ok(proof.clone())));
-        } else if let Some(readers) = self.fetching.get_mut(&selection) {
+        } else if let Some((_, readers)) = self.fetching.get_mut(&selection) {
             readers.push((reader, 0));
         } else {
-            self.fetch(selection, vec![(reader, 0)], upstream, counters);
+            self.fetch(selection, occupy(), vec![(reader, 0)], upstream, counters);
         }
     }
 
+    /// Returns the fetch's slot, unless some readers need it for another.
     pub(crate) fn fetched(
         &mut self,
         now: Instant,
@@ -74,9 +80,9 @@ impl Reads {
         result: Result<Proof, Rejection>,
         upstream: &Upstream,
         counters: &mut Counters,
-    ) {
-        let mut unserved = Vec::new();
-        for (reader, fetches) in self.fetching.remove(&selection).unwrap_or_default() {
+    ) -> Option<Slot> {
+        let ((slot, readers), mut unserved) = (self.fetching.remove(&selection)?, Vec::new());
+        for (reader, fetches) in readers {
             match result.as_ref().map(|proof| proof.certificate.header.height) {
                 Ok(at) if at < reader.height_min && fetches + 1 < FETCHES_MAX => {
                     unserved.push((reader, fetches + 1))
@@ -92,9 +98,11 @@ impl Reads {
             self.expiries.push_back((now + CACHE_LIFETIME, selection.clone()));
             self.cache.insert(selection.clone(), (now + CACHE_LIFETIME, proof));
         }
-        if !unserved.is_empty() {
-            self.fetch(selection, unserved, upstream, counters);
+        if unserved.is_empty() {
+            return Some(slot);
         }
+        self.fetch(selection, slot, unserved, upstream, counters);
+        None
     }
 
     /// Must be called before [`Reads::read`] whenever time has passed.
@@ -116,13 +124,14 @@ impl Reads {
     fn fetch(
         &mut self,
         selection: Arc<Selection>,
-        readers: Vec<(Reader, u8)>,
+        slot: Slot,
+        readers: Readers,
         upstream: &Upstream,
         counters: &mut Counters,
     ) {
         let wanted = readers.iter().map(|(reader, _)| reader.height_min).max().unwrap_or_default();
         counters.fetches += 1;
         upstream.fetch(selection.clone(), wanted.min(upstream.newest(selection.subnet)));
-        self.fetching.insert(selection, readers);
+        self.fetching.insert(selection, (slot, readers));
     }
 }

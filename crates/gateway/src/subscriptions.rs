@@ -1,7 +1,7 @@
-//! Subscriptions, fanned out. A *feed* is one upstream subscription, which serves all who subscribe to its selection.
+//! Subscriptions, fanned out from their feeds.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,24 +12,17 @@ use tess_server::SessionId;
 
 use crate::Limits;
 use crate::clients::Clients;
+use crate::deliveries::Delivery;
+use crate::feeds::{Feeds, Key};
 use crate::upstream::{Selection, Upstream};
-
-/// Names one subscription of one client.
-type Key = (SessionId, Tag);
 
 /// Every feed and subscriber. A subscriber is only ever owed its feed's newest proof, so none has a backlog.
 pub(crate) struct Subscriptions {
     limits: Limits,
-    feeds: HashMap<Arc<Selection>, Feed>,
+    feeds: Feeds,
     subscribers: BTreeMap<Key, Subscriber>,
     /// When subscribers that are owed an update may have it.
     timers: BinaryHeap<Reverse<(Instant, Key)>>,
-}
-
-struct Feed {
-    newest: Option<Proof>,
-    subscribers: BTreeSet<Key>,
-    _cancel: CancelOnDrop,
 }
 
 struct Subscriber {
@@ -40,11 +33,13 @@ struct Subscriber {
     not_before: Instant,
     is_owed: bool,
     has_timer: bool,
+    /// Whether it waits among the deliveries.
+    is_queued: bool,
 }
 
 impl Subscriptions {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, feeds: HashMap::new(), subscribers: BTreeMap::new(), timers: BinaryHeap::new() }
+        Self { limits, feeds: Feeds::new(limits), subscribers: BTreeMap::new(), timers: BinaryHeap::new() }
     }
 
     /// Adds or replaces a subscriber. The caller must read its first update, and pass that to
@@ -55,38 +50,27 @@ impl Subscriptions {
         key: Key,
         selection: &Selection,
         (height_min, interval): (Height, Duration),
-        upstream: &Upstream,
     ) -> Result<(), Rejection> {
         self.unsubscribe(key);
-        let known = self.feeds.get_key_value(selection).map(|(selection, _)| selection.clone());
-        if self.keys_of(key.0).count() >= self.limits.subscriptions_a_connection
-            || known.is_none() && self.feeds.len() >= self.limits.feeds
-        {
+        // Another gateway's connection carries a crowd, so only the feeds' budget bounds it.
+        if !key.0.origin.is_named && self.keys_of(key.0).count() >= self.limits.subscriptions_a_connection {
             return Err(Rejection::Overloaded);
         }
-        let selection = known.unwrap_or_else(|| Arc::new(selection.clone()));
-        let feed = self.feeds.entry(selection.clone()).or_insert_with(|| {
-            let cancel = CancelOnDrop::default();
-            upstream.subscribe(selection.clone(), cancel.token());
-            Feed { newest: None, subscribers: BTreeSet::new(), _cancel: cancel }
-        });
-        feed.subscribers.insert(key);
-        let subscriber =
-            Subscriber { selection, interval, height_min, not_before: now, is_owed: false, has_timer: false };
-        self.subscribers.insert(key, subscriber);
+        let selection = self.feeds.join(selection, key);
+        let (is_owed, has_timer, is_queued) = Default::default();
+        self.subscribers.insert(
+            key,
+            Subscriber { selection, interval, height_min, not_before: now, is_owed, has_timer, is_queued },
+        );
         Ok(())
     }
 
     pub(crate) fn unsubscribe(&mut self, key: Key) {
-        let Some(Subscriber { selection, .. }) = self.subscribers.remove(&key) else { return };
-        let Some(feed) = self.feeds.get_mut(&selection) else { return };
-        feed.subscribers.remove(&key);
-        if feed.subscribers.is_empty() {
-            self.feeds.remove(&selection);
-        }
+        self.subscribers.remove(&key).inspect(|subscriber| self.feeds.leave(&subscriber.selection, key));
     }
 
-    /// It is ignored if the tag has since been subscribed to another selection.
+    /// It is ignored if the tag has since been subscribed to another selection. A feed is subscribed to upstream only
+    /// now, when its size is known and it has been let through the window.
     pub(crate) fn first_update(
         &mut self,
         now: Instant,
@@ -94,21 +78,39 @@ impl Subscriptions {
         selection: &Selection,
         first: Result<Proof, Rejection>,
         clients: &mut Clients,
+        upstream: &Upstream,
     ) {
-        if self.subscribers.get(&key).is_some_and(|subscriber| *subscriber.selection == *selection) {
-            self.publish(now, selection, &[key], first, clients);
+        let subscribed = self.subscribers.get(&key).map(|subscriber| subscriber.selection.clone());
+        let Some(selection) = subscribed.filter(|subscribed| **subscribed == *selection) else { return };
+        let first = first.map(|proof| self.feeds.fetched(&selection, proof, false));
+        self.publish(now, &[key], first, clients);
+        if let Some(feed) = self.feeds.get_mut(&selection).filter(|feed| feed.cancel.is_none()) {
+            upstream.subscribe(selection, feed.cancel.insert(CancelOnDrop::default()).token());
         }
     }
 
     pub(crate) fn update(
         &mut self,
         now: Instant,
-        selection: &Selection,
+        selection: &Arc<Selection>,
         update: Result<Proof, Rejection>,
         clients: &mut Clients,
     ) {
-        let keys = self.feeds.get(selection).map(|feed| Vec::from_iter(feed.subscribers.iter().copied()));
-        self.publish(now, selection, &keys.unwrap_or_default(), update, clients);
+        let keys = self.feeds.get_mut(selection).map(|feed| feed.subscribers()).unwrap_or_default();
+        let update = update.map(|proof| self.feeds.fetched(selection, proof, true));
+        self.publish(now, &keys, update, clients);
+    }
+
+    /// Sends a subscriber its update, now that its turn among the deliveries has come.
+    pub(crate) fn deliver(&mut self, now: Instant, key: Key, clients: &mut Clients) {
+        self.subscribers.entry(key).and_modify(|subscriber| subscriber.is_queued = false);
+        if let Some(proof) = self.due(now, key, clients) {
+            self.send(now, key, proof, clients);
+        }
+    }
+
+    pub(crate) fn sweep(&mut self) {
+        self.feeds.sweep();
     }
 
     /// Sends a session that was slow what it is owed.
@@ -138,53 +140,52 @@ impl Subscriptions {
         (self.feeds.len(), self.subscribers.len())
     }
 
-    fn publish(
-        &mut self,
-        now: Instant,
-        selection: &Selection,
-        keys: &[Key],
-        update: Result<Proof, Rejection>,
-        clients: &mut Clients,
-    ) {
-        let Some(feed) = self.feeds.get_mut(selection) else { return };
-        match update {
-            Ok(proof) => {
-                let height = |proof: &Proof| proof.certificate.header.height;
-                if feed.newest.as_ref().is_none_or(|newest| height(newest) < height(&proof)) {
-                    feed.newest = Some(proof);
-                }
-                for &key in keys {
-                    self.subscribers.entry(key).and_modify(|subscriber| subscriber.is_owed = true);
-                    self.send_if_due(now, key, clients);
-                }
-            }
-            Err(rejection) => {
-                for &(session, tag) in keys {
-                    self.unsubscribe((session, tag));
-                    clients.respond(session, &Response::Update(tag, Err(rejection.clone())));
-                }
-            }
+    /// Tells subscribers that their feed has a new proof, or has ended.
+    fn publish(&mut self, now: Instant, keys: &[Key], update: Result<(), Rejection>, clients: &mut Clients) {
+        while let Some(overdrawn) = self.feeds.overdrawn() {
+            clients.counters.overloaded += overdrawn.len() as u64;
+            self.end(&overdrawn, &Rejection::Overloaded, clients);
+        }
+        if let Err(rejection) = update {
+            return self.end(keys, &rejection, clients);
+        }
+        for &key in keys {
+            self.subscribers.entry(key).and_modify(|subscriber| subscriber.is_owed = true);
+            self.send_if_due(now, key, clients);
+        }
+    }
+
+    fn end(&mut self, keys: &[Key], rejection: &Rejection, clients: &Clients) {
+        for &(session, tag) in keys {
+            self.unsubscribe((session, tag));
+            clients.respond(session, &Response::Update(tag, Err(rejection.clone())));
         }
     }
 
     fn send_if_due(&mut self, now: Instant, key @ (session, tag): Key, clients: &mut Clients) {
-        let Some(subscriber) = self.subscribers.get_mut(&key).filter(|subscriber| subscriber.is_owed) else {
-            return;
-        };
-        let newest = self.feeds.get(&subscriber.selection).and_then(|feed| feed.newest.as_ref());
-        let Some(proof) = newest.filter(|proof| proof.certificate.header.height >= subscriber.height_min)
-        else {
-            return;
-        };
-        if now < subscriber.not_before {
-            if !std::mem::replace(&mut subscriber.has_timer, true) {
-                self.timers.push(Reverse((subscriber.not_before, key)));
-            }
-        } else if clients.server.has_room(session) {
-            (subscriber.is_owed, subscriber.not_before) = (false, now + subscriber.interval);
-            clients.counters.updates += 1;
-            clients.respond(session, &Response::Update(tag, Ok(proof.clone())));
+        let Some(proof) = self.due(now, key, clients) else { return };
+        if clients.deliveries.try_send(proof.witness.len()) {
+            return self.send(now, key, proof, clients);
         }
+        self.subscribers.entry(key).and_modify(|subscriber| subscriber.is_queued = true);
+        clients.deliver_later(Delivery::Update(session, tag), proof.witness.len());
+    }
+
+    /// The proof that a subscriber can be sent now. If it must wait for its interval, this sets its timer.
+    fn due(&mut self, now: Instant, key: Key, clients: &Clients) -> Option<Proof> {
+        let subscriber = self.subscribers.get_mut(&key).filter(|it| it.is_owed && !it.is_queued)?;
+        let newest = self.feeds.get_mut(&subscriber.selection)?.newest.as_ref();
+        let proof = newest.filter(|proof| proof.certificate.header.height >= subscriber.height_min)?;
+        if now < subscriber.not_before && !std::mem::replace(&mut subscriber.has_timer, true) {
+            self.timers.push(Reverse((subscriber.not_before, key)));
+        }
+        (now >= subscriber.not_before && clients.server.has_room(key.0)).then(|| proof.clone())
+    }
+
+    fn send(&mut self, now: Instant, key @ (session, tag): Key, proof: Proof, clients: &mut Clients) {
+        self.subscribers.entry(key).and_modify(|it| (it.is_owed, it.not_before) = (false, now + it.interval));
+        clients.counters.updates += 1;
+        clients.respond(session, &Response::Update(tag, Ok(proof)));
     }
 
     fn keys_of(&self, session: SessionId) -> impl Iterator<Item = Key> {

@@ -112,7 +112,7 @@ fn a_full_queue_drops_from_whoever_holds_most_for_its_weight() {
     assert_eq!(push(&mut queue, &[A, B], "neighbour", 10, 10), ["hog"]);
     assert_eq!(push(&mut queue, &[Account::weighted(2, 4), A], "heavy", 100, 8), ["hog"; 8]);
 
-    assert_eq!((queue.bytes(), queue.len_under(&[A])), (1000, 11));
+    assert_eq!((queue.bytes_under(&[]), queue.len_under(&[A])), (1000, 11));
 }
 
 #[test]
@@ -151,10 +151,10 @@ fn any_mix_of_operations_returns_each_item_once_and_forgets_accounts_that_owe_no
             8 => left.extend(queue.pop().inspect(|item| queue.charge(&paths[*item], below(200)))),
             _ => left.extend(queue.extract(&path[..below(4) as usize], |item| item % 7 == 0)),
         }
-        assert!(queue.bytes() <= 2000 && queue.len() == paths.len() - left.len());
+        assert!(queue.bytes_under(&[]) <= 2000 && queue.len() == paths.len() - left.len());
         assert!(accounts(&queue.root) < 3 * queue.len() + 1000);
     }
     left.extend(std::iter::from_fn(|| queue.pop()));
     left.sort_unstable();
-    assert!(left.into_iter().eq(0..paths.len()) && queue.bytes() == 0);
+    assert!(left.into_iter().eq(0..paths.len()) && queue.bytes_under(&[]) == 0);
 }

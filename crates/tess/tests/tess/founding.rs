@@ -76,8 +76,8 @@ async fn the_operator_suspends_and_resumes_a_tenant_and_limits_its_modules() {
     site.json("deploy probe.wasm --name one");
 
     assert_eq!(site.json("suspend 1")["state"], "suspended");
-    assert_ne!(site.run("call one add 5 --timeout 1").0, 0);
-    site.expect("deploy probe.wasm --name two", 3, "suspended the tenant");
+    site.expect("call one add 5", 4, "suspended the tenant");
+    site.expect("deploy probe.wasm --name two", 4, "suspended the tenant");
     site.expect("suspend 2", 3, "there is no tenant 2");
 
     site.json("resume 1");

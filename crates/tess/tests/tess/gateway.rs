@@ -123,6 +123,30 @@ async fn a_forgery_stops_at_the_gateway_and_a_reply_shows_only_its_own_chunk() {
 }
 
 #[tokio::test]
+async fn a_false_pass_keeps_using_its_addresses_room_and_a_missing_one_is_reported_as_such() {
+    let net = Net::of_13().await;
+    let policy = PassPolicy { issuer: user(99).public(), guest_calls_per_s: 0, guest_nonce_bytes: 0 };
+    net.manager.set_pass_policy(Some(policy)).await.unwrap();
+    let front = Front::start(&net, |_| {});
+    let call = net.sign_add(&user(1), 1);
+    let refused = |why| [Response::NotAccepted(call.id(), why)];
+
+    let mut socket = front.connect().await.unwrap();
+    socket.send(&[Request::CallWithPass(call.clone(), vec![0; 80].into())]).await;
+    assert_eq!(socket.receive(1).await, refused(Rejection::BadPass));
+    drop(socket);
+    assert_eq!(front.metric("requests_under_way"), 1);
+
+    // Only a client that says that it knows the rejection for a missing pass is sent it.
+    for (query, why) in [("", Rejection::TenantFull), ("?rejections=16", Rejection::PassRequired)] {
+        let mut socket =
+            Socket(connect_async(format!("ws://{}/v1/socket{query}", front.address)).await.unwrap().0);
+        socket.send(&[Request::Call(call.clone())]).await;
+        assert_eq!(socket.receive(1).await, refused(why));
+    }
+}
+
+#[tokio::test]
 async fn equal_reads_are_fetched_once_but_never_served_below_the_readers_height_nor_past_its_budget() {
     let net = Net::of_13().await;
     let front = Front::start(&net, |config| config.limits.requests_a_connection = 100);

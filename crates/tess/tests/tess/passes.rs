@@ -24,7 +24,7 @@ async fn only_holders_and_a_few_guests_can_call_a_tenant_that_requires_passes() 
 
     // Guests now have a rate, but no room for their nonces. A holder needs none of that room.
     desk.json(&format!("passes require --issuer {issuer} --guest-calls-per-s 100 --guest-nonce-kib 0"));
-    desk.expect("call seats claim 2A --key cat.key", 4, "no room for this client");
+    desk.expect("call seats claim 2A --key cat.key", 4, "requires a pass");
     let dan = text("whoami --key dan.key", "key");
     let pass = text(&format!("passes issue {dan} --key issuer.key"), "pass");
     desk.expect(&format!("call seats claim 2B --key dan.key --pass {pass}"), 0, "done");

@@ -71,8 +71,7 @@ impl Fleet {
                 // As `docs/operations.md` advises.
                 config.linger_ms = UPSTREAM_LINGER_MS;
                 config.listen.reserved = vec![[127, 0, 0, 1].into()];
-                (config.limits.requests_a_connection, config.limits.subscriptions_a_connection) =
-                    (16_384, 1_024);
+                config.limits.requests_a_connection = 16_384;
             }
             Gateway::start(binary, folder, &format!("{host}/{index}"), &config)
         };
