@@ -161,3 +161,4 @@ No second reader has checked these yet.
 | Two tests of passes, one of suspension and one TypeScript test expect `PassRequired` and `Suspended` | These used to be reported as `TenantFull` and `Overloaded`. The suspension tests read `summary.suspended` |
 | `greedy_connections_leave_room…` gives its connections a reserved origin | Other addresses now have a limit of their own, with a new test. The figures are the same |
 | `tess`'s tests of suspension and of passes expect the new rejections | A suspended owner's deployment is now refused at admission (exit 4), and no longer ordered and failed (exit 3). The suspended call must now give its reason, where any failure used to do |
+| `drill hostile` has its buyers behind gateways, which the nodes name, and its attackers at an address of their own | Every old attack, rate, time and limit is as it was, and the operator and the newcomers still share the attackers' address. The buyers no longer do. `shared-socket`'s forgeries now stop at the gateways, so only `drill fresh-keys` puts forgeries on the buyers' own sockets to the nodes |

@@ -31,6 +31,8 @@ pub struct Options {
     pub bandwidth_mbit_s: Option<u32>,
     pub memory_budget_mib: Option<usize>,
     pub pace: Pace,
+    /// The addresses that nodes take for their gateways'.
+    pub named_gateways: Vec<std::net::IpAddr>,
     /// Whether nodes serve metrics and probes, on the port after their API's.
     pub admin: bool,
     /// Whether [`crate::Fault::Kill`] begins with SIGTERM, as an operator's restart does.
@@ -54,6 +56,7 @@ impl Options {
             bandwidth_mbit_s: None,
             memory_budget_mib: None,
             pace: Pace::default(),
+            named_gateways: Vec::new(),
             admin: false,
             kills_politely: false,
             only_host: None,

@@ -19,6 +19,7 @@ mod forgery;
 mod fresh_keys;
 mod gauges;
 mod greedy_tenant;
+mod hog;
 mod hostile;
 mod hostile_tenant;
 mod many_modules;

@@ -3,7 +3,7 @@
 //!
 //! Each attack runs until it is dropped, opens its connections again when the node closes them, and counts what it tried.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -14,8 +14,11 @@ use tess_protocol::api::{Read, Request};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Height, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{interval, sleep, timeout};
+
+/// Where every attack comes from. The nodes name the usual loopback address as their gateways'.
+pub(crate) const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 66, 0, 1);
 
 /// The first byte of a WebSocket frame.
 const BINARY: u8 = 0x82;
@@ -29,7 +32,7 @@ const UPGRADE: &[u8] = b"GET /v1/socket HTTP/1.1\r\nHost: x\r\nUpgrade: websocke
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(10);
 /// How many connections to one node are being opened at once.
-const OPENING_MAX: usize = 64;
+pub(crate) const OPENING_MAX: usize = 64;
 
 /// The attacker of one node.
 #[derive(Clone, Copy)]
@@ -112,7 +115,8 @@ impl Stranger<'_> {
             socket
         };
         let _held: Vec<_> = stream::iter(0..places).map(ping).buffer_unordered(OPENING_MAX).collect().await;
-        let silent = ticks(new_per_s).then(|()| timeout(CONNECT_TIMEOUT, TcpStream::connect(self.node)));
+        let silent =
+            ticks(new_per_s).then(|()| timeout(CONNECT_TIMEOUT, connect_from(ADDRESS, self.node, None)));
         silent.inspect(|_| self.count()).collect::<Vec<_>>().await;
     }
 
@@ -130,20 +134,50 @@ impl Stranger<'_> {
     }
 
     async fn open(self, receive_buffer_bytes: Option<u32>) -> Result<TcpStream> {
-        let socket = if self.node.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        receive_buffer_bytes.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
         let upgrade = async {
-            let mut socket = socket.connect(self.node).await?;
+            let mut socket = connect_from(ADDRESS, self.node, receive_buffer_bytes).await?;
             ask(&mut socket, UPGRADE, b" 101 ").await.map(|()| socket)
         };
         timeout(CONNECT_TIMEOUT, upgrade).await?
     }
 }
 
-/// How many of these honest newcomers a node serves. Each takes 30 ms to send its request, as it would over TLS.
+pub(crate) async fn connect_from(
+    from: Ipv4Addr,
+    to: SocketAddr,
+    receive_buffer_bytes: Option<u32>,
+) -> Result<TcpStream> {
+    let socket = TcpSocket::new_v4()?;
+    receive_buffer_bytes.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
+    socket.set_nodelay(true)?;
+    // Otherwise the port is chosen before the destination is known, and one address soon has none left.
+    nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+    socket.bind((from, 0).into())?;
+    Ok(socket.connect(to).await?)
+}
+
+/// Returns an address whose connections reach `node` from [`ADDRESS`], for clients that cannot choose where they come from.
+pub(crate) async fn relay_to(node: SocketAddr) -> Result<SocketAddr> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let address = listener.local_addr()?;
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                near.set_nodelay(true)?;
+                let mut far = connect_from(ADDRESS, node, None).await?;
+                anyhow::Ok(
+                    tokio::io::copy_bidirectional_with_sizes(&mut near, &mut far, 64 << 10, 64 << 10).await?,
+                )
+            });
+        }
+    });
+    Ok(address)
+}
+
+/// How many of these honest newcomers a node serves. They share the attacker's address. Each takes 30 ms to send its request, as it would over TLS.
 pub(crate) async fn newcomers_served(node: SocketAddr, newcomers: u32, within: Duration) -> usize {
     let visit = async || {
-        let mut socket = TcpStream::connect(node).await?;
+        let mut socket = connect_from(ADDRESS, node, None).await?;
         sleep(Duration::from_millis(30)).await;
         ask(&mut socket, b"GET /v1/certificate HTTP/1.1\r\nHost: x\r\n\r\n", b" 200 ").await
     };
@@ -162,7 +196,7 @@ async fn ask(socket: &mut TcpStream, request: &[u8], status: &[u8]) -> Result<()
     Ok(())
 }
 
-fn ticks(per_s: u32) -> impl stream::Stream<Item = ()> {
+pub(crate) fn ticks(per_s: u32) -> impl stream::Stream<Item = ()> {
     stream::unfold(interval(Duration::from_secs(1) / per_s), async |mut ticks| {
         ticks.tick().await;
         Some(((), ticks))

@@ -1,4 +1,4 @@
-//! Plays some of the buyers of `cargo xtask drill storms`, which starts it.
+//! Plays some of the buyers of `cargo xtask drill storms` or `hostile`, which starts it.
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -15,6 +15,7 @@ use gatehouse_onsale::buyers::Fleet;
 use gatehouse_onsale::sale::Clock;
 use gatehouse_onsale::shop::Request;
 use gatehouse_onsale::trace::{Op, World};
+pub(crate) use subscribers::connector;
 pub use subscribers::serve_as_subscribers;
 use subscribers::{LAG_MS_MAX, Plan, Results, Seen};
 use tess_client::ConnectionPool;

@@ -4,7 +4,7 @@
 //! compute it on their own devices.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -95,7 +95,7 @@ pub fn serve_as_subscribers() -> Result<()> {
 
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
     let (stop, stopped) = watch::channel(());
-    let (connector, gateways) = (connector(&plan)?, &plan.gateways);
+    let (connector, gateways) = (connector(&plan.certificate)?, &plan.gateways);
     let target = Arc::new(Target {
         verifier: Verifier::new(Arc::new(plan.network.clone()))?,
         cell: plan.cell,
@@ -132,9 +132,9 @@ fn lag_ms(seen: &[Seen], change: &Seen) -> usize {
     (lag_us.div_ceil(1_000) as usize).min(LAG_MS_MAX)
 }
 
-fn connector(plan: &Plan) -> Result<Connector> {
+pub(crate) fn connector(certificate: &Path) -> Result<Connector> {
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(&plan.certificate)?)?;
+    roots.add(CertificateDer::from_pem_file(certificate)?)?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
     let mut config = builder.with_root_certificates(roots).with_no_client_auth();

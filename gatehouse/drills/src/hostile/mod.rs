@@ -1,6 +1,9 @@
-//! Strangers and tenants attack one subnet, one after another. Gatehouse must meet the second row throughout.
+//! Strangers and tenants attack one subnet, one after another. Gatehouse's buyers, who are behind gateways, must meet the
+//! second row throughout. The attackers and the operator share one address.
 
-use std::net::SocketAddr;
+mod shares;
+
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -8,11 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use gatehouse_onsale::Stage;
-use gatehouse_onsale::sale::Clock;
+use gatehouse_onsale::buyers::{Buyers, Setup};
+use gatehouse_onsale::sale::{Clock, Part};
 use gatehouse_onsale::shop::TENANT as GATEHOUSE;
 use gatehouse_onsale::trace::Cell;
 use probe::{Op, script};
 use tess_client::{Client, ConnectionPool};
+use tess_cluster::{Binary, Fault};
 use tess_crypto::PublicKey;
 use tess_protocol::api::Request;
 use tess_protocol::keys::{self, KeyRange};
@@ -20,7 +25,9 @@ use tess_protocol::limits::{ARGS_BYTES_MAX, CELL_KEY_BYTES_MAX};
 use tess_protocol::manager::{Create, Quotas, Suspend, Tenant};
 use tess_protocol::{Call, CellId, Nonce, TenantId};
 use tokio::time::timeout_at;
+use tokio_tungstenite::Connector;
 
+use self::shares::ShareAttack;
 use crate::drill::MEMORY_MIB_MAX;
 use crate::flood::{Flood, Heard, Load};
 use crate::forgery::{self, forge, key};
@@ -28,7 +35,8 @@ use crate::gauges::{Gauges, MEMORY, Span};
 use crate::hostile_tenant::{HostileTenant, operator};
 use crate::neighbour::Neighbour;
 use crate::nodes::SUBNET;
-use crate::stranger::{Stranger, newcomers_served};
+use crate::stranger::{Stranger, newcomers_served, relay_to};
+use crate::watchers::connector;
 use crate::{Drill, Figures};
 
 /// The second row for a call.
@@ -40,6 +48,8 @@ const SUSPENDED_AFTER: f64 = 0.8;
 /// All but one of the connections that a node takes.
 const SQUATTED_PLACES: usize = 4095;
 const NEWCOMERS: u32 = 50;
+/// A gateway's default for its buffers, and 1 GiB more.
+const GATEWAY_MEMORY_MIB_MAX: f64 = 1280.0;
 const FIRST_TENANT: u16 = 10;
 
 /// What one turn of the drill does.
@@ -64,6 +74,7 @@ enum Attack {
     Calling(tess_hostile::Attack),
     /// A tenant takes all that it can with valid calls, while forgeries in the operator's name try to keep it in.
     Overload,
+    Share(ShareAttack),
 }
 
 /// An attack, its name and its time.
@@ -98,6 +109,7 @@ fn attacks() -> Vec<(&'static str, Attack, f64)> {
         }
     }
     attacks.push(("overload", Attack::Overload, 15.0));
+    attacks.extend(shares::ATTACKS.map(|(name, attack)| (name, Attack::Share(attack), shares::TURN_S)));
     attacks
 }
 
@@ -132,14 +144,33 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         let per_s = 2.0 * standard.calls_per_s();
         trace = trace.with(forgery::on_shared_sockets(standard.world(), turn.during.clone(), per_s));
     }
-    let (script, stage) = drill.stage(trace, |_| {})?;
+    if let Some(turn) =
+        turns.iter().find(|turn| matches!(turn.attack, Attack::Share(ShareAttack::LyingReplica)))
+    {
+        trace = trace.with([Drill::fault(turn.during.start, SUBNET.0, 0..drill.pick(2, 1), Fault::Kill)]);
+    }
+    let (script, stage) =
+        drill.stage(trace, |options| options.named_gateways = vec![Ipv4Addr::LOCALHOST.into()])?;
     let neighbour = Neighbour::move_in(&stage, Quotas::default(), &[])?;
     drill.progress.show("preparing the attacks");
-    neighbour.runtime.block_on(prepare(drill, &stage, &neighbour.pool, &mut turns))?;
+    neighbour.runtime.block_on(prepare(drill, &stage, &neighbour, &mut turns))?;
+    let pool = neighbour.runtime.block_on(strangers_pool(&stage))?;
+    let program = Binary::Tess.build()?.with_file_name("gatehouse-buyers");
+    let buyers = Buyers::start(
+        &Setup::default(),
+        &program,
+        stage.cluster.folder(),
+        &script,
+        Part::default(),
+        &drill.out,
+    )?;
+    let (gateways, tls) =
+        (buyers.fleet().addresses().to_vec(), connector(buyers.fleet().certificate_file())?);
 
     let (mut gauges, mut of_turns) = (Gauges::default(), Vec::new());
-    stage.play(&script, &drill.sale_options(), |clock| {
-        let attacker = Attacker { drill, stage: &stage, pool: &neighbour.pool, clock };
+    stage.play_with(Some(&buyers), &script, &drill.sale_options(), |clock| {
+        let attacker =
+            Attacker { drill, stage: &stage, pool: &pool, module: &neighbour.module, gateways, tls, clock };
         std::thread::scope(|scope| {
             scope.spawn(|| gauges = Gauges::sample(&stage.cluster, clock, end_s, Duration::from_millis(500)));
             of_turns =
@@ -148,10 +179,14 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         })
     })?;
 
+    let gateway_bytes = buyers.fleet().gateways().iter().map(|gateway| gateway.usage().peak_rss_bytes).max();
+    drop(buyers);
     let mut figures = drill.figures();
     let report = drill.conclude(stage, &mut figures)?;
     figures.waits(&report, 2);
     figures.add("most memory", report.measured.node_peak_rss_mib, "MiB").at_most(MEMORY_MIB_MAX);
+    let gateway_mib = gateway_bytes.unwrap_or(0) as f64 / f64::from(1 << 20);
+    figures.add("most memory of a gateway", gateway_mib, "MiB").at_most(GATEWAY_MEMORY_MIB_MAX);
     for (turn, mut of_turn) in turns.iter().zip(of_turns) {
         let percent = drill.percent_of_row(2, &turn.during)?;
         of_turn.add("worst p99, against the second row", percent, "%").in_full().at_most(100.0);
@@ -162,8 +197,18 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     Ok(figures)
 }
 
+/// A pool whose connections, and those of any flood that is given its verifier, come from the attackers' address.
+async fn strangers_pool(stage: &Stage) -> Result<ConnectionPool> {
+    let mut network = tess_protocol::Network::clone(stage.cluster.network());
+    for member in &mut network.subnets[0].members {
+        member.addresses.api = relay_to(member.addresses.api.parse()?).await?.to_string();
+    }
+    Ok(ConnectionPool::new(Arc::new(network), tess_client::Options::default())?)
+}
+
 /// Does what each attack needs before the sale.
-async fn prepare(drill: &Drill, stage: &Stage, pool: &ConnectionPool, turns: &mut [Turn]) -> Result<()> {
+async fn prepare(drill: &Drill, stage: &Stage, neighbour: &Neighbour, turns: &mut [Turn]) -> Result<()> {
+    let pool = &neighbour.pool;
     for (id, turn) in (FIRST_TENANT..).map(TenantId).zip(turns) {
         match &turn.attack {
             Attack::Deploying(attack) | Attack::Calling(attack) => {
@@ -180,6 +225,7 @@ async fn prepare(drill: &Drill, stage: &Stage, pool: &ConnectionPool, turns: &mu
                 operator(stage, pool)?.admit(GATEHOUSE, tenant).await?;
             }
             Attack::DeepRead => build_deep_paths(pool).await?,
+            Attack::Share(attack) => attack.prepare(stage, neighbour).await?,
             _ => {}
         }
     }
@@ -222,6 +268,10 @@ struct Attacker<'a> {
     drill: &'a Drill,
     stage: &'a Stage,
     pool: &'a ConnectionPool,
+    /// The neighbour's.
+    module: &'a [u8],
+    gateways: Vec<SocketAddr>,
+    tls: Connector,
     clock: Clock,
 }
 
@@ -269,6 +319,7 @@ impl Attacker<'_> {
             Attack::DeepRead => self.deep_reads(turn, &mut figures).await?,
             Attack::Deploying(_) | Attack::Calling(_) => self.tenant(turn, &mut figures).await?,
             Attack::Overload => self.overload(turn, &mut figures).await?,
+            Attack::Share(attack) => self.take_share(turn, *attack, &mut figures).await?,
         };
         figures.add("tried", tried as f64, "").in_full().at_least(1.0);
         Ok(figures)
@@ -283,7 +334,7 @@ impl Attacker<'_> {
     }
 
     fn addresses(&self) -> Result<Vec<SocketAddr>> {
-        self.pool.network().subnets[0]
+        self.stage.cluster.network().subnets[0]
             .members
             .iter()
             .map(|member| Ok(member.addresses.api.parse()?))
