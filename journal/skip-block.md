@@ -51,3 +51,7 @@ its own smoothed sync time to the rank delay, which no liar can lengthen. The sa
 On the commit that added the skip block, 1,500 new seeds of 1,500 passed. With clock steps of minutes, dead branches and upgrades' stops added, 2,999 of 3,000
 did, and a skip block ended some round in 821 of them. The failure (2101066) was the simulator's: a link kept 5.9 s of backlog after the processes at both its
 ends had been restarted. Links now close with their process.
+
+With liars at full strength, two more of 1,500 seeds paused for just over 5 s (190 and 1275, at 0a81d84). Both came from timers that outlived their cause.
+In one, restarted nodes waited out a round timeout that had passed before the restart. In the other, the round-trip estimate took a dozen slow rounds to forget
+a slow spell. Each is now a story, and rules N6 and T1 have a sentence for it.

@@ -57,6 +57,7 @@ impl RoundTrip {
 /// The f slowest peers are left out. So f liars cannot raise the estimate above that of some honest peer.
 pub struct RoundTripEstimator {
     peers: BTreeMap<NodeIndex, RoundTrip>,
+    last_samples: BTreeMap<NodeIndex, Duration>,
     faults: usize,
     estimate: RoundTrip,
 }
@@ -65,13 +66,18 @@ impl RoundTripEstimator {
     /// Up to `faults` of `peers` may lie.
     pub fn new(peers: NodeSet, faults: usize) -> Self {
         let peers = peers.iter().map(|peer| (peer, RoundTrip::default())).collect();
-        Self { peers, faults, estimate: RoundTrip::default() }
+        Self { peers, last_samples: BTreeMap::new(), faults, estimate: RoundTrip::default() }
     }
 
     /// Records that one question to `peer` was answered after `took`.
     pub fn sample(&mut self, peer: NodeIndex, took: Duration) {
         let Some(round_trip) = self.peers.get_mut(&peer) else { return };
         round_trip.update(took);
+        // Long timers make samples rare, so smoothing would take many seconds to forget a slow spell that has ended.
+        let recent = self.last_samples.insert(peer, took).unwrap_or(took).max(took).max(PROCESSING);
+        if 6 * recent < round_trip.timeout() {
+            *round_trip = RoundTrip { mean: recent, deviation: recent / 2 };
+        }
         self.estimate = RoundTrip {
             mean: self.greatest_honest(|peer| peer.mean),
             deviation: self.greatest_honest(|peer| peer.deviation),

@@ -82,3 +82,19 @@ fn nor_does_showing_work_to_only_some_nodes() {
         assert!(votes.all(|ballot| net.audit.proposed.contains_key(&ballot.block)), "{informed}");
     }
 }
+
+/// Seed 190 of 0a81d84. Every maker had spent its block, and the votes to skip were lost in the restart.
+#[test]
+fn a_round_that_had_timed_out_ends_at_once_after_a_restart() {
+    let mut net = Net::subnet_of(13);
+    net.expect_progress(secs(2));
+    net.run(ms(100));
+    net.censor(|_, _, message| matches!(message, Message::Vote(_) | Message::Proposal(_)));
+    net.run(secs(5));
+    net.power_off(0..13);
+    net.heal();
+
+    net.start(0..9);
+
+    net.expect_progress(ms(800));
+}

@@ -23,6 +23,17 @@ fn measure(estimator: &mut RoundTripEstimator, took: impl Fn(u8, u64) -> Duratio
     }
 }
 
+/// Seed 1275 of 0a81d84. Rounds took half a second for long after the network was quick again.
+#[test]
+fn a_slow_spell_is_forgotten_after_two_quick_samples() {
+    let mut estimator = RoundTripEstimator::new(nodes(0..12), 4);
+    measure(&mut estimator, |_, _| ms(1400));
+
+    (0..24).for_each(|peer| estimator.sample(NodeIndex(peer % 12), ms(30)));
+
+    assert!(estimator.estimate().timeout() <= ms(100));
+}
+
 #[test]
 fn four_liars_cannot_raise_the_estimate_but_five_slow_peers_do() {
     let timeout_with = |slow: u8| {
