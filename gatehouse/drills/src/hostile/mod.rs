@@ -164,8 +164,8 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         Part::default(),
         &drill.out,
     )?;
-    let (gateways, tls) =
-        (buyers.fleet().addresses().to_vec(), connector(buyers.fleet().certificate_file())?);
+    let gateways = buyers.fleet().addresses().to_vec();
+    let tls = connector(buyers.fleet().certificate_file())?;
 
     let (mut gauges, mut of_turns) = (Gauges::default(), Vec::new());
     stage.play_with(Some(&buyers), &script, &drill.sale_options(), |clock| {
