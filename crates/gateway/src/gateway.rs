@@ -36,6 +36,9 @@ const STATUS_BYTES: usize = ADDRESS_WINDOW_BYTES;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A subnet counts as up for this long after it has shown a new height.
 const UP_FOR: Duration = Duration::from_secs(5);
+/// A subnet has stalled once this many probes in a row have found no new height. An idle one certifies every 1.5 s.
+/// Probes are counted, and not time, so that a gateway which was itself held up does not blame the subnet.
+const PROBES_TO_STALL: u32 = 3;
 
 /// One gateway, on one thread.
 pub(crate) struct Gateway {
@@ -58,8 +61,8 @@ struct State {
     /// Requests that have gone upstream by themselves, by number.
     unshared: HashMap<u64, (SessionId, SubnetId, Slot, Permit)>,
     unshared_count: u64,
-    /// For each subnet, its newest height at the last probe, and when that last rose.
-    progress: Vec<(Height, Option<Instant>)>,
+    /// For each subnet, its newest height at the last probe, when that last rose, and the probes since.
+    progress: Vec<(Height, Option<Instant>, u32)>,
     is_draining: bool,
 }
 
@@ -107,7 +110,7 @@ impl Gateway {
             windows: (0..subnets).map(|_| Window::new()).collect(),
             unshared: HashMap::new(),
             unshared_count: 0,
-            progress: vec![(Height::GENESIS, None); subnets],
+            progress: vec![(Height::GENESIS, None, 0); subnets],
             is_draining: false,
         };
         Rc::new(Self { state: RefCell::new(state), has_requests: Notify::new() })
@@ -181,7 +184,7 @@ impl Gateway {
         ];
         let of_subnet =
             |name: &'static str| move |(subnet, value)| (format!("{name}{{subnet=\"{subnet}\"}}"), value);
-        let heights = state.progress.iter().map(|(height, _)| height.0).enumerate().map(of_subnet("height"));
+        let heights = state.progress.iter().map(|(height, ..)| height.0).enumerate().map(of_subnet("height"));
         let up = state.subnets_up().map(u64::from).enumerate().map(of_subnet("subnet_up"));
         exposition(plain.map(|(name, value)| (name.into(), value)).into_iter().chain(heights).chain(up))
     }
@@ -328,7 +331,7 @@ impl State {
     fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
         if self.upstream.network().subnet(subnet).is_none() {
             return Err(Rejection::WrongSubnet(SubnetId(0)));
-        } else if self.is_draining {
+        } else if self.is_draining || self.has_stalled(subnet) {
             return Err(Rejection::Unavailable);
         }
         let permit = self.budget.take(session.origin, &self.clients.sessions[&session].used, subnet, cost);
@@ -483,15 +486,25 @@ impl State {
         self.subscriptions.sweep();
         for (subnet, progress) in self.upstream.network().subnet_ids().zip(&mut self.progress) {
             match self.upstream.newest(subnet) {
-                newest if newest > progress.0 => *progress = (newest, Some(now)),
-                _ => self.upstream.probe(subnet),
+                newest if newest > progress.0 => *progress = (newest, Some(now), 0),
+                _ => {
+                    progress.2 += 1;
+                    self.upstream.probe(subnet);
+                }
             }
         }
     }
 
+    /// New requests for such a subnet are refused at once. That tells clients to wait and not to dial elsewhere, and
+    /// leaves no backlog of copies for when it is back.
+    fn has_stalled(&self, subnet: SubnetId) -> bool {
+        let (height, _, probes) = self.progress[usize::from(subnet.0)];
+        probes >= PROBES_TO_STALL && self.upstream.newest(subnet) == height
+    }
+
     fn subnets_up(&self) -> impl Iterator<Item = bool> {
         let subnets = self.upstream.network().subnet_ids().zip(&self.progress);
-        subnets.map(|(subnet, (height, rose))| {
+        subnets.map(|(subnet, (height, rose, _))| {
             self.upstream.newest(subnet) > *height || rose.is_some_and(|rose| rose.elapsed() < UP_FOR)
         })
     }

@@ -39,6 +39,9 @@ pub struct Choices {
     /// For `storms`: plays only this scenario. It may be given more than once.
     #[arg(long = "scenario", value_name = "NAME")]
     pub scenarios: Vec<String>,
+    /// For `storms`: takes this share of a core as each gateway's limit, and does not measure what they use.
+    #[arg(long, value_name = "SHARE")]
+    pub cores: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

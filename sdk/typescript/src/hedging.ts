@@ -243,15 +243,22 @@ export abstract class HedgedRequest<T> implements Waiter {
     const [transport, round] = [this.#transport, this.#round];
     const open = transport.open(this.subnet);
     if (open.length === 0) return this.#sendToPrimary();
-    const isTrusted =
-      this.#steps++ === 0 && this.waitingAt.some((it) => transport.isProven(it, this.awaited));
+    const isTrusted = [...this.#tried.keys()].some((source) => transport.isProven(source, this.awaited));
+    const isFirst = this.#steps++ === 0;
     transport.wait(this);
-    const next = transport.next(this.subnet, this.#tried, this.waitedMs, round >= 1);
+    const next = transport.next(
+      this.subnet,
+      this.#tried,
+      this.waitedMs,
+      round >= 1 || (isTrusted && !isFirst),
+    );
     if (next) this.sendTo(next);
 
     if (next && round < 0) {
       const connectMs = transport.isOpen(next) ? 0 : transport.limits.silenceMs("connect");
-      return this.#expect(isTrusted ? connectMs + transport.limits.silenceMs(this.awaited) : STAGGER_MS);
+      return this.#expect(
+        isTrusted && isFirst ? connectMs + transport.limits.silenceMs(this.awaited) : STAGGER_MS,
+      );
     }
     // With nobody else to ask, the first hedge is over.
     this.#steps -= Math.min(0, round);

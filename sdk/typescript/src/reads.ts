@@ -134,6 +134,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
 
     if (freshness.canJudge(this.subnet)) {
       this.report(source, "stale", `height ${stamp.height} is old`);
+      transport.distrust(source);
       transport.noteStall(source, this.subnet);
     }
     const isNews = !this.#candidates.has(source);

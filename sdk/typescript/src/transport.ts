@@ -103,7 +103,7 @@ export class Transport {
 
   /**
    * Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if that
-   * is allowed. `heedsStall` is false for the first hedge.
+   * is allowed. `heedsStall` is false while it is on its first hedge.
    */
   next(
     subnet: number,
@@ -152,8 +152,12 @@ export class Transport {
 
   /** Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it. */
   noteStall(source: Source, subnet: number): void {
-    this.#links.get(source)?.proven.clear();
     this.#links.get(source)?.stalled.add(subnet);
+  }
+
+  /** The source has given an old proof, so its earlier answers no longer speak for it. */
+  distrust(source: Source): void {
+    this.#links.get(source)?.proven.clear();
   }
 
   /** Rule H5. The source lost despite a head start, so it is not worth keeping as the spare. */

@@ -257,3 +257,18 @@ async fn a_full_gateway_refuses_and_a_stopping_one_finishes_what_it_has_begun() 
     let exit = eventually("the gateway to stop", async || front.process.exit()).await;
     assert!(exit.contains("exit status: 0"), "{exit}");
 }
+
+#[tokio::test]
+async fn a_gateway_says_at_once_that_a_subnet_has_stalled_until_it_is_back() {
+    let net = Net::of_13().await;
+    let front = Front::start(&net, |_| {});
+    let (mut socket, call) = (front.connect().await.unwrap(), net.sign_add(&user(1), 1));
+    net.suffer(ALL, Fault::Pause);
+    eventually("the gateway to notice", async || (front.metric("ready") == 0).then_some(())).await;
+
+    socket.send(&[Request::Call(call.clone())]).await;
+    assert_eq!(socket.receive(1).await, [Response::NotAccepted(call.id(), Rejection::Unavailable)]);
+
+    net.suffer(ALL, Fault::Resume);
+    assert_eq!(sum(&front.pool.send(&user(1), call).await.unwrap()), 1);
+}

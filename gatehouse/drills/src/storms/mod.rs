@@ -24,11 +24,14 @@ type Judge = fn(&Played, &mut Figures) -> Result<()>;
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
     let usual = Scenario::usual(drill);
-    drill.progress.show("measuring the gateways without a limit");
-    let cores = usual.play(&drill.act("unlimited"), &mut figures, "unlimited", |_, _| Ok(()))?;
-    figures.add("each gateway's limit", 2.0 * cores, "cores");
+    drill.progress.show("finding the gateways' limit");
+    let cores = match drill.choices.cores {
+        Some(cores) => cores,
+        None => 2.0 * usual.play(&drill.act("unlimited"), &mut figures, "unlimited", |_, _| Ok(()))?,
+    };
+    figures.add("each gateway's limit", cores, "cores");
 
-    let mut scenarios = scenarios(&Scenario { cores: 2.0 * cores, ..usual });
+    let mut scenarios = scenarios(&Scenario { cores, ..usual });
     let chosen = &drill.choices.scenarios;
     let names: Vec<_> = scenarios.iter().map(|(name, ..)| *name).collect();
     ensure!(chosen.iter().all(|name| names.contains(&&name[..])), "the scenarios are {}", names.join(", "));

@@ -94,7 +94,7 @@ impl Links {
     }
 
     /// Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if
-    /// that is allowed. `heeds_stall` is false for the first hedge.
+    /// that is allowed. `heeds_stall` is false while it is on its first hedge.
     pub(super) fn next(
         &mut self,
         cx: &mut Context,
@@ -163,9 +163,13 @@ impl Links {
     /// Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it.
     pub(super) fn note_stall(&mut self, source: Source, subnet: SubnetId) {
         if let Some(link) = self.get_mut(source).filter(|link| !link.stalled.contains(&subnet)) {
-            link.proven = Default::default();
             link.stalled.push(subnet);
         }
+    }
+
+    /// The source has given an old proof, so its earlier answers no longer speak for it.
+    pub(super) fn distrust(&mut self, source: Source) {
+        self.get_mut(source).into_iter().for_each(|link| link.proven = Default::default());
     }
 
     /// Rule H5. The source lost despite a head start, so it is not worth keeping as the spare.

@@ -124,6 +124,7 @@ impl Buyer {
             self.accept(cx, index, from, reading);
         } else if cx.behaviour.checks_freshness && !self.freshness.is_fresh(header, read.made) {
             // Rule F4. A stale answer would not stop the clock, so the buyer goes on as if it had none.
+            self.links.distrust(from);
             self.rejected(cx, index, from, &Rejection::Unavailable);
         } else if self.client.see(header.subnet, header.height) {
             self.accept(cx, index, from, reading);
