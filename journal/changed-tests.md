@@ -162,3 +162,6 @@ No second reader has checked these yet.
 | `greedy_connections_leave_room…` gives its connections a reserved origin | Other addresses now have a limit of their own, with a new test. The figures are the same |
 | `tess`'s tests of suspension and of passes expect the new rejections | A suspended owner's deployment is now refused at admission (exit 4), and no longer ordered and failed (exit 3). The suspended call must now give its reason, where any failure used to do |
 | `drill hostile` has its buyers behind gateways, which the nodes name, and its attackers at an address of their own | Every old attack, rate, time and limit is as it was, and the operator and the newcomers still share the attackers' address. The buyers no longer do. `shared-socket`'s forgeries now stop at the gateways, so only `drill fresh-keys` puts forgeries on the buyers' own sockets to the nodes |
+| A storefront test finds the purchase by parsing the call, and not by searching for its method's bytes | As strict. The salt now lies between the method's length and the method |
+| The drill of browsers holds only the clients on ordinary links to the second row | As strict for them. A tenth of the clients moved to slow links, where they must still get every answer, and read a large map in time |
+| The benchmark's buyer takes a stale answer for none, and so does the drill of browsers | Stricter. It used to accept the newest of three old proofs, which stopped its clock |

@@ -245,13 +245,10 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (open.length === 0) return this.#sendToPrimary();
     const isTrusted = [...this.#tried.keys()].some((source) => transport.isProven(source, this.awaited));
     const isFirst = this.#steps++ === 0;
+    const rejected = open.filter((source) => this.#tried.has(source) && !this.#attempts.has(source));
+    const rejections = round >= 1 || (isTrusted && !isFirst) ? rejected.length : undefined;
     transport.wait(this);
-    const next = transport.next(
-      this.subnet,
-      this.#tried,
-      this.waitedMs,
-      round >= 1 || (isTrusted && !isFirst),
-    );
+    const next = transport.next(this.subnet, this.#tried, this.waitedMs, rejections);
     if (next) this.sendTo(next);
 
     if (next && round < 0) {

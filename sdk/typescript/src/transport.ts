@@ -103,17 +103,18 @@ export class Transport {
 
   /**
    * Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if that
-   * is allowed. `heedsStall` is false while it is on its first hedge.
+   * is allowed. `rejections` is how many connected sources have rejected it, unless it is on its first hedge.
    */
   next(
     subnet: number,
     tried: Map<Source, unknown>,
     waitedMs: number,
-    heedsStall: boolean,
+    rejections?: number,
   ): Source | undefined {
     const linked = [...this.open(subnet), ...this.#linked(subnet)].find((source) => !tried.has(source));
     if (linked) return linked;
-    if (heedsStall && this.#isStalled(subnet) && waitedMs < REPLICAS_AFTER_MS) return undefined;
+    const isToldToWait = rejections !== undefined && (rejections >= 2 || this.#isStalled(subnet));
+    if (isToldToWait && !this.sources.isSmall && waitedMs < REPLICAS_AFTER_MS) return undefined;
     const source = this.#budget.waitMs(true) === 0 ? this.#toDial(subnet, tried, waitedMs) : undefined;
     if (source) this.#dial(source, subnet);
     return source;

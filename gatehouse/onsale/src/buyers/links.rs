@@ -94,20 +94,21 @@ impl Links {
     }
 
     /// Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if
-    /// that is allowed. `heeds_stall` is false while it is on its first hedge.
+    /// that is allowed. `rejections` is how many connected sources have rejected it, or `None` during its first hedge.
     pub(super) fn next(
         &mut self,
         cx: &mut Context,
         subnet: SubnetId,
         has_tried: impl Fn(Source) -> bool,
         waited: Duration,
-        heeds_stall: bool,
+        rejections: Option<usize>,
     ) -> Option<Source> {
         let mut linked =
             self.open(cx.now, subnet).into_iter().chain(self.serving(subnet).map(|it| it.source));
         let untried = linked.find(|source| !has_tried(*source));
         drop(linked);
-        let waits = heeds_stall && self.is_stalled(subnet) && waited < REPLICAS_AFTER;
+        let waits =
+            rejections.is_some_and(|count| count >= 2 || self.is_stalled(subnet)) && waited < REPLICAS_AFTER;
         let may_dial = !waits && self.budget.next(cx.now, true) <= cx.now;
         untried.or_else(|| may_dial.then(|| self.dial_next(cx, subnet, waited))?)
     }
