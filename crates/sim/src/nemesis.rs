@@ -100,8 +100,8 @@ pub(crate) struct Nemesis {
     dead_branch: Option<DeadBranch>,
     /// How far ahead the clocks that have been set right may have dragged block time.
     dragged_to: Time,
-    /// Liars that are the last to be healed at the end, so that the others must recover among them.
-    recruits: Vec<usize>,
+    /// Liars that stay tainted, and that the others must usually recover among, with what they then do.
+    recruits: BTreeMap<usize, Lie>,
 }
 
 impl Nemesis {
@@ -141,8 +141,8 @@ impl Nemesis {
     /// Has these nodes follow a strategy to the end of the trial. No others of their subnet may be tainted.
     pub(crate) fn recruit(&mut self, sim: &mut Sim, nodes: &[usize], strategy: Strategy) {
         tracing::info!(?nodes, "recruiting: {}", strategies::describe(&strategy));
-        self.recruits = self.taint(sim, nodes, Some(Taint::Active));
-        sim.collude(nodes, strategy);
+        sim.collude(&self.taint(sim, nodes, Some(Taint::Active)), strategy);
+        self.recruits = nodes.iter().filter_map(|node| Some((*node, sim.nodes[*node].lie?))).collect();
     }
 
     pub(crate) fn act(&mut self, sim: &mut Sim) {
@@ -189,15 +189,21 @@ impl Nemesis {
         for subnet in 0..sim.setup.subnets {
             let mut nodes: Vec<_> = members(sim, subnet).collect();
             self.rng.shuffle(&mut nodes);
-            nodes.sort_by_key(|node| self.recruits.contains(node));
+            nodes.sort_by_key(|node| self.recruits.contains_key(node));
             let left = nodes.split_off(nodes.len() - if self.rng.u8(0..5) == 0 { 0 } else { faults(sim) });
             let stopped: Vec<_> = left
                 .iter()
                 .copied()
-                .filter(|node| self.rng.bool() && !self.recruits.contains(node))
+                .filter(|node| self.rng.bool() && !self.recruits.contains_key(node))
                 .collect();
             tracing::info!(now = ?sim.elapsed(), healed = ?nodes, ?left, ?stopped, "relenting");
             sim.kill(stopped);
+            for (&node, &lie) in self.recruits.iter().filter(|(node, _)| left.contains(node)) {
+                sim.heal([node]);
+                sim.resume([node]);
+                sim.start([node]);
+                sim.lie([node], lie);
+            }
             healed.extend(nodes);
         }
         for &node in &healed {
@@ -330,7 +336,9 @@ impl Nemesis {
             Fault::UpgradeStop => sim.stop_for_upgrade([node], None),
             Fault::Slow => sim.nodes[node].slowness.clear(),
             // Half of them go on to the end.
-            Fault::Lie | Fault::Collude | Fault::ClockJump | Fault::Twin if self.rng.bool() => {
+            Fault::Lie | Fault::Collude | Fault::ClockJump | Fault::Twin
+                if self.rng.bool() && !self.recruits.contains_key(&node) =>
+            {
                 sim.kill(sim.nodes[node].twin);
                 sim.heal([node]);
                 self.tainted.entry(node).and_modify(|taint| {

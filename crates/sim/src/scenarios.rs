@@ -34,8 +34,8 @@ impl<'a> Scenario<'a> {
         match scenario.rng.u8(0..16) {
             _ if faults(scenario.sim) == 0 => {}
             0..2 => scenario.gaps_and_power_cuts(),
-            2 => scenario.straggler_among_liars(),
-            3 => {
+            2..4 => scenario.straggler_among_liars(),
+            4 => {
                 scenario.recruit_liars();
                 scenario.gaps_and_power_cuts();
             }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, NodeSet, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Setup, Sim, Snapshots, Strategy};
+use tess_sim::{Failpoint, Setup, Sim, Snapshots, Strategy};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back, metric};
 
@@ -137,5 +137,25 @@ fn however_liars_serve_a_snapshot_they_add_little_time_and_nothing_is_fetched_tw
             assert!(hindered < 2.0 * seconds && bytes < bytes_max, "{figures}");
             assert!(sim.disk_bytes(12) < 2 * sim.disk_bytes(11), "{figures}");
         }
+    }
+}
+
+/// Nodes 0 and 1 answer every request with "I no longer hold that", and go on offering the snapshot.
+#[test]
+fn two_liars_cannot_pass_a_request_back_and_forth() {
+    let comes_back_with = |nodes: u8, failpoint| {
+        let mut sim = Sim::new(Setup { nodes, failpoint, real_signatures: false, ..Setup::default() });
+        let cell = sim.install_probe(0, 1);
+        sim.collude(&[0, 1], Strategy { snapshots: Snapshots::Gone, ..Strategy::HONEST });
+        sim.kill([6]);
+        add(&mut sim, cell, 1);
+        sim.run_for(60 * SECOND);
+        sim.start([6]);
+        sim.run_until(5 * SECOND, |sim| sim.status(6).unwrap().phase == Phase::Serving)
+    };
+
+    for nodes in [7, 13] {
+        assert!(comes_back_with(nodes, None));
+        assert!(!comes_back_with(nodes, Some(Failpoint::SourcesDoNotTakeTurns)));
     }
 }
