@@ -165,3 +165,11 @@ No second reader has checked these yet.
 | A storefront test finds the purchase by parsing the call, and not by searching for its method's bytes | As strict. The salt now lies between the method's length and the method |
 | The drill of browsers holds only the clients on ordinary links to the second row | As strict for them. A tenth of the clients moved to slow links, where they must still get every answer, and read a large map in time |
 | The benchmark's buyer takes a stale answer for none, and so does the drill of browsers | Stricter. It used to accept the newest of three old proofs, which stopped its clock |
+
+## Serving the log, and sources that lie
+
+| Change | Why, and what holds now |
+|---|---|
+| The simulated disk loses what a failed sync did not write | Stricter, and as Linux does |
+| Five seeds in sixteen begin with a scenario, and its liars are left unhealed at the end | Every seed has a new history. No limit changed |
+| Two stories of `durability.rs` also assert that they reach their probes | Random seeds seldom or never reach those branches |

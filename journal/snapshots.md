@@ -16,7 +16,7 @@ Only reasoned about:
 Where the client has nothing, it asks for whole subtrees; what does not fit in 512 KiB comes back as hashes, to be asked
 of other peers. Where it has something, it asks for an outline of seven levels and fills in the hashes that it knows. An
 outline has no keys, so the client could not tell where in its own trie to look. Each therefore carries one unchecked key
-as a hint. A false hint wastes bytes and nothing else.
+as a hint. We thought that a false hint would waste bytes and nothing else. That was wrong, and [the hint is gone](hostile-sources.md).
 
 From the `figures` example (`snapshot`): 2 million rows, twelve peers, two runs on a 32-core Xeon VM shared with other
 builds. There is no network in it; it counts round trips in lockstep.

@@ -1,0 +1,42 @@
+# Sources of snapshots that lie
+
+**The problems.** A review found three ways for liars to hold back a node that was behind.
+
+- Two of them answered "I no longer hold that" and offered the snapshot again. The request went back and forth between them for ever.
+- One false hint hid the node's own state from its download. A node fetched 1.4 GB where it needed under 1 MB, and kept it all on disk.
+- An offer that was never served stopped a node from executing its own log.
+
+## What we chose
+
+| Problem | Not | But |
+|---|---|---|
+| Whom to ask | Count "gone" as a failure. Honest nodes say it whenever a pin is dropped, and a liar can send one true hash instead | Sources take turns (J5), which does not depend on what the answer was |
+| Where to look in one's own trie | Prove the hint with the path to a leaf, which adds a leaf to every outline | No hint. The branches on the way to an outline are already proved, and lead to the same place in the node's own trie |
+| The disk | Compact the drafts. Their nodes are shared with versions, so moving them is delicate | Remove the segments that nothing uses, and start again after four times the largest draft (J6) |
+| Executing or fetching | Rules for when to leave the log | Do both (J3) |
+
+The other options were only reasoned about. Where the node's trie has a branch that the snapshot's lacks, both sides are tried, for up
+to 16 subtrees. Past that, it fetches something that it has.
+
+Executing during a download exposed an older fault. A download's spill could save nodes of a version newer than the next checkpoint,
+which then removed their segment. Such a checkpoint now keeps every segment that a node in memory uses.
+
+## Figures
+
+From the simulator: 13 nodes, a 30 ms round trip, 12 MB of state, and nodes 0 to 3 lying. Seconds until the node serves.
+
+| Liars | Down for 60 s | Wiped | After a power cut of all |
+|---|---|---|---|
+| none | 1.6 | 0.9 | 5.0 |
+| "gone" | 1.6; before, not within 30 | 1.6 | 5.0 |
+| silent | 1.2 | 1.6 | 5.0; before, 60.4 |
+| one outline at a time, 150 ms late | 1.6 | 1.7 | |
+| subtrees in place of outlines | 1.6 | 1.6 | |
+
+Silent liars first cost the wiped node 3.1 s. That fell when the fetcher began to give up early on peers that had already failed.
+
+## The seeds
+
+Three seeds in sixteen have f nodes attack snapshots to the end. With only the turns taken out, 800 seeds all passed, although the
+story fails. We think that the node then caught up from its peers' logs instead. `--control sources-do-not-take-turns` now also stops
+execution during a download, as the old code did, and 1 of the first 500 seeds failed: seed 95.
