@@ -72,6 +72,27 @@ fn a_liar_cannot_take_an_honest_batch_into_its_own_queue_by_relaying_it_first() 
 }
 
 #[test]
+fn an_author_cannot_take_back_a_batch_that_has_been_acknowledged() {
+    let (mut pool, _) = node();
+    let shown = acknowledged(&mut pool, LIAR, 0..1, 16)[0];
+
+    spread(&mut pool, LIAR, 1..100, 16);
+
+    assert!(pool.get(shown).is_some());
+}
+
+#[test]
+fn the_stream_batches_of_blocks_that_lost_do_not_fill_their_makers_queue() {
+    let (mut pool, _) = node();
+    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    (0..300).for_each(|salt| pool.add(START, PEER, Arc::new(Batch::seal(salt, &[], &[], &[draw]))));
+
+    let calls = spread(&mut pool, PEER, 0..1, 1);
+
+    assert_eq!(pool.pick(START, &[], BLOCK_BYTES_MAX), calls);
+}
+
+#[test]
 fn a_maker_names_no_batch_whose_author_is_not_proven() {
     let (mut pool, _) = node();
     let mut bytes = encode(&signed(LIAR, 0, &[call(1, 1, 0, 0)]));
@@ -98,18 +119,20 @@ fn a_forgery_that_was_only_served_on_request_convicts_its_author_or_else_the_mak
 
 #[test]
 fn batches_that_only_a_liars_blocks_name_are_held_for_two_rounds() {
-    let (mut pool, _) = node();
+    let (mut pool, peers) = node();
     for height in 1..20 {
-        let mut named = spread(&mut pool, LIAR, 8 * height..8 * height + 8, 16);
-        named.push(BatchId::default());
+        let batch = |salt| signed(LIAR, 8 * height + salt, &vec![call(1, 1, 0, 16_000); 16]);
+        let batches = Vec::from_iter((0..8).map(batch));
+        let named = Vec::from_iter(batches.iter().map(|batch| batch.id()).chain([BatchId::default()]));
         pool.check(
             START,
             &Block { height: Height(height), maker: LIAR, ..block_of(&named) },
             NodeSet::only(LIAR),
         );
+        pool.served(START, LIAR, batches, &peers);
     }
 
-    assert!(pool.bytes() <= (6 << 20) + 2 * BLOCK_BYTES_MAX);
+    assert!((6 << 20..=(6 << 20) + 2 * BLOCK_BYTES_MAX).contains(&pool.bytes()));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_liar::{Audience, Calls, Contents, OwnPayload, Victims};
 use tess_sim::{Contest, Strategy};
 
 use crate::stories::SECOND;
@@ -111,6 +112,16 @@ fn a_liar_cannot_fill_the_verifiers_queues_while_no_client_calls() {
 fn four_liars_cannot_make_honest_nodes_flood_each_other() {
     assert_harmless(Contest::new(Strategy::BULK));
     assert_harmless(Contest { link_mbit_s: 200, ..Contest::new(Strategy::BULK) });
+}
+
+/// The search found this. Calls waited over a second while a flood could push out a batch that a quorum had acknowledged.
+#[test]
+fn nor_by_sending_the_largest_batches_faster_than_blocks_take_them() {
+    let (contents, payload) =
+        (Contents { calls: Calls::Large, count: 64 }, OwnPayload::MadeUp(Audience::All));
+    let strategy =
+        Strategy { votes_on_sight: true, victims: Victims::Slowest, contents, payload, ..Strategy::CHOKE };
+    assert_harmless(Contest { duration: 5 * SECOND, ..Contest::new(strategy) });
 }
 
 #[test]

@@ -8,15 +8,20 @@ use tess_protocol::manager::{Create, Quotas};
 
 use super::Shop;
 
-/// Uses about a million gas, on multiplications that each wait for the last.
-const MODULE: &str = r#"(module (memory 1)
-    (global (export "__heap_base") i32 (i32.const 1024))
-    (func (export "call:burn") (result i64) (local $turns i64) (local $product i64)
-        (loop
-            (local.set $product (i64.mul (i64.add (local.get $product) (local.get $turns)) (local.get $product)))
-            (br_if 0 (i64.ne (i64.const 70000) (local.tee $turns (i64.add (local.get $turns) (i64.const 1))))))
-        (i64.store (i32.const 0) (local.get $product))
-        (i64.const 1)))"#;
+/// Uses about a million gas, on loads that each wait for the store before them. That takes about half a nanosecond for
+/// each unit, where plain arithmetic takes a fifth.
+fn module() -> String {
+    let step =
+        "(i32.store8 (i32.const 65) (local.get $a)) (local.set $a (i32.load (i32.const 63)))".repeat(8);
+    format!(
+        r#"(module (memory 1)
+        (global (export "__heap_base") i32 (i32.const 1024))
+        (func (export "call:burn") (result i64) (local $turns i32) (local $a i32)
+            (loop {step}
+                (br_if 0 (i32.ne (i32.const 10000) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
+            (i64.const 1)))"#
+    )
+}
 
 impl Shop {
     /// Creates the cell on every subnet, if any of `faults` will call it.
@@ -25,7 +30,7 @@ impl Shop {
             return Ok(());
         }
         self.change_quotas(Quotas { cells: self.quotas().cells + 1, ..self.quotas() })?;
-        let module = wat::parse_str(MODULE)?;
+        let module = wat::parse_str(module())?;
         crate::runtime()?.block_on(async {
             let pool = self.patient_pool();
             let cells = self.network().subnet_ids().map(Lie::costly_cell).map(async |cell| {
