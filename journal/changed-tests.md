@@ -173,3 +173,17 @@ No second reader has checked these yet.
 | The simulated disk loses what a failed sync did not write | Stricter, and as Linux does |
 | Five seeds in sixteen begin with a scenario, and its liars are left unhealed at the end | Every seed has a new history. No limit changed |
 | Two stories of `durability.rs` also assert that they reach their probes | Random seeds seldom or never reach those branches |
+## Authors' shares
+
+| Change | Why, and what holds now |
+|---|---|
+| `four_liars_cannot_starve_clients_by_filling_execution` allows 1 s on two seeds, not 2 s on one | Stricter. Every strategy now has the one limit, and a bound on the bytes that honest nodes serve |
+| That bound is twice the bytes that one copy for each asker would take. At first it was one copy of the finalized bytes for each honest node | The first form failed under `CAPTURE`, and was wrong: a batch of a block that loses, or is not yet finalized, must be served too. It was also loose, since it allowed eight copies where `BULK` needs four. The new form counts repeats directly |
+| The batches of `pool.rs`, of two tests in `attacks.rs` and of the liars are signed by their authors | No maker names an unsigned batch, so they would have tested nothing. No assertion changed |
+| `a_missing_batch_is_asked_of_the_maker…` demands one voter at each retry, and both in two | It had demanded f + 1 at once, which multiplied the bytes. That rule is gone |
+| `a_partner_cannot_pad…` also picks with room for only the trimmed slice | Stricter |
+| A sample of the fuzz target `link_pieces` has full pieces in place of short ones | A short piece that does not end its message is now an error, so the sample would have been refused |
+| A liar gives the replica inside it its made-up batches in its own name, not another liar's | A batch in another's name is now dropped. That replica still holds, serves and names them |
+| Two seeds in three use the shipped settings, and all draw liars at full strength. The strategies that seeds and the search draw have more choices | Stricter, but every seed has a new history |
+| The simulator closes a link whose peer has been over its budget for 2 s | Seed 53 failed: a repaired liar's votes waited behind 9,000 messages of its flood. A real node has always done this (rule A4), as `what_a_peer_sends_after_a_flood…` shows. No limit changed, and the seed is now a story |
+| `--faults adaptive` plays seven of its strategies for 5 s each in a run of 60 s, not all for 3.9 s | A turn is now as long as the checker's limit on a stall. No strategy was dropped from the draw |

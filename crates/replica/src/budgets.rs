@@ -24,6 +24,9 @@ const OTHER_SUBNET_WORK: RateLimiter = RateLimiter::new(2_000_000, Duration::fro
 /// The price of waking up for a message, and of reading and hashing each of its bytes.
 const MESSAGE_NS: u64 = 40_000;
 const BYTE_NS: u64 = 4;
+/// Rule A4. An answer counts for this much beyond its bytes, which is what the asker will charge this node for it.
+/// Otherwise a flood of small questions would have this node use up its own budget there.
+pub(crate) const ANSWER_OVERHEAD_BYTES: usize = (MESSAGE_NS / BYTE_NS) as usize;
 /// The prices of a TLS handshake, and of reading at most one TLS record.
 const HANDSHAKE_NS: u64 = 500_000;
 const READ_NS: u64 = 5_000;

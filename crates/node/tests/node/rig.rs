@@ -222,7 +222,7 @@ pub(crate) fn note(number: u64) -> PeerMessage {
 
 pub(crate) fn bulk(bytes: usize) -> PeerMessage {
     let filling: Vec<u8> = (0..bytes).map(|at| (at % 251) as u8).collect();
-    let pieces = vec![(Vec::<u8>::new(), filling)];
+    let pieces = vec![filling];
     PeerMessage::Piece(decode(&encode(&(Hash::default(), 0u64, pieces))).unwrap())
 }
 

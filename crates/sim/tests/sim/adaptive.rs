@@ -16,11 +16,7 @@ fn assert_harmless(contest: Contest) {
         assert!(waits.p99 <= P99_MAX, "calls wait");
         assert!(waits.longest_without_finalizing <= 2 * SECOND, "finalization pauses");
         assert!(waits.block_time_behind <= 2 * SECOND, "block time falls behind");
-        let copies_max = usize::from(contest.nodes - contest.liars) - 1;
-        assert!(
-            waits.bytes_served <= copies_max * waits.bytes_finalized.max(1 << 20),
-            "fetches multiply their bytes"
-        );
+        assert!(waits.bytes_served <= 2 * waits.bytes_needed.max(1 << 20), "fetches multiply their bytes");
     }
 }
 
