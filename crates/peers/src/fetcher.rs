@@ -12,10 +12,11 @@ use crate::round_trip::backoff;
 /// Decides whom to ask for each missing thing, and when to ask again. Its owner sends the questions.
 ///
 /// The first try may go to one peer, to save bytes. Every later try goes to f + 1 sources at once, of which one is
-/// honest. So liars can cost one timeout, and cannot choose the order or the length of the waits. For things too large
-/// to be sent f + 1 times, a fetcher with f = 0 asks one source at a time, and spreads the things over the sources.
+/// honest. So liars can cost one timeout, and cannot choose the order or the length of the waits.
 pub struct Fetcher<K> {
+    /// How many of the sources that are asked at once may lie, and how many of those that are asked one after another.
     faults: usize,
+    faults_in_turn: u32,
     wanted: BTreeMap<K, Wanted>,
     /// Counts the tries, so that equally healthy sources take turns.
     turn: usize,
@@ -48,7 +49,13 @@ struct Wanted {
 impl<K: Ord + Clone> Fetcher<K> {
     /// Up to `faults` of any thing's sources may lie.
     pub fn new(faults: usize) -> Self {
-        Self { faults, wanted: BTreeMap::new(), turn: 0 }
+        Self { faults, faults_in_turn: 0, wanted: BTreeMap::new(), turn: 0 }
+    }
+
+    /// For things too large to be sent f + 1 times. It asks one source at a time, and spreads the things over the sources.
+    /// Liars can explain `faults` timeouts, so only later ones lengthen the next.
+    pub fn one_at_a_time(faults: usize) -> Self {
+        Self { faults_in_turn: faults as u32, ..Self::new(0) }
     }
 
     /// Starts asking `sources` for `key` at `start`. If it is wanted already this only replaces its sources, and
@@ -116,7 +123,8 @@ impl<K: Ord + Clone> Fetcher<K> {
             wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
             wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
             wanted.tried = wanted.tried.union(wanted.awaited);
-            wanted.due = now + backoff(timeout, wanted.tries - wanted.cut_short);
+            wanted.due =
+                now + backoff(timeout, (wanted.tries - wanted.cut_short).saturating_sub(self.faults_in_turn));
             wanted.tries += 1;
         }
         questions

@@ -14,6 +14,9 @@ use crate::{LinkWork, PeerMessage};
 const WORK_NS_PER_S: u64 = 100_000_000;
 /// Three peers at this rate outrun a chain of full blocks, so a node of the smallest subnet can still catch up.
 const ANSWER_BYTES_PER_S: u64 = 8_000_000;
+/// The asker charges this node for each answer. So a flood of small questions could otherwise have this node use up its
+/// own budget there, and be read late even after the flood.
+const QUESTIONS: RateLimiter = RateLimiter::new(500, Duration::from_secs(4));
 /// For how long an unused budget is saved up, and how far a peer may overdraw before its messages are dropped.
 const BURST: Duration = Duration::from_millis(500);
 
@@ -24,9 +27,6 @@ const OTHER_SUBNET_WORK: RateLimiter = RateLimiter::new(2_000_000, Duration::fro
 /// The price of waking up for a message, and of reading and hashing each of its bytes.
 const MESSAGE_NS: u64 = 40_000;
 const BYTE_NS: u64 = 4;
-/// Rule A4. An answer counts for this much beyond its bytes, which is what the asker will charge this node for it.
-/// Otherwise a flood of small questions would have this node use up its own budget there.
-pub(crate) const ANSWER_OVERHEAD_BYTES: usize = (MESSAGE_NS / BYTE_NS) as usize;
 /// The prices of a TLS handshake, and of reading at most one TLS record.
 const HANDSHAKE_NS: u64 = 500_000;
 const READ_NS: u64 = 5_000;
@@ -35,23 +35,24 @@ const SIGNATURE_NS: u64 = 25_000;
 const QUORUM_NS: u64 = 200_000;
 const PAIRING_NS: u64 = 800_000;
 
-/// For each peer, a budget for the work of its messages and one for the bytes of this node's answers.
+/// For each peer, a budget for the work of its messages and one for the number and bytes of this node's answers.
 ///
 /// A peer that has used up its work is not read from for a while, which loses nothing. Its messages are dropped only if
-/// they come all the same. A question that finds no bytes left is dropped, and the peer will ask again.
+/// they come all the same. A question that finds no budget left is dropped, and the peer will ask again.
 pub(crate) struct PeerBudgets(Vec<Budget>);
 
 #[derive(Clone)]
 struct Budget {
     work: RateLimiter,
     answers: RateLimiter,
+    questions: RateLimiter,
 }
 
 impl PeerBudgets {
     pub(crate) fn new(nodes: usize) -> Self {
         let (work, answers) =
             (RateLimiter::new(WORK_NS_PER_S, BURST), RateLimiter::new(ANSWER_BYTES_PER_S, BURST));
-        Self(vec![Budget { work, answers }; nodes])
+        Self(vec![Budget { work, answers, questions: QUESTIONS }; nodes])
     }
 
     /// Charges `from` for a message, and for the bytes that it has been `answered` since its last. Returns whether to
@@ -63,13 +64,20 @@ impl PeerBudgets {
         message: &PeerMessage,
         answered: usize,
     ) -> bool {
-        let Some(Budget { work, answers }) = self.0.get_mut(usize::from(from.0)) else { return false };
+        let Some(Budget { work, answers, questions }) = self.0.get_mut(usize::from(from.0)) else {
+            return false;
+        };
         answers.spend(now, answered as u64);
         if !work.allows(now + BURST) {
             return false;
         }
         work.spend(now, cost_ns(message));
-        !is_question(message) || answers.allows(now)
+        if !is_question(message) {
+            return true;
+        }
+        let is_answered = answers.allows(now) && questions.allows(now);
+        questions.spend(now, is_answered.into());
+        is_answered
     }
 
     pub(crate) fn charge_link(&mut self, now: Time, peer: NodeIndex, work: LinkWork) {

@@ -130,3 +130,14 @@ fn a_limiter_gives_its_burst_at_once_and_then_its_rate() {
     assert_eq!(spend_all(START + ms(10)), 100);
     assert_eq!(spend_all(START + ms(60_000)), 1000);
 }
+
+#[test]
+fn four_silent_sources_in_a_row_cost_four_timeouts_and_no_more() {
+    let (mut fetcher, mut health) = (Fetcher::one_at_a_time(4), PeerHealth::default());
+    fetcher.want(1, nodes(0..12), FirstTry::Any, START);
+
+    for tries in 0..=4 {
+        assert_eq!(fetcher.deadline(), START + TIMEOUT * tries);
+        assert_eq!(asked(&mut fetcher, START + TIMEOUT * tries, &mut health).len(), 1);
+    }
+}

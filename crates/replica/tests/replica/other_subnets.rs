@@ -11,12 +11,12 @@ use tess_protocol::{
 };
 use tess_replica::{Config, Core, Input, LinkWork, PeerMessage, Replica, StreamMessage, StreamRequest};
 
-const START: Time = Time(1_800_000_000_000_000);
+pub(crate) const START: Time = Time(1_800_000_000_000_000);
 /// The partner of the replica under test, and another node of that subnet.
 const PARTNER: NodeId = NodeId { subnet: SubnetId(1), index: NodeIndex(0) };
 const BYSTANDER: NodeId = NodeId { subnet: SubnetId(1), index: NodeIndex(1) };
 
-fn replica() -> Replica {
+pub(crate) fn replica() -> Replica {
     let operator = SecretKey::from_seed([1; 32]).public();
     let (network, mut identities) = Network::deal([0; 32], operator, 2, 4, |_| Addresses::default());
     let config = Config {
