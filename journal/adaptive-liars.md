@@ -86,7 +86,7 @@ waiting, or 256. On later code than the table's, with the liars' batches at thei
 | `FILL` | 1,130 to 1,640 | 980 to 2,850 |
 
 It helps against two strategies and makes the worst one worse, for a reason that was not established. Its cost to one busy
-honest author was not measured.
+honest author was not measured. [Authors' shares](author-shares.md) later dealt with all three.
 
 Two later fixes, over four seeds of 10 s each:
 
@@ -147,5 +147,5 @@ and debug assertions, which no release build has. The test node needs none: it m
 
 - Liars do not attack streams or snapshots adaptively. The scripted liars and the stories do that.
 - They cannot make a block before the replica inside them would, or one on another parent.
-- Real nodes do not play `FILL`: the checker would rightly report calls that no buyer made.
+- On real nodes `FILL` calls a costly cell of the shop's tenant, and none of Gatehouse's own.
 - The search measures one subnet under a light load.
