@@ -1,5 +1,6 @@
 import { Client, parseCell, urlOf, type NetworkFile } from "@tessellate/client";
 import { render } from "lit-html";
+import { Gateway } from "./gateway.ts";
 import { inspect } from "./inspect.ts";
 import { page, type Known } from "./page.ts";
 import { Subnet } from "./subnet.ts";
@@ -11,7 +12,8 @@ const BACKGROUND_REQUESTS_PER_S = 100;
 const network: NetworkFile = await (await fetch("network.json")).json();
 const client = new Client(network);
 const subnets = network.subnets.map(({ members }, index) => new Subnet(index, members.map(urlOf)));
-const known: Known = { networkId: network.id, subnets, chosen: subnets[0] };
+const gateways = (network.gateways ?? []).map((address) => new Gateway(address));
+const known: Known = { networkId: network.id, subnets, gateways, chosen: subnets[0] };
 const draw = () => render(page(known), document.body);
 
 /** The address is `#SUBNET` or `#SUBNET.TENANT.NUMBER`. */
@@ -36,6 +38,8 @@ const backgroundMs = (1000 * subnets.flatMap((subnet) => subnet.nodes).length) /
 for (const subnet of subnets) {
   subnet.follow(() => (subnet === known.chosen ? REFRESH_MS : Math.max(REFRESH_MS, backgroundMs)));
 }
+const gatewayMs = Math.max(REFRESH_MS, (1000 * gateways.length) / BACKGROUND_REQUESTS_PER_S);
+for (const gateway of gateways) void gateway.follow(() => known.chosen.index, gatewayMs);
 setInterval(() => {
   for (const subnet of subnets) subnet.sample();
   draw();

@@ -2,6 +2,7 @@
 
 import { cellName } from "@tessellate/client";
 import { html, nothing, svg, type TemplateResult } from "lit-html";
+import type { Gateway } from "./gateway.ts";
 import type { Inspection } from "./inspect.ts";
 import { SAMPLES_KEPT, type Node, type Round, type Sample, type Subnet } from "./subnet.ts";
 
@@ -10,6 +11,7 @@ const ROUNDS_SHOWN = 12;
 export interface Known {
   networkId: string;
   subnets: Subnet[];
+  gateways: Gateway[];
   chosen: Subnet;
   cell?: { name: string; found?: Inspection | Error };
 }
@@ -18,7 +20,7 @@ function count(value: number | undefined): string {
   return value === undefined ? "–" : Math.round(value).toLocaleString("en");
 }
 
-export function page({ networkId, subnets, chosen, cell }: Known): TemplateResult {
+export function page({ networkId, subnets, gateways, chosen, cell }: Known): TemplateResult {
   return html`
     <header>
       <h1>Tessellate <span>console</span></h1>
@@ -31,7 +33,7 @@ export function page({ networkId, subnets, chosen, cell }: Known): TemplateResul
         ${figure(chosen, "reads", "reads a second")} ${figure(chosen, "blocks", "blocks a second")}
       </div>
       ${nodes(chosen)} ${rounds(chosen)}
-      <div class="stack">${busiest(chosen)} ${streams(chosen, subnets)}</div>
+      <div class="stack">${busiest(chosen)} ${streams(chosen, subnets)} ${gatewayList(gateways)}</div>
       ${inspector(cell)}
     </main>
     <footer>A cell's state and logs are verified by this browser. All else is the nodes' own word.</footer>
@@ -91,6 +93,23 @@ function nodes(subnet: Subnet): TemplateResult {
       </thead>
       <tbody>
         ${subnet.nodes.map(row)}
+      </tbody>
+    </table>
+  </section>`;
+}
+
+function gatewayList(gateways: Gateway[]): TemplateResult | typeof nothing {
+  const row = ({ address, health }: Gateway, i: number) =>
+    html`<tr id="gateway-${i}">
+      <th scope="row">${address}</th>
+      <td class="health" data-health=${health}>${health}</td>
+    </tr>`;
+  if (!gateways.length) return nothing;
+  return html`<section id="gateways">
+    <h2>Gateways</h2>
+    <table>
+      <tbody>
+        ${gateways.map(row)}
       </tbody>
     </table>
   </section>`;

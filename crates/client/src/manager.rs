@@ -107,6 +107,24 @@ impl Manager {
         Ok(row.map(|row| decode(&row)).transpose()?.unwrap_or_default())
     }
 
+    /// All the tenants that are suspended on this subnet.
+    pub async fn suspended_tenants(&self) -> Result<Vec<TenantId>, Error> {
+        let prefix = keys::controls_of_tenants();
+        let (mut suspended, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
+        while let Some(range) = unread {
+            let page = self.page(range).await?;
+            for (key, controls) in page.entries {
+                if let [high, low] = key[prefix.len()..]
+                    && decode::<Controls>(&controls)?.is_suspended
+                {
+                    suspended.push(TenantId(u16::from_be_bytes([high, low])));
+                }
+            }
+            unread = page.rest;
+        }
+        Ok(suspended)
+    }
+
     pub async fn find(&self, name: &str) -> Result<Option<CellId>, Error> {
         let number = self.get(keys::cell_name(self.cell.tenant, name)).await?;
         Ok(number.map(|number| decode(&number)).transpose()?.map(|number| self.cell(number)))

@@ -73,17 +73,18 @@ impl ConnectionPool {
         }
     }
 
-    /// The newest certificate of the first 2f + 1 replicas to show one, or of all that do if they are fewer.
+    /// The newest certificate of the first 2f + 1 replicas (or two gateways) to show one, or of all that do if they are fewer.
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         let members = self.network().subnet(subnet).ok_or(Error::UnknownSubnet(subnet))?;
-        let started = Instant::now();
+        let (sources, started) = (self.sources(subnet).ok_or(Error::UnknownSubnet(subnet))?, Instant::now());
         loop {
             let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
             let ask = |index| pool.certificate(NodeId { subnet, index }, None);
-            let answers: FuturesUnordered<_> = members.everyone().iter().map(ask).collect();
+            let answers: FuturesUnordered<_> =
+                members.everyone().iter().take(sources.count).map(ask).collect();
             let shown = answers.filter_map(async |answer| answer.ok().flatten());
-            let shown: Vec<_> = shown.take(2 * members.faults() + 1).collect().await;
+            let shown: Vec<_> = shown.take(sources.witnesses()).collect().await;
             if let Some(newest) = shown.into_iter().max_by_key(|certificate| certificate.header.height) {
                 return Ok(newest);
             }

@@ -1,6 +1,7 @@
 //! The task that gives one subnet's dispatcher a clock and sockets.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
@@ -10,6 +11,7 @@ use tess_protocol::{NodeIndex, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::SourceState;
 use crate::dispatch::{Dispatcher, Job};
 use crate::link::{Event, Frame, Link};
 
@@ -27,6 +29,7 @@ pub(crate) struct Order {
 struct Switchboard {
     dispatcher: Dispatcher,
     urls: Vec<String>,
+    states: Arc<[SourceState]>,
     /// Each is opened when it is first needed.
     links: Vec<Option<Link>>,
     events: mpsc::Sender<(NodeIndex, Event)>,
@@ -40,6 +43,7 @@ struct Switchboard {
 pub(crate) fn spawn(
     dispatcher: Dispatcher,
     urls: Vec<String>,
+    states: Arc<[SourceState]>,
     linger: Duration,
 ) -> mpsc::UnboundedSender<Order> {
     let (sender, orders) = mpsc::unbounded_channel();
@@ -48,6 +52,7 @@ pub(crate) fn spawn(
         dispatcher,
         links: urls.iter().map(|_| None).collect(),
         urls,
+        states,
         events,
         linger,
         epoch: Instant::now(),
@@ -109,12 +114,17 @@ impl Switchboard {
     }
 
     fn handle(&mut self, replica: NodeIndex, event: Event) {
-        let now = self.now();
+        let (now, state) = (self.now(), &self.states[usize::from(replica.0)]);
         match event {
             Event::Connected => self.dispatcher.connected(replica),
-            Event::Disconnected => self.dispatcher.disconnected(now, replica),
+            Event::Disconnected(reason) => {
+                state.failed(&reason);
+                self.dispatcher.disconnected(now, replica);
+            }
             Event::Responses(responses) => {
-                responses.into_iter().for_each(|response| self.dispatcher.receive(now, replica, response));
+                state.answered();
+                let lies = responses.into_iter().filter_map(|it| self.dispatcher.receive(now, replica, it));
+                lies.for_each(|invalid| state.lied(&invalid));
             }
         }
     }

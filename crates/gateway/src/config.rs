@@ -122,6 +122,13 @@ impl Config {
             !trusted || !gateways.is_empty(),
             "`trusted` is for upstream gateways, and never for replicas"
         );
+        for address in gateways {
+            let socket = address.strip_prefix("https://").unwrap_or(address);
+            let is_valid = socket
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.contains('/') && port.parse::<u16>().is_ok());
+            ensure!(is_valid, "`{address}` under [upstream] should be `host:port` or `https://host:port`");
+        }
         Ok(config)
     }
 }
@@ -141,6 +148,20 @@ mod tests {
         let (_, rest) =
             include_str!("../../../deploy/kubernetes/gateway.yaml").split_once("gateway.toml: |").unwrap();
         assert!(Config::parse(rest.split_once("---").unwrap().0).unwrap().api_tls.is_some());
+    }
+
+    #[test]
+    fn an_upstream_must_be_an_address() {
+        let with = |address| {
+            Config::parse(
+                &include_str!("../gateway.toml")
+                    .replace("gateways = []", &format!("gateways = ['{address}']")),
+            )
+        };
+        assert!(["inner:7200", "https://[::1]:7200"].into_iter().all(|address| with(address).is_ok()));
+        assert!(
+            ["nonsense", "http://inner:7200", "inner:"].into_iter().all(|address| with(address).is_err())
+        );
     }
 
     #[test]

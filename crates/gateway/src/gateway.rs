@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::Uri;
+use tess_client::SourceState;
 use tess_client::dispatch::Question;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
@@ -186,7 +187,15 @@ impl Gateway {
             |name: &'static str| move |(subnet, value)| (format!("{name}{{subnet=\"{subnet}\"}}"), value);
         let heights = state.progress.iter().map(|(height, ..)| height.0).enumerate().map(of_subnet("height"));
         let up = state.subnets_up().map(u64::from).enumerate().map(of_subnet("subnet_up"));
-        exposition(plain.map(|(name, value)| (name.into(), value)).into_iter().chain(heights).chain(up))
+        let of_sources = |name: &'static str, value: fn(&SourceState) -> u64| {
+            state.upstream.sources().map(move |source @ SourceState { subnet, address, .. }| {
+                (format!("{name}{{subnet=\"{subnet}\",upstream=\"{address}\"}}"), value(source))
+            })
+        };
+        let unreachable = of_sources("upstream_unreachable", |source| source.is_unreachable().into());
+        let labelled =
+            heights.chain(up).chain(unreachable).chain(of_sources("upstream_lies_total", SourceState::lies));
+        exposition(plain.map(|(name, value)| (name.into(), value)).into_iter().chain(labelled))
     }
 }
 

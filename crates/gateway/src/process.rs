@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hyper::StatusCode;
-use tess_server::{Reply, Server, reply, serve_admin, tls_acceptor};
+use tess_server::{Reply, Server, reply, serve_admin};
 use tokio::net::{self, TcpListener, TcpSocket};
 use tokio::runtime::{self, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
@@ -71,8 +71,9 @@ async fn operate(
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let network = Arc::new(tess_node::read_network(&config.network)?);
-    let tls = config.api_tls.as_ref().map(|files| tls_acceptor(&files.certificate, &files.key));
-    let tls = tls.transpose().context("cannot use the files under [api_tls]")?;
+    let tls = config.api_tls.as_ref().map(tess_node::start_tls).transpose()?;
+    // Without a certificate there is nothing to reload, but the signal must not end the process.
+    let _hangups = signal(SignalKind::hangup())?;
 
     let upstream_sockets =
         network.nodes().count().max(network.subnets.len() * config.upstream.gateways.len());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tess_client::dispatch::{Job, Question, Subscriber};
-use tess_client::{CancelToken, ConnectionPool, Error, Options, Reading, Receipt, Verifier};
+use tess_client::{CancelToken, ConnectionPool, Error, Options, Reading, Receipt, SourceState, Verifier};
 use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CallId, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
@@ -78,6 +78,10 @@ impl Upstream {
 
     pub(crate) fn network(&self) -> &Network {
         self.calls.network()
+    }
+
+    pub(crate) fn sources(&self) -> impl Iterator<Item = &SourceState> {
+        self.calls.source_states()
     }
 
     /// The newest height of the subnet that this gateway has seen.

@@ -27,5 +27,5 @@ pub use link::{Greeter, Stream};
 pub use link::{handshake::read_hello, pieces::Joiner};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{
-    Args, Build, Opened, exit_on_panic, raise_open_files, run, run_build, serve, start_logging,
+    Args, Build, Opened, exit_on_panic, raise_open_files, run, run_build, serve, start_logging, start_tls,
 };

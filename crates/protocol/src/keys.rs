@@ -111,7 +111,11 @@ pub fn cell_name(tenant: TenantId, name: &str) -> Vec<u8> {
 
 /// A [`crate::manager::Controls`].
 pub fn tenant_controls(tenant: TenantId) -> Vec<u8> {
-    [&[TENANTS, 4][..], &tenant.0.to_be_bytes()].concat()
+    [&controls_of_tenants()[..], &tenant.0.to_be_bytes()].concat()
+}
+
+pub fn controls_of_tenants() -> Vec<u8> {
+    vec![TENANTS, 4]
 }
 
 /// The tenant's [`crate::PassPolicy`], if it has one.

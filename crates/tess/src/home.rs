@@ -13,7 +13,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::{env, process};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::{CallId, Height, NetworkId, SignedCall};
@@ -32,7 +32,17 @@ impl Globals {
     }
 
     pub(crate) fn key(&self) -> Result<SecretKey> {
-        key_in(&self.key.clone().unwrap_or_else(|| self.dir().join("user.key")))
+        key_in(&self.key_file())
+    }
+
+    /// For a command that a new key would make useless.
+    pub(crate) fn existing_key(&self) -> Result<SecretKey> {
+        ensure!(self.key_file().exists(), "there is no key in {}", self.key_file().display());
+        self.key()
+    }
+
+    fn key_file(&self) -> PathBuf {
+        self.key.clone().unwrap_or_else(|| self.dir().join("user.key"))
     }
 }
 

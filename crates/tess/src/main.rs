@@ -68,6 +68,9 @@ struct Globals {
     /// How long to keep trying each request
     #[arg(long, global = true, env = "TESS_TIMEOUT", default_value_t = 20, value_name = "SECONDS")]
     timeout: u32,
+    /// Use only the gateways that the network file lists [default: only if no node can be reached]
+    #[arg(long, global = true, env = "TESS_VIA_GATEWAYS")]
+    via_gateways: bool,
     /// Print results and errors as JSON, one object a line
     #[arg(long, global = true)]
     json: bool,
@@ -96,7 +99,7 @@ enum Command {
     /// Require passes of your cells' callers, or issue one
     #[command(subcommand)]
     Passes(passes::Action),
-    /// Show how every node is doing
+    /// Show how every node and gateway is doing, and which tenants are suspended
     Status,
     /// Print your public key, for an operator to admit
     Whoami,

@@ -85,7 +85,10 @@ function basket(shop: Shop): TemplateResult {
 }
 
 function tickets(shop: Shop): TemplateResult {
-  const { tickets: owned = [], buying = 0 } = shop.account.value ?? {};
+  const owned = shop.tickets();
+  // A purchase whose outcome has come is not pending, though the account may still say so.
+  const { tickets: saved = [], buying: begun = 0 } = shop.account.value ?? {};
+  const buying = Math.max(0, begun - Math.max(0, owned.length - saved.length));
   const ticket = ({ section, seat }: (typeof owned)[number]) => {
     const name = shop.venue.seatNames(seat);
     const give = (event: SubmitEvent) => {

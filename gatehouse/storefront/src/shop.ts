@@ -53,8 +53,10 @@ export interface Receipt {
   state: "waiting" | "done" | "refused" | "unknown";
   text: string;
   stamp?: Stamp;
-  /** The order's seats are shown as waiting until the chart is this new, so that they never flicker back. */
+  /** Until the chart is this new, the order's seats are drawn from this receipt, so that they never flicker back. */
   chartHeight: number;
+  /** What a certified outcome says of the order's seats. Without it they are drawn as waiting. */
+  claim?: Claim;
 }
 
 export class Shop {
@@ -102,31 +104,38 @@ export class Shop {
   seatState(seat: number): SeatState {
     if (!this.chart.value) return "unknown";
     if (this.isWaitingOn(this.section, seat)) return "waiting";
-    const claim = this.chart.value.get(seat);
+    const claim = this.#claimOn(seat);
     if (claim && "user" in claim) return claim.user === this.user ? "mine" : "sold";
     if (!claim || claim.untilUs <= this.chart.nowUs) return "free";
-    return claim.holder === toHex(this.#client.publicKey.subarray(0, 16)) ? "held" : "reserved";
+    return claim.holder === this.#holder ? "held" : "reserved";
   }
 
   isWaitingOn(section: number, seat: number): boolean {
-    const height = section === this.section ? (this.chart.stamp?.height ?? 0) : Number.MAX_SAFE_INTEGER;
-    return this.receipts.some(
-      ({ order, chartHeight }) =>
-        chartHeight > height &&
-        order.op !== "topup" &&
-        order.section === section &&
-        order.seats.includes(seat),
-    );
+    return this.#aheadOfChart(section, seat).some((receipt) => !receipt.claim);
   }
 
   /** This buyer's holds in the section on show, in rising order. */
   holds(): { seat: number; leftS: number }[] {
-    const holds = [...(this.chart.value ?? [])].flatMap(([seat, claim]) =>
-      "untilUs" in claim && this.seatState(seat) === "held"
-        ? [{ seat, leftS: (claim.untilUs - this.chart.nowUs) / 1e6 }]
-        : [],
-    );
+    const ordered = this.receipts.flatMap(({ order }) => (order.op === "hold" ? order.seats : []));
+    const holds = [...new Set([...(this.chart.value?.keys() ?? []), ...ordered])].flatMap((seat) => {
+      const claim = this.seatState(seat) === "held" && this.#claimOn(seat);
+      return claim && "untilUs" in claim ? [{ seat, leftS: (claim.untilUs - this.chart.nowUs) / 1e6 }] : [];
+    });
     return holds.sort((a, b) => a.seat - b.seat);
+  }
+
+  /** The account's tickets, with the purchases and gifts whose certified outcomes are newer than the account. */
+  tickets(): Account["tickets"] {
+    let tickets = this.account.value?.tickets ?? [];
+    for (const { order, claim, stamp } of this.receipts.toReversed()) {
+      if (!claim || !stamp || stamp.height <= (this.account.stamp?.height ?? Infinity)) continue;
+      if (order.op !== "buy" && order.op !== "give") continue;
+      const { section, seats } = order;
+      tickets = tickets.filter((ticket) => ticket.section !== section || !seats.includes(ticket.seat));
+      if ("user" in claim && claim.user === this.user)
+        tickets.push(...seats.map((seat) => ({ section, seat })));
+    }
+    return tickets;
   }
 
   place(order: Order): void {
@@ -194,6 +203,7 @@ export class Shop {
     receipt.stamp = answer.stamp;
     receipt.chartHeight =
       order.op === "hold" || order.op === "release" ? answer.stamp.height : sectionStepHeight(answer);
+    if (answer.kind === "replied") receipt.claim = this.#claimAfter(order, answer.stamp);
     // The section may be on another subnet, and no later look at it may be from before this sale.
     if (order.op !== "topup") this.#client.see(this.venue.section(order.section).subnet, receipt.chartHeight);
   }
@@ -209,6 +219,34 @@ export class Shop {
     Object.assign(receipt, whenExpired(this.venue, receipt.order, account, nextNonce > nonce + 1));
     if (receipt.state !== "waiting") receipt.chartHeight = 0;
     if (receipt.state === "done" || receipt.state === "refused") receipt.stamp = stamp;
+  }
+
+  #claimAfter(order: Order, { timeUs }: Stamp): Claim | undefined {
+    if (order.op === "hold")
+      return { holder: this.#holder, untilUs: timeUs + 1000 * this.venue.world.hold_ms };
+    if (order.op === "buy") return { user: this.user };
+    if (order.op === "give") return { user: order.to };
+  }
+
+  #claimOn(seat: number): Claim | undefined {
+    const newest = this.#aheadOfChart(this.section, seat).sort((a, b) => b.chartHeight - a.chartHeight)[0];
+    return newest?.claim ?? this.chart.value?.get(seat);
+  }
+
+  /** The receipts for this seat whose outcomes the chart does not show yet. */
+  #aheadOfChart(section: number, seat: number): Receipt[] {
+    const height = section === this.section ? (this.chart.stamp?.height ?? 0) : Number.MAX_SAFE_INTEGER;
+    return this.receipts.filter(
+      ({ order, chartHeight }) =>
+        chartHeight > height &&
+        order.op !== "topup" &&
+        order.section === section &&
+        order.seats.includes(seat),
+    );
+  }
+
+  get #holder(): string {
+    return toHex(this.#client.publicKey.subarray(0, 16));
   }
 
   #sectionCell(section: number): Cell<Section> {

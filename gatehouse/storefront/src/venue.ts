@@ -16,7 +16,10 @@ const NAMES = [
 /** `shop.json`. */
 export interface ShopFile {
   tenant: number;
-  world: Record<"subnets" | "wallets" | "sections" | "rows" | "letters" | "price" | "limit", number>;
+  world: Record<
+    "subnets" | "wallets" | "sections" | "rows" | "letters" | "price" | "limit" | "hold_ms",
+    number
+  >;
 }
 
 export class Venue {

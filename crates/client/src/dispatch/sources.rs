@@ -5,7 +5,7 @@ use tess_protocol::Subnet;
 /// A subnet's replicas, or some gateways. Either way they are numbered from 0.
 #[derive(Clone, Copy, Debug)]
 pub struct Sources {
-    pub(super) count: usize,
+    pub(crate) count: usize,
     /// How many of them a request must be able to get past.
     pub(super) faults: usize,
     /// How many of them get new requests at any one time.
@@ -13,7 +13,7 @@ pub struct Sources {
     /// Decides which are used first, and which of those a user is given. If pools chose alike, a request that its
     /// sender hedges to another gateway would meet the same faulty replica again.
     pub(super) seed: u64,
-    pub(super) are_gateways: bool,
+    pub(crate) are_gateways: bool,
 }
 
 /// How many sources get new requests.
@@ -46,5 +46,16 @@ impl Sources {
     /// Gateways that get past faulty replicas themselves, so one at a time is enough.
     pub fn gateways(count: usize, seed: u64) -> Self {
         Self { count, faults: 0, active: Active::Fixed(1), seed, are_gateways: true }
+    }
+
+    /// Anyone's gateways. Of three or more, one may be dead or lying.
+    pub fn untrusted_gateways(count: usize, seed: u64) -> Self {
+        Self { faults: usize::from(count >= 3), ..Self::gateways(count, seed) }
+    }
+
+    /// How many must show their newest certificate before the newest of those is taken for the subnet's. An honest
+    /// replica may lag, so f + 1 honest ones are needed. An honest gateway asks a replica that keeps up.
+    pub(crate) fn witnesses(&self) -> usize {
+        if self.are_gateways { self.faults + 1 } else { 2 * self.faults + 1 }
     }
 }

@@ -11,7 +11,7 @@ use tess_protocol::{CellId, SubnetId};
 use crate::Globals;
 use crate::commands::build;
 use crate::output::{Exit, count};
-use crate::session::Session;
+use crate::session::{NOT_ADMITTED, Session};
 use crate::values;
 
 #[derive(clap::Args)]
@@ -42,7 +42,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 }
 
 pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
-    let session = Session::open(globals)?;
+    let session = Session::open(globals).await?;
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
     let module = build::module(&args.source, session.output)?;
     let interface =
@@ -80,7 +80,7 @@ impl Deployment<'_> {
     async fn create(&self, subnet: SubnetId, args: Vec<u8>) -> Result<()> {
         let (manager, tenant) = (self.session.manager(subnet), self.session.tenant);
         let admitted = manager.tenant().await?;
-        ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. Ask its operator to admit you");
+        ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
         let module = manager.deploy(self.module).await?;
         let create =
             Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };

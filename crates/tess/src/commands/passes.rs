@@ -10,7 +10,7 @@ use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
 
 use crate::Globals;
 use crate::output::{Exit, certified};
-use crate::session::Session;
+use crate::session::{NOT_ADMITTED, Session};
 
 /// A pass is valid from this long before it is issued, because a subnet's time may be behind the issuer's clock.
 const BACKDATING: Duration = Duration::from_secs(60);
@@ -45,7 +45,7 @@ pub(crate) enum Action {
 pub(crate) async fn run(action: Action, globals: &Globals) -> Result<Exit> {
     match action {
         Action::Require { issuer, guest_calls_per_s, guest_nonce_kib } => {
-            let issuer = issuer.map_or_else(|| globals.key().map(|key| key.public()), Ok)?;
+            let issuer = issuer.map_or_else(|| globals.existing_key().map(|key| key.public()), Ok)?;
             let guest_nonce_bytes = u64::from(guest_nonce_kib) << 10;
             set_policy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes }), globals).await?;
         }
@@ -56,7 +56,7 @@ pub(crate) async fn run(action: Action, globals: &Globals) -> Result<Exit> {
 }
 
 async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()> {
-    let session = Session::open(globals)?;
+    let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
     let (tenant, mut is_admitted) = (session.tenant, false);
     for subnet in session.pool.network().subnet_ids() {
@@ -74,7 +74,7 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()>
             format!("Tenant {tenant} requires {rule}: {}.", certified(&receipt.certificate)),
         );
     }
-    anyhow::ensure!(is_admitted, "no subnet has a tenant {tenant}. Ask the operator to admit you");
+    anyhow::ensure!(is_admitted, "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
     Ok(())
 }
 
@@ -82,7 +82,7 @@ fn issue(client: PublicKey, lifetime: Duration, globals: &Globals) -> Result<()>
     let network = Folder::open(globals.dir())?.network().id;
     let subject = PassSubject { network, tenant: TenantId(globals.tenant), client };
     let now = Time::default() + SystemTime::now().duration_since(UNIX_EPOCH)?;
-    let pass = Pass::issue(&globals.key()?, subject, now - BACKDATING, now + lifetime);
+    let pass = Pass::issue(&globals.existing_key()?, subject, now - BACKDATING, now + lifetime);
     let text = hex::encode(pass.to_bytes());
     globals.output().result(json!({ "pass": text, "valid_until": pass.valid_until }), &text);
     Ok(())

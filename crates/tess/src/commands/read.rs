@@ -22,7 +22,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals)?;
+    let session = Session::open(globals).await?;
     let cell = session.cell(&args.cell).await?;
 
     let (reading, value) = if let Some(prefix) = args.hex {

@@ -15,7 +15,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals)?;
+    let session = Session::open(globals).await?;
     let call = session.home.kept_call(&args.call)?;
     session.use_pass(call.cell(), args.pass.as_deref())?;
     let outcome = session.pool.resend(&session.client, call.clone()).await;

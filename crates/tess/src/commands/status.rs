@@ -3,64 +3,132 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
-use serde_json::json;
-use tess_client::{ConnectionPool, Error};
+use futures_util::future::{join_all, try_join_all};
+use serde_json::{Value, json};
+use tess_client::{ConnectionPool, Error, Options, Reading, Upstream};
 use tess_consensus::Equivocation;
 use tess_protocol::api::{Evidence, Phase, Status};
-use tess_protocol::{Network, NodeId, Subnet, SubnetId, decode, encode};
+use tess_protocol::{Certificate, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode};
 
 use crate::Globals;
 use crate::output::Exit;
 use crate::session::Session;
 
 /// A frozen node should not keep the user from seeing the others.
-const PATIENCE: Duration = Duration::from_secs(3);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// But a subnet is not called down on so short a look: its nodes may only be busy.
-const SECOND_PATIENCE: Duration = Duration::from_secs(12);
+const SECOND_TIMEOUT: Duration = Duration::from_secs(12);
 
 type Report = (NodeId, Result<Status, Error>);
 
-/// Fails if any subnet has fewer nodes serving than its quorum.
-pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals)?;
-    let network = session.pool.network();
-    let reports = join_all(network.subnet_ids().map(|id| survey(&session.pool, id))).await;
+/// What is known of one subnet.
+struct Finding {
+    is_serving: bool,
+    json: Value,
+    text: String,
+}
 
-    let mut exit = Exit::Done;
-    for ((id, subnet), reports) in network.subnet_ids().zip(&network.subnets).zip(&reports) {
-        let serving = serving(reports);
-        if serving < subnet.quorum() {
-            exit = Exit::Error;
-        }
-        let nodes = reports.iter().map(|(node, status)| match status {
-            Ok(status) => json!(status),
-            Err(error) => json!({ "node": node, "error": reason(error) }),
-        });
-        let (mut text, mut liars) = (table(id, subnet, serving, reports)?, Vec::new());
-        for (liar, proof) in proven_liars(network, id, reports) {
-            let (height, blocks) = (proof.height(), proof.0.each_ref().map(|it| it.block.hash()));
-            write!(text, "\n  node {liar} has lied: it signed two blocks at height {height}, {blocks:?}")?;
-            liars.push(json!({ "node": liar, "height": height, "proof": Evidence(encode(&proof)) }));
-        }
-        let (quorum, nodes) = (subnet.quorum(), Vec::from_iter(nodes));
-        let json =
-            json!({ "subnet": id, "serving": serving, "quorum": quorum, "nodes": nodes, "liars": liars });
-        session.output.result(json, text);
-    }
+/// Fails if any subnet has fewer nodes serving than its quorum or, through gateways, cannot be read.
+pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
+    let session = Session::open(globals).await?;
+    let network = session.pool.network();
+    let findings = try_join_all(network.subnet_ids().map(|id| examine(&session, id))).await?;
+
+    let serving = network.subnet_ids().zip(&findings).find(|(_, finding)| finding.is_serving);
+    let asked_for = serving.map_or(SubnetId(0), |(id, _)| id);
+    let gateways =
+        join_all(network.gateways.iter().map(|address| ask_gateway(&session.pool, address, asked_for))).await;
+
+    let exit = if findings.iter().all(|finding| finding.is_serving) { Exit::Done } else { Exit::Error };
+    findings.into_iter().for_each(|Finding { json, text, .. }| session.output.result(json, text));
+    gateways.into_iter().for_each(|(json, text)| session.output.result(json, text));
     Ok(exit)
 }
 
-async fn survey(pool: &ConnectionPool, id: SubnetId) -> Vec<Report> {
-    let ask_all = async |patience: Duration| {
-        let pool = pool.with_timeout(patience.min(pool.timeout()));
-        let nodes = pool.network().nodes().filter(|node| node.subnet == id);
+async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
+    let mut finding = if session.uses_gateways {
+        ask_through_gateways(&session.pool, id).await
+    } else {
+        ask_nodes(&session.pool, id).await?
+    };
+    let manager = limited_to(&session.pool, SECOND_TIMEOUT).manager(&session.client, id, TenantId::OPERATOR);
+    if finding.is_serving
+        && let Ok(suspended) = manager.suspended_tenants().await
+    {
+        suspended.iter().try_for_each(|tenant| write!(finding.text, "\n  tenant {tenant} is suspended"))?;
+        finding.json["suspended"] = json!(suspended);
+    }
+    Ok(finding)
+}
+
+async fn ask_nodes(pool: &ConnectionPool, id: SubnetId) -> Result<Finding> {
+    let (network, subnet) = (pool.network(), &pool.network().subnets[usize::from(id.0)]);
+    let ask_all = async |timeout| {
+        let (pool, nodes) = (limited_to(pool, timeout), network.nodes().filter(|node| node.subnet == id));
         join_all(nodes.map(async |node| (node, pool.status(node).await))).await
     };
-    let reports = ask_all(PATIENCE).await;
-    let has_quorum = pool.network().subnet(id).is_some_and(|subnet| serving(&reports) >= subnet.quorum());
-    if has_quorum { reports } else { ask_all(SECOND_PATIENCE).await }
+    let mut reports = ask_all(FIRST_TIMEOUT).await;
+    if serving(&reports) < subnet.quorum() {
+        reports = ask_all(SECOND_TIMEOUT).await;
+    }
+
+    let (serving, quorum) = (serving(&reports), subnet.quorum());
+    let nodes = reports.iter().map(|(node, status)| match status {
+        Ok(status) => json!(status),
+        Err(error) => json!({ "node": node, "error": reason(error) }),
+    });
+    let (mut text, mut liars) = (table(id, subnet, serving, &reports)?, Vec::new());
+    for (liar, proof) in proven_liars(network, id, &reports) {
+        let (height, blocks) = (proof.height(), proof.0.each_ref().map(|it| it.block.hash()));
+        write!(text, "\n  node {liar} has lied: it signed two blocks at height {height}, {blocks:?}")?;
+        liars.push(json!({ "node": liar, "height": height, "proof": Evidence(encode(&proof)) }));
+    }
+    let nodes = Vec::from_iter(nodes);
+    let json = json!({ "subnet": id, "serving": serving, "quorum": quorum, "nodes": nodes, "liars": liars });
+    Ok(Finding { is_serving: serving >= quorum, json, text })
+}
+
+/// Gateways show nothing of single nodes, so this says only whether the subnet can be read.
+async fn ask_through_gateways(pool: &ConnectionPool, id: SubnetId) -> Finding {
+    match limited_to(pool, SECOND_TIMEOUT).read(None, id, Vec::new()).await {
+        Ok(Reading { certificate: Certificate { header, .. }, .. }) => Finding {
+            is_serving: true,
+            json: json!({ "subnet": id, "certified": header.height }),
+            text: format!("subnet {id}: certified height {}, seen through gateways", header.height),
+        },
+        Err(error) => Finding {
+            is_serving: false,
+            json: json!({ "subnet": id, "error": error.to_string() }),
+            text: format!("subnet {id}: cannot be read through gateways: {error}"),
+        },
+    }
+}
+
+async fn ask_gateway(pool: &ConnectionPool, address: &str, subnet: SubnetId) -> (Value, String) {
+    let options = Options { timeout: FIRST_TIMEOUT.min(pool.timeout()), ..Options::default() };
+    let alone = ConnectionPool::with_upstream(
+        pool.verifier().clone(),
+        &Upstream::Gateways(vec![address.into()]),
+        options,
+    );
+    let trouble = match alone.certificate(NodeId { subnet, index: NodeIndex(0) }, None).await {
+        Ok(Some(Certificate { header, .. })) => {
+            let json = json!({ "gateway": address, "subnet": subnet, "certified": header.height });
+            return (
+                json,
+                format!("gateway {address}: serving, at height {} of subnet {subnet}", header.height),
+            );
+        }
+        Ok(None) => format!("cannot reach subnet {subnet}"),
+        Err(Error::Lie(_, invalid)) => format!("has lied: {invalid}"),
+        Err(error) => reason(&error),
+    };
+    (json!({ "gateway": address, "error": trouble }), format!("gateway {address}: {trouble}"))
+}
+
+fn limited_to(pool: &ConnectionPool, timeout: Duration) -> ConnectionPool {
+    pool.with_timeout(timeout.min(pool.timeout()))
 }
 
 fn serving(reports: &[Report]) -> usize {

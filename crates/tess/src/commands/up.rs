@@ -96,7 +96,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
     ready?;
     let gateways = Gateway::start_listed(&env::current_exe()?, cluster.folder(), READY_TIMEOUT)?;
 
-    admit_user(&cluster, &Session::open(globals)?).await?;
+    admit_user(&cluster, &Session::open(globals).await?).await?;
     let network = cluster.network();
     let (subnets, nodes) = (network.subnets.len(), network.nodes().count());
     output.result(

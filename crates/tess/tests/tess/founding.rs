@@ -84,6 +84,24 @@ async fn the_operator_suspends_and_resumes_a_tenant_and_limits_its_modules() {
     site.json("call one add 5");
 }
 
+#[tokio::test]
+async fn an_operator_with_a_folder_of_its_own_admits_a_tenant_that_then_issues_passes() {
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    fs::create_dir(site.path("operator")).unwrap();
+    for file in ["operator.key", "network.json"] {
+        fs::copy(site.path(".tess").join(file), site.path("operator").join(file)).unwrap();
+    }
+    site.json(&format!("admit 3 --dir operator --name third --owner {}", site.whoami()));
+
+    site.expect("deploy probe.wasm --name one", 1, "Give your own number with --tenant");
+    site.json("deploy probe.wasm --name one --tenant 3");
+    site.expect(&format!("passes issue {} --key typo.key", site.whoami()), 1, "there is no key in typo.key");
+    assert!(!site.path("typo.key").exists());
+    assert_eq!(site.json("suspend 3 --dir operator")["state"], "suspended");
+    assert_eq!(site.json("status")["suspended"][0], 3);
+    assert_eq!(site.json("resume 3 --dir operator")["state"], "running");
+}
+
 #[test]
 fn manifests_lead_each_address_of_the_network_file_to_a_pod() {
     let desk = Desk::new();

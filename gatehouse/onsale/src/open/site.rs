@@ -21,7 +21,7 @@ use tess_client::ConnectionPool;
 use tess_crypto::PublicKey;
 use tess_protocol::{Verdict, encode};
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::GUESTS;
 use crate::shop::Shop;
@@ -35,9 +35,11 @@ pub(super) struct Site {
     guests: Mutex<HashMap<[u8; 32], Guest>>,
 }
 
+#[derive(Clone)]
 struct Guest {
     user: u32,
-    enrolled: bool,
+    /// Each guest has its own, so that a subnet that is down holds up only the guests whose wallets it has.
+    enrolled: Arc<OnceCell<()>>,
 }
 
 impl Site {
@@ -101,16 +103,18 @@ impl Site {
         let mut guests = self.guests.lock().await;
         let arrived = guests.len() as u32;
         ensure!(arrived < GUESTS || guests.contains_key(&key), "the shop has no room for another buyer");
-        let guest =
-            guests.entry(key).or_insert(Guest { user: self.shop.world.users + arrived, enrolled: false });
-        // Enrolling again would empty the account.
-        if !guest.enrolled {
+        let newcomer = Guest { user: self.shop.world.users + arrived, enrolled: Arc::default() };
+        let guest = guests.entry(key).or_insert(newcomer).clone();
+        drop(guests);
+        let enrol = async || {
             let wallet = self.shop.cell(self.shop.world.wallet_of(guest.user));
             let args = encode(&Newcomers { first: guest.user, holders: vec![Holder::of(&key)] });
             let verdict = self.pool.call(self.shop.owner(), wallet, "enrol", &args).await?.verdict;
             ensure!(matches!(verdict, Verdict::Replied(_)), "the wallet answered with {verdict:?}");
-            guest.enrolled = true;
-        }
+            Ok(())
+        };
+        // Enrolling again would empty the account.
+        guest.enrolled.get_or_try_init(enrol).await?;
         let pass = hex::encode(self.shop.issue_pass(PublicKey(key))?.to_bytes());
         let time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         Ok((JSON, json!({ "user": guest.user, "pass": pass, "time_ms": time_ms }).to_string().into()))

@@ -1,0 +1,123 @@
+//! What an operator and a tenant see of gateways.
+
+use std::fs;
+use std::process::Command;
+
+use tess_cluster::{Binary, Fault, Folder, Gateway, Lie, Options};
+use tess_node::ApiTls;
+
+use crate::desk::Desk;
+use crate::net::{PATIENCE, TESS, eventually};
+use crate::site::{Site, options};
+
+fn log_of(gateway: &Gateway) -> String {
+    fs::read_to_string(gateway.log()).unwrap()
+}
+
+fn start_listed(site: &Site) -> Vec<Gateway> {
+    Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap()
+}
+
+#[tokio::test]
+async fn a_tenant_that_can_reach_only_gateways_deploys_calls_and_reads_while_one_is_dead() {
+    let site = Site::with_counter(Options { gateways: 3, ..options() }).await;
+    let mut gateways = start_listed(&site);
+    gateways[0].kill();
+    let (desk, listed) = (Desk::new(), &site.cluster.folder().network().gateways);
+    let mut network = fs::read_to_string(site.path(".tess/network.json")).unwrap();
+    for index in 0..4 {
+        network = network.replace(&site.addresses(index).api, &site.free_address());
+    }
+    fs::write(desk.path(".tess/network.json"), network).unwrap();
+    for file in [".tess/user.key", "probe.wasm"] {
+        fs::copy(site.path(file), desk.path(file)).unwrap();
+    }
+
+    desk.json("deploy probe.wasm --name second");
+    assert_eq!(desk.json("call second add 5")["reply"], 5);
+    desk.json("read second");
+
+    site.json("suspend 1");
+    for said in
+        [desk.expect("status", 0, "seen through gateways"), site.expect("status", 0, "4 of 4 nodes serving")]
+    {
+        assert!(said.contains(&format!("gateway {}: cannot be reached", listed[0])), "{said}");
+        assert!(said.contains(&format!("gateway {}: serving", listed[1])), "{said}");
+    }
+    site.expect("status", 0, "tenant 1 is suspended");
+    desk.expect("call second add 5", 4, "suspended the tenant");
+}
+
+#[tokio::test]
+async fn a_gateway_logs_and_exports_which_upstream_is_dead_and_which_lies() {
+    let site =
+        Site::with_counter(Options { gateways: 1, binary: Binary::Rogue.build().unwrap(), ..options() })
+            .await;
+    let gateway = start_listed(&site).remove(0);
+    let metric = |name, index| {
+        let address = &site.addresses(index).api;
+        gateway.metrics().unwrap()
+            [&format!("tess_gateway_upstream_{name}{{subnet=\"0\",upstream=\"{address}\"}}")]
+    };
+    let sees = async |name, index, is_positive| {
+        eventually(name, async || ((metric(name, index) > 0) == is_positive).then_some(())).await;
+    };
+
+    site.suffer(&[1], Fault::Lie { how: Lie::Corrupt });
+    sees("lies_total", 1, true).await;
+    site.suffer(&[1], Fault::Kill);
+    sees("unreachable", 1, true).await;
+
+    let log = log_of(&gateway);
+    for words in ["an upstream has lied", "cannot reach an upstream"] {
+        assert!(
+            log.lines().any(|line| line.contains(words) && line.contains(&site.addresses(1).api)),
+            "{log}"
+        );
+    }
+    assert_eq!([metric("lies_total", 0), metric("unreachable", 0)], [0, 0]);
+    // A rule that names a metric wrongly would never fire.
+    let rules = include_str!("../../../../deploy/prometheus/gateway-alerts.yml");
+    let metrics = gateway.metrics().unwrap();
+    for name in
+        rules.split(|it: char| !it.is_ascii_lowercase() && it != '_').filter(|it| it.starts_with("tess_"))
+    {
+        assert!(metrics.keys().any(|key| key.split('{').next() == Some(name)), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_broken() {
+    let site = Site::with_counter(Options { gateways: 1, ..options() }).await;
+    let address = site.cluster.folder().network().gateways[0].clone();
+    let issue = |name: &str| {
+        let tls = rcgen::generate_simple_self_signed([address.rsplit_once(':').unwrap().0.into()]).unwrap();
+        [name, "chain.pem"].iter().for_each(|file| fs::write(site.path(file), tls.cert.pem()).unwrap());
+        fs::write(site.path("key.pem"), tls.signing_key.serialize_pem()).unwrap();
+    };
+    issue("old.pem");
+    let network = fs::read_to_string(site.path(".tess/network.json")).unwrap();
+    fs::write(site.path(".tess/network.json"), network.replace(&address, &format!("https://{address}")))
+        .unwrap();
+    let folder = Folder::open(site.path(".tess")).unwrap();
+    let mut config = Gateway::config(&folder, &address).unwrap();
+    config.api_tls = Some(ApiTls { certificate: site.path("chain.pem"), key: site.path("key.pem") });
+    let mut gateway = Gateway::start(TESS.as_ref(), &folder, "0", &config).unwrap();
+    gateway.wait_ready(PATIENCE).unwrap();
+    let is_trusted_by = |authority| {
+        let status = site.command("status").env("SSL_CERT_FILE", authority).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains(&format!("{address}: serving"))
+    };
+    let reload = async |words| {
+        Command::new("kill").args(["-HUP", &gateway.pid().unwrap().to_string()]).status().unwrap();
+        eventually(words, async || log_of(&gateway).contains(words).then_some(())).await;
+    };
+
+    fs::write(site.path("key.pem"), "not a key").unwrap();
+    reload("keeping the old certificate").await;
+    assert!(is_trusted_by("old.pem"));
+
+    issue("new.pem");
+    reload("reloaded the certificate").await;
+    assert!(is_trusted_by("new.pem") && !is_trusted_by("old.pem"));
+}
