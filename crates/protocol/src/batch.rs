@@ -2,7 +2,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tess_crypto::{Hash, Signature, threshold};
+use tess_crypto::{Hash, SecretKey, Signature, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
@@ -65,7 +65,12 @@ impl Batch {
 
     /// The same batch, with this node as its author. The link key signs, since safety does not depend on authors.
     pub fn signed_by(self, node: &Identity) -> Self {
-        let author = Some((node.node.index, node.link.sign(AUTHOR_NAMESPACE, &self.contents.0)));
+        self.signed_with(node.node.index, &node.link)
+    }
+
+    /// The same, for a caller that may hold no other key of the node's.
+    pub fn signed_with(self, node: NodeIndex, link_key: &SecretKey) -> Self {
+        let author = Some((node, link_key.sign(AUTHOR_NAMESPACE, &self.contents.0)));
         let bytes = [without_author(&self.bytes, self.author), &encode(&author)].concat().into();
         Self { id: id_of(self.contents, author), bytes, author, ..self }
     }

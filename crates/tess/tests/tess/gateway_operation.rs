@@ -34,7 +34,7 @@ async fn a_tenant_that_can_reach_only_gateways_deploys_calls_and_reads_while_one
     }
 
     desk.json("deploy probe.wasm --name second");
-    assert_eq!(desk.json("call second add 5")["reply"], 5);
+    assert_eq!(desk.json("call second add 5")["value"], 5);
     desk.json("read second");
 
     site.json("suspend 1");
