@@ -9,8 +9,8 @@ import type { Source } from "./sources.ts";
 import { STAGGER_MS, type Attempt, type Transport, type Waiter } from "./transport.ts";
 import type { Answer, Rejection } from "./wire.ts";
 
-/** Rules H2 and H3. */
-const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000 };
+/** Rules H2 to H4. */
+const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000, duringStall: 5000 };
 const REPEATED_FROM_ROUND = 3;
 /** Rule T4. How long other pages can put off a page's hedge. */
 const BUSY_MS_MAX = 4000;
@@ -171,6 +171,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (this.isEnded || this.#isConnecting) return;
     if (this.#round < 1) this.#hedge();
     if (this.#attempts.size > 0 || this.isEnded || this.#isConnecting) return;
+    if (this.#transport.isStalled(this.subnet)) return this.#expect(jittered(ROUND_MS.duringStall));
     this.#expect(Math.min(this.#dueMs - performance.now(), jittered(ROUND_MS.afterRejections)));
   }
 

@@ -113,7 +113,7 @@ export class Transport {
   ): Source | undefined {
     const linked = [...this.open(subnet), ...this.#linked(subnet)].find((source) => !tried.has(source));
     if (linked) return linked;
-    const isToldToWait = rejections !== undefined && (rejections >= 2 || this.#isStalled(subnet));
+    const isToldToWait = rejections !== undefined && (rejections >= 2 || this.isStalled(subnet));
     if (isToldToWait && !this.sources.isSmall && waitedMs < REPLICAS_AFTER_MS) return undefined;
     const source = this.#budget.waitMs(true) === 0 ? this.#toDial(subnet, tried, waitedMs) : undefined;
     if (source) this.#dial(source, subnet);
@@ -183,7 +183,7 @@ export class Transport {
     return [...this.#links.keys()].filter((source) => isGateway(source) || source.subnet === subnet);
   }
 
-  #isStalled(subnet: number): boolean {
+  isStalled(subnet: number): boolean {
     const reports = [...this.#links].filter(
       ([source, { stalled }]) => isGateway(source) && stalled.has(subnet),
     );
@@ -197,7 +197,7 @@ export class Transport {
       this.#failures >= Math.min(FAILURES_BEFORE_REPLICAS, gateways.length) &&
       ![...this.#links.keys()].some(isGateway);
     const isDesperate =
-      areGatewaysDown || waitedMs >= (this.#isStalled(subnet) ? REPLICAS_AFTER_STALL_MS : REPLICAS_AFTER_MS);
+      areGatewaysDown || waitedMs >= (this.isStalled(subnet) ? REPLICAS_AFTER_STALL_MS : REPLICAS_AFTER_MS);
     const replicas = isDesperate || isSmall ? this.sources.replicas(subnet) : [];
     const isReplicasTurn = isDesperate && this.#lastDialed?.subnet !== subnet;
     const order = isReplicasTurn ? [...replicas, ...gateways] : [...gateways, ...replicas];

@@ -248,7 +248,7 @@ impl Links {
         }
     }
 
-    fn is_stalled(&self, subnet: SubnetId) -> bool {
+    pub(super) fn is_stalled(&self, subnet: SubnetId) -> bool {
         self.links.iter().filter(|link| link.source.is_gateway() && link.stalled.contains(&subnet)).count()
             >= 2
     }
