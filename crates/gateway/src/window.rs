@@ -11,7 +11,9 @@ use tess_server::SessionId;
 /// How many bytes may be expected at once: in all, and for one address that is not reserved.
 const WINDOW_BYTES: usize = 32 << 20;
 pub(crate) const ADDRESS_WINDOW_BYTES: usize = 512 << 10;
-/// The least that an answer is expected to bring. It bounds what an address can get by turning to large reads at once.
+/// Any answer may turn out to hold a whole module, whatever the last ones brought. This bounds that surprise to 6 MiB.
+const ADDRESS_FETCHES_MAX: usize = 8;
+/// The least that an answer is expected to bring.
 const ANSWER_BYTES_MIN: usize = 16 << 10;
 
 /// Decides when each request may go upstream. The size of an answer is not known in advance, so an address is charged
@@ -25,6 +27,7 @@ pub(crate) struct Window<T> {
 
 #[derive(Default)]
 struct Address {
+    fetches: usize,
     expected_bytes: usize,
     /// The largest recent answer. It fades with each later one, and with time.
     answer_bytes: usize,
@@ -66,14 +69,15 @@ impl<T> Window<T> {
 
     pub(crate) fn occupy(&mut self, origin: Origin, bytes_min: usize) -> Slot {
         let bytes = self.answer_bytes(origin).max(bytes_min);
-        self.addresses.entry(origin).or_default().expected_bytes += bytes;
+        let address = self.addresses.entry(origin).or_default();
+        (address.fetches, address.expected_bytes) = (address.fetches + 1, address.expected_bytes + bytes);
         self.expected_bytes += bytes;
         Slot { origin, bytes }
     }
 
     pub(crate) fn release(&mut self, Slot { origin, bytes }: Slot, answer_bytes: usize) {
         let address = self.addresses.entry(origin).or_default();
-        address.expected_bytes -= bytes;
+        (address.fetches, address.expected_bytes) = (address.fetches - 1, address.expected_bytes - bytes);
         address.answer_bytes = answer_bytes.max(address.answer_bytes / 16 * 15);
         self.expected_bytes -= bytes;
     }
@@ -98,7 +102,9 @@ impl<T> Window<T> {
 
 fn has_room(addresses: &HashMap<Origin, Address>, origin: Origin) -> bool {
     origin.is_named
-        || addresses.get(&origin).is_none_or(|address| address.expected_bytes < ADDRESS_WINDOW_BYTES)
+        || addresses
+            .get(&origin)
+            .is_none_or(|it| it.fetches < ADDRESS_FETCHES_MAX && it.expected_bytes < ADDRESS_WINDOW_BYTES)
 }
 
 #[cfg(test)]
@@ -125,12 +131,12 @@ mod tests {
     fn an_address_that_reads_much_gets_few_fetches_at_once_and_holds_up_nobody() {
         let mut window = Window::new();
         let first: Vec<_> = (0..4).flat_map(|number| ask(&mut window, session(1, number), 256)).collect();
-        assert_eq!(first.len(), 32);
+        assert_eq!(first.len(), 8);
 
         first.into_iter().for_each(|slot| window.release(slot, 128 << 10));
 
         assert_eq!(ask(&mut window, session(1, 0), 0).len(), 4);
-        assert_eq!(ask(&mut window, session(2, 4), 10).len(), 10);
+        assert_eq!(ask(&mut window, session(2, 4), 8).len(), 8);
     }
 
     #[test]
@@ -147,11 +153,11 @@ mod tests {
     #[test]
     fn when_many_addresses_fill_the_window_a_newcomer_waits_for_two_turns_of_each_at_most() {
         let mut window = Window::new();
-        let slots: Vec<_> = (0..100).flat_map(|address| ask(&mut window, session(address, 0), 256)).collect();
-        assert!(ask(&mut window, session(100, 0), 1).is_empty());
+        let slots: Vec<_> = (0..300).flat_map(|address| ask(&mut window, session(address, 0), 256)).collect();
+        assert!(ask(&mut window, session(300, 0), 1).is_empty());
 
         slots.into_iter().for_each(|slot| window.release(slot, 0));
 
-        assert!((0..201).any(|_| window.pop() == Some(session(100, 0))));
+        assert!((0..601).any(|_| window.pop() == Some(session(300, 0))));
     }
 }
