@@ -44,8 +44,8 @@ pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;
 pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
 
-/// A tenant's outcomes may take as much as its storage quota, and at least this.
-pub const OUTCOME_QUOTA_BYTES_MIN: u64 = MIB;
+/// A tenant's outcomes may take as much as its storage quota, and at least this, which lets 1,024 calls be under way.
+pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 * MIB;
 
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;

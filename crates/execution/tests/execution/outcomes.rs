@@ -82,12 +82,24 @@ fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
 #[test]
 fn a_tenant_whose_outcomes_fill_its_quota_takes_no_calls_until_they_have_had_their_time() {
     let mut net = Net::of(1);
-    net.admit(SHOP, Quotas { storage_bytes: 2 << 20, ..Quotas::default() });
+    net.admit(SHOP, Quotas { storage_bytes: 20 << 20, ..Quotas::default() });
     net.admit(RIVAL, Quotas::default());
     let (cell, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
     let reply = [Reply(vec![0; 16_000])];
-    (0..131).for_each(|_| _ = net.run(cell, &reply));
+    // They come far faster than they run, and those that wait must not take the tenant past its quota either.
+    for first in (0..3000).step_by(100) {
+        net.gas = if first < 2000 { 0 } else { u64::MAX };
+        (first..first + 100).for_each(|client| _ = net.send(client, cell, &reply));
+        net.block(0);
+    }
+    net.settle();
+    for client in 3000..3100 {
+        net.send(client, cell, &reply);
+        net.settle();
+    }
     let outcomes = net.entries(0, keys::outcomes());
+    let bytes: usize = outcomes.iter().map(|(_, chunk)| chunk.len()).sum();
+    assert!((20 << 20..21 << 20).contains(&bytes), "{bytes}");
 
     let refused = net.sign(BOB, cell, 0, &reply);
     net.submit(&refused);

@@ -48,9 +48,11 @@ fn keys_without_passes_cannot_keep_an_owner_from_deploying() {
     net.admit(SHOP, tess_protocol::manager::Quotas { storage_bytes, ..Default::default() });
     let [cell] = net.probes([0]);
 
-    let strangers =
-        Vec::from_iter((0..storage_bytes / 64).map(|number| net.send(1000 + number as u32, cell, &[])));
-    net.settle();
+    let mut strangers = Vec::new();
+    for first in (0..storage_bytes as u32 / 64).step_by(500) {
+        strangers.extend((first..first + 500).map(|client| net.send(client, cell, &[])));
+        net.settle();
+    }
 
     assert!(strangers.iter().any(|call| net.rejection(*call) == Some(Rejection::TenantFull)));
     let another = [&PROBE[..], &[0, 1, 0]].concat();
