@@ -71,4 +71,5 @@ at 978 MiB, the backlog was gone 30 s after the drop, and new calls then met the
 
 The pass is checked in the same batch equation as the call, at one node only, so we built no cache for it. A call without a pass is
 refused with `TenantFull` and not with a new rejection, because an older client could not decode that, and would drop a socket that
-others share.
+others share. (A client can now [say](../docs/api.md#the-socket) which rejections it knows, and [accounts](accounts.md) have replaced
+the sharing by connection and the strict order of clients.)
