@@ -76,6 +76,19 @@ machine, with `plan --buyers --scale 0.002 --faults lie`, passed the checker and
 - Every pool gave a user the same replica. So a buyer who hedged to two more gateways could meet the same mute replica thrice.
   Each pool now has its own seed.
 
+## What an operator sees
+
+A newcomer pointed a gateway at dead nodes, at an upstream with an unknown authority, and at the address `nonsense`. Each time its log
+said only "serving". The client library knew why, and logged it at debug level, because a dead node fails twice a second.
+
+- Each upstream now has a state, and only a change of state is logged. An answer makes an upstream reachable again, and a handshake
+  does not, or one that hangs up at once would fill the log. Lies are logged at the first, second, fourth and so on.
+- The certificate is read again at SIGHUP. We did not watch the files, because a chain and its key are not replaced at one instant.
+- `tess` uses gateways only if no node takes a connection within a second, or if told to. Going to gateways first, as browsers do, would
+  be simpler. But a new client learns how fresh a state is from 2f + 1 replicas, and from only two gateways.
+- The storefront draws a seat from its certified outcome until the subscription has passed that height. A read after each outcome
+  would have been less code, but it costs a round trip, and a read for every call of the sale.
+
 ## Changes to how the driver times and counts
 
 - With `--buyers` the driver adds the buyer's round trip itself, to the bytes under TLS, so no handshake can go uncounted.

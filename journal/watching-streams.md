@@ -20,9 +20,27 @@ maker has left after its turn. Its answer needs no proof: a false one only cause
 to batches the three p99 were 0.76, 1.3 and 2.8 s. The story's limits of 1, 2 and 4 s were set after these runs. We had first hoped for 1.2 s
 in all three.
 
-**What we could not cure.** With liars at both ends, few makers carry the bulk stream, in blocks of 750 kB. Sending one to twelve peers
-takes longer than a rank delay, so many lose their round. Blocks with at most 512 kB of slices were worse (4.6 s), and so was holding fewer
-slices (10 s) or more (3.7 s). An overloaded source answers several makers' requests at once, after their turns, so its surplus is as before.
+**Liars at both ends.** After an unrelated change the story's third case took 4.01 s, and failed. One run had misled us: started at eight
+different times, it gave 2.0 to 7.3 s. We guessed that large blocks were losing their rounds, and that makers with a late partner should
+ask a backup sooner. Both were true, and neither was the main cost. A trace of every block showed a pause of 300 to 600 ms after most empty
+ones. The next maker was a liar, or had a lying partner that never announced anything, so the few who knew of the backlog waited for their ranks.
+
+| p99 in s, over six or eight starting times | Best | Worst |
+|---|---|---|
+| as it was, with 768 KiB of slices in a block | 2.0 | 7.3 |
+| watch as soon as the newest notarized block is empty | 3.1 | 6.6 |
+| drop held slices as soon as the chain has passed them | 2.9 | 6.8 |
+| 512 KiB in a block | 2.0 | 5.2 |
+| that, and a partner fails if its slice misses the block | 1.7 | 4.9 |
+| 512 KiB, and always ask a backup for a large stream | 1.7 | 3.4 |
+| a block's slices show every node that there are more | 2.6 | 4.5 |
+| **that, with 512 KiB** | **1.6** | **2.0** |
+| that, and a partner fails if its slice misses the block | 1.3 | 2.0 |
+
+Every certified slice already carried its stream's head, so the cure adds no message. The last row's extra rule was not worth its gain.
+The cost is a third off the most that one block can take from all streams, which the launch does not come near.
+
+**What we could not cure.** An overloaded source answers several makers' requests at once, after their turns, so its surplus is as before.
 Letting each request stand until its first answer raised that to 10.8 copies.
 
 **On real nodes,** `onsale --subnets 2 --scale 0.1 --seconds 45 --faults adaptive --strategy starve` gave a worst p99 of 187 ms for holds,

@@ -18,6 +18,8 @@ pub struct SliceSpan {
     pub source: SubnetId,
     /// Empty if the certified slice only acknowledges. It may start before the slice that [`pack`] was asked for.
     pub slices: Range<u64>,
+    /// How many slices the source had sent by then, of which these may be only the first.
+    pub sent: u64,
     /// How many of the receiver's slices the source has taken.
     pub acknowledges: u64,
 }
@@ -68,7 +70,8 @@ pub fn inspect(slice: &CertifiedSlice, here: SubnetId) -> Result<SliceSpan, BadS
     }
     let contents =
         Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadSlice::NotForUs)?;
-    Ok(SliceSpan { source: header.subnet, slices: contents.last_run(), acknowledges: contents.head.received })
+    let StreamHead { sent, received, .. } = contents.head;
+    Ok(SliceSpan { source: header.subnet, slices: contents.last_run(), sent, acknowledges: received })
 }
 
 /// Keeps only the stream's head and its slices from `needed_from` on. The chain has the earlier ones already, and any

@@ -21,6 +21,8 @@ pub(crate) struct Source {
     id: SubnetId,
     /// As of the last block executed.
     pub(crate) head: StreamHead,
+    /// How many slices the other subnet has sent at least, as some valid batch has shown.
+    sent: u64,
     /// A slice that could not be decoded (rule S6).
     undecodable: Option<u64>,
     /// The nodes that are always asked, each with the limit on its probes. There is one, unless that subnet is larger.
@@ -46,6 +48,7 @@ impl Source {
         Self {
             id,
             head: StreamHead::default(),
+            sent: 0,
             undecodable: None,
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
@@ -58,6 +61,16 @@ impl Source {
     pub(crate) fn executed_progress(&self) -> Progress {
         let next_slice = Some(self.head.received).filter(|_| !self.is_stopped());
         Progress { next_slice, acknowledged: self.head.acknowledged }
+    }
+
+    pub(crate) fn shown_sent(&mut self, sent: u64) {
+        self.sent = self.sent.max(sent);
+    }
+
+    /// Rule L6. Whether the stream is known to go on after `chain`. A node whose partner lies learns it from blocks.
+    pub(crate) fn has_slice_after(&self, chain: Progress) -> bool {
+        chain.next_slice.is_some_and(|next| next < self.sent)
+            || self.links.values().any(|link| link.has_slice_after(chain))
     }
 
     pub(crate) fn is_stopped(&self) -> bool {

@@ -63,7 +63,10 @@ impl Maker {
     /// Another maker's block, not yet executed, brings these slices.
     fn extend_chain(&mut self, slices: Range<u64>) {
         let batch = BatchId(Hash::of(&slices.end.to_le_bytes()));
-        self.receiver.note_carried(batch, vec![SliceSpan { source: SOURCE, slices, acknowledges: 0 }]);
+        self.receiver.note_carried(
+            batch,
+            vec![SliceSpan { source: SOURCE, sent: slices.end, slices, acknowledges: 0 }],
+        );
         self.chain.push(batch);
     }
 
@@ -351,4 +354,18 @@ fn in_an_idle_subnet_a_node_without_credit_watches_and_expects_a_block_until_its
 
     maker.execute(1);
     assert!(!maker.receiver.has_messages(&[]));
+}
+
+#[test]
+fn a_node_whose_partner_is_silent_learns_from_a_block_that_the_stream_goes_on() {
+    let mut maker = Maker::new(&SourceSubnet::new());
+    let batch = BatchId(Hash::of(b"the first two of three"));
+    maker
+        .receiver
+        .note_carried(batch, vec![SliceSpan { source: SOURCE, slices: 0..2, sent: 3, acknowledges: 0 }]);
+    maker.chain.push(batch);
+    assert!(maker.receiver.has_messages(&maker.chain));
+
+    maker.extend_chain(2..3);
+    assert!(!maker.receiver.has_messages(&maker.chain));
 }
