@@ -33,6 +33,10 @@ For memory that can be held for ever, we evict and do not refuse. A threshold on
 came first keep what it took, and each new holder shrinks everyone's allowance. A gateway's requests under way still use a threshold,
 because a call that has gone upstream cannot be taken back. Half of that room is kept for addresses that hold almost nothing.
 
+A sale of 30 s with `--buyers --subnets 2 --scale 0.1` met the first row (looks 219 ms, holds 360), and with `--bots` the second (233 and 395).
+Without bots the replicas took 2.60 yardsticks a call, and the gateways 6.96 an event, or 3.3 cores. So short a sale has a handshake for every third event.
+We did not run the older code on this machine, so what accounts cost the gateways is not known.
+
 **The code did not get smaller.** Admission lost about 100 lines. But the queue has 350, the handshakes added 110, and the gateway had shared
 nothing by address, which took 550. With the links' budget and the quotas, the product grew by about 1,200 lines.
 
