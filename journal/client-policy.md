@@ -3,7 +3,8 @@
 The Rust client learns which replicas are bad from thousands of users. A buyer's browser has a handful of requests. With
 four of 13 replicas swallowing calls, every new buyer who picked one of them waited over 1.2 s for a hold, against a target of
 1 s. One replica that replayed old proofs kept a quarter of returning visitors in the past. [The policy](../docs/client-policy.md)
-is the answer to both. This page says where its numbers come from.
+is the answer to both. This page says where its timers come from. Its rules for dialling were
+[replaced](storms.md) once they had collapsed gateways, and those for old proofs [were made stricter](truthful-clients.md).
 
 ## The timers follow from the target
 
