@@ -60,7 +60,8 @@ and ran four variants side by side, once each, at 0.15 core with all nodes stopp
 | **refuses after 3 s** | **5 s** | 7 s | 16.7 s | 470 MiB |
 
 "Slowest look" is the worst second's p99. We chose the last, mostly for what it tells the client. Its cost is that a waiting buyer may
-hear up to 7.5 s late that the subnet is back. We had guessed that refusing would cure the slow recovery, and it does not: the first hedge
+hear up to 7.5 s late that the subnet is back. (A test then showed that such requests could reach 20 s, and dial a replica, after the
+stall had ended. So the first good answer now brings them all forward. No run on this page had that rule.) We had guessed that refusing would cure the slow recovery, and it does not: the first hedge
 must ignore what gateways say, or two liars could hold a buyer, so each buyer still dials three times. The queue of those handshakes is what
 drains so slowly. The differences are within the noise: holding also gave 6 s, refusing with 2 s gave 10 and 11 s, and the chosen variant
 9 and 15 s. The three slowest of those reused a limit that an earlier build had measured. At 0.25 core it recovers within the first second.

@@ -92,6 +92,11 @@ export abstract class HedgedRequest<T> implements Waiter {
     this.#sendToPrimary();
   }
 
+  /** Rule H4. */
+  onRecovery(source: Source, subnet: number): void {
+    if (subnet === this.subnet && !this.#attempts.has(source)) this.sendTo(source);
+  }
+
   protected finish(value: T): void {
     this.#end();
     this.#resolve(value);

@@ -32,6 +32,8 @@ export interface Attempt {
 export interface Waiter {
   /** A connection has opened, or else it has failed. */
   onChange(failure?: { source: Source; error: Error }): void;
+  /** A source that had reported this subnet as stalled has answered well. */
+  onRecovery(source: Source, subnet: number): void;
 }
 
 /** A connection, open or opening, and what the client has learned on it. */
@@ -143,7 +145,8 @@ export class Transport {
 
   noteAnswer(source: Source, subnet: number, awaited: Awaited): void {
     this.#links.get(source)?.proven.add(awaited);
-    this.#links.get(source)?.stalled.delete(subnet);
+    if (this.#links.get(source)?.stalled.delete(subnet))
+      for (const waiter of [...this.#waiting]) waiter.onRecovery(source, subnet);
     if (isGateway(source)) this.#failures = 0;
     // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
     const [gateway] = this.sources.gateways;

@@ -66,6 +66,10 @@ impl Links {
         self.get(source).is_some_and(|link| link.proven[awaited as usize])
     }
 
+    pub(super) fn has_reported_stall(&self, source: Source, subnet: SubnetId) -> bool {
+        self.get(source).is_some_and(|link| link.stalled.contains(&subnet))
+    }
+
     /// Rule C2. The sources of this subnet that have an open connection. The first is the primary.
     pub(super) fn open(&self, now: Instant, subnet: SubnetId) -> Vec<Source> {
         let mut open: Vec<_> = self.serving(subnet).filter(|it| it.is_open).map(|it| it.source).collect();
