@@ -86,7 +86,9 @@ last change to timeouts, and has not been repeated.
 The verifier's queue was unbounded, and calls were checked before any vote if their batch also held a draw. Such a batch is now invalid. A fair
 queue for each maker was the first plan. It is not needed: the pool already knows which blocks are still wanted, so it hands over one block's
 worth at a time, finalized first, and forgets the rest when their blocks lose. The same table bounds the batches that only a liar's block
-names, which used to stay for 20 s.
+names, which used to stay for 20 s. That bound first relied on consensus asking about the block again, which it never does once the
+maker has equivocated. In a round that could not end, a liar could then have all 256 batches of a megabyte held; a test with 50 held 48 MB.
+The pool now gives up such a block itself, when the next batch arrives.
 
 Links report handshakes, and reads that complete no message, to the budget that messages already use. Measuring the CPU time of each link
 would be more general, but fixed prices keep the budget inside the replica, where the simulator runs it.

@@ -135,6 +135,26 @@ fn batches_that_only_a_liars_blocks_name_are_held_for_two_rounds() {
     assert!((6 << 20..=(6 << 20) + 2 * BLOCK_BYTES_MAX).contains(&pool.bytes()));
 }
 
+/// Consensus never again checks a block whose maker has equivocated, and a round without a quorum can last any time.
+#[test]
+fn a_block_that_is_not_checked_again_cannot_fill_the_pool() {
+    let calls = vec![call(1, 1, 0, 16_000); 60];
+    let batches = Vec::from_iter((0..50).map(|salt| signed(MAKER, salt, &calls)));
+    let block = block_of(&Vec::from_iter(batches.iter().map(|batch| batch.id())));
+    let ((mut served, peers), (mut sent, _)) = (node(), node());
+    for pool in [&mut served, &mut sent] {
+        pool.check(START, &block, NodeSet::EMPTY);
+    }
+
+    for batch in batches {
+        served.served(START, LIAR, vec![batch.clone()], &peers);
+        sent.add(START, MAKER, batch);
+    }
+
+    assert!(served.bytes() <= BLOCK_BYTES_MAX, "{} bytes", served.bytes());
+    assert!(sent.bytes() <= 3 * BLOCK_BYTES_MAX, "{} bytes, for a queue of three blocks", sent.bytes());
+}
+
 #[test]
 fn no_call_is_checked_before_a_vote() {
     let (mut pool, _) = node();
