@@ -187,3 +187,9 @@ No second reader has checked these yet.
 | Two seeds in three use the shipped settings, and all draw liars at full strength. The strategies that seeds and the search draw have more choices | Stricter, but every seed has a new history |
 | The simulator closes a link whose peer has been over its budget for 2 s | Seed 53 failed: a repaired liar's votes waited behind 9,000 messages of its flood. A real node has always done this (rule A4), as `what_a_peer_sends_after_a_flood…` shows. No limit changed, and the seed is now a story |
 | `--faults adaptive` plays seven of its strategies for 5 s each in a run of 60 s, not all for 3.9 s | A turn is now as long as the checker's limit on a stall. No strategy was dropped from the draw |
+
+## States that are known to be old
+
+| Change | Why, and what holds now |
+|---|---|
+| The TypeScript test `a watch moves on when its gateway falls silent` lets one stale update come first | A watch now says so after 5 s of silence (rule F8), and this one needs about that long for a new connection. The next update must still show the change, and must now also be fresh |

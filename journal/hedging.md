@@ -103,6 +103,20 @@ that race every time. Holding a user's reads in line would have made each wait f
 A read also carries what the whole process had verified 400 ms before, which is what makes a replica that serves old
 state a proven liar.
 
+## Not going back is not enough
+
+Heights that never go back can stand still. A user's reads all go to one replica, so in a process with one user, one liar could
+answer for ever from the state that the user saw last, and nothing marked it. Only a subscription followed the time, and each
+new one began knowing nothing. The dispatcher now counts on from the youngest certificate that it has verified. A read that
+is over 2 s behind that goes to the next source, and is returned as stale once f + 1 sources have nothing better. Block time
+can also have been ahead, so f + 1 replicas set the estimate back. Gateways never do.
+
+The same attack found that the client took its next nonce from `NonceUsed`. That is sound for f + 1 replicas, but one gateway of two
+could name any nonce, and all of the client's later calls would wait behind the gap, even after a restart from its saved state.
+Behind gateways it now reads the nonce, as the TypeScript client does. A TypeScript watch had the opposite gap: it marked an
+old proof as stale, but not silence or `Unavailable`, which is what an honest gateway answers when the subnet has stalled (F8).
+And `tess` exited with 1, "can never run", when it could not print the result of a call that had run.
+
 ## What it costs
 
 The same benchmark, as CPU time of the client's one thread for a call and two reads of 2 KiB, signing included:

@@ -59,7 +59,8 @@ pub struct Reading {
     pub pages: Vec<Page>,
     /// With the certificate, this proves the pages to anyone else.
     pub witness: Bytes,
-    /// Whether this state is known to be over two seconds old. Only a subscription, which follows the time, can know.
+    /// Whether this state is known to have been over two seconds old when it was asked for, or when the update came. A pool
+    /// counts on from the proofs that it has verified, so it cannot know this of its first.
     pub is_stale: bool,
 }
 

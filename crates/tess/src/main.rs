@@ -35,7 +35,7 @@ Exit codes:
   1  an error
   2  a mistake on the command line
   3  a certified no: the cell refused the call, or its handler failed
-  4  unknown: there is no certified outcome, and the call may have run, or may yet
+  4  unknown: there is no certified outcome to show, and the call may have run, or may yet
   5  pending: the call is certified as accepted, and its verdict is still to come";
 
 /// The release, and the protocol version that decides which other releases it can run with.

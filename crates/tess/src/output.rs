@@ -45,9 +45,9 @@ impl Output {
     pub(crate) fn result(self, json: Value, text: impl Display) {
         let written =
             if self.is_json { writeln!(io::stdout(), "{json}") } else { writeln!(io::stdout(), "{text}") };
-        // As when `head` has had enough.
+        // As when `head` has had enough. A call may have run by now, and an error would say that it had not.
         if written.is_err() {
-            process::exit(Exit::Error as i32);
+            process::exit(Exit::Unknown as i32);
         }
     }
 

@@ -398,8 +398,31 @@ test("a watch moves on when its gateway falls silent", async () => {
   silenceOpenConnections();
   await add(writer, 1);
 
-  assert.deepEqual((await updates.next()).value.values, [1n]);
+  let { value } = await updates.next();
+  // Rule F8. Finding another gateway may take over 5 s.
+  if (value.isStale) ({ value } = await updates.next());
+  assert.deepEqual([value.values, value.isStale], [[1n], false]);
   await updates.return(undefined);
+});
+
+test("a watch says that its state is stale when every gateway falls silent", async () => {
+  const [counter, relays] = [await deploy("counter"), await behindRelays({ trustedTimeMs: Date.now() })];
+  const watcher = counter(relays.client);
+  const [updates, unread] = [1, 2].map(() => watcher.watch([watcher.value("count")], patient()));
+  const isNextStale = async (watch = updates) => (await watch.next()).value?.isStale;
+  assert.deepEqual([await isNextStale(), await isNextStale(unread)], [false, false]);
+  // The second watch is left with an update that nobody has taken.
+  await add(watcher, 1);
+  await updates.next();
+  await sleep(500);
+
+  relays.all(() => {});
+  relays.silenceOpenConnections();
+
+  assert.equal(await isNextStale(), true);
+  await sleep(500);
+  assert.equal(await isNextStale(unread), true);
+  for (const watch of [updates, unread]) await watch.return(undefined);
 });
 
 test("a tenant that requires passes takes the same call once it comes with one", async () => {

@@ -113,6 +113,8 @@ pub(super) struct Pending {
     pub(super) waiting_on: NodeSet,
     /// The latest rejection from each replica that blamed the request, and not itself.
     pub(super) refusals: Vec<(NodeIndex, Rejection)>,
+    /// The sources that have answered a read with a state that is known to be old.
+    pub(super) stale_from: NodeSet,
     pub(super) trouble: Trouble,
     /// Whether a call with the same id has been under way beside it with another pass. A rejection names only the id,
     /// so it may then be meant for either.
@@ -133,6 +135,7 @@ impl Pending {
             tried: NodeSet::EMPTY,
             waiting_on: NodeSet::EMPTY,
             refusals: Vec::new(),
+            stale_from: NodeSet::EMPTY,
             trouble: Trouble::Silence,
             shares_id: false,
         }

@@ -4,6 +4,7 @@ use tess_client::dispatch::Sources;
 use tess_client::{Client, Error};
 use tess_crypto::SecretKey;
 use tess_protocol::api::Rejection;
+use tess_protocol::{Nonce, Time, encode, keys};
 
 use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, ms, user};
 
@@ -79,4 +80,83 @@ fn a_subscription_marks_a_state_that_it_knows_to_be_old() {
     model.run(ms(2500));
 
     assert_eq!(staleness.lock().unwrap().last(), Some(&true));
+}
+
+#[test]
+fn one_replica_cannot_keep_a_client_at_the_state_that_it_saw_a_minute_ago() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.read(&alice);
+    model.run(ms(50));
+    model.make([model.last_asked()], Manner::StuckAt(model.chain.height()));
+    model.run(ms(60_000));
+
+    let (present, read) = (model.chain.height(), model.read(&alice));
+    model.run(ms(200));
+
+    assert!(read.answer().certificate.header.height >= present && !read.answer().is_stale);
+}
+
+#[test]
+fn reads_and_new_subscriptions_mark_a_state_that_the_pool_knows_to_be_old() {
+    let (mut model, alice) = (Model::with_sources(|_, seed| Sources::untrusted_gateways(3, seed)), user(1));
+    model.read(&alice);
+    model.run(ms(50));
+    model.make(0..3, Manner::StuckAt(model.chain.height()));
+    model.run(ms(60_000));
+
+    for _ in 0..2 {
+        let (read, (_cancel, staleness)) = (model.read(&alice), model.subscribe_to(&alice, |it| it.is_stale));
+        model.run(ms(200));
+        assert!(read.answer().is_stale && staleness.lock().unwrap()[0]);
+    }
+}
+
+#[test]
+fn five_replicas_overrule_a_block_time_that_was_ahead() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.chain.certify(Time(0) + ms(5000));
+    model.read(&alice);
+    model.has_quorum = false;
+    model.run(ms(5000));
+    model.has_quorum = true;
+    model.run(ms(200));
+
+    let marks = [(); 2].map(|()| {
+        let read = model.read(&alice);
+        model.run(ms(200));
+        read.answer().is_stale
+    });
+
+    assert_eq!(marks, [true, false]);
+}
+
+#[test]
+fn a_gateway_cannot_strand_a_clients_calls_by_naming_a_false_nonce() {
+    let (mut model, alice) = (Model::with_sources(|_, seed| Sources::untrusted_gateways(2, seed)), user(1));
+    model.make(0..2, Manner::Rejects(Rejection::NonceUsed { next: Nonce(1000) }));
+    let first = model.call(&alice);
+    model.run(ms(20));
+
+    model.make(0..2, Manner::Honest);
+    model.run(ms(200));
+    assert!(matches!(first.error(), Error::Unknown { .. }));
+    let second = model.call(&alice);
+    model.run(ms(1000));
+
+    assert_eq!(second.answer().seq, 2);
+}
+
+#[test]
+fn a_client_behind_gateways_goes_on_from_the_nonce_that_is_certified() {
+    let (mut model, alice) = (Model::with_sources(|_, seed| Sources::untrusted_gateways(2, seed)), user(1));
+    model.chain.state.put(&keys::nonce(CELL, &alice.public()), &encode(&Nonce(7)));
+    model.run(ms(100));
+    model.make(0..2, Manner::Rejects(Rejection::NonceUsed { next: Nonce(1000) }));
+    model.call(&alice);
+    model.run(ms(20));
+
+    model.make(0..2, Manner::Honest);
+    model.run(ms(200));
+
+    assert_eq!(alice.next_nonce(CELL), Some(Nonce(7)));
 }
