@@ -56,6 +56,11 @@ reaches f + 1 nodes, as the shipped clients' does. **The cost falls on a load th
 calls, 160 KB and 11.5 million gas of one tenant in a block, which is 9,000 calls a second. That follows from the formula, and was not
 measured. Calls past the share of gas are turned away, and their clients try another node.
 
+We first wrote that f liars cannot raise the share. They can, by being clients of one honest node, which is then the (f + 1)-th busiest.
+Early calls did it for nothing, since they counted and never ran: with 800 a second beside `FILL` in batches of 100, the p99 went from
+380 to 890, and from 540 to 1,120 if the liars also dropped calls (two seeds each). Early calls still use up their author's share, but no longer
+raise it, which gives 450 to 550. Calls that do run still raise it, and 100 a second give 470 to 900.
+
 Signatures closed two more holes. A liar could relay an honest batch first, so that it waited in the liar's queue. And a maker that served
 its forgeries only on request could not be told from an honest maker that had been given them.
 

@@ -54,3 +54,18 @@ fn one_tenants_calls_do_not_use_up_their_authors_share_for_another() {
 
     assert_eq!(accepted(&mut net, [(0, rival, 50), (0, shop, 2)]), [8, 2]);
 }
+
+#[test]
+fn a_liar_cannot_raise_its_share_by_sending_an_honest_author_calls_that_never_run() {
+    let (mut net, [cell, _]) = subnet_of_four();
+    let [of_liar, early] = [(0..50, 0), (50..100, 1)]
+        .map(|(clients, nonce)| Vec::from_iter(clients.map(|it| net.sign(it, cell, nonce, &COSTLY))));
+    let mut block = net.make_block(0);
+    for (calls, author) in [&of_liar, &early].into_iter().zip(&net.identities) {
+        block.batches.push(Arc::new(Batch::seal(0, calls, &[], &[]).signed_by(author)));
+    }
+
+    net.execute(0, block);
+
+    assert_eq!(of_liar.iter().filter(|call| net.rejection(call.id()).is_none()).count(), 8);
+}
