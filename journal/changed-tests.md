@@ -135,14 +135,19 @@ The rest were small, and none hid a fault: each test passes with its strictness 
 | The driver uses only some replicas of a large network (eedbea0) | As strict. Every drill and trial of the gauntlet is small enough that it still uses all of them |
 | The fuzzer keeps samples of batches with calls apart from those with slices (0ef0291) | Stricter. The target for calls had failed for want of samples. It has them again, and no limit changed |
 
-## Changes that came with accounts
+## Accounts and fair shares
 
-No second reader has checked these yet.
-
-| Change | Why |
+| Change | Why, and what holds now |
 |---|---|
 | `a_full_gateway_refuses…` and `a_table_full_of_active_connections…` expect a reset, and no open connection beyond the limit | A refusal with status 503 cost a whole handshake. The load is the same |
 | `a_task_whose_time_counts_for_more…` became `the_tasks_of_one_address_share_its_time` | The factor of 20 is gone. Twenty tasks of one address stand in for it, under the same assertion |
+| `forgeries_do_not_count_against_the_client_that_they_name` has a rival with eight calls, not one | One call no longer puts a client behind a new one. Had the 200 forgeries counted, the victim would still lose |
+| Two tests of passes, one of suspension and one TypeScript test expect `PassRequired` and `Suspended` | These used to be reported as `TenantFull` and `Overloaded`. The suspension tests read `summary.suspended` |
+| `greedy_connections_leave_room…` gives its connections a reserved origin | Other addresses now have a limit of their own, with a new test. The figures are the same |
+| `tess`'s tests of suspension and of passes expect the new rejections | A suspended owner's deployment is now refused at admission (exit 4), and no longer ordered and failed (exit 3). The suspended call must now give its reason, where any failure used to do |
+| `drill hostile` has its buyers behind gateways, which the nodes name, and its attackers at an address of their own | Every old attack, rate, time and limit is as it was, and the operator and the newcomers still share the attackers' address. The buyers no longer do. `shared-socket`'s forgeries now stop at the gateways, so only `drill fresh-keys` puts forgeries on the buyers' own sockets to the nodes |
+| The benchmark's upstream gateways no longer raise `subscriptions_a_connection` to 1,024 | Not listed by its author. That limit no longer applies to a reserved address, so it is as strict |
+
 ## The signer and the skip block
 
 | Change | Why, and what holds now |
@@ -156,15 +161,8 @@ No second reader has checked these yet.
 | Two stories of `wipes.rs` show the notarization 200 ms after the wipe, not 1 or 2 s after | They failed, because the others had voted to skip by then and so could not finalize. The control must still fork, and does |
 | The simulator closes a node's links when its process ends | Seed 2101066 failed on a backlog that outlived both processes. No limit changed |
 | The excuse for block time is worked out whenever a clock step ends, as well as at the healing | The new fault sets clocks right in mid-storm. The rule is the same: only more than f wrong clocks and liars excuse it |
-| The test of paging at one height waits 9.9 s between pages, not 3.3 s, and 10 s at the end, not 0.4 s | The rule changed: a height now lasts 10 s from its last page. It still must expire and be released, and a new test holds the two bounds on renewal |
-| `forgeries_do_not_count_against_the_client_that_they_name` has a rival with eight calls, not one | One call no longer puts a client behind a new one. Had the 200 forgeries counted, the victim would still lose |
-| Two tests of passes, one of suspension and one TypeScript test expect `PassRequired` and `Suspended` | These used to be reported as `TenantFull` and `Overloaded`. The suspension tests read `summary.suspended` |
-| `greedy_connections_leave_room…` gives its connections a reserved origin | Other addresses now have a limit of their own, with a new test. The figures are the same |
-| `tess`'s tests of suspension and of passes expect the new rejections | A suspended owner's deployment is now refused at admission (exit 4), and no longer ordered and failed (exit 3). The suspended call must now give its reason, where any failure used to do |
-| `drill hostile` has its buyers behind gateways, which the nodes name, and its attackers at an address of their own | Every old attack, rate, time and limit is as it was, and the operator and the newcomers still share the attackers' address. The buyers no longer do. `shared-socket`'s forgeries now stop at the gateways, so only `drill fresh-keys` puts forgeries on the buyers' own sockets to the nodes |
-| A storefront test finds the purchase by parsing the call, and not by searching for its method's bytes | As strict. The salt now lies between the method's length and the method |
-| The drill of browsers holds only the clients on ordinary links to the second row | As strict for them. A tenth of the clients moved to slow links, where they must still get every answer, and read a large map in time |
-| The benchmark's buyer takes a stale answer for none, and so does the drill of browsers | Stricter. It used to accept the newest of three old proofs, which stopped its clock |
+| The observer can be told to stop counting votes | Not listed by its author. Only the new story of a later liar does so, and headers are still compared. No seed does |
+| The simulator starts a node without its stop if the node refuses that as too soon | Not listed by its author. It is what the error tells an operator to do. Any other refusal to start still fails |
 
 ## Serving the log, and sources that lie
 
@@ -173,6 +171,7 @@ No second reader has checked these yet.
 | The simulated disk loses what a failed sync did not write | Stricter, and as Linux does |
 | Five seeds in sixteen begin with a scenario, and its liars are left unhealed at the end | Every seed has a new history. No limit changed |
 | Two stories of `durability.rs` also assert that they reach their probes | Random seeds seldom or never reach those branches |
+
 ## Authors' shares
 
 | Change | Why, and what holds now |
@@ -188,8 +187,43 @@ No second reader has checked these yet.
 | The simulator closes a link whose peer has been over its budget for 2 s | Seed 53 failed: a repaired liar's votes waited behind 9,000 messages of its flood. A real node has always done this (rule A4), as `what_a_peer_sends_after_a_flood…` shows. No limit changed, and the seed is now a story |
 | `--faults adaptive` plays seven of its strategies for 5 s each in a run of 60 s, not all for 3.9 s | A turn is now as long as the checker's limit on a stall. No strategy was dropped from the draw |
 
-## States that are known to be old
+## Clients, and states that are known to be old
 
 | Change | Why, and what holds now |
 |---|---|
+| The test of paging at one height waits 9.9 s between pages, not 3.3 s, and 10 s at the end, not 0.4 s | The rule changed: a height now lasts 10 s from its last page. It still must expire and be released, and a new test holds the two bounds on renewal |
+| A storefront test finds the purchase by parsing the call, and not by searching for its method's bytes | As strict. The salt now lies between the method's length and the method |
+| The drill of browsers holds only the clients on ordinary links to the second row | As strict for them. A tenth of the clients moved to slow links, where they must still get every answer, and read a large map in time |
+| The benchmark's buyer takes a stale answer for none, and so does the drill of browsers | Stricter. It used to accept the newest of three old proofs, which stopped its clock |
 | The TypeScript test `a watch moves on when its gateway falls silent` lets one stale update come first | A watch now says so after 5 s of silence (rule F8), and this one needs about that long for a new connection. The next update must still show the change, and must now also be fresh |
+| Each of the benchmark's buyers has its own loopback address and is told its round trip, and a `resend` stays at its gateway if the buyer may not dial | Listed only in [storms.md](storms.md#changes-to-the-driver). The first makes the driver cheaper, and means that no run has many buyers behind one address |
+| The relay of the drill of browsers reaches gateways from many addresses, not one | Not listed by its author. The reason and the loss are the same |
+
+## The check of those five sections
+
+A second reader checked every row of those five sections against the diffs up to dfa5342, by reading alone. The reasons are true and
+the tests as strict, except as follows.
+
+| Change | Verdict | What would be as strict |
+|---|---|---|
+| The bound on served bytes | **Rejected.** The first form was wrong about blocks that lose. But the new one is no tighter under `BULK`, since twice four copies is still eight. And what is "needed" is whatever was served, so any number of useless batches pass if each is served once | Keep it, and also bound the total by one copy for each honest node of the batches that proposed blocks name. Under `BULK`, keep the first form |
+| The excuse for block time | **Rejected.** The excuse lasts as long as the lead of the *fastest* clock, and slow clocks count towards the f + 1. That lead was at most 6 s, and is now 120 s or more. So one such clock may drag block time by minutes unnoticed, if f others are 100 ms fast, or slow | Excuse only the (f + 1)th greatest lead in a subnet, counting a liar as the fastest clock, and a slow clock not at all |
+| `a_logged_vote_to_finalize_bars_every_rival…` | **Not stricter.** Its rival is 4 s old when shown, so it is refused as stale whatever the mark says. Only the assertion about the node's other votes can still fail | Date the rival when it is shown |
+| Two seeds in three use the shipped settings | **Not stricter throughout.** Small log segments fell from two seeds in three to two in nine, and each small memory budget to a third of its share | Three times as many seeds |
+| The simulator closes a link that is over its budget | The reason is true, but the model is kinder than a node. A node starts its 2 s anew after a break of 100 ms, loses both directions, and must dial again. The model does none of these | Model all three |
+| The simulator closes the links of a process that ends | Right. But seed 2101066 now has another history, and no story took its place | A story that restarts both ends of a link with a backlog |
+| The two stories of `wipes.rs` | As strict, and the control shares the first story's timing. The story of the power cut has no control, and nobody has recorded that it can still fail | See it fail without the sync of rule S8 |
+| The tests of R3 | Rightly removed. [protocol.md](../docs/protocol.md#old-disks) no longer promises it, and S7 has its own test. The new test excuses its node from the whole audit, though it may break only S4 | Assert that it casts no second vote to finalize at that height |
+| `drill hostile`; `--faults adaptive` | Both were planned, and both cover less. No attack shares the buyers' address, and a subnet meets 7 strategies of 15, where it met all 9 | Run `drill fresh-keys` too, and each `--strategy` alone |
+
+`a_second_block_disqualifies_its_maker` is right. Left as it was, its runner-up would have been refused for its age, and not for its rank.
+
+### The calibration of `drill storms`
+
+The same reader found the calibration wrong, and has not changed it. The drill limits a gateway to twice its *mean* use, but the load is not
+steady. The prototype's gateways used 0.15 core in the first second, 0.10 to 0.11 in seconds 4 to 6, and 0.06 in the last, with a mean of 0.086.
+Its limit of 0.25 core was 2.9 times that mean. The drill's cold start gets just the mean, so it can answer only about 80% of what is due in
+the fourth second, and must answer 90%.
+
+A fixed `--cores 0.25` is not as strict either, since it is 3.3 times the mean here. With U the control run's use in seconds 4 to 6, the
+prototype met the limits at 2.25 U for a pause, 2.5 U for a stall, and 1.3 U for a cold start. Those are the limits to use. Nobody has run them yet.
