@@ -46,6 +46,18 @@ end the disagreement altogether. We did not build that: it adds nine signatures 
 With syncs of 100 ms and no faulty node, 92 of 94 rounds had rival honest blocks, because a block leaves only after its maker's sync. Each node now adds
 its own smoothed sync time to the rank delay, which no liar can lengthen. The same subnet then makes one block a round.
 
+## Two liars could force a skip block
+
+Refusing stale blocks outright broke an assumption of N2: that a block which one honest node finds valid will be valid for all. In an idle
+subnet, each of two liars showed three honest nodes a block that was 995 ms old. The others fetched it too late. The six would vote for
+nothing worse, so no block had f + 1 votes. All 20 such rounds in two minutes were skipped, and the newest final block grew 4.9 s old.
+
+A node now passes over a block that has gone stale and still lacks f + 1 votes two rank delays after its own, and none of those rounds is skipped.
+Without the two delays, nodes with syncs of 600 ms would give up honest blocks (reasoned, not run). Without the test of age, which we tried first,
+every node of a small partition made a block of its own.
+
+One liar alone could add the second that it may backdate to the idle pace, which gave 2.5 s. The pace now also runs from the parent's date.
+
 ## Seeds
 
 On the commit that added the skip block, 1,500 new seeds of 1,500 passed. With clock steps of minutes, dead branches and upgrades' stops added, 2,999 of 3,000

@@ -12,8 +12,8 @@ pub(crate) struct Round {
     /// At most two for each maker: the second is proof that it lies.
     pub(crate) candidates: Vec<Candidate>,
     pub(crate) tally: Tally,
-    /// The blocks that this node has voted to notarize since it started, in order. A vote may still be unsynced.
-    pub(crate) voted_for: Vec<BlockHash>,
+    /// The blocks that this node has voted to notarize since it started, and when, in order. A vote may still be unsynced.
+    pub(crate) voted_for: Vec<(BlockHash, Time)>,
     /// Whether this node has made a block, which is among the candidates only once it is on disk.
     pub(crate) has_made: bool,
 }
@@ -42,7 +42,11 @@ impl Round {
 
     /// The first block that this node voted for. One of its own making is here only once it is on disk.
     pub(crate) fn first_voted_for(&self) -> Option<&Block> {
-        Some(&self.candidate(*self.voted_for.first()?)?.proposal.block)
+        Some(&self.candidate(self.voted_for.first()?.0)?.proposal.block)
+    }
+
+    pub(crate) fn voted_at(&self, hash: BlockHash) -> Option<Time> {
+        self.voted_for.iter().find_map(|(voted_for, at)| (*voted_for == hash).then_some(*at))
     }
 
     /// Rule N3.

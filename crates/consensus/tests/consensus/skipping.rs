@@ -1,6 +1,9 @@
 //! Rounds that no maker's block can end, and liars who would like a skip block to end the others.
 
-use tess_consensus::{Message, Step};
+use std::time::Duration;
+
+use tess_consensus::{Message, Proposal, Step};
+use tess_protocol::{Block, NodeIndex};
 
 use crate::net::{Lie, Net, ms, secs};
 
@@ -97,4 +100,54 @@ fn a_round_that_had_timed_out_ends_at_once_after_a_restart() {
     net.start(0..9);
 
     net.expect_progress(ms(800));
+}
+
+/// Two minutes of an idle subnet. Whenever a liar ranks first and another soon after, each of the first `liars_max`
+/// shows `shown` honest nodes a block that is about to go stale.
+fn with_nearly_stale_blocks(liars_max: usize, shown: usize) -> Net {
+    let mut net = Net::subnet_of(13);
+    net.audit.excused = (0..4).map(NodeIndex).collect();
+    net.censor(|from, _, message| from < 4 && matches!(message, Message::Proposal(_) | Message::Vote(_)));
+    let (end, mut attacks) = (net.now + secs(120), 0);
+    while net.now < end {
+        let height = net.node(4).notarized();
+        net.run_until(secs(10), |net| (4..13).all(|node| net.node(node).notarized() > height));
+        let parent = net.node(4).unfinalized().last().map(|block| (*block).clone());
+        let parent = parent.unwrap_or_else(|| net.audit.chain.last().unwrap().0.clone());
+        let ranking = net.node(4).rounds().pop().unwrap().ranking;
+        let (liars, honest): (Vec<NodeIndex>, Vec<_>) = ranking.iter().partition(|maker| maker.0 < 4);
+        if ranking[0] != liars[0] || !ranking[..5].contains(&liars[1]) {
+            continue;
+        }
+        attacks += 1;
+        net.run((parent.time + secs(1)).since(net.now));
+        for (liar, voters) in liars.iter().zip(honest.chunks(shown)).take(liars_max) {
+            let block = Block { maker: *liar, time: net.now - ms(995), ..parent.skip_block() };
+            let proposal = Proposal::sign(block, &net.identities[usize::from(liar.0)]);
+            voters.iter().for_each(|to| net.inject(liar.0, to.0.into(), Message::Proposal(proposal.clone())));
+        }
+    }
+    assert!(attacks > 10);
+    net
+}
+
+/// How old the newest final block has been at most.
+fn block_time_lag(net: &Net) -> Duration {
+    net.audit.chain.windows(2).map(|pair| pair[1].1.since(pair[0].0.time)).max().unwrap()
+}
+
+/// The other honest nodes fetch these blocks too late, so none gets f + 1 votes.
+#[test]
+fn blocks_that_are_stale_for_all_but_a_few_bring_about_no_skip_block() {
+    let net = with_nearly_stale_blocks(2, 3);
+
+    assert_eq!(skipped(&net), 0);
+    assert!(block_time_lag(&net) < secs(2), "{:?}", block_time_lag(&net));
+}
+
+#[test]
+fn a_backdated_block_does_not_add_its_age_to_the_idle_pace() {
+    let net = with_nearly_stale_blocks(1, 9);
+
+    assert!(block_time_lag(&net) < secs(2), "{:?}", block_time_lag(&net));
 }
