@@ -46,3 +46,9 @@ Discarding finalized blocks is safe because a client learns of a call only by a 
 header. Two things could break that, and both are refused. A stop in the past could make nodes halt below heights that they
 had already signed, so a stop counts only if the folder recorded it at least 10 s ahead. Old votes for the discarded heights
 could be replayed, or passed off as proof of equivocation, so the version is in every vote's signed message.
+
+## Old rows
+
+An upgrade keeps the checkpoint, so a release must read the rows that the last one wrote. Version 4 added fields to two kinds of row, and as
+first written it would have stopped at the first old one, after discarding the log. The test of upgrades did not notice, because it makes a
+folder look older by renaming its mark. A field that is added now goes at the end of its row, and reads as its default if it is absent.

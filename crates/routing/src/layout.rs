@@ -1,5 +1,7 @@
 //! The rows that are the replicas' own business. Those that clients read are in [`tess_protocol::keys`].
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode};
@@ -142,4 +144,13 @@ impl Rows for State {
 
 pub(crate) fn decode_row<T: BorshDeserialize>(value: &[u8]) -> T {
     decode(value).expect("only this code writes rows")
+}
+
+/// Decodes a field that a later version has added at the end of a row. An upgrade keeps the state, so rows without it remain.
+pub(crate) fn added_field<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
+    let mut first = [0];
+    match row.read(&mut first)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(row)),
+    }
 }

@@ -11,7 +11,7 @@ use tess_liar::CostlyCall;
 use tess_protocol::api::Status;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
-use tess_protocol::{CellId, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Header, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
 use tess_replica::Core;
 
 use crate::{Setup, Sim};
@@ -148,6 +148,11 @@ impl Sim {
             Some(Err(error)) => panic!("progress: {error}\n{}", self.describe()),
             None => panic!("the client neither got an answer nor gave up"),
         }
+    }
+
+    /// The headers that a node has computed. After a restart it signs none that it may have signed before.
+    pub fn executed_headers(&self, number: usize) -> impl Iterator<Item = Header> {
+        self.executed.iter().filter(move |(node, _)| *node == number).map(|(_, header)| *header)
     }
 
     /// `None` if the node is not running.
