@@ -40,3 +40,15 @@ Silent liars first cost the wiped node 3.1 s. That fell when the fetcher began t
 Three seeds in sixteen have f nodes attack snapshots to the end. With only the turns taken out, 800 seeds all passed, although the
 story fails. We think that the node then caught up from its peers' logs instead. `--control sources-do-not-take-turns` now also stops
 execution during a download, as the old code did, and 1 of the first 500 seeds failed: seed 95.
+
+## Liars chose the pins
+
+The argument took for granted that honest nodes pin the same heights. But a node pinned the first height *that it got a certificate for*.
+While one honest node of 13 is behind, the other eight need a liar's share for every certificate, so four liars can give each its first
+certificate at another height. Every snapshot then had one honest source. In the simulator, 60 MB took 41.6 s against 2.8 s, and 11.9 s with
+four groups of two.
+
+Pinning by execution alone does not work, because the liars can leave that height without a certificate. Sending each certificate on does
+not either, because the liars can complete all eight at one moment. So the nodes now converge on the lowest pin that any of them has (J7).
+With 24 MB the same attack gives 2.4 s against 2.3 s, where it gave 12.4 s. It costs nothing unless a height just before a pin was passed over. Liars can then
+make a node keep up to 48 more versions for each pin; we have not measured that memory.

@@ -1,6 +1,6 @@
 //! What the other replicas of this subnet send.
 
-use tess_protocol::{NodeIndex, Time};
+use tess_protocol::{NodeIndex, NodeSet, Time};
 
 use super::Replica;
 use crate::PeerMessage;
@@ -36,7 +36,11 @@ impl Replica {
             }
             PeerMessage::Blocks(blocks) => self.ledger.fill_gap(blocks),
             PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
-            PeerMessage::Snapshots(offers) => self.catch_up.receive_offers(now, from, offers),
+            PeerMessage::Snapshots(offers) => {
+                self.retention
+                    .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
+                self.catch_up.receive_offers(now, from, offers);
+            }
             PeerMessage::FetchPiece(request) => self.snapshot_server.receive(from, request),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(from, piece, out),
             PeerMessage::Stream(_) => {}

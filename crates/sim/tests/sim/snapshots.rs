@@ -159,3 +159,43 @@ fn two_liars_cannot_pass_a_request_back_and_forth() {
         assert!(!comes_back_with(nodes, Some(Failpoint::SourcesDoNotTakeTurns)));
     }
 }
+
+/// While node 12 is away, the other eight honest nodes need a liar's share for every certificate. The liars give each
+/// its first certificate of a span at another height, and serve no snapshot.
+#[test]
+fn liars_cannot_make_honest_nodes_pin_different_heights() {
+    let seconds_to_serve = |groups: u64| {
+        let (mut sim, cell) = with_a_state_of(24, 13);
+        sim.kill([12]);
+        sim.collude(&[0, 1, 2, 3], Strategy { snapshots: Snapshots::Silent, ..Strategy::HONEST });
+        let mut firsts = BTreeMap::new();
+        sim.meddle(move |sending| match &sending.message {
+            PeerMessage::HeaderShare(share) if sending.from < 4 => {
+                let first = *firsts.entry(share.header.time.0 / 5_000_000).or_insert(share.header.height);
+                let is_due = |to: u64| to < 4 || to % groups <= share.header.height.above(first);
+                sending.to = sending.to.iter().filter(|to| is_due(to.0.into())).collect();
+            }
+            PeerMessage::Certificate(_) if sending.from < 4 => sending.to = NodeSet::EMPTY,
+            _ => {}
+        });
+        let run_busy = |sim: &mut Sim, is_done: &dyn Fn(&Sim) -> bool| {
+            while !is_done(sim) {
+                let client = sim.new_client();
+                sim.begin_call(&client, cell, "add", &1u64);
+                sim.run_for(SECOND / 40);
+            }
+        };
+        let start = sim.now() + 20 * SECOND;
+        run_busy(&mut sim, &|sim| sim.now() >= start);
+        sim.wipe([12]);
+        run_busy(&mut sim, &|sim| {
+            sim.status(12).unwrap().phase == Phase::Serving || sim.now() >= start + 90 * SECOND
+        });
+        sim.now().since(start).as_secs_f64()
+    };
+
+    let (alike, apart) = (seconds_to_serve(1), seconds_to_serve(8));
+
+    println!("{apart:.1} s against {alike:.1} s");
+    assert!(apart < 2.0 * alike, "{apart:.1} s against {alike:.1} s");
+}
