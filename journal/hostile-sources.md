@@ -52,3 +52,7 @@ Pinning by execution alone does not work, because the liars can leave that heigh
 not either, because the liars can complete all eight at one moment. So the nodes now converge on the lowest pin that any of them has (J7).
 With 24 MB the same attack gives 2.4 s against 2.3 s, where it gave 12.4 s. It costs nothing unless a height just before a pin was passed over. Liars can then
 make a node keep up to 48 more versions for each pin; we have not measured that memory.
+
+That change moved the timing of the story of liars who trickle, and it failed: 1.66 s against 0.82 s with no liars. It had passed only because
+the idle pace hid the cost. Near the end of a download a request waited four timeouts before it went to a second source, and the liars answered
+just inside that. With two timeouts the node takes 1.1 s. With one, a third of the pieces were fetched twice.
