@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tess_protocol::api::Phase;
-use tess_protocol::{Height, SubnetId, Time};
+use tess_protocol::{Height, SubnetId};
 
 use crate::dead_branch::DeadBranch;
 use crate::setup::pick;
@@ -98,8 +98,6 @@ pub(crate) struct Nemesis {
     repairs: Vec<(Duration, Fault, Vec<usize>)>,
     tainted: BTreeMap<usize, Taint>,
     dead_branch: Option<DeadBranch>,
-    /// How far ahead the clocks that have been set right may have dragged block time.
-    dragged_to: Time,
     /// Liars that stay tainted, and that the others must usually recover among, with what they then do.
     recruits: BTreeMap<usize, Lie>,
 }
@@ -133,7 +131,6 @@ impl Nemesis {
             repairs,
             tainted,
             dead_branch: None,
-            dragged_to: Time(0),
             recruits,
         }
     }
@@ -166,19 +163,6 @@ impl Nemesis {
             self.repairs.push((ends, fault, nodes));
             self.strikes_at = now + self.millis(self.gap_ms_max);
         }
-    }
-
-    /// The latest time that a block may bear so far. Block time cannot go back with clocks that are set right, but it
-    /// takes more than f wrong clocks and liars to drag it ahead.
-    pub(crate) fn block_time_max(&self, sim: &Sim) -> Time {
-        let lead = |subnet: SubnetId| {
-            let nodes = &sim.nodes[members(sim, subnet.0)];
-            let unreliable = nodes
-                .iter()
-                .filter(|node| node.skew > SKEW_TOLERATED || node.is_two_faced || node.jump_us != 0);
-            nodes.iter().map(|node| node.skew).max().filter(|_| unreliable.count() > faults(sim))
-        };
-        self.dragged_to.max(sim.now() + sim.network.subnet_ids().filter_map(lead).max().unwrap_or_default())
     }
 
     /// Calms the weather and heals a quorum of each subnet, or now and then all of it. The others stay as they are,
@@ -328,7 +312,6 @@ impl Nemesis {
             Fault::Isolate => sim.nodes[node].isolated = false,
             Fault::Delay => sim.delay([node], Duration::ZERO),
             Fault::ClockStep => {
-                self.dragged_to = self.block_time_max(sim);
                 sim.unskew([node]);
                 sim.jump_clock([node], 0);
             }
