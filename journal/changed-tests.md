@@ -220,10 +220,11 @@ the tests as strict, except as follows.
 
 ### The calibration of `drill storms`
 
-The same reader found the calibration wrong, and has not changed it. The drill limits a gateway to twice its *mean* use, but the load is not
+The same reader found the calibration wrong. The drill limited a gateway to twice its *mean* use, but the load is not
 steady. The prototype's gateways used 0.15 core in the first second, 0.10 to 0.11 in seconds 4 to 6, and 0.06 in the last, with a mean of 0.086.
-Its limit of 0.25 core was 2.9 times that mean. The drill's cold start gets just the mean, so it can answer only about 80% of what is due in
+Its limit of 0.25 core was 2.9 times that mean. The drill's cold start got just the mean, so it could answer only about 80% of what is due in
 the fourth second, and must answer 90%.
 
 A fixed `--cores 0.25` is not as strict either, since it is 3.3 times the mean here. With U the control run's use in seconds 4 to 6, the
-prototype met the limits at 2.25 U for a pause, 2.5 U for a stall, and 1.3 U for a cold start. Those are the limits to use. Nobody has run them yet.
+prototype met the limits at 2.25 U for a pause, 2.5 U for a stall, and 1.3 U for a cold start. A third person has put those limits into the drill, taking U from
+3.0 s to 6.0 s, and changed nothing else.

@@ -37,11 +37,13 @@ Recovery is the time from the trigger's end until every second's looks and holds
 
 ### The limit decides three scenarios
 
-The drill limits each gateway to twice its mean use without a limit, which is 0.15 core. But most buyers arrive early, so a gateway
+The drill first limited each gateway to twice its mean use without a limit, which was 0.15 core. But most buyers arrive early, so a gateway
 uses about 0.12 core in the second second and 0.09 in the sixth. The cold start, at half the limit, is then a true shortage for
 most of the run: in its worst second 56 and 61% were answered, against a limit of 90. No policy for clients can cure that.
 The scenarios' limits came from a prototype that ran at 0.25 core, where every scenario passes, and the control still collapses.
-We wrote the calibration before we saw this. We have not changed it since, because that would loosen a test that had failed.
+We wrote the calibration before we saw this, and left it to [a second reader](changed-tests.md#the-calibration-of-drill-storms), because the
+test had failed. That reader found it wrong, and gave the limits that the prototype had met. With U the use in the fourth to the sixth second
+of the run without a limit, they are 2.5 U for the stall, 1.3 U for the cold start, and 2.25 U for the rest. The drill now uses those.
 
 The cold start also showed a cliff. A gateway resets a dial that has waited 10 s, and its buyer then goes to the back of another
 queue, so the slowest waits jumped from 10 to 21 s.

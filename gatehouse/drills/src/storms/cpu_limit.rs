@@ -45,6 +45,11 @@ impl CpuLimit {
         Ok(())
     }
 
+    /// How long it has run in all, as of the last call to [`enforce`](Self::enforce).
+    pub(super) fn ran_s(&self) -> f64 {
+        self.last.1.ran_s
+    }
+
     /// The shares of the time so far for which it ran, and for which it was starved.
     pub(super) fn shares(&self) -> (f64, f64) {
         let ((began, first), (now, last)) = (self.first, self.last);

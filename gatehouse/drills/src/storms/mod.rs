@@ -21,17 +21,36 @@ const CORES_A_SCENARIO: usize = 8;
 /// Adds a scenario's own figures.
 type Judge = fn(&Played, &mut Figures) -> Result<()>;
 
+/// The cores that each gateway is held to.
+struct Limits {
+    usual: f64,
+    stall: f64,
+    cold: f64,
+}
+
+impl Limits {
+    /// `used` is what a gateway without a limit uses just before the trigger. Its mean would be too little, since
+    /// most buyers arrive early.
+    fn from_use(used: f64) -> Self {
+        Self { usual: 2.25 * used, stall: 2.5 * used, cold: 1.3 * used }
+    }
+}
+
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
     let usual = Scenario::usual(drill);
     drill.progress.show("finding the gateways' limit");
-    let cores = match drill.choices.cores {
-        Some(cores) => cores,
-        None => 2.0 * usual.play(&drill.act("unlimited"), &mut figures, "unlimited", |_, _| Ok(()))?,
+    let limits = match drill.choices.cores {
+        Some(cores) => Limits { usual: cores, stall: cores, cold: cores / 2.0 },
+        None => {
+            Limits::from_use(usual.play(&drill.act("unlimited"), &mut figures, "unlimited", |_, _| Ok(()))?)
+        }
     };
-    figures.add("each gateway's limit", cores, "cores");
+    figures.add("each gateway's limit", limits.usual, "cores");
+    figures.add("its limit in a stall", limits.stall, "cores");
+    figures.add("its limit in a cold start", limits.cold, "cores");
 
-    let mut scenarios = scenarios(&Scenario { cores, ..usual });
+    let mut scenarios = scenarios(&Scenario { cores: limits.usual, ..usual }, &limits);
     let chosen = &drill.choices.scenarios;
     let names: Vec<_> = scenarios.iter().map(|(name, ..)| *name).collect();
     ensure!(chosen.iter().all(|name| names.contains(&&name[..])), "the scenarios are {}", names.join(", "));
@@ -59,7 +78,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 }
 
 /// The heaviest come last, so that they do not run beside those that are held to a row throughout.
-fn scenarios(usual: &Scenario) -> Vec<(&'static str, Scenario, Judge)> {
+fn scenarios(usual: &Scenario, limits: &Limits) -> Vec<(&'static str, Scenario, Judge)> {
     let with = |trigger| Scenario { trigger, ..usual.clone() };
     let redialling =
         Setup { behaviour: Behaviour { redials: true, ..Behaviour::default() }, ..usual.setup.clone() };
@@ -103,18 +122,22 @@ fn scenarios(usual: &Scenario) -> Vec<(&'static str, Scenario, Judge)> {
             played.replica_dials(figures).in_full().at_most(0.0);
             Ok(())
         }),
-        ("cold", Scenario { cores: usual.cores / 2.0, is_cold: true, ..usual.clone() }, |played, figures| {
+        ("cold", Scenario { cores: limits.cold, is_cold: true, ..usual.clone() }, |played, figures| {
             let least = played.answered_percents()?.into_iter().skip(3).fold(f64::INFINITY, f64::min);
             figures.add("answered in the worst second after the third", least, "%").in_full().at_least(90.0);
             played.dials(figures).in_full().at_most(2.5);
             Ok(())
         }),
-        ("stall", Scenario { seconds: usual.seconds * 6 / 5, ..with(Trigger::Stall) }, |played, figures| {
-            played.recovery(5.0, figures)?;
-            played.dials(figures).in_full().at_most(3.0);
-            played.replica_dials(figures).in_full().at_most(0.01);
-            Ok(())
-        }),
+        (
+            "stall",
+            Scenario { cores: limits.stall, seconds: usual.seconds * 6 / 5, ..with(Trigger::Stall) },
+            |played, figures| {
+                played.recovery(5.0, figures)?;
+                played.dials(figures).in_full().at_most(3.0);
+                played.replica_dials(figures).in_full().at_most(0.01);
+                Ok(())
+            },
+        ),
         ("redialling", Scenario { setup: redialling.clone(), ..with(Trigger::Pause) }, |played, figures| {
             played.dials(figures);
             played.recovery(8.0, figures)

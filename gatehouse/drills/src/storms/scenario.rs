@@ -58,6 +58,15 @@ pub(super) struct Played<'a> {
     usage: BuyersUsage,
 }
 
+/// The shares of a core that the mean gateway used, and that it waited for.
+#[derive(Default)]
+struct GatewayUse {
+    ran: f64,
+    /// In the second half of the first turn, which in full is the fourth to the sixth second.
+    ran_before_trigger: f64,
+    starved: f64,
+}
+
 impl Scenario {
     /// In full, 17,000 buyers make 1,800 events a second at four gateways, which have no limit.
     pub(super) fn usual(drill: &Drill) -> Self {
@@ -66,7 +75,7 @@ impl Scenario {
         Self { setup, scale, seconds, cores: 1.0, is_cold: false, trigger: Trigger::None, turn_s }
     }
 
-    /// Adds its figures under its name, and returns how much of a core a gateway used.
+    /// Adds its figures under its name, and returns how much of a core a gateway used just before the trigger.
     pub(super) fn play(&self, drill: &Drill, all: &mut Figures, name: &str, judge: Judge) -> Result<f64> {
         let drill = &Drill { progress: Progress::Hidden, ..drill.act("") };
         let standard = Standard { scale: self.scale, nodes: 4, ..drill.standard(1, self.seconds) };
@@ -86,24 +95,25 @@ impl Scenario {
             Part::default(),
             &drill.out,
         )?;
-        let mut shares = (0.0, 0.0);
+        let mut used = GatewayUse::default();
         stage.play_with(Some(&buyers), &script, &drill.sale_options(), |clock| {
-            shares = self.afflict(&buyers, clock)?;
+            used = self.afflict(&buyers, clock)?;
             Ok(())
         })?;
         drop(buyers);
 
         let mut figures = drill.figures();
         let report = drill.conclude(stage, &mut figures)?;
-        figures.add("a gateway used", shares.0, "cores");
+        figures.add("a gateway used", used.ran, "cores");
+        figures.add("a gateway used before the trigger", used.ran_before_trigger, "cores");
         figures
-            .add("gateways waited for a core", 100.0 * shares.1, "%")
+            .add("gateways waited for a core", 100.0 * used.starved, "%")
             .in_full()
             .at_most(STARVED_PERCENT_MAX);
         let usage = report.measured.buyers.context("the sale had buyers")?;
         judge(&Played { drill, report, trigger, usage }, &mut figures)?;
         all.include(name, figures);
-        Ok(shares.0)
+        Ok(used.ran_before_trigger)
     }
 
     fn trigger_span(&self) -> Span {
@@ -116,8 +126,8 @@ impl Scenario {
         from * self.turn_s..(from + turns) * self.turn_s
     }
 
-    /// Limits and strikes the gateways until the trace ends. Returns the mean of their [`CpuLimit::shares`].
-    fn afflict(&self, buyers: &Buyers, clock: Clock) -> Result<(f64, f64)> {
+    /// Limits and strikes the gateways until the trace ends.
+    fn afflict(&self, buyers: &Buyers, clock: Clock) -> Result<GatewayUse> {
         thread::sleep(clock.instant(0).saturating_duration_since(Instant::now()));
         let count = buyers.fleet().addresses().len();
         let limit = |index: usize| {
@@ -125,13 +135,15 @@ impl Scenario {
         };
         let mut limits = (0..count).map(limit).collect::<Result<Vec<_>>>()?;
         let (trigger, faulty, mut lie) = (self.trigger_span(), count / 6, None);
+        let mut used = GatewayUse::default();
         loop {
             let now_s = clock.now_us() as f64 / 1e6;
             if now_s >= self.seconds as f64 {
-                let mean = |sum: (f64, f64), (ran, starved)| {
-                    (sum.0 + ran / count as f64, sum.1 + starved / count as f64)
-                };
-                return Ok(limits.iter().map(CpuLimit::shares).fold((0.0, 0.0), mean));
+                for (ran, starved) in limits.iter().map(CpuLimit::shares) {
+                    used.ran += ran / count as f64;
+                    used.starved += starved / count as f64;
+                }
+                return Ok(used);
             }
             let active = Some(self.trigger).filter(|_| trigger.contains(&now_s));
             let turn = ((now_s - trigger.start) / self.turn_s) as usize;
@@ -142,7 +154,12 @@ impl Scenario {
             let cores = if self.is_cold || now_s >= self.turn_s / 2.0 { self.cores } else { 1.0 };
             for (index, limit) in limits.iter_mut().enumerate() {
                 let is_frozen = active == Some(Trigger::Pause) || (fault == Some(None) && index < faulty);
+                let before_s = limit.ran_s();
                 limit.enforce(if is_frozen { 0.0 } else { cores })?;
+                if (self.turn_s / 2.0..self.turn_s).contains(&now_s) {
+                    used.ran_before_trigger +=
+                        (limit.ran_s() - before_s) / (self.turn_s / 2.0) / count as f64;
+                }
             }
             thread::sleep(ENFORCED_EVERY);
         }
