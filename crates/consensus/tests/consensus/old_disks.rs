@@ -115,6 +115,8 @@ fn a_bare_quorum_goes_on_after_one_of_it_has_forgotten_a_vote_to_finalize() {
     net.power_off([3]);
     net.censor(|_, _, message| matches!(message, Message::Vote(_)));
     net.audit.excused.insert(NodeIndex(0));
+    // The audit keeps each ballot once, so it would not show the same vote cast again.
+    net.audit.votes.remove(&(NodeIndex(0), height));
 
     net.restart_on(0, Disk::default());
     net.run(secs(1));
@@ -123,6 +125,7 @@ fn a_bare_quorum_goes_on_after_one_of_it_has_forgotten_a_vote_to_finalize() {
     assert!(!net.node(0).is_repaired(), "it counts among the f for as long as that round is open");
     net.heal();
     net.expect_progress(secs(3));
+    assert!(!voted_to_finalize(&net, 0, height), "rule S7");
 }
 
 #[test]

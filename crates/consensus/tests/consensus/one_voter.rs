@@ -140,16 +140,16 @@ fn a_stalemate_is_broken_for_a_worse_block_but_without_a_vote_to_finalize() {
 #[test]
 fn a_logged_vote_to_finalize_bars_every_rival_even_the_nodes_own() {
     let mut stage = Stage::new();
-    let (rival, voter) = (stage.block(0), stage.voter());
+    let (height, voter) = (stage.parent.height.next(), stage.voter());
     let mut disk = stage.net.processes[voter].disk.clone();
-    disk.log.push(Record::Mark(Mark::entering(rival.height.next())));
+    disk.log.push(Record::Mark(Mark::entering(height.next())));
 
     stage.net.restart_on(voter, disk);
     stage.net.run(secs(4));
 
     assert!(stage.net.node(voter).is_caught_up());
-    assert!(!stage.backs(&rival));
-    assert!(!stage.net.audit.votes.contains_key(&(stage.ranking[3], rival.height)));
+    assert!(!stage.backs(&stage.block(0)));
+    assert!(!stage.net.audit.votes.contains_key(&(stage.ranking[3], height)));
 }
 
 #[test]

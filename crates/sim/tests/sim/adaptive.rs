@@ -3,21 +3,24 @@
 use std::time::Duration;
 
 use tess_liar::{Audience, Calls, Contents, OwnPayload, Victims};
-use tess_sim::{Contest, Strategy};
+use tess_sim::{Contest, Strategy, Waits};
 
 use crate::stories::SECOND;
 
 const P99_MAX: Duration = SECOND;
 
-fn assert_harmless(contest: Contest) {
-    for seed in 0..2 {
+fn assert_harmless(contest: Contest) -> [Waits; 2] {
+    let honest = usize::from(contest.nodes - contest.liars);
+    [0, 1].map(|seed| {
         let waits = Contest { seed, ..contest }.run();
         println!("seed {seed}: {waits:?}");
         assert!(waits.p99 <= P99_MAX, "calls wait");
         assert!(waits.longest_without_finalizing <= 2 * SECOND, "finalization pauses");
         assert!(waits.block_time_behind <= 2 * SECOND, "block time falls behind");
         assert!(waits.bytes_served <= 2 * waits.bytes_needed.max(1 << 20), "fetches multiply their bytes");
-    }
+        assert!(waits.bytes_served <= honest * waits.bytes_named, "batches that no block names are served");
+        waits
+    })
 }
 
 #[test]
@@ -106,8 +109,14 @@ fn a_liar_cannot_fill_the_verifiers_queues_while_no_client_calls() {
 
 #[test]
 fn four_liars_cannot_make_honest_nodes_flood_each_other() {
-    assert_harmless(Contest::new(Strategy::BULK));
-    assert_harmless(Contest { link_mbit_s: 200, ..Contest::new(Strategy::BULK) });
+    let usual = Contest::new(Strategy::BULK);
+    let copies_max = usize::from(usual.nodes - usual.liars) - 1;
+    for waits in [usual, Contest { link_mbit_s: 200, ..usual }].into_iter().flat_map(assert_harmless) {
+        assert!(
+            waits.bytes_served <= copies_max * waits.bytes_finalized.max(1 << 20),
+            "most of what is served is wasted"
+        );
+    }
 }
 
 /// The search found this. Calls waited over a second while a flood could push out a batch that a quorum had acknowledged.
