@@ -160,7 +160,7 @@ The rest were small, and none hid a fault: each test passes with its strictness 
 | `a_second_block_disqualifies_its_maker` dates the runner-up when it is shown | It failed, because that block was 4 s old and stale blocks are now refused. Both assertions stand |
 | Two stories of `wipes.rs` show the notarization 200 ms after the wipe, not 1 or 2 s after | They failed, because the others had voted to skip by then and so could not finalize. The control must still fork, and does |
 | The simulator closes a node's links when its process ends | Seed 2101066 failed on a backlog that outlived both processes. No limit changed |
-| The excuse for block time is worked out whenever a clock step ends, as well as at the healing | The new fault sets clocks right in mid-storm. The rule is the same: only more than f wrong clocks and liars excuse it |
+| The excuse for block time is worked out whenever a clock step ends, as well as at the healing | The new fault sets clocks right in mid-storm. The rule was the same, and has [since been narrowed](#what-holds-now) |
 | The observer can be told to stop counting votes | Not listed by its author. Only the new story of a later liar does so, and headers are still compared. No seed does |
 | The simulator starts a node without its stop if the node refuses that as too soon | Not listed by its author. It is what the error tells an operator to do. Any other refusal to start still fails |
 
@@ -217,6 +217,26 @@ the tests as strict, except as follows.
 | `drill hostile`; `--faults adaptive` | Both were planned, and both cover less. No attack shares the buyers' address, and a subnet meets 7 strategies of 15, where it met all 9 | Run `drill fresh-keys` too, and each `--strategy` alone |
 
 `a_second_block_disqualifies_its_maker` is right. Left as it was, its runner-up would have been refused for its age, and not for its rank.
+
+### What holds now
+
+A third person made five of those as strict as the reader asked, and ran them. The other four rows stand as they are.
+
+| Test | Now | Evidence |
+|---|---|---|
+| The excuse for block time | Only the (f + 1)th greatest lead of a subnet is excused, for as long as it lasts. A node counts as the fastest clock while it lies, and a slow clock has no lead. The check of each notarized block and the check at the end share this one excuse | Seeds 0 to 299 pass, with the same draws |
+| The bound on served bytes | It stays. Honest nodes also serve at most one copy for each honest node of the batches that proposed blocks name, and under `BULK` at most eight copies of the finalized bytes, as at first | All 19 tests pass. `CAPTURE` serves 7.8 copies of the 9 allowed, and `BULK` up to 6.8 of 8 |
+| `a_logged_vote_to_finalize_bars_every_rival…` | The rival is dated when it is shown | It fails if a node may vote below its mark |
+| The story that replaced the tests of R3 | The node must cast no second vote to finalize. That assertion alone could not fail: after 1 s the node has voted for several blocks, which bars it anyway. So the round is now held open for each of 18 times, from 150 ms to the old 1 s | A new control takes out rule S7, and the node then votes again |
+| The power cut in `wipes.rs` | Unchanged. **It still passes without the sync of rule S8**, because rule H5 also syncs the log before a node serves. So it tests that some sync comes first, and not which | With either sync taken out it passes. With both taken out it fails, with a fork. This was done by hand, and there is no standing control |
+
+The same person was the second reader of two later changes, and tried a third test.
+
+| Change | Verdict |
+|---|---|
+| `a watch moves on when its gateway falls silent` lets one stale update come first | As strict, by reading. Rule F8 demands that update after 5 s. Only one is let through, the deadline is the same, and the next must now be fresh as well. What the stale update holds is not checked |
+| `the_recorded_log_replays_to_the_recorded_roots` takes the headers that the node computes, not those that it signs (dab5bb5) | Right, and as strict. By rule S6 a node that starts alone signs nothing, so the old form could not pass. The same whole headers are demanded at every recorded height, and they come from executing the log, since no peer runs. `a_node_that_hears_the_recorded_messages…` still checks what is signed |
+| `it_casts_the_recorded_votes_when_those_messages_are_late_or_lost` | It can fail. With the refusal of stale blocks (rule N4) taken out, it says that voting has changed when blocks are stale |
 
 ### The calibration of `drill storms`
 

@@ -1,6 +1,9 @@
 //! Power cuts, wipes and rewinds. Throughout, the audit holds every node to the votes of its earlier lives.
 
+use std::time::Duration;
+
 use tess_consensus::{Message, Step};
+use tess_failpoints::Failpoint;
 use tess_protocol::{Height, NodeIndex};
 
 use crate::net::{Disk, Net, ms, secs};
@@ -108,8 +111,8 @@ fn leave_node_0_ahead(net: &mut Net) -> Height {
     height
 }
 
-#[test]
-fn a_bare_quorum_goes_on_after_one_of_it_has_forgotten_a_vote_to_finalize() {
+/// Wipes node 0 after its vote to finalize, and holds that round open for a time. Returns whether it votes so again.
+fn finalizes_twice(open_for: Duration) -> bool {
     let mut net = Net::subnet_of(4);
     let height = leave_node_0_ahead(&mut net);
     net.power_off([3]);
@@ -119,13 +122,29 @@ fn a_bare_quorum_goes_on_after_one_of_it_has_forgotten_a_vote_to_finalize() {
     net.audit.votes.remove(&(NodeIndex(0), height));
 
     net.restart_on(0, Disk::default());
-    net.run(secs(1));
+    net.run(open_for);
 
     assert_eq!(net.node(0).notarized().next(), height);
     assert!(!net.node(0).is_repaired(), "it counts among the f for as long as that round is open");
     net.heal();
     net.expect_progress(secs(3));
-    assert!(!voted_to_finalize(&net, 0, height), "rule S7");
+    voted_to_finalize(&net, 0, height)
+}
+
+/// At most of these moments the node has voted for several blocks, which bars it even without rule S7.
+fn ever_finalizes_twice() -> bool {
+    (3..=20).any(|moment| finalizes_twice(ms(50) * moment))
+}
+
+#[test]
+fn a_bare_quorum_goes_on_after_one_of_it_has_forgotten_a_vote_to_finalize() {
+    assert!(!ever_finalizes_twice());
+}
+
+#[test]
+fn without_rule_s7_that_node_votes_to_finalize_again() {
+    tess_failpoints::set_only([Failpoint::FinalizeAtStart]);
+    assert!(ever_finalizes_twice());
 }
 
 #[test]
