@@ -37,6 +37,12 @@ be the peers' old readings, which overrule a corrected clock until the next roun
 as its clock jumps, and none of the next 10,010 seeds failed in that way. One other seed (600590 at `74e583f`) had a block
 dated further ahead than any clock explains. We have not found why.
 
+## Clocks that are set back together
+
+Seed 4107780 set eleven clocks right in an idle subnet, and 0.6 s later a block was still dated a minute ahead. Each node woke, found its own
+clock far from its old readings of the others, and trusted those. We could have called the check too strict, but block time never goes back,
+so the mistake lasts. A node whose clock jumps back now forgets those readings. If its clock alone was wrong, it may lose one round.
+
 ## Budgets for peers
 
 One liar sending 40,000 empty batches a second took a hold's p99 to 3.7 s, and a few requests for snapshot pieces drew a gigabyte.

@@ -283,6 +283,22 @@ fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_bee
     assert_eq!(add(&mut sim, cell, 1), 1);
 }
 
+/// Seed 4107780. Each node took its own clock for the odd one out, and the next block was dated a minute ahead.
+#[test]
+fn clocks_that_are_set_back_together_in_an_idle_subnet_date_no_more_blocks_ahead() {
+    let mut sim = subnet_of(13);
+    let cell = sim.install_probe(0, 1);
+    sim.skew(0..13, 60 * SECOND);
+    add(&mut sim, cell, 1);
+    sim.run_for(SECOND);
+    let stepped_to = sim.now() + 60 * SECOND;
+
+    sim.unskew(0..13);
+    sim.run_for(5 * SECOND);
+
+    assert!(sim.status(0).unwrap().certificate.unwrap().header.time < stepped_to);
+}
+
 /// Its votes would otherwise wait for over 6 s behind the flood, which its peers read only at the pace of its budget.
 #[test]
 fn a_liar_that_is_repaired_after_a_flood_is_soon_heard_again() {
