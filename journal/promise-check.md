@@ -173,3 +173,57 @@ What follows was reasoned, not run. The mends (3417ed9) were read too, but **cam
 After the last mend (3417ed9) another outsider ran all 25 trials on seed 5203, on 8-core VMs. All were kept, with nothing unanswered and
 no error in 510 logs. The longest stall was 2.5 s.
 The simulator passed seeds 40,000 to 49,999 on that commit.
+
+## A fourth check, 5 January 2027
+
+An outsider checked protocol version 4, with its signer, skip blocks, authors' shares, served logs, salts and new client policy.
+Each run was made once, alone on an 8-core EPYC VM. The programs were release builds of about dfa5342 and, later, about 81d933a.
+**No record of the 65 broke a promise**, no event went unanswered, and no node stopped unbidden or logged an error. **One trial failed.**
+
+| Runs | dfa5342 | 81d933a |
+|---|---|---|
+| standard sales, at scale 0.01 to 0.02 | 6: `chaos`, `crash`, `lie`, `adaptive`; three with `--buyers` | 9: `chaos` with bots; `starve`, `capture`, `stall`, `censor`, `withhold`, `freeze`, `fill`, `clog`; three with `--buyers` |
+| new schedules, on two subnets of 4, 7 or 13 | 15, three with `--buyers` | 8, two with `--buyers` |
+| trials | seed 7301: 19, which are all that have no lodger but `cut-downloads` | seed 7302: `hot-wallet`, `storm`, `changing-guard`, `late-resends`, **`cut-downloads`** |
+| drills | `blackout` | `ceremony` and `slow-subnet`, both `--short` |
+
+The new schedules were drawn at random, and are of four kinds:
+
+- Every node loses power, a random bare quorum starts, and as little as 0.2 s later it loses power again.
+- Beside f - 1 liars who keep changing strategy, one node is wiped or rewound again and again. Within 3 s of each time, it or
+  others, up to every honest node, lose power.
+- Any number of nodes are killed, powered off, paused or partitioned, about every 1.5 s.
+- Beside f equivocators, the honest nodes are split or killed again and again.
+
+In these, a subnet with an honest quorum never went more than 2.8 s without answering a call (limit 5). Calls waited up to 16 s, since
+quorums were brief. In the trials the longest stall was 2.8 s, the slowest return 4.7 s, and the slowest after a wipe or rewind 2.6 s.
+
+**A second checker**, written in Python from [the record's format](../docs/record.md), read all 65 records, with 3.2 million outcomes. It
+checked holders of seats, money, saved calls against the final state, roots, nonce order, the heights of reads, and resends, and found
+nothing. One record was doctored in six ways, one for each of those but the last, and it caught each under the right name.
+
+**Two calls with one nonce** were tried under faults for the first time, on dfa5342. Six copies of `tess call` had one key and separate folders, and
+three used gateways. All sent the same topup for 90 s, while any number of four nodes and three gateways were killed or paused 22 times.
+Of 987 calls, 684 were answered, each with its own nonce and balance, and the balance rose by exactly 684. The other 303 were reported as
+unknown, and none as refused. No read went back.
+
+### `cut-downloads` no longer cuts a download
+
+It failed with "no download was cut", though its record kept every promise. The nodes that are wiped at 2 s and 7 s now fetch no snapshot,
+so the restarts at 4, 5 and 10 s interrupt none. The likely reason is rule J1: peers still serve the log from the first block. Later
+downloads met a pause, lost sources and a partition, and both nodes recovered, but one download ended 0.1 s before the wipe that would have cut it.
+So this check did not try a restart on a half-made snapshot. The trial was neither changed nor run again.
+
+### Not checked
+
+- **P22 to P27.** The VMs lacked the lodger's module, so `alarms`, `editions`, `quotas`, `furnace` and `wipe-relay` were not run.
+  `bad-disks` could not start, for want of the archive's. No other drill was run.
+- These promises are new. [The list](../docs/promises.md) does not name them, and a record does not show them:
+  - An old state is marked as stale (F3 to F8), and a client keeps to its budget of dials (C4).
+  - A suspended tenant takes no calls, a call without a pass is rejected, and older clients get rejections that they can decode.
+  - A proof may stop at a range's limit and no sooner, and a retained height is kept while it is read.
+  - Liars get only their shares of blocks and of execution, and an address only its share of a node or gateway.
+  - No node signs two headers for one height, and liars cannot force a skip block. Whether any run made a skip block is not known.
+  - A salt keeps one call's outcome from passing for another's. Only the race above pressed on that, and without a lying gateway.
+- The list's fault assumption is older than [SECURITY.md's](../SECURITY.md#the-fault-assumption). It does not say that a liar counts until its
+  keys are replaced, and it promises only P1 and P2 when any number of nodes stop.
