@@ -238,6 +238,10 @@ The same person was the second reader of two later changes, and tried a third te
 | `the_recorded_log_replays_to_the_recorded_roots` takes the headers that the node computes, not those that it signs (dab5bb5) | Right, and as strict. By rule S6 a node that starts alone signs nothing, so the old form could not pass. The same whole headers are demanded at every recorded height, and they come from executing the log, since no peer runs. `a_node_that_hears_the_recorded_messages…` still checks what is signed |
 | `it_casts_the_recorded_votes_when_those_messages_are_late_or_lost` | It can fail. With the refusal of stale blocks (rule N4) taken out, it says that voting has changed when blocks are stale |
 
+Another reader checked those corrections, by reading, and found each stricter. That reader also caught a change that was not listed here. The
+recorder of the voting fixture had demanded different votes under all six conditions, which cannot hold for stale and early blocks. Our first
+correction dropped nine other comparisons with it. Now only that pair is exempt.
+
 ### The calibration of `drill storms`
 
 The same reader found the calibration wrong. The drill limited a gateway to twice its *mean* use, but the load is not
@@ -248,3 +252,6 @@ the fourth second, and must answer 90%.
 A fixed `--cores 0.25` is not as strict either, since it is 3.3 times the mean here. With U the control run's use in seconds 4 to 6, the
 prototype met the limits at 2.25 U for a pause, 2.5 U for a stall, and 1.3 U for a cold start. A third person has put those limits into the drill, taking U from
 3.0 s to 6.0 s, and changed nothing else.
+
+These limits give the gateways 37 to 59% more CPU than the drill's first ones did. One doubt is open: if the prototype's cold start had half of
+0.25 core, its limit was 1.14 to 1.25 U, and not 1.3 U.
