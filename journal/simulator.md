@@ -92,6 +92,11 @@ Rerun after the last fixes, 9,999 of 10,000 seeds passed. In seed 5128 a healed 
 the rank delay. Four silent makers could have cost 3 s of the 5 that are promised. The delay now stops at 450 ms; a network that is really
 slower than that is still served by the rule for 16 unfinalized heights.
 
+## Ten thousand seeds of version 4
+
+Of seeds 4100000 to 4109999 at `81d933a`, one failed: [4107780](clocks.md#clocks-that-are-set-back-together). They took 11 minutes on 28 threads.
+The longest pause in finalizing after the healing was 3.5 s. Four of the 69 probes were never reached, and a story or a test of the state asserts each of those.
+
 ## Not covered
 
 There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.
