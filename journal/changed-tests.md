@@ -242,6 +242,10 @@ Another reader checked those corrections, by reading, and found each stricter. T
 recorder of the voting fixture had demanded different votes under all six conditions, which cannot hold for stale and early blocks. Our first
 correction dropped nine other comparisons with it. Now only that pair is exempt.
 
+| Change | Why, and what holds now |
+|---|---|
+| `one_wrong_node_whose_header_four_liars_repeat…` waits for node 0 to distrust its state, where it looked once | It failed on a busy machine. It took the reply to prove that node 0 had repaired itself, but a liar's own true share and the other eight make a certificate. The count must still be exactly 1, before the power cut |
+
 ### The calibration of `drill storms`
 
 The same reader found the calibration wrong. The drill limited a gateway to twice its *mean* use, but the load is not
