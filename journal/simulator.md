@@ -97,6 +97,11 @@ slower than that is still served by the rule for 16 unfinalized heights.
 Of seeds 4100000 to 4109999 at `81d933a`, one failed: [4107780](clocks.md#clocks-that-are-set-back-together). They took 11 minutes on 28 threads.
 The longest pause in finalizing after the healing was 3.5 s. Four of the 69 probes were never reached, and a story or a test of the state asserts each of those.
 
+A second search, from seed 5200000 at `57eae3e`, was stopped after about 4,000 seeds, of which three failed. Two showed a mistake in a
+[stricter check of block time](changed-tests.md). In 5202657 a repaired flooder was needed for a quorum, and its peers closed its links with
+its one request for a snapshot's piece still unread. Its own flood had stretched its estimate of the round trip, so it did not ask again for over 3 s.
+When few requests are open, it now waits a second at most. That seed has no story of its own yet.
+
 ## Not covered
 
 There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.

@@ -60,10 +60,13 @@ async fn one_wrong_node_whose_header_four_liars_repeat_repairs_itself() {
     net.suffer(0..1, Fault::Miscompute);
     net.start(0..1);
 
-    assert_eq!(sum(&net.add(&user(2), 1).await), 6);
+    let receipt = net.add(&user(2), 1).await;
+    assert_eq!(sum(&receipt), 6);
     // Each liar can certify with its own true share, so that reply need not have waited for node 0.
     let repairs = async || metric(&net, 0, "tess_states_distrusted_total").filter(|count| *count > 0);
-    assert_eq!(eventually("node 0 to distrust its state", repairs).await, 1);
+    eventually("node 0 to distrust its state", repairs).await;
+    net.reaches(0, receipt.height).await;
+    assert_eq!(repairs().await, Some(1));
     net.suffer(ALL, Fault::PowerOff);
     net.suffer(ALL, Fault::Heal);
     net.suffer(9..13, Fault::Wipe);
