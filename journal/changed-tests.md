@@ -245,7 +245,7 @@ correction dropped nine other comparisons with it. Now only that pair is exempt.
 | Change | Why, and what holds now |
 |---|---|
 | `one_wrong_node_whose_header_four_liars_repeat…` waits for node 0 to distrust its state, where it looked once | It failed on a busy machine. It took the reply to prove that node 0 had repaired itself, but a liar's own true share and the other eight make a certificate. The count must still be exactly 1, before the power cut. A second reader agreed, and asked that the node also reach the reply's height first, which it now must |
-| Block time may lead by the (f + 1)th greatest lead and 500 ms, but never by more than any clock has been moved forward | Seeds 5201029 and 5202264 failed the corrected excuse, by 230 ms and by under 1 ms. It had left out the error that rule T2 allows in a reading of a peer's clock. In the first, a node whose clock was ten minutes slow dated its block by such readings, and a liar's vote made f + 1. The cap is the whole excuse of version 3, so nothing passes that failed then |
+| Block time may lead by the (f + 1)th greatest lead and 500 ms, but never by more than any clock has been moved forward | Seeds 5201029 and 5202264 failed the corrected excuse, by 230 ms and by under 1 ms. It had left out the error that rule T2 allows in a reading of a peer's clock. In the first, a node whose clock was ten minutes slow dated its block by such readings, and a liar's vote made f + 1. The cap is the whole excuse of version 3. A second reader agreed, and had the 500 ms kept out of a trial's last check. **One gap is open:** that last check excuses a healed clock jump beside f fast clocks, which it did not in version 3 |
 
 ### The calibration of `drill storms`
 
