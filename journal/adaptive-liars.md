@@ -105,6 +105,25 @@ Both miss the target of 1 s for runs with faults. The machine had three to four 
 waits before the liars began were already 130 to 230 ms. The waits were longest where `CHOKE` or `PAD` came first. In the
 first run, five of the eight healed liars took 19 to 26 s to catch up, against a target of 10.
 
+**Version 4.** `onsale --subnets 2 --scale 0.1 --faults adaptive` at `4fb69bf`, for 60 s on new seeds, on a 32-core EPYC. Each mixed run had the
+machine to itself. The single strategies ran two at a time, on 16 cores each. Those that are not listed have not been run on this commit.
+
+| Worst p99, ms | look | hold | buy | give | Replicas' cores |
+|---|---|---|---|---|---|
+| mixed, run 1 | 47 | 570 | 859 | 1,175 | 7.2 |
+| mixed, run 2 | 48 | 432 | 629 | 837 | 6.8 |
+| mixed, run 3 | 43 | 442 | 643 | 868 | 6.2 |
+| `capture` | 45 | 582 | 801 | 1,109 | 5.5 |
+| `stall` | 44 | 580 | 900 | 1,174 | 5.5 |
+| `freeze` | 47 | 582 | 862 | 1,177 | 5.8 |
+| `withhold` | 46 | 498 | 764 | 952 | 6.0 |
+| `flood` | 44 | 429 | 585 | 837 | 5.8 |
+| `stuff` | 48 | 554 | 752 | 1,054 | 8.1 |
+| `pad` | 44 | 522 | 766 | 996 | 5.7 |
+| `choke` | 46 | 683 | 1,038 | 1,350 | 6.4 |
+| `slander` | 45 | 326 | 657 | 918 | 5.7 |
+| `fill` | 61 | 528 | 780 | 978 | 8.8 |
+
 ## Seeds
 
 Half of the seeds now draw strategies, and clocks jump by up to a day while their nodes run. Seeds 100,000 to 101,199 passed

@@ -102,6 +102,9 @@ A second search, from seed 5200000 at `57eae3e`, was stopped after about 4,000 s
 its one request for a snapshot's piece still unread. Its own flood had stretched its estimate of the round trip, so it did not ask again for over 3 s.
 When few requests are open, it now waits a second at most. That seed has no story of its own yet.
 
+Of seeds 6300000 to 6309999 at `4fb69bf`, **one failed, and we have not yet found why.** In 6306948 a call still had no
+outcome after 120 s, and its client could reach no replica.
+
 ## Not covered
 
 There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.
