@@ -40,6 +40,20 @@ ones. The next maker was a liar, or had a lying partner that never announced any
 Every certified slice already carried its stream's head, so the cure adds no message. The last row's extra rule was not worth its gain.
 The cost is a third off the most that one block can take from all streams, which the launch does not come near.
 
+**Liars that only announce.** A watch withdraws credit, so the announcement that answers it cancelled the node's debt. A reader asked whether
+a liar could use that. It could: it sends one large slice, and from then on answers each watch and nothing else, so it never fails and gets no backup. Our liars had
+missed this, because they drop their announcements. We guessed that it would cost no more than a late slice does, and were wrong.
+
+| p99 in s, best to worst of four starting times, with liars at both ends | Liars only announce | They also send, 200 ms late | Copies sent for each taken, with no liars |
+|---|---|---|---|
+| as it was | 2.8 to 10.1 | 1.7 to 2.6 | 3.08 |
+| an announcement cancels no debt | 1.0 to 1.4 | 1.2 to 2.7 | 5.65 |
+| a node that has not answered gets no watch | 1.0 to 1.1 | 1.0 to 1.6 | 3.36 |
+| **it cancels no debt for a slice that was known to exist when asked for** | **1.3 to 2.5** | **1.1 to 2.0** | **3.08** |
+
+We chose the last because it costs an honest stream nothing. The third is better under attack, but sends 9% more copies at all times, which is past its test's limit of 3.3.
+Liars that send 100 or 400 ms late, or only the first answer to each request, gave at most 1.7 s both before and after.
+
 **What we could not cure.** An overloaded source answers several makers' requests at once, after their turns, so its surplus is as before.
 Letting each request stand until its first answer raised that to 10.8 copies.
 

@@ -27,6 +27,8 @@ pub(crate) struct Link {
     position: Progress,
     /// The first slice that the node was asked for and has not sent, and the executed height since which it is owed.
     owed: Option<(u64, Height)>,
+    /// How many slices the stream was known to have when the node was last asked.
+    sent_when_asked: u64,
     /// Whether the last slice that came was large.
     is_bulky: bool,
     /// The slice that is being watched for, if a watch has replaced the request.
@@ -82,9 +84,9 @@ impl Link {
                 < HELD_BYTES_MAX
     }
 
-    /// Asks for what comes after `chain` and after what is held.
-    pub(crate) fn request(&mut self, chain: Progress, executed: Height) -> Request {
-        self.position = self.position_after(chain);
+    /// Asks for what comes after `chain` and after what is held. The stream is known to have `sent` slices.
+    pub(crate) fn request(&mut self, chain: Progress, sent: u64, executed: Height) -> Request {
+        (self.position, self.sent_when_asked) = (self.position_after(chain), sent);
         (self.credit, self.renewal, self.watched) = (CREDIT, Renewal::WhenSpent, None);
         // An older debt stands, or a node could put off its judgement by provoking requests.
         self.owed = self.owed.or(self.position.next_slice.map(|next| (next, executed)));
@@ -115,7 +117,9 @@ impl Link {
     pub(crate) fn announced(&mut self, slice: u64) {
         if self.watched == Some(slice) {
             probe!("streams: a watch is answered");
-            (self.announced, self.owed) = (Some(slice), None);
+            self.announced = Some(slice);
+            // Rule L3. The watch withdrew the node's credit, which excuses only a slice that may have come since.
+            self.owed.take_if(|(owed, _)| *owed >= self.sent_when_asked);
         }
     }
 

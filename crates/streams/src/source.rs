@@ -22,7 +22,7 @@ pub(crate) struct Source {
     /// As of the last block executed.
     pub(crate) head: StreamHead,
     /// How many slices the other subnet has sent at least, as some valid batch has shown.
-    sent: u64,
+    pub(crate) sent: u64,
     /// A slice that could not be decoded (rule S6).
     undecodable: Option<u64>,
     /// The nodes that are always asked, each with the limit on its probes. There is one, unless that subnet is larger.

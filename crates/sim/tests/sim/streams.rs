@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, decode, encode};
+use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, StreamMessage};
 use tess_sim::{Lane, Lie, Setup, Sim, Strategy};
 use tess_state::Witness;
@@ -237,6 +237,28 @@ fn liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle() {
         assert_eq!(waits.len(), 200);
         println!("{copies} copies, {source_lies}: p50 {:.2?}, p99 {:.2?}", waits[100], waits[198]);
         assert!(waits[198] < p99_max, "{copies} copies, {source_lies}: {:?}", waits[198]);
+    }
+}
+
+/// Each liar at the source sends one large slice, and from then on only answers watches.
+#[test]
+fn liars_that_announce_slices_and_never_send_them_are_replaced() {
+    for start in [2, 3] {
+        let (mut sim, here, there) = pair();
+        sim.run_for(start * SECOND * 7 / 10);
+        sim.collude(&[17, 18, 19, 20], Strategy::STARVE);
+        let mut has_sent_bulk = [false; 4];
+        sim.meddle(move |sending| {
+            if let (0..4, PeerMessage::Stream(StreamMessage::Slice(slice))) = (sending.from, &sending.message)
+            {
+                sending.to = if has_sent_bulk[sending.from] { NodeSet::EMPTY } else { sending.to };
+                has_sent_bulk[sending.from] |= slice.size() > 16 << 10;
+            }
+        });
+
+        let waits = waits_beside_bulk(&mut sim, here, there, 10);
+
+        assert!(waits.len() == 200 && waits[198] < 4 * SECOND, "{:?}", waits.last());
     }
 }
 

@@ -173,6 +173,29 @@ fn a_silent_partner_gets_a_backup_until_it_is_forgiven() {
 }
 
 #[test]
+fn an_announcement_excuses_only_a_slice_that_was_not_known_when_it_was_asked_for() {
+    let asks_a_backup = |sent: u64| {
+        let mut source = SourceSubnet::new();
+        let mut maker = Maker::new(&source);
+        source.append(1, 60_000);
+        maker.turn();
+        maker.receive(PARTNER, source.certified(0));
+        assert_eq!(maker.execute(1), [(PARTNER, StreamMessage::Watch(1))]);
+        let span = SliceSpan { source: SOURCE, slices: 0..1, sent, acknowledges: 0 };
+        maker.receiver.note_carried(BatchId(Hash::of(b"the first")), vec![span]);
+        assert_eq!(maker.turn(), [request(PARTNER, 1)]);
+        assert_eq!(maker.execute(1), [(PARTNER, StreamMessage::Watch(1))]);
+
+        maker.receiver.announced(node(SOURCE, PARTNER), 1);
+        maker.head.received = 2;
+
+        maker.execute(3).contains(&request(BACKUP, 2))
+    };
+
+    assert_eq!([1, 2].map(asks_a_backup), [false, true]);
+}
+
+#[test]
 fn backups_are_tried_in_turn_and_are_at_most_f() {
     let source = SourceSubnet::new();
     let mut maker = Maker::new(&source);
