@@ -245,7 +245,7 @@ correction dropped nine other comparisons with it. Now only that pair is exempt.
 | Change | Why, and what holds now |
 |---|---|
 | `one_wrong_node_whose_header_four_liars_repeat…` waits for node 0 to distrust its state, where it looked once | It failed on a busy machine. It took the reply to prove that node 0 had repaired itself, but a liar's own true share and the other eight make a certificate. The count must still be exactly 1, before the power cut. A second reader agreed, and asked that the node also reach the reply's height first, which it now must |
-| Block time may lead by the (f + 1)th greatest lead and 500 ms, but never by more than any clock has been moved forward | Seeds 5201029 and 5202264 failed the corrected excuse, by 230 ms and by under 1 ms. It had left out the error that rule T2 allows in a reading of a peer's clock. In the first, a node whose clock was ten minutes slow dated its block by such readings, and a liar's vote made f + 1. The cap is the whole excuse of version 3. A second reader agreed, and had the 500 ms kept out of a trial's last check. **One gap is open:** that last check excuses a healed clock jump beside f fast clocks, which it did not in version 3 |
+| Block time may lead by the (f + 1)th greatest lead and 500 ms, but never by more than any clock has been moved forward | Seeds 5201029 and 5202264 failed the corrected excuse, by 230 ms and by under 1 ms. It had left out the error that rule T2 allows in a reading of a peer's clock. In the first, a node whose clock was ten minutes slow dated its block by such readings, and a liar's vote made f + 1. The cap is the whole excuse of version 3. A second reader agreed, and had the 500 ms kept out of a trial's last check. That last check still excused a healed clock jump beside f fast clocks, which it did not in version 3. That gap has [since been closed](#two-checks-of-the-simulator-and-one-trial) |
 
 ### The calibration of `drill storms`
 
@@ -260,3 +260,13 @@ prototype met the limits at 2.25 U for a pause, 2.5 U for a stall, and 1.3 U for
 
 These limits give the gateways 37 to 59% more CPU than the drill's first ones did. One doubt is open: if the prototype's cold start had half of
 0.25 core, its limit was 1.14 to 1.25 U, and not 1.3 U.
+
+## Two checks of the simulator, and one trial
+
+These still need a second reader.
+
+| Change | Why, and what holds now |
+|---|---|
+| The workload's client in a trial no longer gives up after 120 s | [Seed 6306948](simulator.md#ten-thousand-seeds-of-version-4) failed, because its faults lasted 118.7 s. Every call and read must still succeed within 30 s of the healing. That was always the earlier deadline, unless faults lasted over 90 s |
+| Clocks that have jumped excuse at most 1 s more of block time, unless they help to make a majority | Stricter, and it closes the gap above. We expected to show that f fast clocks and one jump do drag block time, since P14 does not cover them. They do not: rule T2 follows the median, and N5 gives f + 1 voters only 1 s. A majority does, and a story shows both |
+| A trial's last check of block time waits only for a date that the subnet's own blocks have reached | Stricter. It used to wait, in every subnet, for the latest date that wrong clocks might have caused in any |

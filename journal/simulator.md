@@ -100,10 +100,13 @@ The longest pause in finalizing after the healing was 3.5 s. Four of the 69 prob
 A second search, from seed 5200000 at `57eae3e`, was stopped after about 4,000 seeds, of which three failed. Two showed a mistake in a
 [stricter check of block time](changed-tests.md). In 5202657 a repaired flooder was needed for a quorum, and its peers closed its links with
 its one request for a snapshot's piece still unread. Its own flood had stretched its estimate of the round trip, so it did not ask again for over 3 s.
-When few requests are open, it now waits a second at most. That seed has no story of its own yet.
+When few requests are open, it now waits a second at most. Its story, like that of [2101066](skip-block.md#seeds), fails with the fix taken out.
 
-Of seeds 6300000 to 6309999 at `4fb69bf`, **one failed, and we have not yet found why.** In 6306948 a call still had no
-outcome after 120 s, and its client could reach no replica.
+Of seeds 6300000 to 6309999 at `4fb69bf`, one failed, and the trial was at fault. In 6306948 a call ended as unknown after 120 s.
+A scenario had made the faults last 118.7 s, with a fault every 200 ms that often restarted all thirteen nodes. So a call from the first seconds had its client
+give up just after the healing, where a trial means to allow 30 s. We replayed the same faults with a client that does not give up. All nine healed nodes served
+after 1.0 s, the longest pause in finalizing was 1.4 s, and every call had its outcome after 8.3 s. The workload's client now never gives up,
+and the 30 s from the healing are its only deadline.
 
 ## Not covered
 

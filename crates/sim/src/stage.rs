@@ -11,7 +11,7 @@ use tess_liar::CostlyCall;
 use tess_protocol::api::Status;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
-use tess_protocol::{CellId, Header, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Header, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
 use tess_replica::Core;
 
 use crate::{Setup, Sim};
@@ -177,7 +177,13 @@ impl Sim {
         (0..self.nodes.len()).filter_map(|number| self.status(number)).map(line).collect()
     }
 
+    /// Whether the client gives up on the calls and reads that it begins from now on, after two minutes. At first it does.
+    pub fn let_client_give_up(&mut self, gives_up: bool) {
+        self.client_gives_up = gives_up;
+    }
+
     pub(crate) fn submit(&mut self, subnet: SubnetId, job: Job) {
-        self.dispatchers[usize::from(subnet.0)].submit(self.now, job, self.now + PATIENCE);
+        let deadline = if self.client_gives_up { self.now + PATIENCE } else { Time::NEVER };
+        self.dispatchers[usize::from(subnet.0)].submit(self.now, job, deadline);
     }
 }

@@ -1,15 +1,17 @@
 //! What seeds have found, told so that it does not depend on the mix of faults. See `journal/simulator.md`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
-use tess_client::Receipt;
+use tess_client::{Error, Receipt};
 use tess_consensus::{Ballot, Message};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
-use tess_protocol::{BlockHash, CellId, Height, NodeIndex, decode, encode};
+use tess_protocol::{BlockHash, CellId, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Lane, Lie, Setup, Sim, Ticket};
+use tess_sim::{Lane, Lie, Setup, Sim, Ticket, Weather};
 
 use crate::stories::{SECOND, add, add_at, comes_back, metric};
 
@@ -311,4 +313,89 @@ fn a_liar_that_is_repaired_after_a_flood_is_soon_heard_again() {
     sim.kill([2]);
 
     finalizes_in_time(&mut sim, 0);
+}
+
+/// Seed 6306948. Its faults ended just before the client gave up, which the trial took for a lost call.
+#[test]
+fn a_call_is_answered_soon_after_an_outage_that_lasts_as_long_as_a_client_waits() {
+    let mut sim = subnet_of(13);
+    let (cell, hasty, patient) = (sim.install_probe(0, 1), sim.new_client(), sim.new_client());
+    sim.kill(0..13);
+    let call = sim.sign(&hasty, cell, "add", &encode(&1u64));
+    let given_up = sim.send(&hasty, call.clone());
+    sim.let_client_give_up(false);
+    let awaited = sim.begin_call(&patient, cell, "add", &1u64);
+    sim.run_for(120 * SECOND - SECOND / 10);
+
+    sim.start(0..9);
+
+    assert!(sim.run_until(5 * SECOND, |_| matches!(awaited.answer(), Some(Ok(_)))), "{:?}", awaited.answer());
+    assert!(matches!(given_up.answer(), Some(Err(Error::Unknown { .. }))));
+    let again = sim.send(&hasty, call);
+    sim.wait(&again);
+    assert_eq!(sim.read(cell, b"count"), Some(2u64));
+}
+
+/// Seed 2101066. The simulator kept a link's backlog although the processes at both of its ends had ended.
+#[test]
+fn a_links_backlog_ends_with_the_processes_at_its_ends() {
+    let weather = Weather { link_mbit_s: 20, ..Weather::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
+    sim.install_probe(0, 1);
+    sim.kill([3]);
+    // This takes over 10 s to send.
+    let offers = PeerMessage::Snapshots(vec![sim.status(2).unwrap().certificate.unwrap(); 250_000]);
+    sim.inject(0, 1, &offers);
+
+    sim.kill(0..2);
+    sim.start(0..2);
+
+    finalizes_in_time(&mut sim, 2);
+}
+
+/// Seed 5202657. The node waited for the piece as long as its longest round trips had taken.
+#[test]
+fn a_lost_request_for_a_piece_is_repeated_within_a_second_however_long_round_trips_have_been() {
+    let mut sim = subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    sim.delay([0], 3 * SECOND);
+    sim.run_for(60 * SECOND);
+    sim.partition([0]);
+    add(&mut sim, cell, 1);
+    sim.run_for(60 * SECOND);
+    let requests = Rc::new(RefCell::new(Vec::new()));
+    let heard = requests.clone();
+    sim.meddle(move |sending| match sending.message {
+        PeerMessage::FetchPiece(_) => {
+            heard.borrow_mut().push(sending.at);
+            sending.to = if heard.borrow().len() == 1 { NodeSet::EMPTY } else { sending.to };
+        }
+        // These would give the node new round trips.
+        PeerMessage::Consensus(Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
+        _ => {}
+    });
+
+    sim.heal([0]);
+
+    comes_back(&mut sim, 0, 30 * SECOND);
+    let [lost, repeated, ..] = requests.borrow()[..] else { panic!("the request was not repeated") };
+    assert!(repeated.since(lost) < SECOND + SECOND / 100, "{:?}", repeated.since(lost));
+}
+
+/// Nothing tells a clock that has jumped from a fast one, and block time cannot follow it back.
+#[test]
+fn a_brief_jump_beside_f_fast_clocks_drags_block_time_ahead_only_if_they_make_a_majority() {
+    let lead_after = |jumping: Range<usize>| {
+        let mut sim = subnet_of(7);
+        let cell = sim.install_probe(0, 1);
+        sim.skew(0..2, 60 * SECOND);
+        sim.jump_clock(jumping.clone(), 60);
+        (0..20).for_each(|_| _ = add(&mut sim, cell, 1));
+        sim.heal(jumping);
+        sim.run_for(10 * SECOND);
+        sim.status(6).unwrap().certificate.unwrap().header.time.since(sim.now())
+    };
+
+    assert_eq!(lead_after(2..3), Duration::ZERO);
+    assert!(lead_after(2..4) > 40 * SECOND);
 }
