@@ -213,6 +213,7 @@ It failed with "no download was cut", though its record kept every promise. The 
 so the restarts at 4, 5 and 10 s interrupt none. The likely reason is rule J1: peers still serve the log from the first block. Later
 downloads met a pause, lost sources and a partition, and both nodes recovered, but one download ended 0.1 s before the wipe that would have cut it.
 So this check did not try a restart on a half-made snapshot. The trial was neither changed nor run again.
+It has [since been replaced](changed-tests.md#two-checks-of-the-simulator-and-one-trial).
 
 ### Not checked
 
