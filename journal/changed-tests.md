@@ -270,3 +270,18 @@ These still need a second reader.
 | The workload's client in a trial no longer gives up after 120 s | [Seed 6306948](simulator.md#ten-thousand-seeds-of-version-4) failed, because its faults lasted 118.7 s. Every call and read must still succeed within 30 s of the healing. That was always the earlier deadline, unless faults lasted over 90 s |
 | Clocks that have jumped excuse at most 1 s more of block time, unless they help to make a majority | Stricter, and it closes the gap above. We expected to show that f fast clocks and one jump do drag block time, since P14 does not cover them. They do not: rule T2 follows the median, and N5 gives f + 1 voters only 1 s. A majority does, and a story shows both |
 | A trial's last check of block time waits only for a date that the subnet's own blocks have reached | Stricter. It used to wait, in every subnet, for the latest date that wrong clocks might have caused in any |
+| The faults of `cut-downloads` all come 20 s later, in a sale that is 20 s longer | It failed with "no download was cut", because a node that is wiped in a subnet's first 20 s replays its peers' logs. The faults, their spacing, the load and the limits are the same. With the seed that failed (7302), one run cut 9 downloads and kept every promise |
+
+## Four tests of accounts, read again
+
+The author of these new tests corrected each after it failed, before committing it. A second reader therefore broke the code under each, to see whether it can still fail.
+
+| Test | Broken on purpose | Verdict |
+|---|---|---|
+| `any_mix_of_operations_returns_each_item_once…` | No account is ever forgotten; a dropped item is not returned | Right. It fails for each. It bounds the number of accounts, and does not check each one |
+| `when_many_addresses_fill_the_window_a_newcomer…` | All requests wait in order of arrival | Right, and it fails. Two turns are needed because an address that was passed over keeps one old turn. It counts the turns of all addresses together |
+| `keys_without_passes_cannot_keep_an_owner_from_deploying` | Guests' nonces may take the whole quota | Right. The deployment then fails for want of storage |
+| `a_tenant_whose_outcomes_fill_its_quota…` | No room is kept for waiting calls; outcomes have no quota | **Too weak.** It passed the first, and its bound on bytes held even under the second, since blocks without gas accepted too few of its calls. It now offers 3,000 small calls, five to a block, before any runs. The bound of 21 MiB is the same, and the two faults now give 48 and 50 MB |
+
+That reader also checked daedd1c, by reading, and found it right. The 500 ms now count only in the check of each notarized block, which allows what it did before.
+It also took the cap of the greatest skew out of the last check, but a lead never exceeds the fastest clock's, so nothing more was excused.

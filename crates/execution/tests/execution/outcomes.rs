@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use probe::Op::{Add, Forward, Refuse, Reply, Trap};
+use probe::Op::{Add, Forward, Get, Put, Refuse, Reply, Trap};
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME};
 use tess_protocol::manager::{DEPLOY, Quotas};
@@ -85,13 +85,16 @@ fn a_tenant_whose_outcomes_fill_its_quota_takes_no_calls_until_they_have_had_the
     net.admit(SHOP, Quotas { storage_bytes: 20 << 20, ..Quotas::default() });
     net.admit(RIVAL, Quotas::default());
     let (cell, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
-    let reply = [Reply(vec![0; 16_000])];
+    // The calls are small, or the storage quota would bound those that wait.
+    net.run(cell, &[Put(vec![1], vec![0; 16_000])]);
+    let reply = [Get(vec![1])];
     // They come far faster than they run, and those that wait must not take the tenant past its quota either.
-    for first in (0..3000).step_by(100) {
-        net.gas = if first < 2000 { 0 } else { u64::MAX };
-        (first..first + 100).for_each(|client| _ = net.send(client, cell, &reply));
+    net.gas = 0;
+    for first in (0..3000).step_by(5) {
+        (first..first + 5).for_each(|client| _ = net.send(client, cell, &reply));
         net.block(0);
     }
+    net.gas = u64::MAX;
     net.settle();
     for client in 3000..3100 {
         net.send(client, cell, &reply);
