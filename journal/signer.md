@@ -52,6 +52,9 @@ A later one covers it. The block at an upgrade's stop has no later one, and the 
 | wipes and old disks, in turn | 3 | 3,408,421 | safe |
 | the same, with headers | 1 | 98,282 | safe |
 
+`cargo xtask model` adds wipes and old disks over four heights. **That case has never been run to its end.** We stopped it after five minutes on 8 threads
+(30 minutes of CPU), by when it had found no fork. The command's other eight tests passed, in 112 s on 12 cores (15 minutes of CPU).
+
 | Taken out | Steps to a fork |
 |---|---|
 | S1; S1 for snapshots, which was the bug | 8; 9 |
