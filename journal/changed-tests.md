@@ -263,7 +263,7 @@ These limits give the gateways 37 to 59% more CPU than the drill's first ones di
 
 ## Two checks of the simulator, and one trial
 
-These still need a second reader.
+A second reader [has checked these](#the-check-of-those-two-sections).
 
 | Change | Why, and what holds now |
 |---|---|
@@ -285,3 +285,18 @@ The author of these new tests corrected each after it failed, before committing 
 
 That reader also checked daedd1c, by reading, and found it right. The 500 ms now count only in the check of each notarized block, which allows what it did before.
 It also took the cap of the greatest skew out of the last check, but a lead never exceeds the fastest clock's, so nothing more was excused.
+
+## The check of those two sections
+
+A reader who wrote none of them checked the five changes, by reading. Each old test was wrong or too weak. But three of the new ones had dropped
+something that the old one did, and that has been put back.
+
+| Change | Verdict | What holds now |
+|---|---|---|
+| The workload's client does not give up (9804f16) | Right. A scenario may take 81 s and the storm 45 s, so the old deadline could fall while no quorum was up, and nothing promises an answer then. It is the same test if faults last under 90 s. **Beyond that it is looser, as it must be**: a call from the first seconds now gets the full 30 s after the healing. So a trial no longer notices a call that is stuck for 120 s of faults and then freed by the healing, which it caught only by chance | Unchanged. A lost call still fails the trial, and so does any answer but a receipt. Seed 6306948 passes, but its log was not read again |
+| `excused_lead` (9804f16) | Stricter. It is the lesser of the old excuse and another term | Unchanged |
+| `check_block_time` (9804f16) | Stricter about how soon block time must be right. **But it no longer looked later.** The old check came after the last excuse had run out, up to minutes on, so it would have noticed block time going wrong during that wait | Every cell is checked at both times. Seeds 0 to 99 pass, as do those that once failed |
+| `cut-downloads` comes 20 s later (8ac6084) | Right. The old trial failed only its own aim, for the reason in rule J3, and no limit changed. **But its restarts had come to interrupt the replay of peers' logs**, and the new ones do not | The old script is kept as the trial `cut-replays`, which need not cut a download. It has not been run under that name. Its run on seed 7302 kept every promise |
+| `a_tenant_whose_outcomes_fill_its_quota…` (edad477) | Stricter for calls that wait. **But it lost large calls, bursts, and bursts that come while others run.** If room were judged once a block, five calls would overshoot by 80 kB, well inside the 1 MiB allowed, and a hundred by up to 1.6 MB | The old workload is a second test, `bursts_of_large_calls…`, with the same assertions. It passes. That fault was not tried |
+
+The same reader looked at [the rule for liars that only announce](watching-streams.md) (3bf4cf0), and found that it can blame an honest node.

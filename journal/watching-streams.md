@@ -54,6 +54,11 @@ missed this, because they drop their announcements. We guessed that it would cos
 We chose the last because it costs an honest stream nothing. The third is better under attack, but sends 9% more copies at all times, which is past its test's limit of 3.3.
 Liars that send 100 or 400 ms late, or only the first answer to each request, gave at most 1.7 s both before and after.
 
+A second reader found that this rule can blame an honest node. A batch shows that *some* node of the source has the slice endorsed, and the partner may not have it yet.
+If the watch reaches the partner first, it has no credit left and can only announce, just as the liar does. Liars can make that likelier by keeping their signatures from it.
+No answer is at risk, and a partner is never given up: the cost is a backup's copies, until 8 to 16 s after the last such slice. An honest backup that is blamed gives way
+to the next, which may be a liar. This was found by reading, and the 3.08 copies above were not measured with a partner that lags.
+
 **What we could not cure.** An overloaded source answers several makers' requests at once, after their turns, so its surplus is as before.
 Letting each request stand until its first answer raised that to 10.8 copies.
 

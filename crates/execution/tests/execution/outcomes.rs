@@ -81,17 +81,27 @@ fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
 
 #[test]
 fn a_tenant_whose_outcomes_fill_its_quota_takes_no_calls_until_they_have_had_their_time() {
+    // The calls are small, or the storage quota would bound those that wait.
+    overfill_outcome_quota(Get(vec![1]), 5, 3000);
+}
+
+#[test]
+fn bursts_of_large_calls_do_not_take_a_tenant_past_its_quota_of_outcomes() {
+    overfill_outcome_quota(Reply(vec![0; 16_000]), 100, 2000);
+}
+
+/// Offers 3,000 calls whose replies are 16 kB each. None runs until `runs_from` have been offered.
+fn overfill_outcome_quota(op: probe::Op, per_block: usize, runs_from: u32) {
     let mut net = Net::of(1);
     net.admit(SHOP, Quotas { storage_bytes: 20 << 20, ..Quotas::default() });
     net.admit(RIVAL, Quotas::default());
     let (cell, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
-    // The calls are small, or the storage quota would bound those that wait.
     net.run(cell, &[Put(vec![1], vec![0; 16_000])]);
-    let reply = [Get(vec![1])];
+    let reply = [op];
     // They come far faster than they run, and those that wait must not take the tenant past its quota either.
-    net.gas = 0;
-    for first in (0..3000).step_by(5) {
-        (first..first + 5).for_each(|client| _ = net.send(client, cell, &reply));
+    for first in (0..3000).step_by(per_block) {
+        net.gas = if first < runs_from { 0 } else { u64::MAX };
+        (first..3000).take(per_block).for_each(|client| _ = net.send(client, cell, &reply));
         net.block(0);
     }
     net.gas = u64::MAX;

@@ -48,6 +48,8 @@ pub(crate) enum Trial {
     Quotas,
     /// Downloads of a snapshot are cut short in every way, at either end
     CutDownloads,
+    /// The same faults come so early that wiped nodes are replaying their peers' logs
+    CutReplays,
     /// Beside three liars, each node is wiped the instant that the one before it answers
     WipeRelay,
     /// Four nodes are always down: others every second, or else for so long that their return needs a snapshot
@@ -113,6 +115,7 @@ impl Trial {
             Self::CutDownloads => {
                 (World { subnets: 1, nodes: 7, cell_kib: 400, ..TOWN }, second::cut_downloads)
             }
+            Self::CutReplays => (World { subnets: 1, nodes: 7, cell_kib: 400, ..TOWN }, second::cut_replays),
             Self::WipeRelay => (TOWN, second::wipe_relay),
             Self::ChangingGuard => (TOWN, second::changing_guard),
             Self::Furnace => (World { subnets: 1, nodes: 7, ..TOWN }, second::furnace),

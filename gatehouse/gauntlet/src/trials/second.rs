@@ -95,27 +95,36 @@ pub(super) fn quotas(s: &mut Script) {
     }
 }
 
+/// Until the first blocks are 20 s old, a wiped node replays its peers' logs.
+pub(super) fn cut_replays(s: &mut Script) {
+    cut_catching_up(s, 0.0);
+}
+
+/// After that it fetches a snapshot.
 pub(super) fn cut_downloads(s: &mut Script) {
-    business(s, 66.0, 800);
-    // A wiped node fetches a snapshot only once the first blocks are 20 s old. Before that it replays its peers' logs.
+    cut_catching_up(s, 20.0);
+}
+
+fn cut_catching_up(s: &mut Script, start: f64) {
+    business(s, start + 46.0, 800);
     // Slow questions make a long download.
-    s.fault(21.0, "delay 400", 0, 0..2);
-    s.fault(22.0, "wipe", 0, 0..2);
-    s.spell(24.0..24.2, "power_off", 0, 0..1);
-    s.spell(25.0..25.2, "kill", 0, 1..2);
+    s.fault(start + 1.0, "delay 400", 0, 0..2);
+    s.fault(start + 2.0, "wipe", 0, 0..2);
+    s.spell(start + 4.0..start + 4.2, "power_off", 0, 0..1);
+    s.spell(start + 5.0..start + 5.2, "kill", 0, 1..2);
     // The half-made copy is kept, to be started on when it is long out of date.
-    s.fault(27.0, "wipe", 0, 0..2);
-    s.spell(30.0..31.5, "power_off", 0, 0..2);
-    s.fault(30.3, "save_disk", 0, 0..2);
-    s.fault(33.0, "wipe", 0, 0..2);
-    s.spell(35.0..36.5, "pause", 0, 0..1);
+    s.fault(start + 7.0, "wipe", 0, 0..2);
+    s.spell(start + 10.0..start + 11.5, "power_off", 0, 0..2);
+    s.fault(start + 10.3, "save_disk", 0, 0..2);
+    s.fault(start + 13.0, "wipe", 0, 0..2);
+    s.spell(start + 15.0..start + 16.5, "pause", 0, 0..1);
     // The sources go, and with them every snapshot that was on offer.
-    s.spell(36.0..36.5, "power_off", 0, 2..7);
-    s.fault(40.0, "wipe", 0, [0]);
-    s.spell(42.0..45.0, "partition", 0, 0..2);
+    s.spell(start + 16.0..start + 16.5, "power_off", 0, 2..7);
+    s.fault(start + 20.0, "wipe", 0, [0]);
+    s.spell(start + 22.0..start + 25.0, "partition", 0, 0..2);
     // They must have the right state, since nothing is certified without them.
-    s.spell(52.0..57.0, "kill", 0, 5..7);
-    s.fault(58.0, "rewind", 0, 0..2);
+    s.spell(start + 32.0..start + 37.0, "kill", 0, 5..7);
+    s.fault(start + 38.0, "rewind", 0, 0..2);
 }
 
 pub(super) fn wipe_relay(s: &mut Script) {
