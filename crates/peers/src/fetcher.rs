@@ -103,6 +103,8 @@ impl<K: Ord + Clone> Fetcher<K> {
     }
 
     /// The questions to send now. A peer that has let its `timeout` pass is recorded as having failed.
+    ///
+    /// If the timeout has fallen since a question was sent, so does the rest of its wait.
     pub fn poll(
         &mut self,
         now: Time,
@@ -116,16 +118,17 @@ impl<K: Ord + Clone> Fetcher<K> {
 
         let suspects = health.suspects(now);
         for (key, wanted) in &mut self.wanted {
-            if wanted.due > now && !wanted.gives_up_on(suspects) {
-                continue;
+            if wanted.due <= now || wanted.gives_up_on(suspects) {
+                self.turn += 1;
+                wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
+                wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
+                wanted.tried = wanted.tried.union(wanted.awaited);
+                (wanted.due, wanted.tries) = (Time::NEVER, wanted.tries + 1);
             }
-            self.turn += 1;
-            wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
-            wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
-            wanted.tried = wanted.tried.union(wanted.awaited);
-            wanted.due =
-                now + backoff(timeout, (wanted.tries - wanted.cut_short).saturating_sub(self.faults_in_turn));
-            wanted.tries += 1;
+            if wanted.tries > 0 {
+                let timeouts = (wanted.tries - wanted.cut_short).saturating_sub(self.faults_in_turn + 1);
+                wanted.due = wanted.due.min(now + backoff(timeout, timeouts));
+            }
         }
         questions
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tess_client::{Error, Receipt};
-use tess_consensus::{Ballot, Message};
+use tess_consensus::{Ballot, Message, Step};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
 use tess_protocol::{BlockHash, CellId, Height, NodeIndex, NodeSet, decode, encode};
@@ -380,6 +380,61 @@ fn a_lost_request_for_a_piece_is_repeated_within_a_second_however_long_round_tri
     comes_back(&mut sim, 0, 30 * SECOND);
     let [lost, repeated, ..] = requests.borrow()[..] else { panic!("the request was not repeated") };
     assert!(repeated.since(lost) < SECOND + SECOND / 100, "{:?}", repeated.since(lost));
+}
+
+/// Seed 8205116. The question's deadline was set while round trips were long, and stood after they had shortened.
+#[test]
+fn a_lost_question_is_repeated_soon_after_round_trips_have_shortened() {
+    let mut sim = subnet_of(4);
+    sim.delay([0], 6 * SECOND);
+    sim.run_for(90 * SECOND);
+    sim.meddle(|sending| sending.to = sending.to.without(NodeIndex(0)));
+    sim.heal([0]);
+    sim.run_for(8 * SECOND);
+    let is_lost = Rc::new(Cell::new(false));
+    let lost = is_lost.clone();
+    sim.meddle(move |sending| match sending.message {
+        // A snapshot would bring the node back by another way.
+        PeerMessage::FetchSnapshots => sending.to = NodeSet::EMPTY,
+        _ if lost.get() => {}
+        PeerMessage::Consensus(Message::Ask(ask)) if ask.wants_chain => {
+            lost.set(true);
+            sending.to = NodeSet::EMPTY;
+        }
+        PeerMessage::Consensus(Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
+        _ => {}
+    });
+    assert!(sim.run_until(30 * SECOND, |_| is_lost.get()));
+
+    sim.kill([3]);
+
+    finalizes_in_time(&mut sim, 1);
+}
+
+/// Seed 8209717. Every unfinalized round lengthened the rank delay, though no block had been late.
+#[test]
+fn rounds_that_only_lacked_votes_to_finalize_do_not_lengthen_the_wait_for_a_dead_maker() {
+    for dead in 0..4 {
+        let mut sim = subnet_of(4);
+        let lost_through = Rc::new(Cell::new(Height(u64::MAX)));
+        let through = lost_through.clone();
+        sim.meddle(move |sending| {
+            if let PeerMessage::Consensus(Message::Vote(vote)) = sending.message
+                && vote.ballot.step == Step::Finalize
+                && vote.ballot.height <= through.get()
+            {
+                sending.to = NodeSet::EMPTY;
+            }
+        });
+        sim.run_for(20 * SECOND);
+        let (alive, before) = ((dead + 1) % 4, sim.status(0).unwrap().notarized);
+        assert!(sim.run_until(SECOND, |sim| sim.status(alive).unwrap().notarized > before));
+        lost_through.set(sim.status(alive).unwrap().notarized);
+
+        sim.kill([dead]);
+
+        finalizes_in_time(&mut sim, alive);
+    }
 }
 
 /// Nothing tells a clock that has jumped from a fast one, and block time cannot follow it back.
