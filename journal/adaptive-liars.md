@@ -106,7 +106,7 @@ waits before the liars began were already 130 to 230 ms. The waits were longest 
 first run, five of the eight healed liars took 19 to 26 s to catch up, against a target of 10.
 
 **Version 4.** `onsale --subnets 2 --scale 0.1 --faults adaptive` at `4fb69bf`, for 60 s on new seeds, on a 32-core EPYC. Each mixed run had the
-machine to itself. The single strategies ran two at a time, on 16 cores each. Those that are not listed have not been run on this commit.
+machine to itself. The single strategies ran two at a time, on 16 cores each. The last five ran at `9804f16`, each with the machine to itself.
 
 | Worst p99, ms | look | hold | buy | give | Replicas' cores |
 |---|---|---|---|---|---|
@@ -123,6 +123,11 @@ machine to itself. The single strategies ran two at a time, on 16 cores each. Th
 | `choke` | 46 | 683 | 1,038 | 1,350 | 6.4 |
 | `slander` | 45 | 326 | 657 | 918 | 5.7 |
 | `fill` | 61 | 528 | 780 | 978 | 8.8 |
+| `crumbs` | 46 | 439 | 626 | 860 | 6.6 |
+| `censor` | 43 | 496 | 641 | 829 | 6.9 |
+| `clog` | 48 | 598 | 867 | 795 | 5.6 |
+| `bulk` | 43 | 448 | 623 | 899 | 5.9 |
+| `starve` | 43 | 191 | 647 | 952 | 5.5 |
 
 ## Seeds
 

@@ -108,6 +108,18 @@ give up just after the healing, where a trial means to allow 30 s. We replayed t
 after 1.0 s, the longest pause in finalizing was 1.4 s, and every call had its outcome after 8.3 s. The workload's client now never gives up,
 and the 30 s from the healing are its only deadline.
 
+Of seeds 8200000 to 8209999 at `9804f16`, two failed, each with a pause of over 5 s. In both a timer had outlived its cause.
+
+- In 8205116 a repaired flooder asked a dead peer for the chain, while its flood still had its round trips at seconds. They were short again
+  a second later, but the question kept its deadline. Every fetch's deadline now falls when the timeout does.
+- In 8209717 restarts kept 40 rounds from being finalized, and each had added 75 ms to the rank delay. Two dead makers then cost 2.7 s each. The delay
+  grows so that late blocks come in time, and no block need be late for a round to go unfinalized. A node now counts only the rounds in which it voted
+  for a block that lost. A long run of truly split rounds can still leave the delay at seconds, and we know of no way to be live on a slow network without that.
+
+The second changes how nodes vote, so it made version 5. Each has a story that fails without its fix.
+
+Seeds 9300000 to 9309999 all passed at `ed2aaaf`. The longest pause in finalizing after the healing was 3.6 s, and the slowest recovery 17 s.
+
 ## Not covered
 
 There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.

@@ -70,14 +70,20 @@ drains so slowly. The differences are within the noise: holding also gave 6 s, r
 
 ## What it costs elsewhere
 
-`onsale --buyers --subnets 2 --scale 0.1`, once each, on the same machine:
+`onsale --buyers --subnets 2 --scale 0.1` on the same machine, at `f52a8b3` and `9804f16`. Every run met its row and freshness.
 
-| | Look | Hold | Slowest event | Dials for each buyer | Gateways | Replicas |
-|---|---|---|---|---|---|---|
-| no faults | 225 ms | 369 ms | 1.0 s | 1.04 | 2.9 cores; **5.41 yardsticks** an event; 13 KiB a buyer | 5.4 cores |
-| `--faults adaptive` | 328 ms | 829 ms | **22.8 s** | 1.30 | 3.4 cores; 6.27 yardsticks; 18 KiB | 7.0 cores |
+| | Look, ms | Hold, ms | Slowest event, s | Gateways' cores | Yardsticks an event | KiB a buyer | Replicas' cores |
+|---|---|---|---|---|---|---|---|
+| no faults | 225, 231, 222 | 370, 376, 366 | 1.0 | 2.8, 3.0, 2.9 | **5.8, 5.8, 5.3** | 13 | 5.3, 5.4, 5.3 |
+| the same, pooled | 43 | 203 | | | | | 5.2 |
+| `--faults crash` | 328, 325 | 785, 783 | **16, 18** | 3.3, 3.2 | 6.5, 6.1 | 18 | 5.1, 4.9 |
+| `--faults lie` | 341, 327 | 847, 785 | **25, 19** | 3.7, 3.1 | 6.7, 5.7 | 18 | 6.3, 5.4 |
+| `--faults adaptive` | 331, 321 | 937, 852 | **19, 26** | 3.5, 3.1 | 6.1, 5.9 | 18 | 8.2, 6.7 |
+| `--bots` | 286, 235 | 527, 391 | 1.2, 0.8 | 4.3, 4.0 | 4.4, 4.3 | 14 | 7.7, 7.4 |
 
-Both meet their rows, but the gateways miss their aim of 3.8 yardsticks. Their profile is flat, with a third in the kernel.
+With one 8-core EPYC VM for the gateways and buyers of `--subnets 1 --scale 0.05`, started cold, and one for the nodes, everything was answered.
+The worst window had looks of 288 ms and holds of 440. The gateways used 1.6 cores, the buyers 2.2 and the replicas 2.4.
+
 The slowest events are probably the price of the budget: a buyer who has spent three dials on faulty gateways waits about 8 s for a fourth.
 When every gateway is dead, a client now takes seconds to reach a replica, and when all are silent it takes over 20 s.
 
@@ -92,3 +98,24 @@ In `drill browsers` the 430 KiB map took at most 6.0 s at 1 Mbit/s, of which the
 - A buyer is told its round trip, as a page can measure its own. At the usual 30 ms that changes nothing.
 - A buyer takes a stale answer for none, and its clock runs on. It used to accept the newest of three.
 - A `resend` still goes to another gateway, unless the buyer may not dial. Bots dial without a budget.
+
+## The gateways' CPU
+
+**The aim was 3.8 yardsticks an event, and we missed it.** That figure was 149 µs on a Xeon whose yardstick is 39 µs. This EPYC verifies a signature in 27 µs,
+and is no quicker at system calls and cache misses. So `b89e352`, which set the aim, takes 5.41 yardsticks here. On the same seed it used 163 s of CPU,
+and the present code 170 s. The handshake queue and the accounts therefore cost about 4%.
+
+| Cores, of 2.5, in mid-sale | kernel | TLS | calls' signatures | allocator | runtime | certificates | the rest |
+|---|---|---|---|---|---|---|---|
+| | 0.78 | 0.25 | 0.24 | 0.20 | 0.15 | 0.09 | 0.77 |
+
+No function has over 5%. We guessed that cold caches were most of it, since each of 18 processes wakes 125 times a second for about eight events.
+So we tried longer bursts, once each. The machine's speed drifted by a seventh between the runs, so the last column divides by the replicas' CPU.
+
+| Time between bursts | Look, ms | Hold, ms | Gateways' CPU over the replicas' |
+|---|---|---|---|
+| **8 ms** | 225 | 370 | 0.53 |
+| 10 ms | 233 | 378 | 0.52 |
+| 16 ms | 243 | 383 | 0.50 |
+
+The guess was wrong. Twice the burst saves 7%, and uses up most of the 25 ms that looks have to spare, so we kept 8 ms.
