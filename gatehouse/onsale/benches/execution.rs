@@ -1,11 +1,13 @@
 //! What the standard on-sale costs the thread that executes it: routing, the cells and the trie.
 //!
-//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS]]]`
+//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES]]]]`
 //!
-//! All cells are on one subnet, whose state stays in memory. There are no reads, checkpoints or other threads.
+//! All cells are on one subnet, whose state stays in memory. There are no reads or checkpoints. Each copy of the subnet
+//! runs on a thread of its own. With more copies than cores, every block finds the caches cold, as on a full machine.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -39,13 +41,14 @@ struct Subnet {
 
 fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|word| word.parse::<f64>().ok());
-    let [scale, seconds, block_ms] = [0.125, 30.0, 50.0].map(|default| numbers.next().unwrap_or(default));
+    let [scale, seconds, block_ms, copies] =
+        [0.125, 30.0, 50.0, 1.0].map(|default| numbers.next().unwrap_or(default));
     let trace =
         Standard { scale, subnets: 1, nodes: 1, seconds: seconds as u64, ..Standard::default() }.trace()?;
     let home = tempfile::tempdir()?;
     let folder = Folder::create(&home, &Options { subnets: 1, nodes: 1, ..Options::new("tess") })?;
     let shop = Shop::new(&folder, trace.world)?;
-    let mut subnet = lay_out(&shop, &Client::newcomer(folder.operator()?))?;
+    let first_blocks = lay_out(&shop, &Client::newcomer(folder.operator()?))?;
 
     let (block_us, mut blocks) = (block_ms as u64 * 1_000, BTreeMap::<u64, Vec<_>>::new());
     for line in trace.lines {
@@ -55,13 +58,29 @@ fn main() -> Result<()> {
             blocks.entry(at_us / block_us).or_default().push(call);
         }
     }
-    let (calls, mut gas, mut messages) = (blocks.values().map(Vec::len).sum::<usize>() as f64, 0, 0);
-    let mut times = Vec::new();
-    for calls in blocks.into_values() {
-        let (time, executed) = subnet.block(&calls, Duration::from_micros(block_us));
-        (gas, messages) = (gas + executed.gas_used, messages + executed.messages);
-        times.push(time);
-    }
+    let start = Barrier::new(copies as usize);
+    let play = || {
+        let executor = Executor::new(shop.network().clone(), HERE, None);
+        let mut subnet = Subnet { executor, state: State::in_memory(), last: Block::default() };
+        first_blocks.iter().for_each(|calls| subnet.settle(calls));
+        start.wait();
+        let block = |calls: &Vec<_>| {
+            thread::yield_now();
+            let (time, executed) = subnet.block(calls, Duration::from_micros(block_us));
+            (time, executed.gas_used, executed.messages)
+        };
+        let played: Vec<_> = blocks.values().map(block).collect();
+        start.wait();
+        played
+    };
+    let played: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..copies as usize).map(|_| scope.spawn(play)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("no copy panics")).collect()
+    });
+
+    let calls = blocks.values().map(Vec::len).sum::<usize>() as f64 * copies;
+    let (gas, messages) = played.iter().fold((0, 0), |sum, block| (sum.0 + block.1, sum.1 + block.2));
+    let mut times: Vec<_> = played.iter().map(|(time, ..)| *time).collect();
     let total: Duration = times.iter().sum();
     times.sort();
     println!(
@@ -76,23 +95,23 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn lay_out(shop: &Shop, operator: &Client) -> Result<Subnet> {
-    let executor = Executor::new(shop.network().clone(), HERE, None);
-    let mut subnet = Subnet { executor, state: State::in_memory(), last: Block::default() };
+/// The calls that open the shop, block by block.
+fn lay_out(shop: &Shop, operator: &Client) -> Result<Vec<Vec<SignedCall>>> {
     let (network, manager) = (shop.network().id, CellId::manager(HERE, TENANT));
     let tenant = Tenant { name: "gatehouse".into(), owner: shop.owner().public(), quotas: shop.quotas() };
     let admit = encode(&Admit { id: TENANT, tenant });
-    subnet.settle(&[operator.sign(network, CellId::manager(HERE, TenantId::OPERATOR), ADMIT, &admit)?]);
+    let mut blocks =
+        vec![vec![operator.sign(network, CellId::manager(HERE, TenantId::OPERATOR), ADMIT, &admit)?]];
 
     let section = module("gatehouse_section", "gatehouse/cells/section")?;
     let wallet = module("gatehouse_wallet", "gatehouse/cells/wallet")?;
     for wasm in [&section, &wallet] {
-        subnet.settle(&[shop.owner().sign(network, manager, DEPLOY, wasm)?]);
+        blocks.push(vec![shop.owner().sign(network, manager, DEPLOY, wasm)?]);
     }
     let creates = shop.world.cells().map(|cell| shop.creation(cell, Hash::of(&section), Hash::of(&wallet)));
     let creates = creates.map(|create| shop.owner().sign(network, manager, CREATE, &encode(&create)));
-    creates.collect::<Result<Vec<_>, _>>()?.chunks(CALLS_A_BATCH).for_each(|calls| subnet.settle(calls));
-    Ok(subnet)
+    blocks.extend(creates.collect::<Result<Vec<_>, _>>()?.chunks(CALLS_A_BATCH).map(<[_]>::to_vec));
+    Ok(blocks)
 }
 
 impl Subnet {
