@@ -43,7 +43,9 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
     cargo.arg("--message-format=json-render-diagnostics");
     cargo.args(PROFILE.map(|setting| format!("--config=profile.cell.{setting}")));
     cargo.env("TESS_MODULE", "1");
-    cargo.arg("--").args(LINKER_ARGS.map(|arg| format!("-Clink-arg={arg}")));
+    // The platform's compiler inlines nothing, and every call pays for a frame and for counting it.
+    cargo.args(["--", "-Cllvm-args=-inline-threshold=1000"]);
+    cargo.args(LINKER_ARGS.map(|arg| format!("-Clink-arg={arg}")));
 
     // Cargo's own lock ends before we have read what it made.
     let _lock = lock(&target_dir)?;

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::data::Reader;
 use crate::{Caller, CellId, PublicKey, encode, host};
 
 pub fn id() -> CellId {
@@ -48,6 +49,7 @@ pub fn set_timer(at_us: u64, handler: &str, args: &impl BorshSerialize) {
     host::set_timer(&encode(&(at_us, handler, encode(args))));
 }
 
-fn read<T: BorshDeserialize>(mut padded: &[u8]) -> T {
-    T::deserialize(&mut padded).unwrap_or_else(|_| unreachable!("the host writes valid ids"))
+#[inline]
+fn read<T: BorshDeserialize>(padded: &[u8]) -> T {
+    T::deserialize_reader(&mut Reader(padded)).unwrap_or_else(|_| unreachable!("the host writes valid ids"))
 }

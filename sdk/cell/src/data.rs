@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use borsh::io::{Read, Result, Write};
+use borsh::io::{ErrorKind, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Describe, Type};
@@ -21,7 +21,25 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// `None` unless the bytes are exactly one `T`.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
-    T::try_from_slice(bytes).ok()
+    let mut reader = Reader(bytes);
+    T::deserialize_reader(&mut reader).ok().filter(|_| reader.0.is_empty())
+}
+
+/// Reads a slice. Borsh's own reader words an error for every field, and the code for that keeps the compiler from
+/// reducing a field to a comparison and a load.
+pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
+
+impl Read for Reader<'_> {
+    #[inline]
+    fn read(&mut self, out: &mut [u8]) -> Result<usize> {
+        self.0.read(out)
+    }
+
+    #[inline(always)]
+    fn read_exact(&mut self, out: &mut [u8]) -> Result<()> {
+        out.copy_from_slice(self.0.split_off(..out.len()).ok_or(ErrorKind::InvalidData)?);
+        Ok(())
+    }
 }
 
 /// Bytes without a length before them. It takes all that is left, so it can only come last.

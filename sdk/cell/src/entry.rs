@@ -28,7 +28,7 @@ impl Header {
     }
 
     pub(crate) fn body_len(&self) -> usize {
-        usize::from(self.context_len) + self.input_len as usize
+        usize::from(self.context_len).wrapping_add(self.input_len as usize)
     }
 }
 

@@ -89,6 +89,8 @@ pub(crate) fn log(text: &str) {
 }
 
 /// A bump allocator. Memory is reset after every message, so only the newest block is worth taking back.
+///
+/// No sum here can overflow, since a `Layout` is under 2 GiB and so is memory. They wrap only to save the checks.
 struct Heap {
     /// Zero until the first allocation.
     top: Cell<usize>,
@@ -103,29 +105,33 @@ static HEAP: Heap = Heap { top: Cell::new(0) };
 impl Heap {
     fn top(&self) -> usize {
         match self.top.get() {
-            0 => body_start() + header().body_len(),
+            0 => body_start().wrapping_add(header().body_len()),
             top => top,
         }
     }
 
     fn end() -> usize {
-        wasm32::memory_size(0) * PAGE_BYTES
+        wasm32::memory_size(0).wrapping_mul(PAGE_BYTES)
     }
 
     /// Makes `start..start + len` the newest block. Null if memory cannot grow that far.
     fn claim(&self, start: usize, len: usize) -> *mut u8 {
-        // No overflow: a `Layout` is under 2 GiB, and so is memory.
-        let top = start + len;
-        if top > Self::end() && wasm32::memory_grow(0, (top - Self::end()).div_ceil(PAGE_BYTES)) == usize::MAX
-        {
+        let top = start.wrapping_add(len);
+        if top > Self::end() && !Self::grow_to(top) {
             return ptr::null_mut();
         }
         self.top.set(top);
         start as *mut u8
     }
 
+    #[cold]
+    #[inline(never)]
+    fn grow_to(top: usize) -> bool {
+        wasm32::memory_grow(0, (top - Self::end()).div_ceil(PAGE_BYTES)) != usize::MAX
+    }
+
     fn is_newest(&self, block: *mut u8, layout: Layout) -> bool {
-        block as usize + layout.size() == self.top.get()
+        block.addr().wrapping_add(layout.size()) == self.top.get()
     }
 
     /// Offers `fill` all the free memory, so that a value of unknown size takes one host call, not two.
@@ -148,7 +154,7 @@ impl Heap {
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let mask = layout.align() - 1;
-        self.claim((self.top() + mask) & !mask, layout.size())
+        self.claim(self.top().wrapping_add(mask) & !mask, layout.size())
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
