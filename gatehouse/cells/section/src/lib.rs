@@ -38,10 +38,15 @@ pub fn hold(seats: Vec<Seat>) -> Result<(), Refusal> {
     let (holder, terms) = (Holder::calling()?, Terms::get());
     terms.require_party(&seats)?;
     let mut chart = Chart::of(&terms);
-    require(seats.iter().all(|seat| chart.is_open_to(*seat, holder)), Refusal::Taken)?;
+    let mut fresh = Vec::with_capacity(seats.len());
+    for seat in seats {
+        match chart.claim(seat) {
+            Some(claim) => require(claim.is_held_by(holder), Refusal::Taken)?,
+            None => fresh.push(seat),
+        }
+    }
 
     let until_us = cell::time_us().saturating_add(terms.hold_us);
-    let fresh: Vec<Seat> = seats.into_iter().filter(|seat| chart.claim(*seat).is_none()).collect();
     require(chart.held_by(holder) + fresh.len() as u32 <= terms.limit, Refusal::Limit)?;
     for seat in fresh {
         chart.set(seat, Some(Claim::Held { holder, until_us }));

@@ -46,8 +46,12 @@ impl Page {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let holds = self.holds.0.len() as u16;
-        [&holds.to_le_bytes(), self.holds.0.as_flattened(), self.sales.0.as_flattened()].concat()
+        let (holds, sales) = (self.holds.0.as_flattened(), self.sales.0.as_flattened());
+        let mut bytes = Vec::with_capacity(2 + holds.len() + sales.len());
+        bytes.extend_from_slice(&(self.holds.0.len() as u16).to_le_bytes());
+        bytes.extend_from_slice(holds);
+        bytes.extend_from_slice(sales);
+        bytes
     }
 
     /// Each run of seats with its claim: the held ones in order, then the sold.
@@ -66,13 +70,18 @@ impl Page {
     }
 
     pub fn set(&mut self, seat: u32, claim: Option<Claim>) {
-        self.holds.remove(seat);
-        self.sales.remove(seat);
+        let (hold_index, sale_index) = (self.holds.remove(seat), self.sales.remove(seat));
         match claim {
             Some(Claim::Held { holder, until_us }) => {
-                self.holds.insert(seat, &[&holder.0[..], &until_us.to_le_bytes()].concat());
+                let mut run = [0; HOLD_BYTES];
+                run[2..18].copy_from_slice(&holder.0);
+                run[18..].copy_from_slice(&until_us.to_le_bytes());
+                self.holds.insert(hold_index, seat, run);
             }
-            Some(Claim::Sold { user }) => self.sales.insert(seat, &user.to_le_bytes()),
+            Some(Claim::Sold { user }) => {
+                let [a, b, c, d] = user.to_le_bytes();
+                self.sales.insert(sale_index, seat, [0, 0, a, b, c, d]);
+            }
             None => {}
         }
     }
@@ -100,10 +109,9 @@ fn seats<const N: usize>(run: &[u8; N]) -> core::ops::Range<u32> {
     first..first + 1 + packed / PAGE_SEATS
 }
 
-fn with_seats<const N: usize>(mut run: [u8; N], seats: core::ops::Range<u32>) -> [u8; N] {
+fn set_seats<const N: usize>(run: &mut [u8; N], seats: core::ops::Range<u32>) {
     let packed = seats.start + (seats.end - seats.start - 1) * PAGE_SEATS;
     run[..2].copy_from_slice(&(packed as u16).to_le_bytes());
-    run
 }
 
 /// Runs that do not overlap, in order. They stay as stored, since a message looks at only a few of them.
@@ -113,46 +121,51 @@ struct Runs<const N: usize>(Vec<[u8; N]>);
 impl<const N: usize> Runs<N> {
     fn parse(bytes: &[u8]) -> Option<Self> {
         let (runs, rest) = bytes.as_chunks();
-        rest.is_empty().then(|| Self(runs.to_vec()))
+        // With room for one more, so that adding it does not copy them all again.
+        let mut owned = Vec::with_capacity(runs.len() + 1);
+        owned.extend_from_slice(runs);
+        rest.is_empty().then_some(Self(owned))
     }
 
-    /// The place of the run with this seat, or else of the first run after it.
+    /// How many runs start at or before this seat. Only the last of them can have it.
     fn position(&self, seat: u32) -> usize {
-        self.0.partition_point(|run| seats(run).end <= seat)
+        self.0.partition_point(|run| seats(run).start <= seat)
     }
 
     fn find(&self, seat: u32) -> Option<&[u8; N]> {
-        self.0.get(self.position(seat)).filter(|run| seats(run).contains(&seat))
+        self.0[..self.position(seat)].last().filter(|run| seat < seats(run).end)
     }
 
-    fn remove(&mut self, seat: u32) {
-        let index = self.position(seat);
-        let Some(&run) = self.0.get(index).filter(|run| seats(run).contains(&seat)) else { return };
-        let (before, after) = (seats(&run).start..seat, seat + 1..seats(&run).end);
+    /// Returns the index at which a run with this seat would now belong.
+    fn remove(&mut self, seat: u32) -> usize {
+        let next = self.position(seat);
+        let Some(run) = self.0[..next].last_mut().filter(|run| seat < seats(run).end) else { return next };
+        let (before, after) = (seats(run).start..seat, seat + 1..seats(run).end);
         match (before.is_empty(), after.is_empty()) {
-            (true, true) => _ = self.0.remove(index),
-            (true, false) => self.0[index] = with_seats(run, after),
-            (false, true) => self.0[index] = with_seats(run, before),
+            (true, true) => _ = self.0.remove(next - 1),
+            (true, false) => set_seats(run, after),
+            (false, true) => set_seats(run, before.clone()),
             (false, false) => {
-                self.0[index] = with_seats(run, before);
-                self.0.insert(index + 1, with_seats(run, after));
+                let mut rest = *run;
+                set_seats(run, before.clone());
+                set_seats(&mut rest, after);
+                self.0.insert(next, rest);
             }
         }
+        next - usize::from(before.is_empty())
     }
 
-    /// The seat must be in no run. A party comes in rising order, so each seat extends the run before it.
-    fn insert(&mut self, seat: u32, claim: &[u8]) {
-        let index = self.position(seat);
+    /// Gives a free seat the claim of `run`. A party comes in rising order, so each seat extends the run before it.
+    fn insert(&mut self, index: usize, seat: u32, mut run: [u8; N]) {
         if let Some(before) = self.0[..index].last_mut()
             && seats(before).end == seat
             && seat - seats(before).start < RUN_SEATS_MAX
-            && before[2..] == *claim
+            && before[2..] == run[2..]
         {
-            *before = with_seats(*before, seats(before).start..seat + 1);
+            set_seats(before, seats(before).start..seat + 1);
         } else {
-            let mut run = [0; N];
-            run[2..].copy_from_slice(claim);
-            self.0.insert(index, with_seats(run, seat..seat + 1));
+            set_seats(&mut run, seat..seat + 1);
+            self.0.insert(index, run);
         }
     }
 }
