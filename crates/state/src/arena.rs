@@ -112,6 +112,8 @@ pub(crate) struct Arena {
     places: Vec<Place>,
     vacant: Vec<NodeId>,
     releasing: VecDeque<NodeId>,
+    /// Every fresh node of the working copy, and some that have been freed since.
+    pub(crate) fresh: Vec<NodeId>,
     pub(crate) spares: Spares,
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
@@ -131,6 +133,7 @@ impl Default for Arena {
             places: Vec::new(),
             vacant: Vec::new(),
             releasing: VecDeque::new(),
+            fresh: Vec::new(),
             spares: Spares::default(),
             path_top: None,
             hand: 0,
@@ -144,7 +147,9 @@ impl Default for Arena {
 
 impl Arena {
     /// Adds a fresh node, held by the caller. A branch takes over the caller's hold on its children.
-    #[inline]
+    ///
+    /// Passed through memory, `body` could not be read back until every earlier write had reached the cache.
+    #[inline(always)]
     pub(crate) fn add(&mut self, body: Body) -> NodeId {
         let id = self.vacant.pop().unwrap_or_else(|| self.grow());
         self.vacant.iter().nth_back(VACANT_LOOKAHEAD).into_iter().for_each(|soon| self.prefetch(*soon));
@@ -154,6 +159,14 @@ impl Arena {
         self.unswept_bytes += node.memory_bytes();
         // The vacant node owns nothing, and looking at it to drop it would wait for a cache miss.
         std::mem::forget(std::mem::replace(&mut self[id], node));
+        id
+    }
+
+    /// Adds a node that the next commit must hash.
+    #[inline(always)]
+    pub(crate) fn add_fresh(&mut self, body: Body) -> NodeId {
+        let id = self.add(body);
+        self.fresh.push(id);
         id
     }
 

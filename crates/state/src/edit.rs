@@ -31,7 +31,7 @@ impl Trie {
                 let old = self.path.get(depth).map_or(id, |step| step.id);
                 let mut children = [self.nodes.hold(old); 2];
                 children[parting.side(key)] = self.add_leaf(Leaf::single(entry));
-                let branch = self.nodes.add(Body::Branch(Branch { position: parting, children }));
+                let branch = self.nodes.add_fresh(Body::Branch(Branch { position: parting, children }));
                 self.path.truncate(depth);
                 self.replace(root, branch, Status::Fresh);
                 return Ok(());
@@ -118,8 +118,9 @@ impl Trie {
         Ok(found)
     }
 
+    #[inline(always)]
     fn add_leaf(&mut self, leaf: Leaf) -> NodeId {
-        self.nodes.add(Body::Leaf(leaf))
+        self.nodes.add_fresh(Body::Leaf(leaf))
     }
 
     /// Puts something smaller, or nothing, at the end of `path`, and merges what now fits a bucket.
@@ -173,6 +174,7 @@ impl Trie {
                 self.nodes[step.id].holders -= 1;
             }
             self.nodes.set_status(self.path[depth].id, status);
+            self.nodes.fresh.extend((status == Status::Fresh).then_some(self.path[depth].id));
         }
         let old = self.link(root, self.path.len(), new);
         self.nodes.path_top = self.nodes.path_top.and(*root);
@@ -202,5 +204,5 @@ fn build(nodes: &mut Arena, entries: &[Entry]) -> NodeId {
             Body::Branch(Branch { position, children: [build(nodes, left), build(nodes, right)] })
         }
     };
-    nodes.add(body)
+    nodes.add_fresh(body)
 }

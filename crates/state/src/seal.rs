@@ -5,47 +5,40 @@
 //! downwards, taking the highest first also puts children before their parents.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use tess_crypto::Hash;
 
 use crate::arena::{Arena, Body, Branch, NodeId, Status};
 use crate::hashing::{self, BATCH, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
+use crate::leaf::Leaf;
 
-/// How many nodes ahead of the walk their contents are asked for.
+/// How many nodes ahead a leaf's bytes are asked for. The nodes themselves are asked for twice as far ahead.
 const LOOKAHEAD: usize = 12;
 
 /// The fresh nodes. Empty between blocks.
 #[derive(Default)]
 pub(crate) struct Sealing {
-    queue: VecDeque<NodeId>,
     branches: Vec<(NodeId, Branch)>,
     /// By size.
     buckets: [Vec<NodeId>; BUCKET_BLOCKS_MAX],
 }
 
 impl Arena {
-    /// Hashes every fresh node under `root`.
-    pub(crate) fn seal(&mut self, root: NodeId, Sealing { queue, branches, buckets }: &mut Sealing) {
-        // Breadth first, so that the cache misses overlap.
-        queue.extend((self[root].status == Status::Fresh).then_some(root));
-        while let Some(id) = queue.pop_front() {
-            if let Some(soon) = queue.get(LOOKAHEAD) {
-                match &self[*soon].body {
-                    Body::Branch(branch) => branch.children.iter().for_each(|child| self.prefetch(*child)),
-                    Body::Leaf(leaf) => leaf.prefetch(),
-                    _ => {}
-                }
-            }
+    /// Hashes every fresh node.
+    pub(crate) fn seal(&mut self, Sealing { branches, buckets }: &mut Sealing) {
+        for index in 0..self.fresh.len() {
+            self.fresh.get(index + 2 * LOOKAHEAD).into_iter().for_each(|later| self.prefetch(*later));
+            let soon = self.fresh.get(index + LOOKAHEAD);
+            soon.and_then(|soon| self[*soon].leaf()).into_iter().for_each(Leaf::prefetch);
+            let id = self.fresh[index];
             let node = &mut self[id];
+            if node.status != Status::Fresh || node.holders == 0 {
+                continue;
+            }
             node.status = Status::Hashed;
             match &mut node.body {
-                &mut Body::Branch(branch) => {
-                    queue
-                        .extend(branch.children.iter().filter(|child| self[**child].status == Status::Fresh));
-                    branches.push((id, branch));
-                }
+                &mut Body::Branch(branch) => branches.push((id, branch)),
                 Body::Leaf(leaf) if leaf.run().is_some() => {
                     let alike = &mut buckets[leaf.bytes().len() / BLOCK_BYTES - 1];
                     alike.push(id);
@@ -70,6 +63,7 @@ impl Arena {
         }
         buckets.iter_mut().for_each(Vec::clear);
         branches.clear();
+        self.fresh.clear();
     }
 
     fn seal_buckets(&mut self, batch: &[NodeId]) {

@@ -130,11 +130,9 @@ impl Trie {
         }
     }
 
-    /// Hashes every fresh node under `root`.
+    /// Hashes what has changed in the working copy, whose root this is.
     pub(crate) fn seal(&mut self, root: Root) -> Hash {
-        if let Some(id) = root {
-            self.nodes.seal(id, &mut self.sealing);
-        }
+        self.nodes.seal(&mut self.sealing);
         self.hash(root)
     }
 
