@@ -13,8 +13,8 @@ const PREFIXES_MAX: usize = 3;
 pub(crate) struct Habits {
     /// For each module, how the keys that it reads start, the newest last.
     modules: Vec<(Hash, Vec<Vec<u8>>)>,
-    /// The cells before this one have been guessed for.
-    foreseen: Slot,
+    /// How many cells were guessed for last time. It starts small, since a block begins with no habits known.
+    window: usize,
 }
 
 impl Habits {
@@ -38,12 +38,10 @@ impl Habits {
         prefixes.push(key.to_vec());
     }
 
-    /// To be told before a cell runs.
-    pub(crate) fn foresee(&mut self, traffic: &mut Traffic, running: Slot) {
-        if running < self.foreseen {
-            return;
-        }
-        self.foreseen = traffic.foresee(running, FORESEEN_KEYS / 2, |foresight, cell, module| {
+    /// Guesses for the first few of the cells that are about to run.
+    pub(crate) fn foresee(&mut self, traffic: &mut Traffic, upcoming: impl Iterator<Item = Slot>) {
+        self.window = (2 * self.window).clamp(2, FORESEEN_KEYS / 2);
+        traffic.foresee(upcoming.take(self.window), |foresight, cell, module| {
             let habit = self.modules.iter().find(|(known, _)| known == module);
             for prefix in habit.into_iter().flat_map(|(_, prefixes)| prefixes) {
                 foresight.expect([&keys::cell_store(cell), prefix]);

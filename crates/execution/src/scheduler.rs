@@ -23,6 +23,10 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
     while runner.traffic().gas_used() < gas_max
         && let Some(slot) = scheduler.begin_turn(runner.traffic())
     {
+        if !runner.traffic().is_foreseen(slot) {
+            let others = scheduler.lines[&runner.traffic().id(slot).tenant].upcoming();
+            runner.world().foresee(std::iter::once(slot).chain(others));
+        }
         let turn_end = gas_max.min(runner.traffic().gas_used() + TURN_GAS);
         while runner.traffic().gas_used() < turn_end
             && let Some(message) = runner.traffic().take(slot)
@@ -67,6 +71,11 @@ struct Line {
 }
 
 impl Line {
+    /// The listed cells, roughly in the order of their turns. A heap keeps its least entries near its start.
+    fn upcoming(&self) -> impl Iterator<Item = Slot> {
+        self.fresh.iter().copied().chain(self.cells.as_slice().iter().map(|Reverse((_, _, slot))| *slot))
+    }
+
     fn is_empty(&self) -> bool {
         self.lap.next.is_none() && self.fresh.is_empty() && self.cells.is_empty()
     }

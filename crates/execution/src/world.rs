@@ -57,8 +57,11 @@ impl World {
         }
     }
 
+    pub(crate) fn foresee(&mut self, upcoming: impl Iterator<Item = Slot>) {
+        self.habits.foresee(&mut self.traffic, upcoming);
+    }
+
     pub(crate) fn begin(&mut self, slot: Slot, may_overdraw: bool) {
-        self.habits.foresee(&mut self.traffic, slot);
         self.key.clear();
         self.key.extend(keys::cell_store(self.traffic.id(slot)));
         self.running = Some(Running { slot, prefix_len: self.key.len(), may_overdraw, added_bytes: 0 });

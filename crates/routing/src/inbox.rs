@@ -45,6 +45,7 @@ pub(crate) struct OpenCell {
     /// The scheduler has been told that the cell has work, and has not yet seen its inbox empty.
     is_awake: bool,
     is_changed: bool,
+    is_foreseen: bool,
     /// A cell whose `init` failed. It leaves no trace.
     is_discarded: bool,
     pub(crate) messages_run: u64,
@@ -99,6 +100,7 @@ impl Traffic {
             row,
             arrivals: Queue::default(),
             is_changed: false,
+            is_foreseen: false,
             is_discarded: false,
             messages_run: 0,
             gas_used: 0,
@@ -111,22 +113,26 @@ impl Traffic {
         self.cells[slot.0].id
     }
 
-    /// Has the state fetch what `guess` expects of the next `count` cells from this one on, given each one's
-    /// module. Cells run in about the order that they were opened in. Returns the first that it has left out.
+    /// Whether [`Traffic::foresee`] has been given the cell since its last turn.
+    pub fn is_foreseen(&self, slot: Slot) -> bool {
+        self.cells[slot.0].is_foreseen
+    }
+
+    /// Has the state fetch what `guess` expects of these cells, given each one's module.
     pub fn foresee(
         &mut self,
-        from: Slot,
-        count: usize,
+        slots: impl Iterator<Item = Slot>,
         guess: impl Fn(&mut Foresight, CellId, &Hash),
-    ) -> Slot {
-        let end = self.cells.len().min(from.0 + count);
+    ) {
         self.state.foresee(|foresight| {
-            for cell in &self.cells[from.0..end] {
-                self.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
-                guess(foresight, cell.id, &cell.row.summary.module);
+            for slot in slots {
+                let cell = &mut self.cells[slot.0];
+                if !std::mem::replace(&mut cell.is_foreseen, true) {
+                    self.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
+                    guess(foresight, cell.id, &cell.row.summary.module);
+                }
             }
         });
-        Slot(end)
     }
 
     pub fn row(&self, slot: Slot) -> &CellRow {
@@ -196,6 +202,7 @@ impl Traffic {
         if cell.is_awake {
             return true;
         }
+        cell.is_foreseen = false;
         // Most likely it has finished for this block, and the way to its row is still in the cache.
         self.save(slot);
         false
