@@ -300,3 +300,8 @@ something that the old one did, and that has been put back.
 | `a_tenant_whose_outcomes_fill_its_quota…` (edad477) | Stricter for calls that wait. **But it lost large calls, bursts, and bursts that come while others run.** If room were judged once a block, five calls would overshoot by 80 kB, well inside the 1 MiB allowed, and a hundred by up to 1.6 MB | The old workload is a second test, `bursts_of_large_calls…`, with the same assertions. It passes. That fault was not tried |
 
 The same reader looked at [the rule for liars that only announce](watching-streams.md) (3bf4cf0), and found that it can blame an honest node.
+
+## Waiting for the last shares
+
+`forgers_that_have_been_repaired_make_up_the_quorum_at_once` begins by having four forgers found out, and asserts that they were. Since a node waits 3 ms for the
+last shares, all nine honest ones came in time, and no forgery was ever looked at. One honest node's share now comes 10 ms later still. No assertion changed.

@@ -15,11 +15,13 @@ pub enum Operation {
     BlsVerify,
     /// Combining shares, and verifying the result.
     BlsCombine,
+    /// Combining the shares of all members.
+    BlsExtrapolate,
 }
 
-const OPERATIONS: [Operation; 6] = {
+const OPERATIONS: [Operation; 7] = {
     use Operation::*;
-    [Ed25519Sign, Ed25519Verify, Ed25519VerifyInBatch, BlsSign, BlsVerify, BlsCombine]
+    [Ed25519Sign, Ed25519Verify, Ed25519VerifyInBatch, BlsSign, BlsVerify, BlsCombine, BlsExtrapolate]
 };
 
 thread_local! {

@@ -168,6 +168,7 @@ impl Pace {
         let usual = Timing::default();
         Timing {
             busy_pace: self.busy_ms.map_or(usual.busy_pace, Duration::from_millis),
+            stretch_max: if self.busy_ms.is_some() { Duration::ZERO } else { usual.stretch_max },
             idle_pace: self.idle_ms.map_or(usual.idle_pace, Duration::from_millis),
             rank_delay: self.rank_delay_ms.map_or(usual.rank_delay, Duration::from_millis),
         }

@@ -8,6 +8,7 @@ mod admin;
 mod api;
 mod clock;
 mod config;
+mod cpu_time;
 mod export;
 mod folder;
 mod link;

@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures_util::FutureExt;
 use tess_protocol::NodeId;
 use tess_protocol::api::Status;
-use tess_replica::{Core, Done, Effect, Input};
+use tess_replica::{Core, Done, Effect, Input, POLL_DELAY_MAX};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task;
@@ -17,6 +17,7 @@ use tokio::task;
 use crate::admin::Counters;
 use crate::api::{ApiLink, ForClients};
 use crate::clock::Clock;
+use crate::cpu_time::CpuTimer;
 use crate::export::Export;
 use crate::link::Links;
 use crate::wire::Wire;
@@ -42,6 +43,8 @@ pub(crate) struct Shell {
     pub(crate) export: Export,
     core: RefCell<Box<dyn Core>>,
     fed: Notify,
+    /// Like `fed`, for inputs that can wait.
+    fed_routine: Notify,
     quiet_until: Cell<Instant>,
 }
 
@@ -55,6 +58,7 @@ impl Shell {
             export: Export::new(me),
             core: RefCell::new(core),
             fed: Notify::new(),
+            fed_routine: Notify::new(),
             quiet_until: Cell::new(Instant::now()),
         }
     }
@@ -62,8 +66,15 @@ impl Shell {
     /// There is no queue in front of the core, so a sender that outruns it is held back by its own socket.
     /// The poll joins the end of the run queue, behind every socket that was ready with this one.
     pub(crate) fn feed(&self, input: Input) {
-        self.core.borrow_mut().handle(self.clock.now(), input);
-        self.fed.notify_one();
+        let mut core = self.core.borrow_mut();
+        let fed = if core.can_wait(&input) { &self.fed_routine } else { &self.fed };
+        core.handle(self.clock.now(), input);
+        fed.notify_one();
+    }
+
+    async fn routine_input_is_due(&self) {
+        self.fed_routine.notified().await;
+        self.clock.sleep(POLL_DELAY_MAX).await;
     }
 
     /// Waits until the core will take more from `peer`. Meanwhile the peer is held back by its own socket.
@@ -96,7 +107,11 @@ impl Shell {
         mut reports: UnboundedReceiver<Vec<Done>>,
         stop: Rc<Notify>,
     ) -> Result<()> {
+        let mut cpu_timer = CpuTimer::new();
         loop {
+            if let Some(time) = cpu_timer.take() {
+                self.core.borrow_mut().handle(self.clock.now(), Input::CpuTime(time));
+            }
             self.poll(&links, &mut workers)?;
             let wait = self
                 .core
@@ -110,6 +125,7 @@ impl Shell {
                 () = stop.notified() => break,
                 Some(done) = reports.recv() => self.collect(done),
                 () = self.fed.notified() => {}
+                () = self.routine_input_is_due() => {}
                 () = self.api.has_input() => {}
                 () = self.clock.sleep(wait), if !wait.is_zero() => {}
                 () = task::yield_now(), if wait.is_zero() => {}
@@ -120,6 +136,7 @@ impl Shell {
             self.api.take_inputs().into_iter().for_each(|input| self.feed(input));
             // The coming poll covers all that has been fed so far.
             self.fed.notified().now_or_never();
+            self.fed_routine.notified().now_or_never();
         }
         drop(reports);
         workers.finish();

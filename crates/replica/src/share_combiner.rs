@@ -37,7 +37,8 @@ impl ShareCombiner {
         if !is_overdue && shares.members().filter(|member| !is_forger(*member)).count() < self.threshold {
             return None;
         }
-        let signature = self.combiner.combine(shares, is_forger);
+        let signature =
+            self.combiner.combine_unanimous(shares).or_else(|| self.combiner.combine(shares, is_forger));
         for member in shares.take_forgers() {
             self.blame(now, NodeSet::only(NodeIndex(member as u8)));
         }

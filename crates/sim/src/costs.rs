@@ -34,6 +34,7 @@ pub(crate) fn of_signatures() -> Duration {
         Operation::BlsSign => 181,
         Operation::BlsVerify => 799,
         Operation::BlsCombine => 171 + 799,
+        Operation::BlsExtrapolate => 171,
     };
     Duration::from_micros(meter::take().map(|(operation, times)| micros(operation) * times).sum())
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_consensus::{Message, Step, Timing, UNFINALIZED_PAYLOADS_MAX};
+use tess_consensus::{CpuTime, Message, Step, Timing, UNFINALIZED_PAYLOADS_MAX};
 
 use crate::net::{Lie, Net, Traffic, ms, secs};
 
@@ -203,4 +203,36 @@ fn slow_disks_do_not_bring_rival_blocks() {
 
     let blocks = net.audit.proposed.values().filter(|block| block.height > settled);
     assert_eq!(blocks.count() as u64, net.audit.highest_vote.above(settled), "one block a round");
+}
+
+/// Runs the subnet while the first `crowded` nodes say that they wait for a processor twenty times as long as they run.
+fn heights_while_crowded(net: &mut Net, crowded: usize, duration: Duration) -> u64 {
+    let report_and_run = |_| {
+        for node in 0..13 {
+            let (now, waiting) = (net.now, if node < crowded { ms(100) } else { ms(1) });
+            net.node(node).report_cpu_time(now, CpuTime { running: ms(5), waiting });
+        }
+        heights_in(net, ms(50))
+    };
+    (0..duration.as_millis() / 50).map(report_and_run).sum()
+}
+
+#[test]
+fn the_pace_stretches_while_more_than_f_nodes_are_short_of_cpu_and_no_longer() {
+    let mut net = Net::busy(13);
+    assert!(heights_while_crowded(&mut net, 4, secs(3)) >= 56);
+
+    heights_while_crowded(&mut net, 5, secs(2));
+    assert!((19..=21).contains(&heights_while_crowded(&mut net, 5, secs(3))));
+
+    heights_while_crowded(&mut net, 0, secs(10));
+    assert!(heights_while_crowded(&mut net, 0, secs(3)) >= 56);
+    assert_eq!(net.audit.demoted(), []);
+}
+
+#[test]
+fn a_fixed_pace_does_not_stretch() {
+    let mut net = Net::busy_with(13, Timing { stretch_max: Duration::ZERO, ..Timing::default() });
+
+    assert!(heights_while_crowded(&mut net, 13, secs(3)) >= 56);
 }

@@ -146,6 +146,26 @@ impl Point {
         Self::affine(&points.mult(&weights, 8 * length))
     }
 
+    /// The value at 0 of the polynomial with `threshold` coefficients whose values at 1, 2, 3 and so on these are, if
+    /// there is one. There is if the differences of that order are all zero, and the first of each lower order then add up to it.
+    pub(super) fn extrapolate(values: &[Self], threshold: usize) -> Option<Self> {
+        let mut differences = vec![blst_p1::default(); values.len()];
+        for (point, value) in differences.iter_mut().zip(values) {
+            unsafe { blst_p1_from_affine(point, &value.0) };
+        }
+        let mut sum = blst_p1::default();
+        for _ in 0..threshold {
+            unsafe { blst_p1_add_or_double(&raw mut sum, &raw const sum, &differences[0]) };
+            for place in 1..differences.len() {
+                let (mut next, point) = (differences[place], &raw mut differences[place - 1]);
+                unsafe { blst_p1_cneg(&mut next, true) };
+                unsafe { blst_p1_add_or_double(point, point, &next) };
+            }
+            differences.pop();
+        }
+        differences.iter().all(|rest| unsafe { blst_p1_is_inf(rest) }).then(|| Self::affine(&sum))
+    }
+
     pub(super) fn is_infinity(&self) -> bool {
         unsafe { blst_p1_affine_is_inf(&self.0) }
     }
@@ -192,4 +212,32 @@ pub(super) fn pairings_cancel(pairs: [(Point, &Lines); 2]) -> bool {
         product *= factor;
     }
     unsafe { blst_fp12_is_one(&product.final_exp()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::threshold::{Combiner, Share, Shares, deal};
+
+    #[test]
+    fn a_share_plus_a_point_of_order_three_stays_on_a_polynomial_and_is_still_refused() {
+        let (group, secrets) = deal([1; 32], 13, 9);
+        let point_of =
+            |secret: &crate::threshold::SecretShare| Point::deserialize(&secret.sign(b"root").0).unwrap();
+        let mut points = Vec::from_iter(secrets.iter().map(point_of));
+        let mut order_three = blst_p1_affine::default();
+        unsafe { blst_fp_from_uint64(&mut order_three.y, [2, 0, 0, 0, 0, 0].as_ptr()) };
+        let mut sum = blst_p1::default();
+        unsafe { blst_p1_from_affine(&mut sum, &points[8].0) };
+        unsafe { blst_p1_add_or_double_affine(&raw mut sum, &raw const sum, &order_three) };
+        points[8] = Point::affine(&sum);
+        let mut shares = Shares::new(b"root");
+        points
+            .iter()
+            .enumerate()
+            .for_each(|(member, point)| _ = shares.add(member, Share(point.serialize())));
+
+        assert!(Point::extrapolate(&points, 9).is_some());
+        assert_eq!(Combiner::new(&group).unwrap().combine_unanimous(&mut shares), None);
+    }
 }

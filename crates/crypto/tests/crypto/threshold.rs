@@ -149,3 +149,26 @@ fn impossible_keys_and_groups_are_errors() {
         assert_eq!(Combiner::new(&group).unwrap_err(), Error::InvalidSize { threshold, members: 4 });
     }
 }
+
+#[test]
+fn the_shares_of_all_members_give_the_signature_unless_one_is_missing_or_false() {
+    for (threshold, members) in [(1, 1), (2, 4), (3, 4), (5, 13), (9, 13)] {
+        let mut committee = Committee::new(threshold, members);
+        let signature = committee.sign(b"root", 0..members, &[]);
+        let unanimous = |present: usize, is_liar: &dyn Fn(usize) -> bool| {
+            let mut shares = Shares::new(b"root");
+            for (member, secret) in committee.secrets.iter().enumerate().rev().take(present) {
+                shares.add(member, secret.sign(if is_liar(member) { b"lies" } else { b"root" }));
+            }
+            committee.combiner.combine_unanimous(&mut shares)
+        };
+
+        assert!(signature.is_some() && unanimous(members, &|_| false) == signature);
+        assert_eq!(unanimous(members - 1, &|_| false), None);
+        for liars in 1..=members - threshold {
+            for first in 0..members {
+                assert_eq!(unanimous(members, &|member| (member + first) % members < liars), None);
+            }
+        }
+    }
+}

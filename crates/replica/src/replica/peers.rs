@@ -1,11 +1,29 @@
 //! What the other replicas of this subnet send.
 
-use tess_protocol::{NodeIndex, NodeSet, Time};
+use tess_protocol::{NodeId, NodeIndex, NodeSet, Time};
+use tess_streams::StreamMessage;
 
 use super::Replica;
 use crate::PeerMessage;
 
 impl Replica {
+    /// Most of a busy round's messages only add to a count that is still short, or to what the next maker will look at.
+    /// A round in which batches are missing is late already, so nothing waits in it.
+    pub(super) fn is_routine(&self, from: NodeId, message: &PeerMessage) -> bool {
+        self.consensus.is_busy()
+            && !self.batches.pool.is_fetching()
+            && match message {
+                PeerMessage::Stream(message) => matches!(message, StreamMessage::Slice(_)),
+                _ if from.subnet != self.me.subnet => false,
+                PeerMessage::Consensus(message) => self.consensus.is_routine(message),
+                PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
+                PeerMessage::Acknowledge(_) => true,
+                PeerMessage::Attest(_) => self.ledger.executed_height() == self.consensus.finalized(),
+                PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
+                _ => false,
+            }
+    }
+
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
         let out = &mut self.out;
         // A backup asks for snapshot pieces in the node's own name.
@@ -35,7 +53,7 @@ impl Replica {
                 out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
             }
             PeerMessage::Blocks(blocks) => self.ledger.fill_gap(blocks),
-            PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.pins())),
+            PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.offer(now))),
             PeerMessage::Snapshots(offers) => {
                 self.retention
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));

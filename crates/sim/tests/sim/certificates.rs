@@ -85,6 +85,8 @@ fn a_certificate_that_nobody_asked_for_is_not_checked() {
 fn forgers_that_have_been_repaired_make_up_the_quorum_at_once() {
     let (mut sim, cell) = subnet_of_13();
     sim.meddle(|sending| match &mut sending.message {
+        // If all the honest shares came together, the forgers' would never be looked at.
+        PeerMessage::HeaderShare(_) if sending.from == FIRST_LIAR - 1 => sending.held_for = SECOND / 50,
         PeerMessage::HeaderShare(_) if sending.from < FIRST_LIAR => sending.held_for = SECOND / 100,
         PeerMessage::HeaderShare(signed) => signed.share.0[47] ^= 1,
         _ => {}

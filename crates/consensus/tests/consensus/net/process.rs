@@ -217,6 +217,10 @@ impl Pool<'_> {
 }
 
 impl Payloads for Pool<'_> {
+    fn expects_batch(&self, _: Duration) -> bool {
+        false
+    }
+
     fn has_room(&self, _: Height) -> bool {
         self.has_room
     }
