@@ -116,6 +116,9 @@ Of seeds 8200000 to 8209999 at `9804f16`, two failed, each with a pause of over 
   grows so that late blocks come in time, and no block need be late for a round to go unfinalized. A node now counts only the rounds in which it voted
   for a block that lost. A long run of truly split rounds can still leave the delay at seconds, and we know of no way to be live on a slow network without that.
 
+That count was too narrow. When blocks are late, only the rival's maker votes for a loser, so each node had to learn for itself. With nine nodes of 13 and 800 ms each way, finalization
+paused for 67 s, where it had for 16. A node now also counts a round in which it held a loser whose turn had come, and the pause is 16 s again. At 1.2 s each way it is 61 s; it was 106, and 58 at first.
+
 The second changes how nodes vote, so it made version 5. Each has a story that fails without its fix.
 
 Seeds 9300000 to 9309999 all passed at `ed2aaaf`. The longest pause in finalizing after the healing was 3.6 s, and the slowest recovery 17 s.

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{NodeIndex, Time};
 
 /// A thread on a machine with CPU to spare waits for a processor for less than this many times as long as it runs.
@@ -21,6 +22,15 @@ pub struct CpuTime {
     pub waiting: Duration,
 }
 
+/// What a node says of the stretch in its heartbeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StretchView {
+    /// By how much it would like the busy pace to be stretched.
+    pub wish_ms: u8,
+    /// The longest stretch that it has heard f + 1 nodes wish for.
+    pub supported_ms: u8,
+}
+
 /// Works out how much longer than the busy pace this node would like rounds to be, and how much longer they are.
 pub(crate) struct Stretch {
     max: Duration,
@@ -28,15 +38,16 @@ pub(crate) struct Stretch {
     recent: CpuTime,
     reported_at: Time,
     own_wish: Duration,
-    /// What each node asked for in its last heartbeat.
-    wishes: Vec<Duration>,
-    agreed: Duration,
+    /// What each node said in its last heartbeat.
+    views: Vec<StretchView>,
+    /// The longest stretches that 2f + 1 nodes and f + 1 nodes support.
+    agreed: (u8, u8),
 }
 
 impl Stretch {
     pub(crate) fn new(nodes: usize, max: Duration) -> Self {
         let (recent, reported_at, own_wish, agreed) = Default::default();
-        Self { max, recent, reported_at, own_wish, wishes: vec![Duration::ZERO; nodes], agreed }
+        Self { max, recent, reported_at, own_wish, views: vec![StretchView::default(); nodes], agreed }
     }
 
     pub(crate) fn report(&mut self, now: Time, time: CpuTime) {
@@ -51,22 +62,31 @@ impl Stretch {
         self.own_wish = self.own_wish.mul_f64(kept) + wanted.mul_f64(1.0 - kept);
     }
 
-    pub(crate) fn heard(&mut self, from: NodeIndex, wish_ms: u8) {
-        self.wishes[usize::from(from.0)] = Duration::from_millis(wish_ms.into()).min(self.max);
+    pub(crate) fn heard(&mut self, from: NodeIndex, view: StretchView) {
+        self.views[usize::from(from.0)] = view;
     }
 
-    pub(crate) fn own_wish_ms(&self) -> u8 {
-        self.own_wish.as_millis().try_into().unwrap_or(u8::MAX)
+    pub(crate) fn own_view(&self, me: NodeIndex) -> StretchView {
+        self.views[usize::from(me.0)]
     }
 
-    /// Settles on the longest stretch that f + 1 nodes have asked for, which lies between two honest nodes' wishes.
-    /// All nodes do so as they vote, from the wishes that came with the last round's votes, and so reach the same.
+    /// Settles on a stretch that lies between two honest nodes' wishes. All nodes do so as they vote, from the views
+    /// that came with the last round's votes, and so reach the same unless liars tell them different things.
     pub(crate) fn agree(&mut self, me: NodeIndex, faults: usize) {
-        self.agreed = *self.wishes.clone().select_nth_unstable_by_key(faults, |wish| Reverse(*wish)).1;
-        self.heard(me, self.own_wish_ms());
+        let longest_but = |skipped: usize, part: fn(&StretchView) -> u8| {
+            part(self.views.clone().select_nth_unstable_by_key(skipped, |view| Reverse(part(view))).1)
+        };
+        let supported_ms = longest_but(faults, |view| view.wish_ms);
+        let supported = |skipped| longest_but(skipped, |view| view.supported_ms);
+        self.agreed = (supported(2 * faults), supported(faults));
+        let wish_ms = self.own_wish.as_millis().try_into().unwrap_or(u8::MAX);
+        self.heard(me, StretchView { wish_ms, supported_ms });
     }
 
-    pub(crate) fn agreed(&self) -> Duration {
-        self.agreed
+    /// Of the 2f + 1 nodes that support the first maker's stretch, f + 1 are honest and have told everyone. So every
+    /// other node waits at least as long, whatever liars have told it.
+    pub(crate) fn agreed(&self, is_first_maker: bool) -> Duration {
+        let millis = if is_first_maker { self.agreed.0 } else { self.agreed.1 };
+        Duration::from_millis(millis.into()).min(self.max)
     }
 }

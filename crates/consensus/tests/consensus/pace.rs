@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_consensus::{CpuTime, Message, Step, Timing, UNFINALIZED_PAYLOADS_MAX};
+use tess_consensus::{CpuTime, Heartbeat, Message, Step, StretchView, Timing, UNFINALIZED_PAYLOADS_MAX};
 
 use crate::net::{Lie, Net, Traffic, ms, secs};
 
@@ -235,4 +235,75 @@ fn a_fixed_pace_does_not_stretch() {
     let mut net = Net::busy_with(13, Timing { stretch_max: Duration::ZERO, ..Timing::default() });
 
     assert!(heights_while_crowded(&mut net, 13, secs(3)) >= 56);
+}
+
+/// One honest node is short of CPU, so the liars decide for each node whether it hears f + 1 wishes. They never vote.
+#[test]
+fn liars_cannot_make_a_maker_late_by_telling_only_some_nodes_to_stretch() {
+    let choices: [fn(&mut Net, usize) -> bool; 4] = [
+        |net, node| net.node(node).own_turn_ahead().is_some(),
+        |_, node| node < 4,
+        |_, node| node < 5,
+        |net, node| net.node(node).notarized().0.is_multiple_of(2),
+    ];
+    for (number, is_told) in choices.into_iter().enumerate() {
+        let mut net = Net::busy(13);
+        net.power_off(9..13);
+        net.run(secs(2));
+        let (start, settled) = (net.now, net.audit.highest_vote);
+
+        for _ in 0..1000 {
+            let now = net.now;
+            net.node(0).report_cpu_time(now, CpuTime { running: ms(1), waiting: ms(20) });
+            for node in 0..9 {
+                let millis = if is_told(&mut net, node) { u8::MAX } else { 0 };
+                let stretch = StretchView { wish_ms: millis, supported_ms: millis };
+                let heartbeat = Heartbeat { sent: now, wall: now, echoes: Vec::new(), stretch };
+                (9..13).for_each(|liar| net.inject(liar, node, Message::Heartbeat(heartbeat.clone())));
+            }
+            net.run(ms(10));
+        }
+
+        let blocks = net.audit.proposed.values().filter(|block| block.height > settled);
+        assert_eq!(
+            blocks.count() as u64,
+            net.audit.highest_vote.above(settled),
+            "choice {number}: one block a round"
+        );
+        assert!(net.audit.longest_pause(start, net.now) < ms(200), "choice {number}");
+        assert_eq!(net.audit.demoted(), [], "choice {number}");
+    }
+}
+
+#[test]
+fn liars_alone_can_neither_cause_a_stretch_nor_prevent_one() {
+    for (crowded, millis, pace) in [(0, u8::MAX, ms(50)), (5, 0, ms(150))] {
+        let mut net = Net::busy(13);
+        net.censor(|from, _, message| from >= 9 && matches!(message, Message::Heartbeat(_)));
+        net.run(secs(1));
+        let stretch = StretchView { wish_ms: millis, supported_ms: millis };
+        let heartbeat = Heartbeat { sent: net.now, wall: net.now, echoes: Vec::new(), stretch };
+        for (liar, node) in (9..13).flat_map(|liar| (0..13).map(move |node| (liar, node))) {
+            net.inject(liar, node, Message::Heartbeat(heartbeat.clone()));
+        }
+
+        heights_while_crowded(&mut net, crowded, secs(5));
+
+        (0..9).for_each(|node| assert_eq!(net.node(node).pace(), pace));
+    }
+}
+
+/// The second maker's turn comes before the first one's block, and a bare quorum cannot finalize without its vote.
+/// The delay must grow past 800 ms at every node, which takes f rounds and then five, of under 2 s each.
+#[test]
+fn a_bare_quorum_soon_learns_that_blocks_take_longer_than_the_longest_usual_rank_delay() {
+    let mut net = Net::busy(13);
+    net.power_off(9..13);
+    net.processes.iter_mut().for_each(|process| process.delay = ms(800));
+    let start = net.now;
+
+    net.run(secs(120));
+
+    let pause = net.audit.longest_pause(start, net.now);
+    assert!(pause < secs(20), "{pause:?}");
 }
