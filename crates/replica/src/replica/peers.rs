@@ -59,7 +59,10 @@ impl Replica {
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
                 self.catch_up.receive_offers(now, from, offers);
             }
-            PeerMessage::FetchPiece(request) => self.snapshot_server.receive(from, request),
+            PeerMessage::FetchPiece(request) => {
+                self.retention.note_wanted(now);
+                self.snapshot_server.receive(from, request)
+            }
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(from, piece, out),
             PeerMessage::Stream(_) => {}
         }

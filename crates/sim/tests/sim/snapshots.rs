@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, NodeSet, encode};
+use tess_protocol::{CellId, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Failpoint, Setup, Sim, Snapshots, Strategy};
 
@@ -198,4 +198,35 @@ fn liars_cannot_make_honest_nodes_pin_different_heights() {
 
     println!("{apart:.1} s against {alike:.1} s");
     assert!(apart < 2.0 * alike, "{apart:.1} s against {alike:.1} s");
+}
+
+/// A backup asks for offers once, and from then on only for pieces.
+#[test]
+fn a_pin_is_held_while_its_pieces_are_being_fetched() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    // Half way between two pins.
+    sim.run_for(33 * SECOND - sim.elapsed());
+    let offers = Rc::new(RefCell::new(Vec::new()));
+    let seen = offers.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Snapshots(pins) = &sending.message {
+            seen.replace(pins.clone());
+        }
+    });
+    let ask = |sim: &mut Sim| {
+        sim.inject(0, 1, &PeerMessage::FetchSnapshots);
+        sim.run_for(SECOND / 10);
+        offers.take()
+    };
+    let pin = *ask(&mut sim).last().unwrap();
+    let request = (pin.header.height, pin.header.root, 0u64, vec![(Vec::<bool>::new(), false)]);
+    let request = PeerMessage::FetchPiece(decode(&encode(&request)).unwrap());
+
+    while sim.status(1).unwrap().certificate.unwrap().header.time < pin.header.time + 12 * SECOND {
+        sim.inject(0, 1, &request);
+        add(&mut sim, cell, 1);
+    }
+
+    assert!(ask(&mut sim).contains(&pin));
 }
