@@ -305,3 +305,15 @@ The same reader looked at [the rule for liars that only announce](watching-strea
 
 `forgers_that_have_been_repaired_make_up_the_quorum_at_once` begins by having four forgers found out, and asserts that they were. Since a node waits 3 ms for the
 last shares, all nine honest ones came in time, and no forgery was ever looked at. One honest node's share now comes 10 ms later still. No assertion changed.
+
+A second reader found the new test as strict as the old. The old text fails on the new code with no forgery seen, so it had to change. That reader broke the product in twelve ways,
+and ran the old test on the commit before 3982250 and the new test on 3982250. Both pass on unbroken code.
+
+| Broken on purpose | Old and new |
+|---|---|
+| A forger's share is never used, is taken for bad unchecked, or is dropped; a bare quorum of shares is not enough | Both fail, at the last assertion |
+| Forgeries are not counted, or counted twice; forgers are not remembered, are blamed again, or only one is; a failed combination looks for no forger | Both fail, at the count of four |
+| Only one of the two signs that a height is overdue is heeded, either of them | Both pass, since the other sign is enough |
+
+That commit changed no other test's assertions. Two stand-ins only follow new interfaces, and the recording is new. It also made a quarter of the seeds crowded, but never one with the shipped pace.
+Now those seeds are crowded as before, and a quarter of the rest too. The same reader made that change, and nobody else has checked it.

@@ -67,6 +67,28 @@ First touches of memory took about 2 cores there. A node grows by 5 MB a second 
 - A certificate can wait 3 ms for the last shares, and a liar can make it wait that long at every height.
 - While any node is down, nothing is saved on pairings.
 
+## What a second reader found
+
+All figures are in simulated time, with 13 nodes, of which four are down or lying.
+
+**Liars could split the timers.** Nodes adopted the (f + 1)th longest wish directly. With one honest node short of CPU, four liars chose for each node whether that was 0 or 100 ms.
+They told only the next first maker to stretch, so the second maker's turn came first. Heights in 20 s fell from 381 to 138, a call's p99 rose from 108 to 1,310 ms, and four honest makers were demoted.
+
+| Option | Why, or why not |
+|---|---|
+| The others wait for the longest wish of all | Not built. One liar could lengthen every timer |
+| The first maker follows the (2f + 1)th longest wish | Not built. Five to eight crowded nodes would get no stretch |
+| **Nodes say which stretch they support. The first maker follows 2f + 1 of them, and the others f + 1** | The same attack leaves 381 heights and 108 ms. The worst of ten variants gave 190 heights and 247 ms, with no rival block |
+
+It costs a byte in each heartbeat, and a stretch begins one round later. That was not timed in a sale. After a first maker that is faulty, later makers can still disagree by the stretch.
+
+**A backup lost its pin sooner.** It asks for offers once, so its state was freed after 5 to 10 s where it had been 10 to 15. A request for a piece now keeps the pins too.
+
+**No seed stretched the shipped pace.** Whether a seed is crowded was read from a copy of the generator, whose next number also chose the unusual settings.
+
+Two things held. Of 40,323 sets of shares with up to f false ones, in subnets of 4 to 16, none gave a wrong signature without a pairing. They had points of small order, copies, negations
+and shares of other messages. And a real node polled within 20 to 22 ms of a routine message at the median, and 41 ms at worst under a flood, on a busy 32-core VM.
+
 ## What is left
 
 - **Fewer bytes to disk**, in the log and in checkpoints.
