@@ -28,5 +28,6 @@ pub use link::{Greeter, Stream};
 pub use link::{handshake::read_hello, pieces::Joiner};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{
-    Args, Build, Opened, exit_on_panic, raise_open_files, run, run_build, serve, start_logging, start_tls,
+    Args, Build, Opened, PURGE_DELAY_MS, exit_on_panic, raise_open_files, run, run_build, serve,
+    start_logging, start_tls,
 };

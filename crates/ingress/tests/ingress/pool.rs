@@ -119,6 +119,22 @@ fn a_batch_that_was_voted_for_outlasts_a_flood_until_its_height_is_forgotten() {
 }
 
 #[test]
+fn unpinning_drops_a_finalized_batch_but_not_one_whose_block_lost() {
+    let (mut pool, _) = node();
+    let [won, lost] = spread(&mut pool, LIAR, 0..2, 1)[..] else { panic!("two were spread") };
+    let payload = tess_protocol::Payload { batches: vec![won], ..Default::default() };
+    pool.finalized(START, &tess_protocol::Block { height: Height(7), payload, ..Default::default() });
+    [won, lost].into_iter().for_each(|batch| _ = pool.pin(Height(7), batch));
+
+    pool.unpin_below(Height(7));
+    assert!(pool.get(won).is_some());
+
+    pool.unpin_below(Height(8));
+    assert!(pool.get(won).is_none());
+    assert_eq!(pool.pick(START, &[], 1 << 20), [lost]);
+}
+
+#[test]
 fn senders_take_turns_in_a_full_block() {
     let (mut pool, _) = node();
     acknowledged(&mut pool, LIAR, 0..200, 1);

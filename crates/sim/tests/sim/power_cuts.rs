@@ -101,6 +101,28 @@ fn a_node_serves_the_blocks_that_its_slow_checkpoint_keeps_in_its_log() {
     assert_eq!(newest.get(), Some(Height(durable + 1)));
 }
 
+#[test]
+fn old_batches_stay_in_memory_only_while_some_peer_has_not_executed_them() {
+    let mut busy = Busy::with_slow_checkpoints();
+    let most_held = |busy: &mut Busy, seconds| {
+        let (most, end) = (Cell::new(0), busy.sim.now() + seconds * SECOND);
+        busy.run_until(|sim| {
+            most.set(most.get().max(metric(sim, 0, "tess_batches_held_bytes")));
+            sim.now() >= end
+        });
+        most.get()
+    };
+    let with_all = most_held(&mut busy, 20);
+
+    busy.sim.kill([12]);
+    let with_one_away = most_held(&mut busy, 12);
+    busy.sim.start([12]);
+    comes_back(&mut busy.sim, 12, 10 * SECOND);
+
+    assert!(with_one_away > 2 * with_all, "{with_one_away} bytes against {with_all}");
+    assert_eq!(metric(&busy.sim, 12, "tess_snapshots_fetched_total"), 0);
+}
+
 /// Nodes 0 to 3 offer the last certificate after the cut, and serve none of its state.
 #[test]
 fn liars_that_offer_snapshots_do_not_keep_nodes_from_executing_their_own_logs() {

@@ -1,0 +1,32 @@
+# What a node keeps, and how often it writes it
+
+## The problem
+
+At the launch's load a node grew by 5 MB a second. On a 32-core EPYC VM the kernel spent 7 to 9% of the machine on zeroing fresh pages,
+about 3 µs for each KB, since the VM gives free pages back to its host. Checkpoints wrote about 140 MB/s beside the logs.
+
+By arithmetic, a call leaves about 500 bytes of batches (its own bytes, its parsed form, and two copies of its share of the streams),
+80 of outcomes, 37 of their index and 60 of nonces. The batches stayed until a checkpoint pruned the log, which took 15 to 45 s.
+
+## Batches
+
+| Option | |
+|---|---|
+| Keep only their bytes | Reasoned. It saves half, and rarer checkpoints would take that back |
+| Read old batches from the log when a peer asks | Designed, not built. It needs an index and a fifth worker, since the log's thread must not wait for reads, and a node that comes back would wait for a busy disk |
+| **Let them go once there is a pin to offer in their place** (J1) | Chosen. It needs no new message. While every peer keeps up, a node holds at most 5 s of batches. While one is away or says that it is, 15 to 20 s |
+
+The price is that a node which loses what it had executed, by a rewind or a wrong root, now always needs a snapshot, where the blocks sometimes did.
+A subnet of one node whose state is damaged before its log is first pruned must be restarted to replay that log.
+
+## Checkpoints
+
+Most of what a checkpoint writes is buckets that would have been written anyway after half the time. So a node passes every second turn (J8),
+unless its log is already long. The limit is about what the busiest subnet executes in 30 s, so the longest replay at the launch is little longer than it was.
+The other subnets' logs and replays are twice as long. Compressing the records was only reasoned about: it would save about 40% of the bytes, for CPU, which is as short.
+
+## The allocator
+
+We had guessed that mimalloc's purging caused many of the first touches. In four sales side by side, zeroing took 3,294 and 4,413 samples with it,
+3,183 without it and 3,906 with a delay of 15 s, so it did not. We set the longer delay all the same, because batches are now freed every 5 s and
+that memory is wanted again at once. A node that has gone quiet therefore keeps its peak for about a minute.
