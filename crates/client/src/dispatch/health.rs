@@ -9,8 +9,9 @@ use super::sources::{Active, Sources};
 /// Each miss adds a strike and each timely answer halves them, so an honest replica's odd miss is forgotten.
 const STRIKES_DOUBTED: u8 = 3;
 const STRIKES_MAX: u8 = 6;
-/// One request in this many tries a doubted replica: rare enough to stay out of the 99th percentile.
-const PROBE_EVERY: u32 = 256;
+/// One call or read in this many tries a doubted replica. A probe that fails waits for a hedge, and so do the requests
+/// that were under way when the replica went wrong. Together they should stay out of the 99th percentile.
+const PROBE_EVERY: [u32; 2] = [1024, 256];
 /// How long a replica is ignored after a proven lie. It bounds the pairings that a liar can waste.
 const SHUN: Duration = Duration::from_secs(5);
 /// How often one of the sources that get new requests is replaced by the next, which evens out their load.
@@ -46,13 +47,16 @@ pub(super) struct Health {
 struct Scores {
     strikes: Vec<u8>,
     doubted: NodeSet,
+    /// The replica that answered last, if any has.
+    latest: NodeSet,
     requests: u32,
 }
 
 impl Health {
     pub(super) fn new(sources: Sources) -> Self {
         let nodes = sources.count;
-        let scores = Scores { strikes: vec![0; nodes], doubted: NodeSet::EMPTY, requests: 0 };
+        let scores =
+            Scores { strikes: vec![0; nodes], doubted: NodeSet::EMPTY, latest: NodeSet::EMPTY, requests: 0 };
         Self {
             sources,
             first: (sources.seed % sources.count as u64) as usize,
@@ -75,10 +79,19 @@ impl Health {
 
     pub(super) fn answered(&mut self, kind: Kind, replica: NodeIndex) {
         self.score(kind, replica, |strikes| strikes / 2);
+        self.scores[kind as usize].latest = NodeSet::only(replica);
     }
 
+    /// The replica that answered last, unless it has gone wrong since.
+    pub(super) fn latest(&self, kind: Kind) -> NodeSet {
+        self.scores[kind as usize].latest.minus(self.everyone.minus(self.trusted(kind)))
+    }
+
+    /// A replica that answers no reads gets no calls either, and reads find out more cheaply when it is back.
     pub(super) fn missed(&mut self, kind: Kind, replica: NodeIndex) {
-        self.score(kind, replica, |strikes| STRIKES_MAX.min(strikes + 1));
+        if kind == Kind::Read || !self.scores[Kind::Read as usize].doubted.contains(replica) {
+            self.score(kind, replica, |strikes| STRIKES_MAX.min(strikes + 1));
+        }
     }
 
     pub(super) fn lied(&mut self, now: Time, replica: NodeIndex) {
@@ -134,13 +147,13 @@ impl Health {
     /// Now and then, a doubted replica that is due a chance to clear its name.
     pub(super) fn probe(&mut self, kind: Kind) -> Option<NodeIndex> {
         let unusable = self.unreachable.union(self.shunned);
-        let scores = &mut self.scores[kind as usize];
+        let (scores, every) = (&mut self.scores[kind as usize], PROBE_EVERY[kind as usize]);
         scores.requests = scores.requests.wrapping_add(1);
         let doubted = scores.doubted.minus(unusable);
-        if !scores.requests.is_multiple_of(PROBE_EVERY) || doubted.is_empty() {
+        if !scores.requests.is_multiple_of(every) || doubted.is_empty() {
             return None;
         }
-        doubted.iter().nth((scores.requests / PROBE_EVERY) as usize % doubted.len())
+        doubted.iter().nth((scores.requests / every) as usize % doubted.len())
     }
 
     /// Up to `count` replicas, the best first: of those untried the active, the trusted and the rest; then any usable.

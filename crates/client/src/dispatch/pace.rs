@@ -39,6 +39,13 @@ impl Pace {
     pub(super) fn has_overtaken(&mut self, now: Time, serial: u64) -> bool {
         self.answered.get(now) > serial
     }
+
+    /// When that will be so, if a later request has been answered just now.
+    pub(super) fn overtakes_at(&self, serial: u64) -> Option<Time> {
+        let Lagged { settled, recent, .. } = &self.answered;
+        let (due, _) = recent.get(recent.partition_point(|(_, answered)| *answered <= serial))?;
+        (*settled <= serial).then_some(*due)
+    }
 }
 
 /// A rising value, as it was a fixed while ago.

@@ -111,12 +111,21 @@ impl Dispatcher {
             }
             _ => self.hedge(now, &pending),
         };
-        if copies > 0 {
+        // A single copy is best spent on a replica that is known to work, since the others may have failed too.
+        let working = self.health.latest(pending.work.kind()).minus(pending.tried);
+        if copies == 1
+            && !working.is_empty()
+            && !pending.waiting_on.is_empty()
+            && matches!(pending.work, Work::Call { accepted: None, .. })
+        {
+            self.send(now, tag, pending, working);
+        } else if copies > 0 {
             self.send_to_next(now, tag, pending, copies);
         } else {
             // Ever more rarely, so that a long stall with much waiting costs little.
-            let recheck = RECHECK_MIN.max(now.since(pending.sent) / 4);
-            self.park(tag, pending, now + recheck);
+            let recheck = now + RECHECK_MIN.max(now.since(pending.sent) / 4);
+            let overtaken = self.paces[pending.work.kind() as usize].overtakes_at(pending.serial);
+            self.park(tag, pending, overtaken.filter(|at| *at > now).map_or(recheck, |at| at.min(recheck)));
         }
     }
 

@@ -91,6 +91,21 @@ fn four_faulty_replicas_of_any_kind_keep_waits_within_the_target() {
     }
 }
 
+/// Two of them get 15% of the calls, until the first of those are overdue.
+#[test]
+fn replicas_that_swallow_or_pause_stay_out_of_the_99th_percentile() {
+    for (fault, hedged_max) in [(Manner::Swallows, 90), (Manner::Paused, 15)] {
+        let mut model = Model::new();
+        let mut crowd = Crowd::warm(&mut model);
+        model.make([2, 7], fault.clone());
+        crowd.press(&mut model, ms(10_000));
+        model.run(ms(2000));
+
+        let hedged = crowd.calls.iter().filter(|call| call.wait() > ms(400)).count();
+        assert!(hedged < hedged_max, "{fault:?}: {hedged} of 10,000 calls");
+    }
+}
+
 #[test]
 fn a_burst_with_nothing_after_it_gets_past_replicas_that_swallow() {
     let mut model = Model::new();
