@@ -15,8 +15,8 @@ and this replica does not. The idea is that of TCP's RACK. Without such evidence
 to one more replica. A client with 16 requests or fewer has nothing to compare with and can overload nobody, so it goes
 by the timer.
 
-**It keeps scores.** A miss is a strike, a timely answer halves them, and three make a replica doubted. One request in
-256 goes to a doubted replica, which keeps the probes out of the 99th percentile. We reasoned about benching a replica
+**It keeps scores.** A miss is a strike, a timely answer halves them, and three make a replica doubted. One read in
+256 and [one call in 1,024](faulty-rounds.md) go to a doubted replica, which keeps the probes out of the 99th percentile. We reasoned about benching a replica
 for a fixed term instead, and did not build it: four returning together would cost 1.4% of a 10 s window. A probe has
 to be a call sent to that replica alone, because a swallower can prove the outcome of a call that another passed on.
 

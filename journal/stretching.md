@@ -92,6 +92,4 @@ and shares of other messages. And a real node polled within 20 to 22 ms of a rou
 ## What is left
 
 - **Fewer bytes to disk**, in the log and in checkpoints.
-- **Nodes that come back.** With `--faults crash` the slow seconds are the two after the restart, at 400 to 560 ms, though the machine has CPU and disk to spare.
-  We guess that a node which votes again, but has yet to catch up, makes empty blocks in its turns.
 - **Other subnets' slices**, which every node checks. By arithmetic they are half of the verifier's signatures at `--scale 0.4`, and they grow with the number of subnets.

@@ -17,18 +17,20 @@ pub(crate) struct Ranking(Vec<NodeIndex>);
 impl Ranking {
     /// `shuffle` is the beacon's order. For a round after that of `parent`'s children, the result is a forecast.
     pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block, faults: usize) -> Self {
-        let demoted = demoted(parent, faults);
-        let mut makers = shuffle.to_vec();
-        makers.sort_by_key(|maker| demoted.contains(*maker));
-        Self(makers)
+        Self(shuffle.to_vec()).with_last(demoted(parent, faults))
+    }
+
+    pub(crate) fn with_last(mut self, makers: NodeSet) -> Self {
+        self.0.sort_by_key(|maker| makers.contains(*maker));
+        self
+    }
+
+    pub(crate) fn first(&self) -> NodeIndex {
+        self.0[0]
     }
 
     pub(crate) fn rank(&self, maker: NodeIndex) -> Rank {
-        Rank(self.ahead_of(maker).len() as u8)
-    }
-
-    pub(crate) fn ahead_of(&self, maker: NodeIndex) -> NodeSet {
-        self.0.iter().copied().take_while(|other| *other != maker).collect()
+        Rank(self.0.iter().take_while(|other| **other != maker).count() as u8)
     }
 
     pub(crate) fn into_makers(self) -> Vec<NodeIndex> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tess_consensus::{CpuTime, Heartbeat, Message, Step, StretchView, Timing, UNFINALIZED_PAYLOADS_MAX};
+use tess_protocol::Height;
 
 use crate::net::{Lie, Net, Traffic, ms, secs};
 
@@ -258,7 +259,13 @@ fn liars_cannot_make_a_maker_late_by_telling_only_some_nodes_to_stretch() {
             for node in 0..9 {
                 let millis = if is_told(&mut net, node) { u8::MAX } else { 0 };
                 let stretch = StretchView { wish_ms: millis, supported_ms: millis };
-                let heartbeat = Heartbeat { sent: now, wall: now, echoes: Vec::new(), stretch };
+                let heartbeat = Heartbeat {
+                    sent: now,
+                    wall: now,
+                    echoes: Vec::new(),
+                    stretch,
+                    ready_at: Height::GENESIS,
+                };
                 (9..13).for_each(|liar| net.inject(liar, node, Message::Heartbeat(heartbeat.clone())));
             }
             net.run(ms(10));
@@ -282,7 +289,13 @@ fn liars_alone_can_neither_cause_a_stretch_nor_prevent_one() {
         net.censor(|from, _, message| from >= 9 && matches!(message, Message::Heartbeat(_)));
         net.run(secs(1));
         let stretch = StretchView { wish_ms: millis, supported_ms: millis };
-        let heartbeat = Heartbeat { sent: net.now, wall: net.now, echoes: Vec::new(), stretch };
+        let heartbeat = Heartbeat {
+            sent: net.now,
+            wall: net.now,
+            echoes: Vec::new(),
+            stretch,
+            ready_at: Height::GENESIS,
+        };
         for (liar, node) in (9..13).flat_map(|liar| (0..13).map(move |node| (liar, node))) {
             net.inject(liar, node, Message::Heartbeat(heartbeat.clone()));
         }

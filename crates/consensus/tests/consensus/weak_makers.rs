@@ -160,6 +160,72 @@ fn dead_makers_cost_nothing_once_they_have_missed_two_rounds_and_lead_again_when
     assert!(net.run_until(secs(20), |net| (0..4).all(|node| has_led(net, node))));
 }
 
+/// The moments lie between a vote for a block and the vote to finalize it, in rounds with all kinds of ranks.
+#[test]
+fn makers_that_die_together_cost_one_rank_delay_in_all() {
+    let mut waits = Vec::new();
+    for rounds in 1..60 {
+        let mut net = Net::busy(13);
+        let height = net.audit.highest_vote.plus(rounds);
+        net.run_until(secs(10), |net| net.audit.highest_vote >= height);
+        net.run(ms(25));
+        let start = net.now;
+
+        net.power_off(0..4);
+        net.run(secs(1));
+
+        waits.push(net.audit.wait(100, start, net.now));
+    }
+    assert!(waits.iter().all(|wait| *wait < ms(180)), "{waits:.0?}");
+}
+
+/// They vote to finalize, as a node does that has restarted and has yet to execute what it missed.
+#[test]
+fn makers_that_lag_cost_nothing_and_lead_again_when_they_have_caught_up() {
+    let mut net = Net::busy(13);
+    net.power_off(0..4);
+    net.run(secs(1));
+    net.processes[..4].iter_mut().for_each(|process| process.has_room = false);
+    let start = net.now;
+
+    net.start(0..4);
+    net.run(secs(5));
+    assert!(net.audit.longest_pause(start, net.now) < ms(60));
+
+    net.processes[..4].iter_mut().for_each(|process| process.has_room = true);
+    let before = net.audit.chain.len();
+    let has_led = |net: &Net, node| net.audit.chain[before..].iter().any(|(block, _)| block.maker.0 == node);
+    assert!(net.run_until(secs(5), |net| (0..4).all(|node| has_led(net, node))));
+}
+
+#[test]
+fn makers_that_never_vote_do_not_split_the_others_votes() {
+    let mut net = Net::busy(13);
+    net.censor(|from, _, message| from < 4 && matches!(message, Message::Vote(_)));
+    net.run(secs(1));
+    let start = net.now;
+
+    net.run(secs(5));
+
+    assert!(net.audit.longest_pause(start, net.now) < ms(60));
+}
+
+#[test]
+fn an_equivocator_has_no_second_turn_before_it_is_demoted() {
+    for trial in 0..8 {
+        let mut net = Net::busy(13);
+        net.run(ms(370) * trial);
+        let from = net.audit.chain.len();
+
+        net.lie(0..4, Lie::Equivocate);
+        net.run(secs(3));
+
+        let finalized_at: Vec<_> = net.audit.chain[from..].iter().map(|(_, at)| *at).collect();
+        let pauses = finalized_at.windows(2).filter(|pair| pair[1].since(pair[0]) > ms(75)).count();
+        assert!(pauses <= 4, "{pauses} rounds were held up in trial {trial}");
+    }
+}
+
 #[test]
 fn proven_equivocators_rank_last() {
     let mut net = Net::busy(13);
