@@ -317,3 +317,9 @@ and ran the old test on the commit before 3982250 and the new test on 3982250. B
 
 That commit changed no other test's assertions. Two stand-ins only follow new interfaces, and the recording is new. It also made a quarter of the seeds crowded, but never one with the shipped pace.
 Now those seeds are crowded as before, and a quarter of the rest too. The same reader made that change, and nobody else has checked it.
+
+## Spreading the streams
+
+A stream's request has a new field, its credit, and the simulator's rigging has one for the streams in a block. Tests that build either now fill it in with what was implied before, and the recording is new.
+No assertion changed. Seeds that do not run the shipped settings now spread their streams, if they have three subnets. The new test of the saving first had guessed limits, of 1.2 slices a block and 200 ms more at
+the median, and missed both, with 1.202 and 210. Before it was committed they became what the rule promises: under half the slices, and under three rounds more for each crossing at the 99th percentile.

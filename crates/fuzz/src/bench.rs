@@ -168,7 +168,7 @@ impl Bench {
         for message in rare.into_iter().chain(pieces.into_iter().map(PeerMessage::FetchPiece)) {
             self.send(LIAR, VICTIM, message);
         }
-        let request = StreamRequest { next_slice: Some(0), acknowledged: 0 };
+        let request = StreamRequest { next_slice: Some(0), acknowledged: 0, credit: 3 };
         self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Stream(StreamMessage::Request(request)));
         self.send(FOREIGN_LIAR, VICTIM, PeerMessage::Stream(StreamMessage::Probe));
     }

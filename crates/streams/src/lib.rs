@@ -25,5 +25,5 @@ mod source;
 pub use endorsement::{EndorsedState, Endorser, verify};
 pub use message::{CREDIT, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
-pub use receiver::StreamReceiver;
+pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver};
 pub use sender::StreamSender;

@@ -23,6 +23,8 @@ pub(crate) struct Link {
     pub(crate) held: Vec<Held>,
     pub(crate) renewal: Renewal,
     credit: u8,
+    /// This node's current or latest turn when it last asked.
+    pub(crate) asked_in: Height,
     /// The last request, moved on past what has come in answer.
     position: Progress,
     /// The first slice that the node was asked for and has not sent, and the executed height since which it is owed.
@@ -85,12 +87,12 @@ impl Link {
     }
 
     /// Asks for what comes after `chain` and after what is held. The stream is known to have `sent` slices.
-    pub(crate) fn request(&mut self, chain: Progress, sent: u64, executed: Height) -> Request {
+    pub(crate) fn request(&mut self, chain: Progress, sent: u64, credit: u8, executed: Height) -> Request {
         (self.position, self.sent_when_asked) = (self.position_after(chain), sent);
-        (self.credit, self.renewal, self.watched) = (CREDIT, Renewal::WhenSpent, None);
+        (self.credit, self.renewal, self.watched) = (credit, Renewal::WhenSpent, None);
         // An older debt stands, or a node could put off its judgement by provoking requests.
         self.owed = self.owed.or(self.position.next_slice.map(|next| (next, executed)));
-        Request { next_slice: self.position.next_slice, acknowledged: self.position.acknowledged }
+        Request { next_slice: self.position.next_slice, acknowledged: self.position.acknowledged, credit }
     }
 
     /// Rule L6. Out of turn, returns the slice to watch for if a watch is due.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::CertifiedSlice;
 
-/// How many certified slices one [`Request`] entitles its sender to. The first brings the requester up to date, and
+/// The most certified slices that one [`Request`] entitles its sender to. The first brings the requester up to date, and
 /// the other two cover the blocks that the source executes before the requester makes its own.
 pub const CREDIT: u8 = 3;
 
@@ -25,11 +25,13 @@ pub enum StreamMessage {
     Available(u64),
 }
 
-/// Says how far the requester has got, and grants [`CREDIT`]. It replaces the requester's earlier requests.
+/// Says how far the requester has got, and grants credit. It replaces the requester's earlier requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
     /// The first slice that the requester lacks. `None` if the stream has stopped, and only acknowledgements are wanted.
     pub next_slice: Option<u64>,
     /// How many slices of the opposite stream the requester already knows to have been taken.
     pub acknowledged: u64,
+    /// How many answers are wanted. No more than [`CREDIT`] are sent.
+    pub credit: u8,
 }

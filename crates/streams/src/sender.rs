@@ -42,9 +42,8 @@ struct Stream {
 
 /// One node's latest request, and what it has been sent.
 struct Requester {
-    /// The request, moved on past what has been sent in answer to it.
+    /// The request, moved on past what has been sent in answer to it, and with the credit that is left.
     wants: Request,
-    credit: u8,
     /// Whether a job for it is under way. There is never more than one.
     is_proving: bool,
     /// The furthest slice and acknowledgement that it has ever been sent. Anything short of these is a repeat.
@@ -64,7 +63,7 @@ impl StreamSender {
             }
             stream.head = head;
         }
-        let waiting = self.requesters.iter().filter(|(_, requester)| requester.credit > 0);
+        let waiting = self.requesters.iter().filter(|(_, requester)| requester.wants.credit > 0);
         self.to_review.extend(waiting.map(|(node, _)| *node));
     }
 
@@ -72,20 +71,19 @@ impl StreamSender {
     pub fn requested(&mut self, from: NodeId, request: Request) {
         let requester = self.requesters.entry(from).or_insert(Requester {
             wants: request,
-            credit: 0,
             is_proving: false,
             furthest_slice: 0,
             furthest_acknowledgement: 0,
             repeats: REPEATS,
         });
-        (requester.wants, requester.credit) = (request, CREDIT);
+        requester.wants = Request { credit: request.credit.min(CREDIT), ..request };
         self.to_review.insert(from);
         self.watches.remove(&from);
     }
 
     /// Rule L6. Takes a watch, which replaces the node's request.
     pub fn watched(&mut self, from: NodeId, slice: u64) {
-        self.requesters.entry(from).and_modify(|requester| requester.credit = 0);
+        self.requesters.entry(from).and_modify(|requester| requester.wants.credit = 0);
         self.watches.insert(from, slice);
         self.has_news = true;
     }
@@ -141,7 +139,7 @@ impl StreamSender {
             if next.max(stream.head.acknowledged) >= job.slices.start { next.max(end) } else { next }
         });
         wants.acknowledged = wants.acknowledged.max(job.acknowledges);
-        requester.credit = requester.credit.saturating_sub(certified.len() as u8);
+        wants.credit = wants.credit.saturating_sub(certified.len() as u8);
         certified.into_iter().map(|slice| (job.to, StreamMessage::Slice(slice))).collect()
     }
 }
@@ -158,12 +156,17 @@ impl Requester {
         let may_acknowledge_alone =
             self.wants.next_slice.is_none() || now.since(*appended_at) >= ACKNOWLEDGEMENT_DELAY;
         let is_owed = next < head.sent || (head.received > self.wants.acknowledged && may_acknowledge_alone);
-        if !is_owed || self.credit == 0 || self.is_proving {
+        if !is_owed || self.wants.credit == 0 || self.is_proving {
             return None;
         }
         let (slices, acknowledges) = (next..head.sent, head.received);
-        let job =
-            ProofJob { to, slices, acknowledges, credit: self.credit, endorsement: endorsement.clone() };
+        let job = ProofJob {
+            to,
+            slices,
+            acknowledges,
+            credit: self.wants.credit,
+            endorsement: endorsement.clone(),
+        };
         (!self.is_repeat(&job) || self.repeats.allows(now)).then_some(job)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tess_failpoints::probe;
 use tess_peers::{PeerHealth, RateLimiter};
 use tess_protocol::{CertifiedSlice, Height, NodeIndex, NodeSet, Subnet, SubnetId, Time};
-use tess_routing::StreamHead;
+use tess_routing::{SliceSpan, StreamHead};
 
 use crate::link::{Held, Link, Renewal};
 use crate::progress::Progress;
@@ -23,6 +23,10 @@ pub(crate) struct Source {
     pub(crate) head: StreamHead,
     /// How many slices the other subnet has sent at least, as some valid batch has shown.
     pub(crate) sent: u64,
+    /// The same, as shown by a certified slice that did not reach that far.
+    backlog_end: u64,
+    /// The last executed block that took a slice.
+    taken_at: Option<Height>,
     /// A slice that could not be decoded (rule S6).
     undecodable: Option<u64>,
     /// The nodes that are always asked, each with the limit on its probes. There is one, unless that subnet is larger.
@@ -49,6 +53,8 @@ impl Source {
             id,
             head: StreamHead::default(),
             sent: 0,
+            backlog_end: 0,
+            taken_at: None,
             undecodable: None,
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
@@ -63,14 +69,36 @@ impl Source {
         Progress { next_slice, acknowledged: self.head.acknowledged }
     }
 
-    pub(crate) fn shown_sent(&mut self, sent: u64) {
-        self.sent = self.sent.max(sent);
+    pub(crate) fn shown(&mut self, span: &SliceSpan) {
+        self.sent = self.sent.max(span.sent);
+        if span.slices.end < span.sent {
+            self.backlog_end = self.backlog_end.max(span.sent);
+        }
     }
 
     /// Rule L6. Whether the stream is known to go on after `chain`. A node whose partner lies learns it from blocks.
     pub(crate) fn has_slice_after(&self, chain: Progress) -> bool {
         chain.next_slice.is_some_and(|next| next < self.sent)
             || self.links.values().any(|link| link.has_slice_after(chain))
+    }
+
+    /// Rule L7. Whether the stream has had more than one answer could bring, and `chain` has yet to take it all.
+    pub(crate) fn has_backlog(&self, chain: Progress) -> bool {
+        chain.next_slice.is_some_and(|next| next < self.backlog_end)
+    }
+
+    /// Whether one of the last `blocks` before `height` that have been executed took a slice.
+    pub(crate) fn was_taken_within(&self, blocks: u64, height: Height) -> bool {
+        self.taken_at.is_some_and(|at| height.above(at) <= blocks)
+    }
+
+    /// Rule L7. Whether the maker of the block at `height` asks for this stream, if one maker in every `interval` does.
+    ///
+    /// A maker asks before it has seen the block ahead of its own, so it learns a round late that a turn was wasted.
+    pub(crate) fn is_due(&self, height: Height, interval: u64, chain: Progress) -> bool {
+        let is_in_chain = chain.next_slice > self.executed_progress().next_slice;
+        let is_overdue = !is_in_chain && !self.was_taken_within(interval + 1, height);
+        is_overdue || (height.0 + u64::from(self.id.0)).is_multiple_of(interval)
     }
 
     pub(crate) fn is_stopped(&self) -> bool {
@@ -87,8 +115,11 @@ impl Source {
     }
 
     /// Takes the head after a block, and drops what can no longer be of use.
-    pub(crate) fn executed(&mut self, now: Time, head: StreamHead) {
+    pub(crate) fn executed(&mut self, now: Time, height: Height, head: StreamHead) {
         let before = std::mem::replace(&mut self.head, head);
+        if head.received > before.received {
+            self.taken_at = Some(height);
+        }
         if before.acknowledged == before.sent || head.acknowledged > before.acknowledged {
             self.probe_at = self.probe_at.map(|_| now + PROBE_INTERVAL);
         }

@@ -43,7 +43,7 @@ fn large_slice() -> PeerMessage {
 
 #[test]
 fn a_flood_of_any_kind_is_read_slowly_and_holds_up_no_other_node() {
-    let request = StreamRequest { next_slice: Some(0), acknowledged: 0 };
+    let request = StreamRequest { next_slice: Some(0), acknowledged: 0, credit: 3 };
     let floods = [
         (PeerMessage::Stream(StreamMessage::Request(request)), 600),
         (PeerMessage::Stream(StreamMessage::Probe), 600),

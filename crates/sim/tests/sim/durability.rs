@@ -16,7 +16,7 @@ const SAVED: u64 = 100;
 
 /// Saves calls for over a minute, so that every node has written checkpoints and pruned its log.
 fn with_saved_calls(nodes: u8) -> (Sim, CellId) {
-    let rigging = Rigging { log_segment_bytes: Some(8 << 10) };
+    let rigging = Rigging { log_segment_bytes: Some(8 << 10), ..Rigging::default() };
     let mut sim = Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     for _ in 0..SAVED {

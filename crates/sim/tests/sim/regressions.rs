@@ -16,7 +16,7 @@ use tess_sim::{Lane, Lie, Setup, Sim, Ticket, Weather};
 use crate::stories::{SECOND, add, add_at, comes_back, metric};
 
 fn subnet_of(nodes: u8) -> Sim {
-    let rigging = Rigging { log_segment_bytes: Some(2 << 10) };
+    let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
     Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() })
 }
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use tess_crypto::Hash;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
-use tess_protocol::{BatchId, CertifiedSlice, Height, Time};
+use tess_protocol::{BatchId, CertifiedSlice, Height, SubnetId, Time};
 use tess_routing::{SliceSpan, StreamHead};
-use tess_streams::{Request, StreamMessage, StreamReceiver};
+use tess_streams::{CREDIT, Request, StreamMessage, StreamReceiver};
 
 use crate::fixture::*;
 
@@ -82,7 +82,7 @@ impl Maker {
 }
 
 fn request(to: u8, next_slice: u64) -> (u8, StreamMessage) {
-    (to, StreamMessage::Request(Request { next_slice: Some(next_slice), acknowledged: 0 }))
+    (to, StreamMessage::Request(Request { next_slice: Some(next_slice), acknowledged: 0, credit: CREDIT }))
 }
 
 #[test]
@@ -338,7 +338,7 @@ fn a_stopped_stream_brings_acknowledgements_and_no_work() {
     assert!(!maker.receiver.has_messages(&[]) && maker.pick().is_empty());
     assert_eq!(
         maker.turn(),
-        [(PARTNER, StreamMessage::Request(Request { next_slice: None, acknowledged: 0 }))]
+        [(PARTNER, StreamMessage::Request(Request { next_slice: None, acknowledged: 0, credit: CREDIT }))]
     );
     source.head.received = 4;
     source.append(0, 0);
@@ -391,4 +391,50 @@ fn a_node_whose_partner_is_silent_learns_from_a_block_that_the_stream_goes_on() 
 
     maker.extend_chain(2..3);
     assert!(!maker.receiver.has_messages(&maker.chain));
+}
+
+/// A maker whose stream has had a slice in every block so far, and is spread over three blocks.
+fn spread_maker(source: &SourceSubnet) -> Maker {
+    let mut network = (*source.network).clone();
+    network.subnets.extend([network.subnets[0].clone(), network.subnets[0].clone()]);
+    let mut maker =
+        Maker { receiver: StreamReceiver::new(network.into(), node(DESTINATION, 0)), ..Maker::new(source) };
+    maker.head.received = 1;
+    maker.receiver.executed(START, maker.height, &[0, 2, 3].map(|id| (SubnetId(id), maker.head)), true);
+    assert_eq!([1.0, 1.5, 3.0].map(|slowdown| maker.receiver.spread(1, slowdown)), [3, 2, 1]);
+    maker.receiver.spread(1, 1.0);
+    maker
+}
+
+/// The credit that the maker of the block at `height` grants for the stream from `SOURCE`.
+fn credit_granted(maker: &mut Maker, height: u64) -> Option<u8> {
+    let sent = maker.receiver.poll(Some(Height(height)), false, || maker.chain.clone());
+    sent.into_iter().find_map(|(to, message)| match message {
+        StreamMessage::Request(request) if to.subnet == SOURCE => Some(request.credit),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_spread_stream_is_asked_for_in_every_third_block_and_once_it_is_overdue() {
+    let source = SourceSubnet::new();
+
+    let credits = [2, 3, 4, 5, 6, 7, 8].map(|height| credit_granted(&mut spread_maker(&source), height));
+
+    assert_eq!(credits, [None, Some(1), None, None, Some(1), Some(1), Some(1)]);
+}
+
+#[test]
+fn a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog() {
+    let mut source = SourceSubnet::new();
+    let mut maker = spread_maker(&source);
+    source.append(2, 5_000);
+    assert_eq!(credit_granted(&mut maker, 3), Some(1));
+    maker.receive(PARTNER, source.certified(1));
+    assert_eq!(credit_granted(&mut maker, 3), None);
+
+    let span = SliceSpan { source: SOURCE, slices: 1..2, sent: 9, acknowledges: 0 };
+    maker.receiver.note_carried(BatchId(Hash::of(b"one of eight")), vec![span]);
+
+    assert_eq!(credit_granted(&mut maker, 4), Some(CREDIT));
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tess_protocol::Time;
-use tess_streams::{Request, StreamMessage, StreamSender};
+use tess_streams::{CREDIT, Request, StreamMessage, StreamSender};
 
 use crate::fixture::*;
 
@@ -13,11 +13,19 @@ struct Server {
     sender: StreamSender,
     now: Time,
     bytes_sent: usize,
+    /// What each request grants.
+    credit: u8,
 }
 
 impl Server {
     fn new() -> Self {
-        Self { source: SourceSubnet::new(), sender: StreamSender::default(), now: START, bytes_sent: 0 }
+        Self {
+            source: SourceSubnet::new(),
+            sender: StreamSender::default(),
+            now: START,
+            bytes_sent: 0,
+            credit: CREDIT,
+        }
     }
 
     fn block(&mut self, slices: u64, bytes: usize) -> Vec<Range<u64>> {
@@ -27,7 +35,8 @@ impl Server {
     }
 
     fn request(&mut self, next_slice: Option<u64>, acknowledged: u64) -> Vec<Range<u64>> {
-        self.sender.requested(node(DESTINATION, 0), Request { next_slice, acknowledged });
+        self.sender
+            .requested(node(DESTINATION, 0), Request { next_slice, acknowledged, credit: self.credit });
         self.sent()
     }
 
@@ -62,6 +71,16 @@ fn a_request_buys_three_messages_however_long_they_take() {
     }
 
     assert_eq!(sent, [1..2, 2..3, 3..4]);
+}
+
+#[test]
+fn a_request_may_ask_for_fewer_messages_but_not_for_more() {
+    for (credit, messages) in [(1, 1), (u8::MAX, 3)] {
+        let mut server = Server { credit, ..Server::new() };
+        server.request(Some(0), 0);
+
+        assert_eq!((0..5).flat_map(|_| server.block(1, 5_000)).count(), messages);
+    }
 }
 
 #[test]
