@@ -78,6 +78,17 @@ Also not built, with their shares of the thread: small buffers inline in message
 large values side by side (all hashing is 5%); fewer updates of the gas counter and dirty bits (a quarter of the cells' 12%, by
 [an earlier run](execution-cost.md)). First touches of memory are 5%.
 
+## A third look, with 104 nodes
+
+At `--scale 1` on a 32-core EPYC VM the thread takes 12 µs a call. The trie is 42% of it; the cells' code, routing, the allocator and copying 9% each; and hashing 5%.
+
+| | Result |
+|---|---|
+| Four times the spare buckets, for all new buckets; comparing keys by their last word; a row's counts inline; and two smaller allocations | Two sales of each side by side: 13,954 and 13,824 samples, against 14,117 and 13,797. The allocator fell from 985 to 785, and the misses moved. Not kept |
+| Cranelift for hot modules | Not built. It could save about half of 9%, and brings back [what Winch removed](loading-modules.md) |
+| Writing in place | Not built. Pins, checkpoints and snapshots need whole old versions, so the first write to a node after each pin must still copy it, and most writes to a wallet are such. We estimate a tenth of the thread |
+| An immutable version for the prover, and no lock | Not built or measured. A proof marks nodes and loads cold ones in place, and the arena is one growing array, so all three would have to be made safe to share |
+
 ## A tenant whose reads miss the memory budget
 
 A cold read takes about 160 µs and pays 1,000 gas ([loading modules](loading-modules.md)). So one message of 20,000,000 gas can hold

@@ -59,4 +59,5 @@ eviction, got through, and now has a test of its own.
 Checkpoints come every 30 s. A profile of 104 nodes on one machine showed the disk taking 600 to 700 MB/s in the first seconds of
 a sale: the nodes were still to write the world that had just been laid out, and had sat idle in between. A node now writes a
 checkpoint as soon as a block has no messages and 16 MiB has changed. The driver waits for that before it starts the clock, as it
-always meant to; the sale's own checkpoints fall within the run as before.
+always meant to; the sale's own checkpoints fall within the run as before. [Later](growth.md), a lull became half a second, and
+a node came to pass some of its turns.

@@ -25,8 +25,31 @@ Most of what a checkpoint writes is buckets that would have been written anyway 
 unless its log is already long. The limit is about what the busiest subnet executes in 30 s, so the longest replay at the launch is little longer than it was.
 The other subnets' logs and replays are twice as long. Compressing the records was only reasoned about: it would save about 40% of the bytes, for CPU, which is as short.
 
+**One empty block passed for a lull.** Any faulty maker can make one, and 16 MiB changes in a few seconds, so all of a subnet's nodes wrote
+checkpoints again and again, together. A lull is now half a second without messages. No test covers this, since the simulator's states are too small.
+Four sales of `--subnets 2 --scale 0.25 --faults lie` ran side by side on eight cores each, with 4 KiB in a cell and a pace of 130 ms. All missed the target.
+
+| | Before | After |
+|---|---|---|
+| the checkpoint threads' samples in 14 s | 741, 644 | 97, 127 |
+| a hold's worst-window p99, ms | 3,894, 7,953 | 3,757, 2,172 |
+
 ## The allocator
 
 We had guessed that mimalloc's purging caused many of the first touches. In four sales side by side, zeroing took 3,294 and 4,413 samples with it,
 3,183 without it and 3,906 with a delay of 15 s, so it did not. We set the longer delay all the same, because batches are now freed every 5 s and
 that memory is wanted again at once. A node that has gone quiet therefore keeps its peak for about a minute.
+
+## The result
+
+`onsale --scale 1 --seconds 40`, one run each, 45 minutes apart. The machine was saturated in both, and **the waits did not improve**.
+
+| | Before | With J1, J8 and the allocator's delay |
+|---|---|---|
+| the mean node's growth, MiB | 210 | 130 |
+| the largest node, MiB | 896 | 699 |
+| written to disk in the last 25 s, MB/s | about 350 | about 290 |
+| replicas' cores, and of those in the kernel | 23.5, 4.6 | 23.4, 4.0 |
+| a hold's median and worst-window p99, ms | 635, 1,440 | 657, 1,903 |
+
+With `--subnets 2 --scale 0.25 --faults crash`, the slowest of eight nodes served 3.6 s after its start.
