@@ -52,4 +52,14 @@ that memory is wanted again at once. A node that has gone quiet therefore keeps 
 | replicas' cores, and of those in the kernel | 23.5, 4.6 | 23.4, 4.0 |
 | a hold's median and worst-window p99, ms | 635, 1,440 | 657, 1,903 |
 
-With `--subnets 2 --scale 0.25 --faults crash`, the slowest of eight nodes served 3.6 s after its start.
+The VM's speed drifts more than that, so we also ran two sales of each build at once, as in the table of lulls but for 24 s without faults.
+The new build had the middle sixteen cores, and we did not swap them.
+
+| | Before | After |
+|---|---|---|
+| samples in zeroing pages, in 12 s | 3,724, 4,032 | 2,696, 2,799 |
+| the largest node, MiB | 316, 285 | 228, 225 |
+| a hold's worst-window p99, ms | 1,373, 1,560 | 939, 905 |
+
+With `--subnets 2 --scale 0.25 --faults crash`, the slowest of eight nodes served 3.6 s after its start. With eight killed after 56 s of that load
+and started a second later, the slowest took 4.3 s. Both runs had CPU to spare, and restarts on a full machine were not measured.
