@@ -29,9 +29,26 @@ worst-window p99s of a hold in ms, from runs of about 30 s on 8-core EPYC VMs at
 | one, `--rtt 150` and `crash` | 1,973 at `--scale 0.0625` | 794, 1,083, 811 |
 | two, `--rtt 150` and `crash` | 1,242; buys 2,327 | 855, 872, 999; buys 1,903 to 2,124 |
 | one, `choke` throughout | 688 | 471 |
-| two, `chaos` | 410 | 725, 353, 454 (all noisy) |
+| two, `chaos`, for 50 to 60 s | 410 | 320, 359, 369; and 725, 353, 454 (noisy) |
+| two, `crash`, for 60 s | | 382 |
+| one, `adaptive`, for 60 s, on 3.1 to 4.1 cores | | 505, 682, 584, 532 |
 
 In the run of 337, the first two makers were slowed after they had shown that they were in the round, so both were waited for.
+
+With `--subnets 4 --scale 0.25` and default settings on a 32-core EPYC, one run each, with the debug logs on:
+
+| Faults | Seconds | Look, hold, buy | Cores: replicas and driver |
+|---|---|---|---|
+| `crash` | 60 | 61, **418, 922** | 12.9 + 1.5 |
+| `slow` | 40 | 48, 252, 587 | 15.0 + 1.6 |
+| `lie` | 30 | 47, 285, 634 | 15.1 + 1.6 |
+| `chaos` | 60 | 90, 331, 642 | 17.3 + 1.7 |
+
+## What is left
+
+`crash` misses its aim when the nodes have been down long enough to need a snapshot. No maker is waited for any more. But 16 nodes start at once on the machine that
+runs the others, and fetch and replay for 3 s. In the busiest subnet a block then took 90 to 195 ms to be finalized in place of 55, and rounds came every 100 ms.
+We take that for contention between the nodes, and have not profiled it. In one run each of "two", restarting the nodes at niceness 19 gave 314, and keeping the disks in memory gave 303, against 382.
 
 ## Options that we did not take
 
