@@ -123,8 +123,7 @@ The second changes how nodes vote, so it made version 5. Each has a story that f
 
 Seeds 9300000 to 9309999 all passed at `ed2aaaf`. The longest pause in finalizing after the healing was 3.6 s, and the slowest recovery 17 s.
 
-Of seeds 10400000 to 10402499 at `3982250`, one failed, and **it still fails** at `eb7ef9d`. In 10402242, thirteen nodes stop for an upgrade and twice lose power in the last 13 s of faults.
-All serve and finalize within a second of the healing. But 30 s later at least three calls to one cell, numbers 284 to 286, have no answer. The cause has not been found.
+Of seeds 10400000 to 10402499 at `3982250`, one failed. In 10402242 a client's backlog went to a liar, eight calls at a time; [overload.md](overload.md#seed-10402242) has the fix.
 
 ## Not covered
 

@@ -38,6 +38,8 @@ pub(crate) struct Stretch {
     recent: CpuTime,
     reported_at: Time,
     own_wish: Duration,
+    /// A longer stretch would overfill the blocks, and so lower the subnet's throughput.
+    useful_max: Duration,
     /// What each node said in its last heartbeat.
     views: Vec<StretchView>,
     /// The longest stretches that 2f + 1 nodes and f + 1 nodes support.
@@ -47,7 +49,12 @@ pub(crate) struct Stretch {
 impl Stretch {
     pub(crate) fn new(nodes: usize, max: Duration) -> Self {
         let (recent, reported_at, own_wish, agreed) = Default::default();
-        Self { max, recent, reported_at, own_wish, views: vec![StretchView::default(); nodes], agreed }
+        let views = vec![StretchView::default(); nodes];
+        Self { max, recent, reported_at, own_wish, useful_max: max, views, agreed }
+    }
+
+    pub(crate) fn limit(&mut self, useful_max: Duration) {
+        self.useful_max = useful_max.min(self.max);
     }
 
     pub(crate) fn report(&mut self, now: Time, time: CpuTime) {
@@ -57,7 +64,8 @@ impl Stretch {
         *running = running.mul_f64(kept(RISE)) + time.running;
         *waiting = waiting.mul_f64(kept(RISE)) + time.waiting;
         let contention = waiting.div_duration_f64(Duration::from_micros(1).max(*running));
-        let wanted = STRETCH_PER_CONTENTION.mul_f64((contention - CONTENTION_FREE).max(0.0)).min(self.max);
+        let wanted = STRETCH_PER_CONTENTION.mul_f64((contention - CONTENTION_FREE).max(0.0));
+        let wanted = wanted.min(self.useful_max);
         let kept = kept(if wanted > self.own_wish { RISE } else { FALL });
         self.own_wish = self.own_wish.mul_f64(kept) + wanted.mul_f64(1.0 - kept);
     }

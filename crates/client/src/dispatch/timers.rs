@@ -41,11 +41,12 @@ impl Dispatcher {
                 self.wake(now, tag, pending);
             }
         }
+        self.send_retries(now);
     }
 
     /// When [`Dispatcher::tick`] next has anything to do.
     pub fn deadline(&self) -> Time {
-        self.timers.peek().map_or(Time::NEVER, |Reverse((wake, _))| *wake)
+        self.timers.peek().map_or(Time::NEVER, |Reverse((wake, _))| *wake).min(self.retries.deadline())
     }
 
     pub(super) fn park(&mut self, tag: Tag, mut pending: Pending, until: Time) {
@@ -102,7 +103,9 @@ impl Dispatcher {
         if let Work::Call { call, caller: Caller::Client { client, .. }, .. } = &pending.work {
             self.revive_before(now, client, call, pending.deadline);
         }
+        let Some(pending) = self.unless_following(now, tag, pending) else { return };
         let copies = match pending.work {
+            Work::Call { .. } if pending.waiting_on.is_empty() => return self.queue_retry(tag, pending),
             _ if pending.waiting_on.is_empty() => 1,
             Work::Call { accepted: Some(_), .. } => self.verdict_is_overdue(now, &pending).into(),
             Work::Subscribe { .. } | Work::Read { at: ReadAt::Exactly(_), .. } => {

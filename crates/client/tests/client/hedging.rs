@@ -149,6 +149,54 @@ fn an_overloaded_subnet_is_asked_ever_more_rarely_and_the_error_says_so() {
 }
 
 #[test]
+fn a_backlog_is_retried_at_a_limited_rate_and_is_soon_gone_once_there_is_room() {
+    let mut model = Model::new();
+    model.make(ALL, Manner::Rejects(Rejection::Overloaded));
+    let calls: Vec<_> = (0..10_000).map(|number| model.call(&user(number))).collect();
+    model.run(ms(5000));
+    assert!(model.sent.len() < 17_000, "{} copies", model.sent.len());
+
+    model.make(ALL, Manner::Honest);
+    model.run(ms(2500));
+
+    calls.iter().for_each(|call| _ = call.answer());
+}
+
+#[test]
+fn a_call_is_held_back_until_its_clients_earlier_one_gets_through() {
+    let (mut model, client) = (Model::new(), user(1));
+    model.make(ALL, Manner::Rejects(Rejection::Overloaded));
+    model.call(&client);
+    model.run(ms(100));
+    let second = model.sign(&client);
+    let answer = model.send(&client, second.clone());
+    model.run(ms(5000));
+    assert!(!model.sent.iter().any(|(_, request)| matches!(request, Request::Call(call) if *call == second)));
+
+    model.make(ALL, Manner::Honest);
+    model.run(ms(2700));
+
+    answer.answer();
+}
+
+/// Seed 10402242. No call can overtake the first, so nothing shows that the client's usual replica is at fault.
+#[test]
+fn calls_that_were_held_back_follow_the_one_that_got_through() {
+    let (mut model, client) = (Model::new(), user(1));
+    model.make(ALL, Manner::Rejects(Rejection::Overloaded));
+    let calls: Vec<_> = (0..100).map(|_| model.call(&client)).collect();
+    model.run(ms(1));
+    let usual = model.last_asked();
+    model.run(ms(5000));
+
+    model.make(ALL, Manner::Honest);
+    model.make([usual], Manner::Swallows);
+    model.run(ms(3000));
+
+    calls.iter().for_each(|call| _ = call.answer());
+}
+
+#[test]
 fn a_replica_that_mends_its_ways_gets_its_share_back() {
     let mut model = Model::new();
     let mut crowd = Crowd::warm(&mut model);

@@ -232,6 +232,16 @@ fn the_pace_stretches_while_more_than_f_nodes_are_short_of_cpu_and_no_longer() {
 }
 
 #[test]
+fn the_pace_stretches_only_until_blocks_are_half_full() {
+    let mut net = Net::busy(13);
+    (0..13).for_each(|node| net.node(node).report_time_to_fill_block(ms(200)));
+
+    heights_while_crowded(&mut net, 13, secs(2));
+
+    assert!((29..=31).contains(&heights_while_crowded(&mut net, 13, secs(3))));
+}
+
+#[test]
 fn a_fixed_pace_does_not_stretch() {
     let mut net = Net::busy_with(13, Timing { stretch_max: Duration::ZERO, ..Timing::default() });
 
