@@ -124,7 +124,7 @@ struct Tuning {
 
 #[derive(Clone, Copy, Default, clap::ValueEnum)]
 enum Replicas {
-    /// 128 over all subnets, or one for every 400 events a second if that is more.
+    /// One for every 3,000 events a second, and at least 128 over all subnets while their rounds are quick.
     #[default]
     ByTraffic,
     /// f + 1, in rotation.

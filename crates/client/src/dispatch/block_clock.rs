@@ -25,6 +25,11 @@ impl BlockClock {
         }
     }
 
+    /// The newest block time that has been observed.
+    pub(super) fn newest(&self) -> Time {
+        self.newest
+    }
+
     /// Whether a state of this block time was already old at the local time `at`.
     pub(super) fn is_stale(&self, at: Time, block_time: Time) -> bool {
         self.estimate(at).since(block_time) > AGE_MAX

@@ -16,8 +16,12 @@ const PROBE_EVERY: [u32; 2] = [1024, 256];
 const SHUN: Duration = Duration::from_secs(5);
 /// How often one of the sources that get new requests is replaced by the next, which evens out their load.
 const ROTATION: Duration = Duration::from_secs(10);
-/// With [`Active::ByTraffic`], one more source is used for this many requests in a window: 400 a second.
-const REQUESTS_A_SOURCE: usize = 100;
+/// With [`Active::ByTraffic`], one more source is used for this many requests in a window: 3,000 a second. Many more
+/// could pass that replica's share of a block.
+const REQUESTS_A_SOURCE: usize = 750;
+/// A subnet whose blocks are further apart than this is idle, distant or short of CPU. Each replica in use costs it
+/// frames, and a batch in every round, so only as many are then used as the traffic needs.
+const SLOW_BLOCKS: Duration = Duration::from_millis(100);
 const TRAFFIC_WINDOW: Duration = Duration::from_millis(250);
 /// How long at least f + 1 sources stay in use after a request was overdue.
 const WIDENING: Duration = Duration::from_secs(2);
@@ -36,6 +40,8 @@ pub(super) struct Health {
     /// The requests of the last window and of this one, and when this one ends.
     traffic: ([usize; 2], Time),
     wide_until: Option<Time>,
+    /// The recent time between blocks.
+    block_period: Duration,
     everyone: NodeSet,
     unreachable: NodeSet,
     shunned: NodeSet,
@@ -62,6 +68,7 @@ impl Health {
             first: (sources.seed % sources.count as u64) as usize,
             traffic: Default::default(),
             wide_until: None,
+            block_period: Duration::ZERO,
             everyone: (0..nodes as u8).map(NodeIndex).collect(),
             unreachable: NodeSet::EMPTY,
             shunned: NodeSet::EMPTY,
@@ -119,9 +126,21 @@ impl Health {
         self.wide_until.take_if(|until| *until <= now);
     }
 
+    pub(super) fn note_block_period(&mut self, period: Duration) {
+        self.block_period = (7 * self.block_period + period.min(2 * SLOW_BLOCKS)) / 8;
+    }
+
     /// A request is overdue. All the sources in use may be faulty, so enough are used for a while that one is honest.
-    pub(super) fn widen(&mut self, now: Time) {
-        self.wide_until = Some(now + WIDENING);
+    /// Several are seldom all faulty, so then it takes a request that `is_stuck`.
+    pub(super) fn widen(&mut self, now: Time, is_stuck: bool) {
+        if is_stuck || self.needed_by_traffic() == 1 {
+            self.wide_until = Some(now + WIDENING);
+        }
+    }
+
+    fn needed_by_traffic(&self) -> usize {
+        let [last, current] = self.traffic.0;
+        (last.max(current) / REQUESTS_A_SOURCE).max(1)
     }
 
     pub(super) fn is_shunned(&self, replica: NodeIndex) -> bool {
@@ -172,11 +191,12 @@ impl Health {
 
     /// The trusted sources that get new requests: the next few around the ring.
     fn active(&self, trusted: NodeSet) -> NodeSet {
-        let count = match (self.sources.active, self.traffic.0) {
-            (Active::Fixed(count), _) => count,
-            (Active::ByTraffic(least), [last, current]) => {
+        let count = match self.sources.active {
+            Active::Fixed(count) => count,
+            Active::ByTraffic(least) => {
+                let least = if self.block_period > SLOW_BLOCKS { 1 } else { least };
                 let widened = self.wide_until.map_or(0, |_| self.sources.faults + 1);
-                least.max(widened).max(last.max(current) / REQUESTS_A_SOURCE)
+                least.max(widened).max(self.needed_by_traffic())
             }
         };
         if trusted.len() <= count {

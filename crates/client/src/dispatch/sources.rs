@@ -20,7 +20,7 @@ pub struct Sources {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Active {
     Fixed(usize),
-    /// As many as the traffic can fill frames for, and at least this many.
+    /// As many as the traffic can fill frames for, and at least this many while the subnet's blocks are quick.
     ByTraffic(usize),
 }
 
@@ -37,8 +37,8 @@ impl Sources {
         Self { active: Active::Fixed(all.faults + 1), seed, ..all }
     }
 
-    /// New requests go to `least` replicas, and to more as they become many. So a client that spreads its traffic over
-    /// many subnets does not send a frame for every request.
+    /// New requests go to more replicas as they become many, and to `least` in any case while the subnet's blocks are
+    /// quick. So a client that spreads its traffic over many subnets does not send a frame for every request.
     pub fn replicas_by_traffic(subnet: &Subnet, seed: u64, least: usize) -> Self {
         Self { active: Active::ByTraffic(least.max(1)), ..Self::few_replicas(subnet, seed) }
     }

@@ -146,7 +146,7 @@ impl Dispatcher {
             return 0;
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
-        self.health.widen(now);
+        self.health.widen(now, !is_overtaken && waited >= 2 * patience);
         // Only one gateway is in use, so no answer from another can show that the subnet works.
         let can_compare =
             !self.sources.are_gateways && self.pending.len() > self.subscriptions + FEW_REQUESTS;

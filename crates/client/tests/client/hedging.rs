@@ -5,7 +5,7 @@ use std::time::Duration;
 use tess_client::dispatch::Sources;
 use tess_client::{Client, Error, Reading, Receipt, Trouble};
 use tess_protocol::api::{Rejection, Request};
-use tess_protocol::{Height, Verdict};
+use tess_protocol::{Height, NodeSet, Verdict};
 
 use crate::model::{ALL, Manner, Model, Slot, ms, user};
 
@@ -256,6 +256,26 @@ fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
 
         let (calls, reads) = (p99(&crowd.calls), p99(&crowd.reads));
         assert!(calls < ms(1000) && reads < ms(500), "{fault:?}: calls {calls:?}, reads {reads:?}");
+    }
+}
+
+#[test]
+fn a_subnet_with_slow_blocks_gets_its_requests_at_as_few_replicas_as_they_need() {
+    for (block_every, replicas_used) in [(ms(50), 13), (ms(150), 1)] {
+        let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 13));
+        model.block_every = block_every;
+        let mut read_for = |duration: Duration| {
+            model.sent.clear();
+            for number in 0..duration.as_millis() as u32 / 5 {
+                model.read(&user(number));
+                model.run(ms(5));
+            }
+            model.sent.iter().map(|(to, _)| *to).collect::<NodeSet>().len()
+        };
+
+        read_for(ms(3000));
+
+        assert_eq!(read_for(ms(1000)), replicas_used);
     }
 }
 
