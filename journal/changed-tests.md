@@ -316,10 +316,17 @@ and ran the old test on the commit before 3982250 and the new test on 3982250. B
 | Only one of the two signs that a height is overdue is heeded, either of them | Both pass, since the other sign is enough |
 
 That commit changed no other test's assertions. Two stand-ins only follow new interfaces, and the recording is new. It also made a quarter of the seeds crowded, but never one with the shipped pace.
-Now those seeds are crowded as before, and a quarter of the rest too. The same reader made that change, and nobody else has checked it.
+Now those seeds are crowded as before, and a quarter of the rest too. The same reader made that change. Another has read it, and found that it shifts no draw and loosens no limit.
 
 ## Spreading the streams
 
 A stream's request has a new field, its credit, and the simulator's rigging has one for the streams in a block. Tests that build either now fill it in with what was implied before, and the recording is new.
 No assertion changed. Seeds that do not run the shipped settings now spread their streams, if they have three subnets. The new test of the saving first had guessed limits, of 1.2 slices a block and 200 ms more at
-the median, and missed both, with 1.202 and 210. Before it was committed they became what the rule promises: under half the slices, and under three rounds more for each crossing at the 99th percentile.
+the median, and missed both, with 1.202 and 210. Before it was committed they became: under half the slices, and under three rounds more for each crossing at the 99th percentile.
+
+A second reader found that the test fails without the spreading, or if it is one round slower. But those limits are looser than the first, and the rule does not state them.
+On that reader's advice the median is checked again, at five rounds more for both crossings together.
+
+## Other changes for speed
+
+Two heartbeats in `pace.rs` gained the field that rule M2 added, and the client's model can be given another time between blocks. No assertion changed.

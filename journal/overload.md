@@ -38,7 +38,7 @@ We found this by reading, and did not measure it alone.
 | before | 45,000 | 23,600 calls/s | 69 s | 18.7, 8.4 |
 | all three changes | 40,000 | 38,800 calls/s | 37 s | 13.0, 4.6 |
 
-The offered rates differ by an eighth, so this is not an exact pair. [The benchmarks](../docs/benchmarks.md) have the drill with its own R.
+The offered rates differ by an eighth, so this is not an exact pair. The drill has not yet been run with its own search for R.
 
 ## What it costs elsewhere
 

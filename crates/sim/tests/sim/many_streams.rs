@@ -18,6 +18,7 @@ fn network(streams_per_block: usize) -> Sim {
 /// What a load on every stream came to.
 #[derive(Debug)]
 struct Crossings {
+    p50: Duration,
     p99: Duration,
     slices_per_block: f64,
     messages_per_block: f64,
@@ -58,11 +59,12 @@ fn cross(sim: &mut Sim, subnets: u16, prepare: impl FnOnce(&mut Sim)) -> Crossin
     waits.sort();
     let (blocks, slices, messages) = busy;
     let crossings = Crossings {
+        p50: waits[waits.len() / 2],
         p99: waits[waits.len() * 99 / 100],
         slices_per_block: slices as f64 / f64::from(blocks),
         messages_per_block: f64::from(messages) / f64::from(blocks),
     };
-    println!("p50 {:.2?}, {crossings:.2?}", waits[waits.len() / 2]);
+    println!("{crossings:.2?}");
     crossings
 }
 
@@ -72,6 +74,7 @@ fn spreading_streams_over_three_blocks_saves_most_of_their_cost_for_under_three_
 
     assert!(spread.slices_per_block < whole.slices_per_block / 2.0, "{spread:?} {whole:?}");
     assert!(spread.messages_per_block < whole.messages_per_block / 4.0, "{spread:?} {whole:?}");
+    assert!(spread.p50 < whole.p50 + 5 * Timing::default().busy_pace, "{spread:?} {whole:?}");
     assert!(spread.p99 < whole.p99 + 6 * Timing::default().busy_pace, "{spread:?} {whole:?}");
 }
 
