@@ -9,11 +9,11 @@ use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
-    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, TENANT_CONGESTED_GAS,
-    TENANT_CONGESTED_MESSAGES,
+    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS,
+    LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
 use crate::layout::{self, Rows, decode_row};
-use crate::{Account, CellRow, Message, Router};
+use crate::{Account, CellRow, Message, Router, Slot, Traffic};
 
 /// A moving average of what a message costs.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -87,7 +87,7 @@ impl Router {
         ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
     }
 
-    /// Whether ingress should tell the tenant's callers to come back later (rules G5 and O4).
+    /// Whether ingress should take calls only for the tenant's lightly loaded cells (rules G5 and O4).
     pub fn is_overloaded(&self, tenant: TenantId) -> bool {
         let account = self.account(tenant).filter(|account| !account.controls.is_suspended);
         account.is_some_and(|account| self.is_congested(tenant) || !account.has_room_for_outcomes())
@@ -103,5 +103,28 @@ impl Router {
             |it: &Account| it.controls.is_suspended || it.usage.waiting >= TENANT_CONGESTED_MESSAGES;
         self.account(tenant).is_some_and(is_full)
             || self.backlogs.tenant_gas.get(&tenant).is_some_and(|gas| *gas >= TENANT_CONGESTED_GAS)
+    }
+}
+
+impl Traffic {
+    /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
+    pub(crate) fn is_light(&self, slot: Slot) -> bool {
+        let cell = &self.cells[slot.0];
+        let has_room_for_outcomes = |account: &Account| {
+            let has_used_none = cell.row.has_large_outcome_until <= self.router.ledger.running;
+            account.has_room_for_outcomes() || (has_used_none && account.has_reserve_for_outcomes())
+        };
+        cell.waiting() < LIGHT_MESSAGES
+            && cell.waiting() * cell.row.message_gas.get() < LIGHT_GAS
+            && self.router.account(cell.id.tenant).is_some_and(has_room_for_outcomes)
+    }
+
+    /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
+    pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
+        let refuses = |slot: &Slot| {
+            let cell = self.id(*slot);
+            !cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant)
+        };
+        (0..self.cells.len()).map(Slot).filter(refuses).map(|slot| self.id(slot)).collect()
     }
 }

@@ -35,6 +35,13 @@ pub const TENANT_CONGESTED_GAS: u64 = 6 * BLOCK_GAS_MAX;
 pub const ACCEPTED_GAS_MAX: u64 = BLOCK_GAS_MAX * 3 / 2;
 pub const ACCEPTED_GAS_MIN: u64 = BLOCK_GAS_MAX / 2;
 
+/// Beyond its tenant's limits, a block accepts this much expected gas of calls to lightly loaded cells. With
+/// [`ACCEPTED_GAS_MIN`] it is still below what a block runs.
+pub const RESERVE_GAS: u64 = BLOCK_GAS_MAX / 4;
+/// A cell is lightly loaded while fewer messages than this wait for it, and they are expected to take less than this gas.
+pub const LIGHT_MESSAGES: u64 = 64;
+pub const LIGHT_GAS: u64 = BLOCK_GAS_MAX / 32;
+
 /// How many cells of one chain may be waiting for an answer.
 pub const WAY_BACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
@@ -46,6 +53,8 @@ pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
 
 /// A tenant's outcomes may take as much as its storage quota, and at least this, which lets 1,024 calls be under way.
 pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 * MIB;
+/// A reply of up to this size does not count towards that. The calls that fit in blocks bound what such outcomes take.
+pub const SMALL_REPLY_BYTES: usize = 128;
 
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;

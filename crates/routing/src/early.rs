@@ -128,12 +128,13 @@ impl Traffic {
     }
 
     /// Rule U5. Done at the end of a block, so that calls which it merely shuffled are never dropped.
-    pub(crate) fn expire_early_calls(&mut self) {
+    pub(crate) fn expire_early_calls(&mut self) -> Vec<(CallId, Rejection)> {
+        let mut dropped = Vec::new();
         for (tenant, calls) in &mut self.router.early {
             let mut last = None;
             while let Some((ticket, Early { call, turn, .. })) = calls.evict(self.router.ledger.running) {
                 let next = self.state.read(&keys::nonce(turn.cell, &turn.client)).unwrap_or_default();
-                self.turned_away.push((call, Rejection::NonceEarly { next }));
+                dropped.push((call, Rejection::NonceEarly { next }));
                 last = Some(ticket);
             }
             if let Some(last) = last {
@@ -141,5 +142,6 @@ impl Traffic {
                 self.state.delete_range(&queue, &numbered(queue.clone(), last + 1));
             }
         }
+        dropped
     }
 }

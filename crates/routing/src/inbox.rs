@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
-use tess_protocol::CellId;
 use tess_protocol::keys::{self, CellSummary};
+use tess_protocol::{CellId, Time};
 use tess_state::Foresight;
 
 use crate::arrivals::Queue;
@@ -26,6 +26,9 @@ pub struct CellRow {
     back: u64,
     pub(crate) message_gas: GasEstimate,
     pub(crate) unanswered: Unanswered,
+    /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) has_large_outcome_until: Time,
 }
 
 impl CellRow {
@@ -80,6 +83,7 @@ impl Traffic {
             back: 0,
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
+            has_large_outcome_until: Time::default(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
