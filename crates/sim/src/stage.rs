@@ -166,6 +166,14 @@ impl Sim {
         metrics.find_map(|(known, value)| (known == name).then_some(value)).unwrap_or(0)
     }
 
+    /// What a running node's state takes up in memory.
+    pub fn resident_bytes(&mut self, number: usize) -> usize {
+        let lanes = self.nodes[number].process.iter_mut().flat_map(|process| process.lanes.values_mut());
+        let mut bytes = 0;
+        lanes.for_each(|lane| lane.worker.with_state(&mut |state| bytes = state.resident_bytes()));
+        bytes
+    }
+
     /// A line for each running node.
     pub fn describe(&self) -> String {
         let line = |Status { node, phase, notarized, finalized, executed, certificate, backlogs, .. }| {

@@ -320,3 +320,21 @@ fn a_crash_in_a_checkpoint_and_a_power_cut_later_lose_no_version_that_was_opened
         assert_eq!(open(&disk, ROOMY).1, expected, "after {operations} operations");
     }
 }
+
+#[test]
+fn a_long_scan_keeps_to_the_memory_budget() {
+    let (disk, model) = (MemoryDisk::new(), rows(60_000, &mut Rng::with_seed(0)));
+    let (mut state, _) = open(&disk, usize::MAX);
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+    let ((mut cold, _), mut seen) = (open(&disk, 1 << 20), Vec::new());
+
+    cold.scan(&[], END, |key, value| {
+        seen.push((key.to_vec(), value.to_vec()));
+        true
+    });
+
+    assert!(seen.into_iter().eq(model));
+    assert!(cold.resident_bytes() < 5 << 20, "the scan took {} MiB", cold.resident_bytes() >> 20);
+}

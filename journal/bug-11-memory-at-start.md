@@ -1,0 +1,21 @@
+# Bug 11: a node needed many times more memory to start than to run
+
+**How it showed.** A node that ran in 241 MiB needed 2,194 MiB at its next start, after a tenant had made small writes all over a store
+of 27 MB. After 43 s of large replies it needed 1,734 MiB. Under a memory limit, every node would have died at each start.
+
+**Cause.** A version waited 96 heights for its certificate, and none comes while a log is replayed, so 96 copies of all that a block
+changes were in memory. And a start reads every outcome in one scan, during which nothing was evicted.
+
+**Fix.** While memory is short, only the newest eight versions wait, and one in every 96 (rule H7). That one is there so that a node
+whose certificates always come late still gets a checkpoint. A scan lets nodes be evicted after each megabyte.
+
+**Tests.** Two count bytes, and do not depend on the machine: the simulator's
+`cold_states::a_subnet_replays_its_log_within_its_memory_budget`, and the state's `a_long_scan_keeps_to_the_memory_budget`.
+The three `large_states::..._can_start_...` measure real processes.
+
+Those three were changed, because the first form passed without the fix on a machine that made smaller blocks. They now run with a budget
+of 64 MiB, and allow a start 128 MiB more than the run took, where they allowed 1,536 MiB in all. The two that replay a log have the
+checkpoint taken away, so that at least 120 blocks are replayed on any machine.
+
+**Cost.** While memory is short, a certificate that comes over eight heights late finds its state gone. Reads then wait for a later one,
+and a pin of that height cannot be served. Eight versions can still be over the budget, if one block changes an eighth of it.
