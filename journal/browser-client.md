@@ -42,11 +42,9 @@ Outcomes are kept for 90 s. A buyer who closed the tab after clicking Buy, and c
 the ticket that they had paid for. The client had taken f + 1 `NonceUsed` rejections for an ending. It now has one error for
 a signed call, `NoOutcome`, which is pending or unknown and never a refusal.
 
-A receipt for each purchase in the wallet would answer every case, and would add a write to every buy. We did not build it, because the
-account already tells: a purchase is all or nothing, and counts in `buying` until it ends. Once a certified read shows that the
-call's nonce is used, the storefront reads the account. It has the tickets, or a purchase is under way, or neither. "Neither"
-proves that the purchase failed only if no later call could have given the tickets away, so the nonce is read with the account.
-If there was such a call, the page says "unknown" and shows the tickets as they stand.
+A receipt for each purchase in the wallet would answer every case, and would add a write to every buy. We did not build it. At first the
+page took the account for a verdict, which [was wrong](bug-07-purchase-without-verdict.md). Once a certified read shows that the
+call's nonce is used, it now says "unknown", and shows the tickets as they stand.
 
 ## Buyers bring their own keys
 

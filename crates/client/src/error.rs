@@ -74,6 +74,10 @@ pub enum Trouble {
         "no replica of subnet {0} can be reached and believed; is it running, and is this its network file?"
     )]
     NoReplica(SubnetId),
+    #[error(
+        "it takes {needed} sources to tell the present height of subnet {subnet}, and only {shown} answered; it may have lost its quorum"
+    )]
+    TooFew { subnet: SubnetId, shown: usize, needed: usize },
     #[error("replica {0} said: {1}")]
     Rejected(NodeId, Rejection),
     /// More replicas said so than can lie. That describes the subnet's state now, and not the call's past or future.

@@ -33,6 +33,14 @@ impl ConnectionPool {
 }
 
 impl Manager {
+    /// To be called before reading anything on which a call to this manager will depend, such as a row that it writes back.
+    ///
+    /// It fixes the nonce of the client's next call, and the client's later reads are no older than that nonce. So the call
+    /// runs only if this key has changed nothing since the state that was read, however old a state a liar showed.
+    pub async fn guard_reads(&self) -> Result<(), Error> {
+        self.pool.learn_nonce(&self.client, self.cell).await
+    }
+
     /// For the operator's manager alone.
     pub async fn admit(&self, id: TenantId, tenant: Tenant) -> Result<Receipt, Error> {
         self.call(ADMIT, &encode(&Admit { id, tenant })).await

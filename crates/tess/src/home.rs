@@ -72,6 +72,7 @@ fn make_key(file: &Path) -> io::Result<()> {
 }
 
 /// The user's memory of one network.
+#[derive(Clone)]
 pub(crate) struct Home(PathBuf);
 
 impl Home {
@@ -102,7 +103,8 @@ impl Home {
         let mut draft = File::create(self.0.join("seen.json.new"))?;
         draft.write_all(&serde_json::to_vec(&heights)?)?;
         draft.sync_all()?;
-        Ok(fs::rename(self.0.join("seen.json.new"), self.0.join("seen.json"))?)
+        fs::rename(self.0.join("seen.json.new"), self.0.join("seen.json"))?;
+        Ok(File::open(&self.0)?.sync_all()?)
     }
 
     /// Returns the name to ask for it by.

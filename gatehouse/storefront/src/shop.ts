@@ -49,7 +49,7 @@ export interface Visitor extends Pick<
 
 export interface Receipt {
   order: Order;
-  /** Only a certified outcome or read makes it `done` or `refused`. */
+  /** Only a certified verdict makes it `done` or `refused`. */
   state: "waiting" | "done" | "refused" | "unknown";
   text: string;
   stamp?: Stamp;
@@ -185,7 +185,7 @@ export class Shop {
           Object.assign(receipt, { state: "unknown", text, chartHeight: 0 });
           break;
         }
-        if (error.rejection?.kind === "NonceUsed") await this.#showFromAccount(receipt, error.call);
+        if (error.rejection?.kind === "NonceUsed") await this.#showFromAccount(receipt);
         else receipt.text = whileUnknown(this.venue, order, error);
         if (receipt.state !== "waiting") break;
         this.changed();
@@ -208,17 +208,11 @@ export class Shop {
     if (order.op !== "topup") this.#client.see(this.venue.section(order.section).subnet, receipt.chartHeight);
   }
 
-  /** The call's outcome has expired. This read is no older than the one that proved its nonce to be used. */
-  async #showFromAccount(receipt: Receipt, { nonce }: Call): Promise<void> {
-    const wallet = this.#wallet;
-    const { values, stamp } = await wallet.read(
-      [wallet.entry("accounts", this.user), wallet.nextNonce()],
-      FOR_EVER,
-    );
-    const [account, nextNonce] = values;
-    Object.assign(receipt, whenExpired(this.venue, receipt.order, account, nextNonce > nonce + 1));
+  /** No outcome of the call can be found. This read is no older than the one that proved its nonce to be used. */
+  async #showFromAccount(receipt: Receipt): Promise<void> {
+    const { values } = await this.#wallet.read([this.#wallet.entry("accounts", this.user)], FOR_EVER);
+    Object.assign(receipt, whenExpired(this.venue, receipt.order, values[0]));
     if (receipt.state !== "waiting") receipt.chartHeight = 0;
-    if (receipt.state === "done" || receipt.state === "refused") receipt.stamp = stamp;
   }
 
   #claimAfter(order: Order, { timeUs }: Stamp): Claim | undefined {

@@ -44,7 +44,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     let session = Session::open(globals).await?;
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
-    let module = build::module(&args.source, session.output)?;
+    let module = build::module(&args.source, *session.output)?;
     let interface =
         Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
 
@@ -57,6 +57,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     let deployment = Deployment { session: &session, name: &name, module: &module };
     match existing {
         Some(cell) => {
+            session.pool.manager(&session.client, cell.subnet, cell.tenant).guard_reads().await?;
             deployment
                 .upgrade(cell, values::handler_args(interface.upgrade(), &args.upgrade)?, args.all)
                 .await
@@ -91,6 +92,9 @@ impl Deployment<'_> {
     async fn upgrade(&self, cell: CellId, args: Vec<u8>, all: bool) -> Result<()> {
         let Session { pool, client, .. } = self.session;
         let (old, module) = (pool.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
+        // First, and even if the cell runs this module, since this call runs only if `old` is still true.
+        let manager = pool.manager(client, cell.subnet, cell.tenant);
+        manager.deploy(self.module).await?;
         if old == module {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
             let text = format!("{} runs this module already.{hint}", self.name);
@@ -101,6 +105,7 @@ impl Deployment<'_> {
         for subnet in pool.network().subnet_ids().filter(|_| all) {
             self.session.catch_up(subnet).await?;
             let manager = pool.manager(client, subnet, cell.tenant);
+            manager.guard_reads().await?;
             let mut others = manager.cells().await?;
             others.retain(|(other, summary)| summary.module == old && *other != cell);
             if !others.is_empty() {
@@ -111,8 +116,6 @@ impl Deployment<'_> {
             }
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
-        let manager = pool.manager(client, cell.subnet, cell.tenant);
-        manager.deploy(self.module).await?;
         manager.upgrade(&upgrade(cell.number)).await?;
         let others = if all { format!(", and {}", count(upgraded - 1, "other")) } else { String::new() };
         self.report(
@@ -125,7 +128,6 @@ impl Deployment<'_> {
     }
 
     fn report(&self, action: &str, cell: CellId, module: Hash, cells: usize, text: String) -> Result<()> {
-        self.session.remember_heights()?;
         let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells });
         self.session.output.result(json, text);
         Ok(())

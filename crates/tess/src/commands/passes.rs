@@ -67,7 +67,6 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()>
         }
         is_admitted = true;
         let receipt = manager.set_pass_policy(policy).await?;
-        session.remember_heights()?;
         let rule = policy.map_or("no passes".into(), |policy| format!("passes signed by {}", policy.issuer));
         session.output.result(
             json!({ "subnet": subnet, "tenant": tenant, "policy": policy, "height": receipt.height }),

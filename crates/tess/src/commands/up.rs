@@ -116,12 +116,11 @@ async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
     let tenant = Tenant { name: "dev".into(), owner: session.client.public(), quotas: Quotas::default() };
     let admit = async |subnet| {
         session.catch_up(subnet).await?;
-        if session.pool.manager(&session.client, subnet, DEV_TENANT).tenant().await?.is_none() {
-            session
-                .pool
-                .manager(&operator, subnet, TenantId::OPERATOR)
-                .admit(DEV_TENANT, tenant.clone())
-                .await?;
+        let manager = session.pool.manager(&operator, subnet, TenantId::OPERATOR);
+        operator.see(subnet, session.client.seen(subnet));
+        manager.guard_reads().await?;
+        if session.pool.manager(&operator, subnet, DEV_TENANT).tenant().await?.is_none() {
+            manager.admit(DEV_TENANT, tenant.clone()).await?;
         }
         anyhow::Ok(())
     };

@@ -1,0 +1,204 @@
+//! A liar can show `tess` a true state that is old. No command acts on it, and none goes back behind an earlier run.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::Arc;
+
+use futures_util::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tess_client::{Client, ConnectionPool, Manager, Options, Verifier};
+use tess_crypto::Hash;
+use tess_protocol::api::{Query, Read, ReadAt, Request, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::*;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::{accept_async, connect_async};
+
+use crate::desk::Desk;
+use crate::net::{PATIENCE, PROBE, SUBNET, eventually, key};
+use crate::site::{Leashed, Site, options};
+
+const OPERATOR: CellId = CellId { subnet: SUBNET, tenant: TenantId::OPERATOR, number: 0 };
+const OWNER: CellId = CellId { subnet: SUBNET, tenant: TenantId(1), number: 0 };
+const COUNTER: CellId = CellId { number: 1, ..OWNER };
+
+/// A gateway that answers from one old proof whenever it may, and passes all else on to an honest node.
+#[derive(Clone)]
+struct Liar {
+    node: String,
+    verifier: Arc<Verifier>,
+    old: Proof,
+    /// The reads that it passes on even so.
+    exempt: Vec<KeyRange>,
+}
+
+fn pool(site: &Site) -> ConnectionPool {
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    ConnectionPool::new(site.cluster.network().clone(), options).unwrap()
+}
+
+/// The heights that the desk has saved.
+fn seen(site: &Site, desk: &Desk) -> Height {
+    let file = desk.path(&format!(".tess/client/{}/seen.json", site.cluster.network().id));
+    fs::read(file).map_or(Height::GENESIS, |text| serde_json::from_slice::<Vec<_>>(&text).unwrap()[0])
+}
+
+/// Looks at the present state of tenant 1.
+async fn present(site: &Site) -> Manager {
+    let reader = Client::new(key(0));
+    reader.see(SUBNET, seen(site, site));
+    pool(site).manager(&reader, SUBNET, OWNER.tenant)
+}
+
+/// Another machine with the same keys, which has seen nothing.
+fn other_desk(site: &Site) -> Desk {
+    let desk = Desk::new();
+    for file in [".tess/network.json", ".tess/operator.key", ".tess/user.key", "probe.wasm"] {
+        fs::copy(site.path(file), desk.path(file)).unwrap();
+    }
+    desk
+}
+
+impl Liar {
+    /// Two that keep the present state. The first shows old nonces too, and the second new ones.
+    async fn pair(site: &Site) -> [Self; 2] {
+        let nonces = [(OPERATOR, site.cluster.network().operator), (OWNER, site.whoami().parse().unwrap())];
+        let nonces = nonces.map(|(cell, sender)| KeyRange::only(keys::nonce(cell, &sender))).to_vec();
+        let rows = [
+            keys::tenant(OWNER.tenant),
+            keys::cell_name(OWNER.tenant, "counter"),
+            keys::cell(COUNTER).into(),
+        ];
+        let ranges = [nonces.clone(), rows.map(KeyRange::only).to_vec()].concat();
+        let request = encode(&vec![Request::Read(0, Read { height_min: seen(site, site), ranges })]);
+        let node = format!("ws://{}/v1/socket", site.addresses(0).api);
+        let old = eventually("a proof", async || {
+            let mut socket = connect_async(&node).await.unwrap().0;
+            socket.send(Message::Binary(request.clone().into())).await.unwrap();
+            match decode::<Vec<Response>>(&socket.next().await?.ok()?.into_data()).unwrap().pop() {
+                Some(Response::Read(_, proof)) => proof.ok(),
+                _ => None,
+            }
+        });
+        let (old, verifier) = (old.await, pool(site).verifier().clone());
+        let liar = Self { node, verifier, old, exempt: Vec::new() };
+        [liar.clone(), Self { exempt: nonces, ..liar }]
+    }
+
+    /// Runs a command on a machine that knows no other gateway, and returns its exit code and words.
+    async fn run(self, site: &Site, line: &str) -> (i32, String) {
+        let (desk, listener) = (other_desk(site), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let file = desk.path(".tess/network.json");
+        let mut network: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        network["gateways"] = json!([listener.local_addr().unwrap().to_string()]);
+        fs::write(file, network.to_string()).unwrap();
+        let server = tokio::spawn(async move {
+            loop {
+                self.serve(listener.accept().await.unwrap().0).await;
+            }
+        });
+        let line = format!("{line} --via-gateways");
+        let ending = tokio::task::spawn_blocking(move || desk.run(&line)).await.unwrap();
+        server.abort();
+        ending
+    }
+
+    async fn serve(&self, stream: TcpStream) -> Option<()> {
+        let (mut client, mut node) =
+            (accept_async(stream).await.ok()?, connect_async(&self.node).await.ok()?.0);
+        loop {
+            tokio::select! {
+                message = node.next() => client.send(message?.ok()?).await.ok()?,
+                message = client.next() => for request in decode::<Vec<Request>>(&message?.ok()?.into_data()).ok()? {
+                    match self.answer(&request) {
+                        Some(lie) => client.send(Message::Binary(encode(&vec![lie]).into())).await.ok()?,
+                        None => node.send(Message::Binary(encode(&vec![request]).into())).await.ok()?,
+                    }
+                },
+            }
+        }
+    }
+
+    fn answer(&self, request: &Request) -> Option<Response> {
+        match request {
+            Request::Certificate(tag, None) => Some(Response::Certificate(*tag, Some(self.old.certificate))),
+            Request::Query(tag, Query { at: ReadAt::Newest { min }, ranges, .. }) => {
+                let pages = self.verifier.reading(SUBNET, &self.old, ranges).ok()?.pages;
+                let can_lie = *min <= self.old.certificate.header.height
+                    && pages.iter().all(|page| page.rest.is_none())
+                    && !ranges.iter().any(|range| self.exempt.contains(range));
+                can_lie.then(|| Response::Read(*tag, Ok(self.old.clone())))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_liar_cannot_make_admit_give_a_tenant_back_to_its_former_owner() {
+    let (site, new_owner) = (Site::with_counter(options()).await, key(1).public());
+    let liars = Liar::pair(&site).await;
+    let moved = site.json(&format!("admit 1 --owner {new_owner}"));
+
+    for liar in liars {
+        let (code, said) = liar.run(&site, "admit 1 --cells 100").await;
+
+        // A call shows a state that is newer than anything that the command did.
+        let now = site.json("admit 1");
+        assert_eq!(now["tenant"]["owner"], moved["tenant"]["owner"], "exit {code}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_replaced() {
+    let site = Site::with_counter(options()).await;
+    // An empty custom section makes it another module.
+    fs::write(site.path("second.wasm"), [&PROBE[..], &[0, 2, 1, b'x']].concat()).unwrap();
+
+    for liar in Liar::pair(&site).await {
+        site.json("deploy second.wasm --name counter");
+        let (code, said) = liar.run(&site, "deploy probe.wasm --name counter").await;
+
+        site.add(0);
+        let runs = present(&site).await.summary(COUNTER.number).await.unwrap().unwrap().module;
+        assert_eq!(code == 0, runs == Hash::of(&PROBE), "exit {code}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn every_command_saves_the_heights_that_it_shows() {
+    let site = Site::with_counter(options()).await;
+    let height = |shown: &Value| Height(shown.as_u64().expect("a height"));
+    let mut unsaved = Vec::new();
+
+    for line in
+        ["admit 1 --cells 9", "suspend 1", "resume 1", "passes waive", "call counter add 1", "read counter"]
+    {
+        let desk = other_desk(&site);
+        let shown = height(&desk.json(line)["height"]);
+        unsaved.extend((seen(&site, &desk) < shown).then_some(line));
+    }
+
+    let desk = other_desk(&site);
+    let nodes = desk.json("status")["nodes"].take();
+    let shown =
+        nodes.as_array().unwrap().iter().filter_map(|it| it["certificate"]["header"]["height"].as_u64());
+    unsaved.extend((seen(&site, &desk) < Height(shown.max().unwrap())).then_some("status"));
+
+    let desk = other_desk(&site);
+    desk.expect("read 0.1.99", 1, "there is no cell 0.1.99 at height");
+    unsaved.extend((seen(&site, &desk) == Height::GENESIS).then_some("a read that fails"));
+
+    let script = hex::encode(encode(&vec![probe::Op::Log("a line".into())]));
+    site.json(&format!("call counter run --hex {script}"));
+    let desk = other_desk(&site);
+    let mut logs =
+        Leashed(desk.command("logs counter --follow --json").stdout(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(logs.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let shown = height(&serde_json::from_str::<Value>(&line).unwrap()["height"]);
+    unsaved.extend((seen(&site, &desk) < shown).then_some("logs --follow"));
+
+    assert!(unsaved.is_empty(), "these showed a height and did not save it: {unsaved:?}");
+}

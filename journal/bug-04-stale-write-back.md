@@ -1,0 +1,32 @@
+# Bug 4: one liar made `tess admit` give a tenant back to its former owner
+
+**How it showed.** The operator moved a tenant from a stolen key to a new one, and later ran `tess admit 5 --cells=100`. One replica
+showed the tenant's old row while the other twelve could not be reached. The command wrote that row back, and the thief could deploy again.
+
+**Cause.** There were three.
+- `admit` read the row, and only then its nonce. So an old row went out with a new nonce.
+- The operator's client neither loaded nor saved the heights that it had seen.
+- `newest_certificate` settled for one answer if the other replicas failed, though SECURITY.md promised 2f + 1.
+
+**Fix.** A command fixes its nonce before it reads what its call depends on (`Manager::guard_reads`). Its reads are no older than that
+nonce, and the call runs only if the nonce is still unused. That is a compare-and-swap on all that the key has done, and needs no fresh
+source. `newest_certificate` now waits for 2f + 1 replicas, or two of three or more gateways, and otherwise fails. For the heights, see
+[bug 8](bug-08-reads-go-back.md).
+
+| Command | What it reads before it writes | Now |
+|---|---|---|
+| `admit`, `up` | the tenant's row | guarded |
+| `deploy` of a cell that exists | its module; with `--all`, the cells that run that module | guarded on each subnet. "Runs this module already" had the same fault, and now also takes a call |
+| `deploy` of a new cell | that its name and number are free | the manager checks both |
+| `passes` | whether a subnet has admitted the tenant | nothing is written back |
+| `suspend`, `resume` | nothing | |
+| `call` | the cell's interface | nothing is written back |
+
+The guard covers one key's own calls. If a tenant's owner has changed, it does not tell of the former owner's last upgrade.
+
+**Tests.** `a_liar_cannot_make_admit_give_a_tenant_back_to_its_former_owner` and
+`a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_replaced` run `tess` on a machine that has seen nothing, and whose
+only gateway lies. `one_replica_alone_cannot_tell_a_client_where_to_start` is for the third cause.
+
+**Cost.** A client that has verified nothing yet, and so every run of `tess`, fails after its timeout if it can reach fewer than 2f + 1
+replicas, or only one of three or more gateways. `tess deploy` of an unchanged module makes a call, so it needs the owner's key.
