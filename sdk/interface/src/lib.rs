@@ -1,6 +1,7 @@
 //! Reads the interface that the SDK puts in a module, and with it converts between JSON and the bytes that
 //! cells take, return and store. Modules and bytes may come from anyone.
 
+mod changes;
 mod from_json;
 mod shape;
 mod to_json;

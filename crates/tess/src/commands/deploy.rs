@@ -35,6 +35,9 @@ pub(crate) struct Args {
     /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one
     #[arg(long)]
     all: bool,
+    /// Upgrade even if the new module would misread what the old one has stored, or its timers and calls in flight
+    #[arg(long)]
+    force: bool,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -54,7 +57,13 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     } else {
         session.find(&name).await?
     };
-    let deployment = Deployment { session: &session, name: &name, module: &module };
+    let deployment = Deployment {
+        session: &session,
+        name: &name,
+        module: &module,
+        interface: &interface,
+        force: args.force,
+    };
     match existing {
         Some(cell) => {
             session.pool.manager(&session.client, cell.subnet, cell.tenant).guard_reads().await?;
@@ -75,6 +84,8 @@ struct Deployment<'a> {
     session: &'a Session,
     name: &'a str,
     module: &'a [u8],
+    interface: &'a Interface,
+    force: bool,
 }
 
 impl Deployment<'_> {
@@ -99,6 +110,9 @@ impl Deployment<'_> {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
             let text = format!("{} runs this module already.{hint}", self.name);
             return self.report("unchanged", cell, module, 0, text);
+        }
+        if !self.force {
+            self.check_types(cell, old).await?;
         }
         let upgrade = |number| Upgrade { number, module, args: args.clone() };
         let mut upgraded = 1;
@@ -125,6 +139,35 @@ impl Deployment<'_> {
             upgraded,
             format!("Upgraded {}, cell {cell}{others}.", self.name),
         )
+    }
+
+    /// Bytes carry no types, so a module that reads them otherwise than they were written gives wrong answers and no error.
+    async fn check_types(&self, cell: CellId, old: Hash) -> Result<()> {
+        const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
+        let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
+        let old = manager.module(&old).await?.context("the cell's module is missing")?;
+        let old = Interface::of(&old).with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
+
+        let stored = self.interface.stored_changes(&old);
+        ensure!(
+            stored.is_empty() || self.interface.upgrade().is_some(),
+            "the new module would misread the store of {}:\n  {}\nConvert it in an #[upgrade] handler. {FORCE}",
+            self.name,
+            stored.join("\n  ")
+        );
+        stored
+            .iter()
+            .for_each(|change| self.session.output.remark(format!("`upgrade` must convert: {change}")));
+        // No handler can convert these, since they are not in the store.
+        let waiting = self.interface.waiting_changes(&old);
+        ensure!(
+            waiting.is_empty(),
+            "the new module would misread the timers or calls in flight of {}:\n  {}\n\
+             Keep the old handlers until those have run, and give the new ones other names. {FORCE}",
+            self.name,
+            waiting.join("\n  ")
+        );
+        Ok(())
     }
 
     fn report(&self, action: &str, cell: CellId, module: Hash, cells: usize, text: String) -> Result<()> {

@@ -1,0 +1,68 @@
+//! What a module would misread of the bytes that an earlier one wrote.
+
+use crate::{Interface, Item, Type};
+
+impl Interface {
+    /// Describes each stored value or map of `old` that this module lacks, or reads as another type.
+    pub fn stored_changes(&self, old: &Self) -> Vec<String> {
+        let change = |item: &Item| match item {
+            Item::Value(old) => {
+                let new = self.value(&old.name).map(|new| &new.value);
+                change(format!("the value `{}`", old.name), &old.value, new)
+            }
+            Item::Map(old) => {
+                let new = self.map(&old.name);
+                change(format!("the map `{}`", old.name), &old.value, new.map(|new| &new.value)).or_else(
+                    || change(format!("the key of `{}`", old.name), &old.key, new.map(|new| &new.key)),
+                )
+            }
+            _ => None,
+        };
+        old.items.iter().filter_map(change).collect()
+    }
+
+    /// The same for timers and answer handlers, whose arguments were written when the timer was set or the call was made.
+    pub fn waiting_changes(&self, old: &Self) -> Vec<String> {
+        let args = |kind: &str, name: &str| {
+            let mut handlers = self.items.iter().filter_map(waiting_handler);
+            handlers.find(|new| (new.0, new.1) == (kind, name)).map(|(_, _, args)| args)
+        };
+        let handlers = old.items.iter().filter_map(waiting_handler);
+        handlers
+            .filter_map(|(kind, name, old)| change(format!("the {kind} `{name}`"), old, args(kind, name)))
+            .collect()
+    }
+}
+
+fn waiting_handler(item: &Item) -> Option<(&'static str, &str, &Type)> {
+    match item {
+        Item::Timer(handler) => Some(("timer", &handler.name, &handler.args)),
+        Item::Answer(handler) => Some(("answer handler", &handler.name, &handler.args)),
+        _ => None,
+    }
+}
+
+fn change(what: String, old: &Type, new: Option<&Type>) -> Option<String> {
+    match new {
+        None => Some(format!("{what} is gone")),
+        Some(new) => (!reads(new, old)).then(|| format!("{what} was {old}, and is now {new}")),
+    }
+}
+
+/// Whether all bytes that were written as `old` mean the same as `new`. Only an enum can grow, at its end. A field must keep its
+/// name, since nothing else tells a field that was renamed from two that changed places.
+fn reads(new: &Type, old: &Type) -> bool {
+    let all_read = |new: &[(String, Type)], old: &[(String, Type)]| {
+        new.iter().zip(old).all(|(new, old)| new.0 == old.0 && reads(&new.1, &old.1))
+    };
+    match (new, old) {
+        (Type::Option(new), Type::Option(old)) | (Type::List(new), Type::List(old)) => reads(new, old),
+        (Type::Array(new, new_len), Type::Array(old, old_len)) => new_len == old_len && reads(new, old),
+        (Type::Tuple(new), Type::Tuple(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| reads(new, old))
+        }
+        (Type::Struct(new), Type::Struct(old)) => new.len() == old.len() && all_read(new, old),
+        (Type::Enum(new), Type::Enum(old)) => new.len() >= old.len() && all_read(new, old),
+        _ => new == old,
+    }
+}
