@@ -60,19 +60,25 @@ async fn prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum() {
     fs::write(site.path("prometheus.yml"), config).unwrap();
     program.current_dir(site.path("")).args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
     let _server = Leashed::spawn(program.arg(format!("--web.listen-address={server}")));
-    let sees = async |series, query| {
+    let sees = async |series, query: &str| {
         eventually(query, async || count(&server, query).filter(|it| *it == series)).await
     };
 
     sees(4, "up == 1 and tess_serving == 1 and tess_calls_answered_total > 0").await;
     sees(4, "rate(tess_rounds_won_total{rank='0'}[1m]) > 0").await;
     sees(4, "histogram_quantile(0.5, rate(tess_round_milliseconds_bucket[1m])) > 0").await;
+    // A backup maker wins while the first is down, as it may at any time on a busy machine.
+    site.suffer(&[3], Fault::Kill);
+    sees(1, "count(tess_rounds_won_total{rank!='0'})").await;
+    site.suffer(&[3], Fault::Start);
+    sees(4, "tess_serving == 1").await;
     // A rule that names a metric wrongly would never fire. Those of streams need a second subnet.
     let rules = fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
     let words = rules.split(|it: char| !it.is_ascii_lowercase() && it != '_');
     let of_streams = ["tess_stream_backlog_slices", "tess_stream_stopped"];
     for metric in words.filter(|word| word.starts_with("tess_") && !of_streams.contains(word)) {
-        sees(4, metric).await;
+        // A node may have several series of one name, such as one for each rank that has won a round.
+        sees(4, &format!("count by (instance) ({metric})")).await;
     }
 
     site.suffer(&[2, 3], Fault::Kill);

@@ -1,0 +1,11 @@
+# Bug 19: a test failed now and then
+
+**How it showed.** On a busy machine, `prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum` waited in vain for exactly four series of `tess_rounds_won_total`.
+
+**Cause.** The test was wrong. A node has one series for each rank that has ever won a round, so one round that a backup maker won made it wait for ever.
+
+**Fix.** It counts the nodes that export each metric, which is what it meant to check.
+
+**Test.** The same test now kills a node until a backup maker has won, and starts it again. With that the old check fails every time.
+
+**Cost.** A few seconds more for the test.
