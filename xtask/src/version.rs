@@ -9,7 +9,7 @@ use crate::cargo;
 const FILE: &str = "crates/protocol/src/version.rs";
 const DECLARATION: &str = "pub const PROTOCOL_VERSION: u16 = ";
 
-/// When two branches have both raised it, take either side of both files and run this again.
+/// When two branches have both raised it, take one side of the version, the recording and their list, and run this again.
 pub(crate) fn raise() -> Result<()> {
     let path = cargo::root().join(FILE);
     let text = fs::read_to_string(&path)?;
