@@ -54,6 +54,12 @@ groups:
 
   - name: nodes
     rules:
+      # The rules above need nodes that answer, so they fall silent when none does.
+      - alert: SubnetDown
+        expr: 3 * sum by (subnet) (up{job="tess"}) <= 2 * count by (subnet) (up{job="tess"})
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Too few nodes of subnet {{ $labels.subnet }} answer to make a quorum" }
       - alert: NodeDown
         expr: up{job="tess"} == 0
         for: 1m

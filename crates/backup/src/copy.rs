@@ -17,15 +17,20 @@ pub(crate) trait Source {
     fn certificate(&mut self) -> Result<Certificate>;
 
     fn serve(&mut self, request: SnapshotRequest) -> Result<SnapshotResponse>;
+
+    /// See [`Copied::passed_over`].
+    fn passed_over(&self) -> Option<String> {
+        None
+    }
 }
 
 pub(crate) fn copy(
     network: &Network,
     subnet: SubnetId,
     source: &mut impl Source,
-    to: DataFolder,
+    to: Arc<DataFolder>,
 ) -> Result<Copied> {
-    let (mut state, held) = State::open(Arc::new(to), MEMORY_BUDGET_BYTES)?;
+    let (mut state, held) = State::open(to, MEMORY_BUDGET_BYTES)?;
     let mut certificate = check(network, subnet, source.certificate()?)?;
     let Header { height, root, .. } = certificate.header;
     if let Some(held) = held.map(|held| held.version) {
@@ -59,7 +64,7 @@ pub(crate) fn copy(
     download.finish(&mut state)?;
     let first = state.checkpoint(certificate.header.height.0, encode(&certificate))?;
     write(&mut state, first)?;
-    Ok(Copied { certificate, bytes })
+    Ok(Copied { certificate, bytes, passed_over: source.passed_over() })
 }
 
 fn check(network: &Network, subnet: SubnetId, certificate: Certificate) -> Result<Certificate> {

@@ -9,6 +9,7 @@ mod remote;
 mod shelf;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tess_disk::Disk;
@@ -23,6 +24,8 @@ pub struct Copied {
     pub certificate: Certificate,
     /// What had to be fetched.
     pub bytes: u64,
+    /// Why a later checkpoint of the source, such as one that an interrupted backup began, was passed over.
+    pub passed_over: Option<String>,
 }
 
 /// Makes `folder` a backup of the node with this admin address, or brings it up to date. Until this succeeds, the
@@ -31,25 +34,30 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let mut node = Remote::new(admin);
     let subnet = node.certificate()?.header.subnet;
     // Any node of the subnet may add to it, so it is marked as the first's.
-    let folder = DataFolder::open(folder, network.id, NodeId { subnet, index: NodeIndex(0) })?;
+    let folder = DataFolder::open_shared(folder, network.id, NodeId { subnet, index: NodeIndex(0) })?;
     let is_backup = folder.list()?.iter().all(|name| name.starts_with("state-"));
     ensure!(is_backup, "that is a node's own data folder; give the backup an empty one");
-    copy(network, subnet, &mut node, folder)
+    copy(network, subnet, &mut node, Arc::new(folder))
 }
 
 /// Reads every byte of the state, by restoring it into `scratch`, an empty folder.
 pub fn verify(network: &Network, backup: &Path, scratch: &Path) -> Result<Copied> {
     let (mut backup, owner) = Shelf::open(backup, network)?;
-    copy(network, owner.subnet, &mut backup, DataFolder::open(scratch, network.id, owner)?)
+    copy(network, owner.subnet, &mut backup, Arc::new(DataFolder::open(scratch, network.id, owner)?))
 }
 
 /// Fills a node's data folder, which must be empty or hold an unfinished restore.
+///
+/// Only its owner may read a node's identity, so that is the user who will run the node, and who is given the folder.
 pub fn restore(config: &Config, backup: &Path) -> Result<Copied> {
     let tess_replica::Config { network, identity, .. } = config.replica()?;
     let (mut backup, _) = Shelf::open(backup, &network)?;
-    let folder = DataFolder::open(&config.data, network.id, identity.node)?;
+    let folder = Arc::new(DataFolder::open_shared(&config.data, network.id, identity.node)?);
     // The log holds the node's votes, and blocks that no backup has.
     let log = folder.list()?.into_iter().find(|name| !name.starts_with("state-"));
     ensure!(log.is_none(), "{} has been in use; move it aside first", config.data.display());
-    copy(&network, identity.node.subnet, &mut backup, folder).context("nothing usable was restored")
+    let copied = copy(&network, identity.node.subnet, &mut backup, folder.clone());
+    // Even after a failure, so that the node can still start there and fetch the state from its peers.
+    folder.give_to_owner_of(&config.identity).context("cannot give the data folder to the node's user")?;
+    copied.context("nothing usable was restored")
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use tess_disk::{Disk, File};
 use tess_node::DataFolder;
 use tess_protocol::{Certificate, Network, NodeId, decode};
@@ -22,10 +22,11 @@ impl Shelf {
     pub(crate) fn open(path: &Path, network: &Network) -> Result<(Self, NodeId)> {
         let (folder, owner) = DataFolder::borrow(path, network.id)?;
         let (state, saved) = State::open(Arc::new(Untouched(folder)), MEMORY_BUDGET_BYTES)?;
-        if let Some(damage) = state.damage_at_open().first() {
-            bail!("the backup is damaged: {damage}");
-        }
-        let saved = saved.with_context(|| format!("{} holds no finished backup", path.display()))?;
+        // A backup that was interrupted may leave a torn manifest beside the last whole one.
+        let saved = saved.with_context(|| match state.damage_at_open().first() {
+            Some(damage) => format!("the backup is damaged: {damage}"),
+            None => format!("{} holds no finished backup", path.display()),
+        })?;
         Ok((Self { state, certificate: decode(&saved.note)? }, owner))
     }
 }
@@ -39,6 +40,10 @@ impl Source for Shelf {
         let response = self.state.serve(&request);
         self.state.health().context("the backup is damaged")?;
         Ok(response)
+    }
+
+    fn passed_over(&self) -> Option<String> {
+        self.state.damage_at_open().first().cloned()
     }
 }
 

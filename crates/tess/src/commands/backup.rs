@@ -79,12 +79,17 @@ fn network_file(globals: &Globals) -> PathBuf {
 fn report(
     globals: &Globals,
     folder: &Path,
-    Copied { certificate, bytes }: &Copied,
+    Copied { certificate, bytes, passed_over }: &Copied,
     done: &str,
 ) -> Result<Exit> {
     let (folder, megabytes) = (folder.display(), *bytes as f64 / 1e6);
+    if let Some(damage) = passed_over {
+        globals.output().remark(format!(
+            "warning: {damage}, as after an interrupted backup. The last whole one is used; check its height."
+        ));
+    }
     globals.output().result(
-        json!({ "certificate": certificate, "bytes": bytes }),
+        json!({ "certificate": certificate, "bytes": bytes, "passed_over": passed_over }),
         format!("{folder} holds the state {}; {megabytes:.1} MB {done}.", certified(certificate)),
     );
     Ok(Exit::Done)

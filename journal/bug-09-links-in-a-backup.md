@@ -1,0 +1,15 @@
+# Bug 9: a backup's keeper could have any file overwritten
+
+**How it showed.** The keeper made the unused `state-manifest-N` a symbolic link to a node's `identity.json`. The next `tess backup` exited with 0,
+and the identity, which cannot be made again, was gone. The draft of `owner.json`, and a hard link, did the same.
+
+**Cause.** `DataFolder` opened its files by path, and followed whatever it found there.
+
+**Fix.** A folder is opened once, and each file is then opened, listed, renamed and removed relative to that descriptor, without following links. So
+it does not help to swap the folder while the command runs either. Only plain files are accepted. `backup` and `restore` refuse to write a file that has a second
+name. `verify` and `restore` open the backup read-only, and create nothing in it.
+
+**Tests.** `repairs::the_keeper_of_a_backup_cannot_have_a_file_outside_it_overwritten` and `nor_can_the_keeper_use_a_hard_link_or_the_draft_of_the_marker`, both on real processes.
+
+**Cost.** Files in a data folder can no longer be symbolic links, though the folder itself can. A backup that was copied with hard links cannot be refreshed,
+which would have changed the copy too.
