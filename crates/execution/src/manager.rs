@@ -15,7 +15,7 @@ use tess_routing::{Answer, Body, Slot, WayBack};
 use crate::draws;
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
-use crate::world::storage_is_full;
+use crate::world::{StorageLimit, storage_is_full};
 
 const MANAGER_GAS: u64 = 20_000;
 /// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
@@ -197,7 +197,8 @@ impl Runner<'_> {
         if self.traffic().state.get(&keys::module(tenant, &module)).is_none() {
             return Err(invalid(format!("the tenant has not deployed module {module} on this subnet")));
         }
-        let task = Task { module, entry, args, caller: Caller::Client(call.sender()) };
+        let task =
+            Task { module, entry, args, caller: Caller::Client(call.sender()), limit: StorageLimit::Quota };
         Ok(self.has_entry(tenant, module, entry)?.then_some(task))
     }
 

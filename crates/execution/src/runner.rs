@@ -7,9 +7,9 @@ use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
 
 use crate::resident::ResidentModules;
-use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox};
-use crate::suspension;
-use crate::world::World;
+use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
+use crate::world::{StorageLimit, World};
+use crate::{logs, suspension};
 
 /// Runs the messages of one block.
 pub(crate) struct Runner<'a> {
@@ -20,11 +20,13 @@ pub(crate) struct Runner<'a> {
 }
 
 /// What is asked of a cell's code.
+#[derive(Clone, Copy)]
 pub(crate) struct Task<'a> {
     pub(crate) module: Hash,
     pub(crate) entry: Entry<'a>,
     pub(crate) args: &'a [u8],
     pub(crate) caller: Caller,
+    pub(crate) limit: StorageLimit,
 }
 
 impl<'a> Runner<'a> {
@@ -49,11 +51,16 @@ impl<'a> Runner<'a> {
         self.world.expect("no handler is running").traffic
     }
 
-    pub(crate) fn run(&mut self, slot: Slot, Message { to, body, way_back }: Message) {
+    pub(crate) fn run(&mut self, slot: Slot, message: Message) {
+        let Some(message) = self.traffic().hold(message) else { return };
+        self.traffic().begin(slot, &message);
+        let Message { to, body, way_back } = message;
         let gas_before = self.traffic().gas_used();
-        self.traffic().charge(to.tenant, LOOKUP_GAS);
-        if !suspension::may_run(self.traffic(), slot, &body) {
-            suspension::refuse(self.traffic(), slot, body, way_back);
+        // Rule G10. The cell's own row had to be read.
+        let disk_gas = if self.traffic().account(to.tenant).pays_for_disk() { gas::of_disk(0) } else { 0 };
+        self.traffic().charge(to.tenant, LOOKUP_GAS + disk_gas);
+        if let Some(failure) = suspension::refusal(self.traffic(), slot, &body) {
+            self.traffic().answer(slot, way_back, Answer::Failed(failure));
         } else if to.is_manager() {
             self.manage(slot, &body, way_back);
         } else {
@@ -63,7 +70,7 @@ impl<'a> Runner<'a> {
         self.traffic().note_cost(slot, gas);
     }
 
-    fn handle(&mut self, slot: Slot, body: &Body, way_back: WayBack) {
+    fn handle(&mut self, slot: Slot, body: &Body, mut way_back: WayBack) {
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
             Body::Call { from, method, args } => (Entry::Call(method), &args[..], Caller::Cell(*from)),
@@ -71,13 +78,27 @@ impl<'a> Runner<'a> {
                 (Entry::Timer(handler), &args[..], Caller::Cell(self.traffic().id(slot)))
             }
             // Only a `send` can name no handler, and nobody waits behind one.
-            Body::Answer { handler, .. } if handler.is_empty() => return,
+            Body::Answer { from, handler, answer, .. } if handler.is_empty() => {
+                if let Answer::Failed(failure) = answer {
+                    logs::report(self.traffic(), slot, format_args!("a call to {from}"), failure);
+                }
+                return;
+            }
             Body::Answer { from, handler, context, answer } => {
                 (Entry::Answer { handler, context, answer: borrow(answer) }, &[][..], Caller::Cell(*from))
             }
         };
         let module = self.traffic().row(slot).summary.module;
-        let ending = self.invoke(slot, Task { module, entry, args, caller });
+        // Rule Q5. Another tenant's call does not get to spend this one's overdraft.
+        let limit = match body {
+            Body::Answer { .. } => StorageLimit::None,
+            Body::Call { from, .. } if from.tenant != self.traffic().id(slot).tenant => StorageLimit::Quota,
+            Body::Call { .. } if way_back.follows_an_answer => StorageLimit::None,
+            Body::Call { .. } => StorageLimit::HalfTheOverdraft,
+            Body::Client(_) | Body::Timer { .. } => StorageLimit::Quota,
+        };
+        way_back.follows_an_answer = limit == StorageLimit::None;
+        let ending = self.invoke_or_clean_up(slot, Task { module, entry, args, caller, limit });
 
         let starts_a_chain = matches!(body, Body::Client(_) | Body::Timer { .. });
         let ending = match ending {
@@ -107,19 +128,41 @@ impl<'a> Runner<'a> {
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Failed(failure) => Answer::Failed(failure),
         };
+        if let (Answer::Failed(failure), true) = (&answer, way_back.is_empty()) {
+            logs::report(&mut world.traffic, slot, entry, failure);
+        }
         world.traffic.answer(slot, way_back, answer);
     }
 
-    /// Runs a handler and charges for it. The caller then commits or undoes the world.
-    pub(crate) fn invoke(&mut self, slot: Slot, Task { module, entry, args, caller }: Task) -> Ending {
-        let cell = self.traffic().id(slot);
-        // Rule Q5. Another tenant's call does not get to spend this one's overdraft.
-        let may_overdraw = match (entry, caller) {
-            (Entry::Answer { .. }, _) => true,
-            (Entry::Call(_), Caller::Cell(from)) => from.tenant == cell.tenant,
-            _ => false,
+    /// Rule I5. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
+    /// handler that fails on a reply or a refusal is run once more, without them.
+    fn invoke_or_clean_up(&mut self, slot: Slot, task: Task) -> Ending {
+        use sandbox::Answer::{Refused, Replied, Unreadable};
+        let ending = self.invoke(slot, task);
+        let (
+            Ending::Failed(failure @ (Failure::Trapped(_) | Failure::OutOfGas)),
+            Entry::Answer { handler, context, answer: Replied(_) | Refused(_) },
+        ) = (&ending, task.entry)
+        else {
+            return ending;
         };
-        self.world().begin(slot, may_overdraw);
+        let world = self.world();
+        world.undo();
+        world.keep_logs();
+        logs::report(&mut world.traffic, slot, format_args!("the first run of {}", task.entry), failure);
+        match self
+            .invoke(slot, Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task })
+        {
+            // The first failure is the cause, and says more.
+            Ending::Failed(_) => ending,
+            second => second,
+        }
+    }
+
+    /// Runs a handler and charges for it. The caller then commits or undoes the world.
+    pub(crate) fn invoke(&mut self, slot: Slot, Task { module, entry, args, caller, limit }: Task) -> Ending {
+        let cell = self.traffic().id(slot);
+        self.world().begin(slot, limit);
         if let Err(failure) = self.load(cell.tenant, module) {
             return Ending::Failed(failure);
         }

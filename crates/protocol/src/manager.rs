@@ -88,7 +88,7 @@ impl Default for Controls {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Suspend {
     pub id: TenantId,
-    /// The gas that it may still use to finish the calls that it has begun. Those left after that fail.
+    /// The gas that it may still use to finish the calls that it has begun. Those left after that wait until it is resumed.
     pub grace_gas: u64,
 }
 

@@ -71,7 +71,7 @@ impl Backlogs {
 
 impl Router {
     pub fn has_backlog(&self) -> bool {
-        !self.backlogs.cells.is_empty()
+        !self.backlogs.cells.is_empty() || self.released().next().is_some()
     }
 
     /// The first of these cells of the tenant that has a backlog.

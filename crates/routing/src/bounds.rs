@@ -50,11 +50,16 @@ pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 /// Later steps may pass the storage quota by this much, plus this part of the quota.
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;
 pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
+/// How many of a tenant's cells a block wakes for each kind of message that is no longer held.
+pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
 
 /// A tenant's outcomes may take as much as its storage quota, and at least this, which lets 1,024 calls be under way.
 pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 * MIB;
 /// A reply of up to this size does not count towards that. The calls that fit in blocks bound what such outcomes take.
 pub const SMALL_REPLY_BYTES: usize = 128;
+
+/// So much of each tenant's storage is taken to be in memory.
+pub const WARM_STORAGE_BYTES: u64 = 64 * MIB;
 
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;

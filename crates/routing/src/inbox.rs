@@ -154,7 +154,11 @@ impl Traffic {
         let cell = &mut self.cells[slot.0];
         self.arrivals.push(&mut cell.arrivals, message);
         cell.is_changed = true;
-        if !std::mem::replace(&mut cell.is_awake, true) {
+        self.wake(slot);
+    }
+
+    pub(crate) fn wake(&mut self, slot: Slot) {
+        if !std::mem::replace(&mut self.cells[slot.0].is_awake, true) {
             self.woken.push_back(slot);
         }
     }
@@ -166,8 +170,11 @@ impl Traffic {
         self.woken.pop_front()
     }
 
-    /// Takes the cell's next message, which must now be run, and counts it in the cell's `seq`.
+    /// Takes the cell's next message, which must now be given to [`Traffic::hold`] or to [`Traffic::begin`].
     pub fn take(&mut self, slot: Slot) -> Option<Message> {
+        if let Some(message) = self.take_released(self.id(slot)) {
+            return Some(message);
+        }
         let cell = &mut self.cells[slot.0];
         let message: Message = if cell.row.stored() == 0 {
             self.arrivals.pop(&mut cell.arrivals)?
@@ -178,14 +185,19 @@ impl Traffic {
             self.state.delete(&key);
             message
         };
-        cell.messages_run += 1;
-        self.row_mut(slot).summary.seq += 1;
+        cell.is_changed = true;
         let usage = self.usage_mut(message.to.tenant);
         usage.waiting = usage.waiting.saturating_sub(1);
+        Some(message)
+    }
+
+    /// Counts a message that is about to be run or refused in the cell's `seq`.
+    pub fn begin(&mut self, slot: Slot, message: &Message) {
+        self.cells[slot.0].messages_run += 1;
+        self.row_mut(slot).summary.seq += 1;
         if let Body::Answer { from, .. } = &message.body {
             self.vacate(slot, from.subnet);
         }
-        Some(message)
     }
 
     /// Notes what the message cost in all, so that the cost of a backlog can be foreseen.
@@ -201,8 +213,9 @@ impl Traffic {
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
     pub fn end_turn(&mut self, slot: Slot) -> bool {
+        let has_released = self.released_kind(self.id(slot)).is_some();
         let cell = &mut self.cells[slot.0];
-        cell.is_awake = cell.waiting() > 0;
+        cell.is_awake = cell.waiting() > 0 || has_released;
         if cell.is_awake {
             return true;
         }

@@ -19,6 +19,7 @@ const INBOXES: u8 = 5;
 const EARLY_CALLS: u8 = 6;
 const TIMERS: u8 = 7;
 const RESIDENT_MODULES: u8 = 8;
+const HELD: u8 = 9;
 const GUEST_NONCE_BYTES: u8 = 16;
 
 pub(crate) fn ledger() -> Vec<u8> {
@@ -57,6 +58,13 @@ pub(crate) fn inboxes() -> Vec<u8> {
 pub(crate) fn inbox(cell: CellId) -> Vec<u8> {
     let mut key = of_tenant(INBOXES, cell.tenant);
     key.extend(cell.number.to_be_bytes());
+    key
+}
+
+/// The tenant's held messages of one kind. Under it are the cell's number and then a ticket, both [`numbered`].
+pub(crate) fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
+    let mut key = of_tenant(HELD, tenant);
+    key.push(kind);
     key
 }
 

@@ -13,6 +13,7 @@ mod backlogs;
 pub mod bounds;
 mod certified_slice;
 mod early;
+mod held;
 mod inbox;
 pub mod layout;
 mod message;

@@ -1,5 +1,7 @@
 //! What waits in inboxes and travels in streams.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use prefetch_index::prefetch_index;
@@ -87,14 +89,46 @@ pub struct Request {
 /// The duty to answer. It cannot be cloned, so no call is answered twice (rule I3).
 ///
 /// The default owes nothing to anybody: it is how a `send` or a timer starts.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default)]
 pub struct WayBack {
     /// The cells that wait for an answer, the latest last.
     pub(crate) steps: Vec<Step>,
     pub(crate) client: Option<Receipt>,
+    /// Rule Q5. An answer handler forwarded this call, or the call that led to it within the same tenant. It may be
+    /// undoing an earlier step, so it cannot be left to its caller to undo.
+    pub follows_an_answer: bool,
+}
+
+/// Two flags share the byte that says whether there is a client, so messages from before there were two are still read.
+const HAS_CLIENT: u8 = 1;
+const FOLLOWS_AN_ANSWER: u8 = 2;
+
+impl BorshSerialize for WayBack {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        let flags = flag(self.client.is_some(), HAS_CLIENT) | flag(self.follows_an_answer, FOLLOWS_AN_ANSWER);
+        (&self.steps, flags).serialize(writer)?;
+        self.client.iter().try_for_each(|receipt| receipt.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for WayBack {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (steps, flags): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !(HAS_CLIENT | FOLLOWS_AN_ANSWER) != 0 {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let client = (flags & HAS_CLIENT != 0).then(|| Receipt::deserialize_reader(reader)).transpose()?;
+        Ok(Self { steps, client, follows_an_answer: flags & FOLLOWS_AN_ANSWER != 0 })
+    }
 }
 
 impl WayBack {
+    /// Whether nobody waits for an answer.
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.client.is_none()
+    }
+
     /// Rule I4.
     pub fn is_full(&self) -> bool {
         self.steps.len() >= WAY_BACK_STEPS_MAX

@@ -94,7 +94,8 @@ pub enum Failure {
     OverQuota,
     /// A manager would not do what it was asked.
     Invalid,
-    /// It did answer, and may have committed, but not with the type that the answer handler takes.
+    /// It did answer, and may have committed. But the answer was not of the type that the answer handler takes, or the
+    /// handler trapped or ran out of gas on it, and is now being run again.
     Unreadable,
 }
 

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_cell::{Call, CellId, Raw};
 use tess_crypto::Hash;
-use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, Tenant, UPGRADE, Upgrade};
+use tess_protocol::manager::{
+    ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
+};
 use tess_protocol::{TenantId, encode, keys};
 
 use crate::{Module, Net, Outcome, User, address};
@@ -48,9 +50,22 @@ impl Net {
         let terms = Tenant { name: format!("tenant {tenant}"), owner: User::owner().0.public(), quotas };
         let admit = Admit { id: TenantId(tenant), tenant: terms };
         for subnet in 0..self.subnets.len() as u16 {
-            let operator = CellId { subnet, tenant: TenantId::OPERATOR.0, number: 0 };
-            self.manage::<()>(operator, ADMIT, &admit).expect("the operator may admit anyone");
+            self.operate(subnet, ADMIT, &admit);
         }
+    }
+
+    /// On one subnet. Once the grace is used up, the later steps of its chains wait there until it is resumed.
+    pub fn suspend(&mut self, subnet: u16, tenant: u16, grace_gas: u64) {
+        self.operate(subnet, SUSPEND, &Suspend { id: TenantId(tenant), grace_gas });
+    }
+
+    pub fn resume(&mut self, subnet: u16, tenant: u16) {
+        self.operate(subnet, RESUME, &TenantId(tenant));
+    }
+
+    fn operate(&mut self, subnet: u16, method: &str, args: &impl BorshSerialize) {
+        let operator = CellId { subnet, tenant: TenantId::OPERATOR.0, number: 0 };
+        self.manage::<()>(operator, method, args).expect("the operator's call failed");
     }
 
     fn deploy(&mut self, cell: CellId, module: &Module) -> Outcome<Hash, Raw> {

@@ -1,5 +1,7 @@
 //! What goes into a handler and what comes out, and the bytes of each.
 
+use std::fmt;
+
 use borsh::BorshDeserialize;
 use tess_crypto::PublicKey;
 use tess_protocol::limits::{ARGS_BYTES_MAX, CONTEXT_BYTES_MAX, NAME_BYTES_MAX};
@@ -21,6 +23,8 @@ pub enum Answer<'a> {
     Replied(&'a [u8]),
     Refused(&'a [u8]),
     Failed(&'a Failure),
+    /// There was a reply or a refusal, but the handler failed on it.
+    Unreadable,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +96,15 @@ impl Entry<'_> {
     }
 }
 
+impl fmt::Display for Entry<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.export() {
+            (kind, "") => write!(f, "`{kind}`"),
+            (kind, name) => write!(f, "`{kind}:{name}`"),
+        }
+    }
+}
+
 const HEADER_BYTES: usize = 104;
 
 impl Invocation<'_> {
@@ -120,6 +133,7 @@ impl Invocation<'_> {
             Answer::Replied(reply) => (0, context, reply),
             Answer::Refused(refusal) => (1, context, refusal),
             Answer::Failed(failure) => (2, context, failure_code(failure)),
+            Answer::Unreadable => (2, context, &[7]),
         }
     }
 }

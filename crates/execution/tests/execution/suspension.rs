@@ -49,8 +49,10 @@ fn only_the_operator_suspends_and_never_itself() {
 }
 
 #[test]
-fn calls_under_way_finish_within_the_grace_and_fail_without_it() {
-    for (grace_gas, verdict) in [(Suspend::GRACE_GAS, replied(&11u64)), (0, suspended())] {
+fn calls_under_way_finish_within_the_grace_and_wait_without_it() {
+    for (grace_gas, verdict, counts) in
+        [(Suspend::GRACE_GAS, replied(&11u64), [11, 1]), (0, Verdict::Accepted, [1, 0])]
+    {
         let mut net = Net::of(2);
         let [near, far] = net.probes([0, 1]);
         let call = net.send(ALICE, near, &[Add(1), Forward(ask(far, &[Add(1)], 0).then(&[Add(10)]))]);
@@ -60,9 +62,38 @@ fn calls_under_way_finish_within_the_grace_and_fail_without_it() {
         [0, 1].into_iter().for_each(|subnet| _ = suspend(&mut net, subnet, SHOP, grace_gas));
         net.cut_off.clear();
         net.settle();
+        assert_eq!((net.verdict(call), [near, far].map(|cell| net.count(cell))), (verdict.clone(), counts));
 
-        assert_eq!(net.verdict(call), verdict);
+        resume(&mut net, 1);
+        net.settle();
+        assert_eq!((net.verdict(call), net.count(near)), (verdict, counts[0]));
+
+        resume(&mut net, 0);
+        net.settle();
+        assert_eq!((net.verdict(call), net.count(far)), (replied(&11u64), 1));
+        assert_eq!([near, far].map(|cell| net.summary_of(cell).unwrap().seq), [2, 1]);
     }
+}
+
+/// Rule I1, whenever the grace ends or is renewed, and however little gas the blocks have.
+#[test]
+fn calls_that_have_waited_for_a_suspension_keep_their_order() {
+    let mut net = Net::of(2);
+    let [near, far] = net.probes([0, 1]);
+    let mut tags = 0..;
+    for grace_gas in [0, 100_000, 300_000, 0] {
+        let sends = tags.by_ref().take(50).map(|tag| Send(ask(far, &[Note(tag)], tag)));
+        net.send(ALICE, near, &Vec::from_iter(sends));
+        net.gas = u64::MAX;
+        net.block(0);
+        net.gas = 300_000;
+        suspend(&mut net, 1, SHOP, grace_gas);
+    }
+    resume(&mut net, 1);
+    net.settle();
+
+    assert_eq!([near, far].map(|cell| net.tags(cell)), [(); 2].map(|()| Vec::from_iter(0..200)));
+    assert_eq!(net.summary_of(far).unwrap().seq, 200);
 }
 
 #[test]

@@ -1,0 +1,134 @@
+//! Messages that may not run now, and must not fail (rule Q6).
+//!
+//! A chain whose later step fails keeps what its earlier steps did, such as taking a buyer's money. So while a tenant
+//! cannot run its later steps or its timers, they are moved from its inboxes to queues of their own. Each cell takes
+//! from those before its inbox, so they keep their order, and they hold up nothing that can be run or refused meanwhile.
+
+use std::collections::BTreeSet;
+
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{CellId, TenantId};
+use tess_state::State;
+
+use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
+use crate::layout::{self, Rows, numbered};
+use crate::{Account, Body, Message, Router, Slot, Traffic};
+
+/// Each cell has one queue of each kind, since a suspended tenant may still have gas for steps while its timers wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    /// An answer, or a call from a cell of the same tenant.
+    Step,
+    Timer,
+}
+
+impl Kind {
+    const ALL: [Self; 2] = [Self::Step, Self::Timer];
+
+    fn of(message: &Message) -> Option<Self> {
+        match message.body {
+            Body::Answer { .. } => Some(Self::Step),
+            Body::Call { from, .. } => (from.tenant == message.to.tenant).then_some(Self::Step),
+            Body::Timer { .. } => Some(Self::Timer),
+            Body::Client(_) => None,
+        }
+    }
+
+    fn may_run(self, account: &Account) -> bool {
+        match self {
+            Self::Step => !account.runs_nothing() && !account.has_spent_storage_overdraft(),
+            Self::Timer => !account.controls.is_suspended,
+        }
+    }
+
+    fn of_tenant(self, tenant: TenantId) -> Vec<u8> {
+        layout::held(tenant, self as u8)
+    }
+
+    fn of_cell(self, cell: CellId) -> Vec<u8> {
+        numbered(self.of_tenant(cell.tenant), cell.number.into())
+    }
+}
+
+/// Which tenants have held messages, and of which kinds.
+#[derive(Default)]
+pub(crate) struct Held(BTreeSet<(TenantId, Kind)>);
+
+impl Held {
+    pub(crate) fn load(state: &mut State, tenants: impl Iterator<Item = TenantId>) -> Self {
+        let queues = tenants.flat_map(|tenant| Kind::ALL.map(|kind| (tenant, kind)));
+        Self(queues.filter(|(tenant, kind)| has_rows(state, kind.of_tenant(*tenant))).collect())
+    }
+}
+
+fn has_rows(state: &mut State, prefix: Vec<u8>) -> bool {
+    let range = KeyRange::under(prefix);
+    state.next(&range.start, &range.end).is_some()
+}
+
+impl Router {
+    /// The tenants that have held messages which may run now, with the kinds of those.
+    pub(crate) fn released(&self) -> impl Iterator<Item = (TenantId, Kind)> {
+        self.held.0.iter().copied().filter(|(tenant, kind)| self.is_released(*tenant, *kind))
+    }
+
+    fn is_released(&self, tenant: TenantId, kind: Kind) -> bool {
+        self.held.0.contains(&(tenant, kind)) && self.account(tenant).is_some_and(|it| kind.may_run(it))
+    }
+}
+
+impl Traffic {
+    /// Holds a message that has just been taken, if it must wait. Otherwise gives it back.
+    pub fn hold(&mut self, message: Message) -> Option<Message> {
+        let tenant = message.to.tenant;
+        let Some(kind) = Kind::of(&message).filter(|kind| !kind.may_run(self.account(tenant))) else {
+            return Some(message);
+        };
+        let key = numbered(kind.of_cell(message.to), self.ticket());
+        let bytes = self.state.write(&key, &message);
+        self.charge_row(tenant, bytes);
+        self.router.held.0.insert((tenant, kind));
+        None
+    }
+
+    /// Whether an answer to the cell, or a call from its own tenant, is being held.
+    pub fn holds_steps(&mut self, slot: Slot) -> bool {
+        let cell = self.id(slot);
+        self.router.held.0.contains(&(cell.tenant, Kind::Step))
+            && has_rows(&mut self.state, Kind::Step.of_cell(cell))
+    }
+
+    /// Gives a turn to cells whose held messages may run again. Any other cell that gets a turn takes its own first.
+    pub fn wake_held(&mut self) {
+        for (tenant, kind) in Vec::from_iter(self.router.released()) {
+            let prefix = kind.of_tenant(tenant);
+            let KeyRange { mut start, end, .. } = KeyRange::under(prefix.clone());
+            for _ in 0..HELD_CELLS_WOKEN_MAX {
+                let Some((key, _)) = self.state.next(&start, &end) else { break };
+                let number = layout::number_of(&key[..prefix.len() + size_of::<u64>()]) as u32;
+                let cell = CellId { subnet: self.router.here, tenant, number };
+                start = KeyRange::under(kind.of_cell(cell)).end;
+                self.charge(tenant, LOOKUP_GAS);
+                self.open_cell(cell).into_iter().for_each(|slot| self.wake(slot));
+            }
+        }
+    }
+
+    /// Which of the cell's queues has a message that may run now.
+    pub(crate) fn released_kind(&mut self, cell: CellId) -> Option<Kind> {
+        Kind::ALL.into_iter().find(|kind| {
+            self.router.is_released(cell.tenant, *kind) && has_rows(&mut self.state, kind.of_cell(cell))
+        })
+    }
+
+    pub(crate) fn take_released(&mut self, cell: CellId) -> Option<Message> {
+        let kind = self.released_kind(cell)?;
+        let (key, message) = self.state.first(kind.of_cell(cell))?;
+        self.state.delete(&key);
+        self.charge_row(cell.tenant, 0);
+        if !has_rows(&mut self.state, kind.of_tenant(cell.tenant)) {
+            self.router.held.0.remove(&(cell.tenant, kind));
+        }
+        Some(message)
+    }
+}

@@ -1,0 +1,18 @@
+# Bug 44: reads from the disk were unpaid
+
+**How it showed.** A tenant stored 200 MB on a node with a budget of 16 MiB, and looked keys up at random. One block made over 500,000 reads of the disk: 74 ns
+for a unit of gas at 20 µs a read, against the 3 ns that docs/cells.md allows.
+
+**Cause.** Gas paid for a read from memory. What a replica has in memory is its own affair, so the price cannot follow that.
+
+**Fix.** The price follows what is in the state (rule G10 of docs/routing.md). A tenant that stores over 64 MiB pays for four reads of the disk at each
+message, read and write, and for one more at each level past 24. A tenant that is assured a whole block is exempt, as Gatehouse is.
+
+The price does not count towards the message's own gas. If it did, a lower assurance or another user's write could make an answer handler run out of gas, which
+is [bug 3](bug-03-chains-cut-short.md) again. It has its own limit, of a thousand ordinary accesses, so that one message cannot hold a block for seconds.
+
+**Tests.** `unpaid::gas_pays_for_reads_from_the_disk`, which counts reads and so does not depend on the machine, and `the_price_of_the_disk_has_a_limit_of_its_own`.
+
+**Cost.** Such a tenant's reads cost 70 times as much, so a block makes about 1,900 of them, and a handler that makes over a thousand is out of gas.
+
+**What is left.** The exempt tenant is trusted, and so is the operator's count: eight busy tenants of 64 MiB fill the default budget. SECURITY.md says so.
