@@ -13,7 +13,11 @@ use tess_cell::prelude::*;
 #[stored]
 pub const ACCOUNTS: Map<u32, Account> = Map::new("accounts");
 
-/// So many fit in one stored value. The step that records a sale must never find its account full.
+/// By user, how many of their tickets are away as gifts that have yet to end. Without any, a user has no entry.
+#[stored]
+pub const GIVING: Map<u32, u32> = Map::new("giving");
+
+/// So many fit in one stored value. A step that records a sale, or takes a gift back, must never find its account full.
 const TICKETS_MAX: u32 = 8_000;
 
 #[data]
@@ -56,6 +60,19 @@ impl Account {
 
     fn seats(&self) -> u32 {
         self.tickets.len() as u32 + self.buying
+    }
+
+    /// Whether that many more tickets would fit, even if every buy succeeded and every gift came back.
+    fn has_room(&self, user: u32, tickets: u32) -> bool {
+        self.seats() + GIVING.get(&user).unwrap_or(0) + tickets <= TICKETS_MAX
+    }
+}
+
+/// Counts a gift that begins (1) or ends (-1).
+fn count_gift(giver: u32, change: i32) {
+    match GIVING.get(&giver).unwrap_or(0).saturating_add_signed(change) {
+        0 => GIVING.remove(&giver),
+        count => GIVING.insert(&giver, &count),
     }
 }
 
@@ -118,7 +135,10 @@ pub fn buy(user: u32, section: u32, seats: Vec<Seat>) -> Step<[Stamp; 2], Refusa
     terms.require_party(&seats)?;
 
     let order = Order { user, section, seats: seats.len() as u32, price: terms.price, paid: Stamp::now() };
-    require(account.seats() + order.seats <= terms.limit.min(TICKETS_MAX), Refusal::Limit)?;
+    require(
+        account.seats() + order.seats <= terms.limit && account.has_room(user, order.seats),
+        Refusal::Limit,
+    )?;
     account.balance = account.balance.checked_sub(order.cost()).ok_or(Refusal::Funds)?;
     account.buying += order.seats;
     ACCOUNTS.insert(&user, &account);
@@ -167,6 +187,7 @@ pub fn give(user: u32, ticket: Ticket, to: u32) -> Step<[Stamp; 4], Refusal> {
     }
     account.tickets.swap_remove(owned);
     ACCOUNTS.insert(&user, &account);
+    count_gift(user, 1);
 
     transfer::call(terms.section(tenant, ticket.section), &ticket.seat, &user, &to, &false)
         .forward(transferred::with(&Gift { giver: user, to, ticket }, &Stamp::now()))
@@ -184,7 +205,7 @@ fn transferred(gift: Gift, removed: Stamp, answer: Answer<Stamp, Refusal>) -> St
 pub fn receive(giver: u32, to: u32, ticket: Ticket) -> Result<Stamp, Refusal> {
     Terms::get().require_wallet_of(giver)?;
     let mut account = ACCOUNTS.get(&to).ok_or(Refusal::Invalid)?;
-    require(account.seats() < TICKETS_MAX, Refusal::Limit)?;
+    require(account.has_room(to, 1), Refusal::Limit)?;
     account.tickets.push(ticket);
     ACCOUNTS.insert(&to, &account);
     Ok(Stamp::now())
@@ -193,18 +214,26 @@ pub fn receive(giver: u32, to: u32, ticket: Ticket) -> Result<Stamp, Refusal> {
 #[answer]
 fn given(gift: Gift, earlier: [Stamp; 3], answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
     if let Answer::Reply(received) = answer {
+        count_gift(gift.giver, -1);
         return Ok([earlier[0], earlier[1], earlier[2], received]);
     }
+    undo_transfer(gift)
+}
+
+fn undo_transfer(gift: Gift) -> Step<[Stamp; 4], Refusal> {
     let section = Terms::get().section(cell::id().tenant, gift.ticket.section);
     transfer::call(section, &gift.ticket.seat, &gift.giver, &gift.to, &true).forward(returned::with(&gift))
 }
 
+/// No quota or suspension fails the undoing, but a faulty upgrade of the section could. Until the section has the
+/// giver as the seat's owner again, the ticket must stay away.
 #[answer]
-fn returned(gift: Gift, _answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
-    take_back(gift)
+fn returned(gift: Gift, answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
+    if let Answer::Failed(_) = answer { undo_transfer(gift) } else { take_back(gift) }
 }
 
 fn take_back(gift: Gift) -> Step<[Stamp; 4], Refusal> {
     Account::change(gift.giver, |account| account.tickets.push(gift.ticket));
+    count_gift(gift.giver, -1);
     Err(Stop::CommitThenRefuse(Refusal::Undone))
 }

@@ -42,6 +42,10 @@ export interface Wallet {
       key: number;
       value: { holder: Uint8Array; balance: bigint; buying: number; tickets: Array<{ section: number; seat: number }> };
     };
+    giving: {
+      key: number;
+      value: number;
+    };
   };
 }
 
@@ -53,4 +57,5 @@ export const Wallet: Described<Wallet> = [
   {"kind":"call","name":"receive","args":{"struct":[["giver","u32"],["to","u32"],["ticket",{"struct":[["section","u32"],["seat","u32"]]}]]},"reply":{"struct":[["seq","u64"],["height","u64"],["time_us","u64"]]},"refusal":{"enum":[["Taken",{"tuple":[]}],["Limit",{"tuple":[]}],["Funds",{"tuple":[]}],["NotOwner",{"tuple":[]}],["Refunded",{"array":[{"struct":[["seq","u64"],["height","u64"],["time_us","u64"]]},2]}],["Forbidden",{"tuple":[]}],["Invalid",{"tuple":[]}],["Undone",{"tuple":[]}]]}},
   {"kind":"call","name":"topup","args":{"struct":[["user","u32"],["amount","u64"]]},"reply":"u128","refusal":{"enum":[["Taken",{"tuple":[]}],["Limit",{"tuple":[]}],["Funds",{"tuple":[]}],["NotOwner",{"tuple":[]}],["Refunded",{"array":[{"struct":[["seq","u64"],["height","u64"],["time_us","u64"]]},2]}],["Forbidden",{"tuple":[]}],["Invalid",{"tuple":[]}],["Undone",{"tuple":[]}]]}},
   {"kind":"map","name":"accounts","key":"u32","value":{"struct":[["holder",{"array":["u8",16]}],["balance","u128"],["buying","u32"],["tickets",{"list":{"struct":[["section","u32"],["seat","u32"]]}}]]}},
+  {"kind":"map","name":"giving","key":"u32","value":"u32"},
 ];
