@@ -7,7 +7,7 @@ operator, the tenant's own calls from other subnets could use up the whole overd
 **Cause.** The platform could fail any step of a chain. That is harmless for a first call, whose caller can undo. But nobody can make up for an
 answer handler that fails, or for the call with which it undoes an earlier step. The overdraft and the grace only made that rare.
 
-**Fix.** Those steps run or wait, and never fail for a quota or a suspension (rules Q5 and Q6 of docs/routing.md).
+**Fix.** Those steps run or wait, and never fail for a quota or a suspension (rules Q5 and Q8 of docs/routing.md).
 
 - An answer handler has no limit on storage, and neither has a call that it forwards within its tenant. A bit in the way back marks such a call.
 - What bounds them is decided before they start. While the overdraft or the grace is spent, they are *held* in the state, in order, and they run when

@@ -4,7 +4,7 @@
 
 **Cause.** A timer that came up during a suspension was stored again, and later rejoined the inbox at its end, behind those that had not come up yet.
 
-**Fix.** It is held, like the steps of [bug 3](bug-03-chains-cut-short.md), and a cell takes its held timers before its inbox (rules G9 and Q6 of docs/routing.md).
+**Fix.** It is held, like the steps of [bug 3](bug-03-chains-cut-short.md), and a cell takes its held timers before its inbox (rules G9 and Q8 of docs/routing.md).
 
 **Test.** `lost_work::timers_keep_their_order_through_a_short_suspension`.
 

@@ -1,4 +1,4 @@
-//! Which calls fail without running (rules G9 and Q6). What must not fail has been held by then.
+//! Which calls fail without running (rules G9 and Q8). What must not fail has been held by then.
 
 use tess_protocol::Failure;
 use tess_routing::{Body, Slot, Traffic};

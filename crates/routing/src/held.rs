@@ -1,4 +1,4 @@
-//! Messages that may not run now, and must not fail (rule Q6).
+//! Messages that may not run now, and must not fail (rule Q8).
 //!
 //! A chain whose later step fails keeps what its earlier steps did, such as taking a buyer's money. So while a tenant
 //! cannot run its later steps or its timers, they are moved from its inboxes to queues of their own. Each cell takes
