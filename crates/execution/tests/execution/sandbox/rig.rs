@@ -65,10 +65,6 @@ impl Host for World {
         self.log.push(text.into());
     }
 
-    fn pay_for_disk(&mut self) -> Result<(), Failure> {
-        Ok(())
-    }
-
     fn last_access(&self) -> Access {
         Access::default()
     }
