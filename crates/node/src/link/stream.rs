@@ -1,0 +1,174 @@
+//! Rule A4, beneath TLS.
+//!
+//! The TLS library goes on reading for as long as what it finds holds no data, as session tickets, key updates and empty
+//! records do not. No budget above it sees that work. An honest peer sends next to none of it, so a link that has been sent
+//! more than a handshake's worth fails.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// Rustls reads 4 KiB at a time, which would be a system call for each without this.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+
+/// How many bytes of whole records may have held no data. A handshake takes a third of this, and its price covers the rest.
+const OVERHEAD_BYTES_MAX: usize = 2 << 10;
+
+/// A record adds 22 bytes to its data. One more pays for the update of a key, which comes after millions of records.
+const RECORD_ALLOWANCE_BYTES: usize = 23;
+
+/// A handshake takes about three reads. Each further one would wake the thread, and nobody can be charged for it yet.
+const HANDSHAKE_READS_MAX: u32 = 32;
+
+/// A private connection to a known peer. Reading fails with [`io::ErrorKind::InvalidData`] if TLS is misused on it.
+pub struct Stream {
+    tls: TlsStream<MeteredSocket>,
+    /// How much of the current record's data has not been consumed.
+    unconsumed: usize,
+}
+
+/// The socket beneath TLS. It follows the records' lengths, which are in the clear.
+pub(super) struct MeteredSocket {
+    socket: BufReader<TcpStream>,
+    /// The header of the unfinished record, and how many of that record's bytes have been read.
+    header: [u8; 5],
+    record_bytes: usize,
+    /// The bytes of whole records, less the data that has been consumed and its allowance. It is judged only when TLS has no
+    /// data left to give.
+    overhead_bytes: usize,
+    /// `None` once the handshake is over.
+    handshake_reads: Option<u32>,
+}
+
+impl Stream {
+    pub(super) fn new(mut tls: TlsStream<MeteredSocket>) -> Self {
+        tls.get_mut().0.handshake_reads = None;
+        Self { tls, unconsumed: 0 }
+    }
+
+    pub(super) fn socket(&self) -> &TcpStream {
+        self.tls.get_ref().0.socket.get_ref()
+    }
+}
+
+impl MeteredSocket {
+    pub(super) fn new(socket: TcpStream) -> Self {
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+        Self { socket, header: [0; 5], record_bytes: 0, overhead_bytes: 0, handshake_reads: Some(0) }
+    }
+
+    fn check(&self) -> io::Result<()> {
+        let fault = if self.overhead_bytes > OVERHEAD_BYTES_MAX {
+            "it sent TLS records that hold no data"
+        } else if self.handshake_reads > Some(HANDSHAKE_READS_MAX) {
+            "it sent its handshake in small pieces"
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidData, fault))
+    }
+
+    fn count(&mut self, mut bytes: &[u8]) {
+        self.handshake_reads = self.handshake_reads.map(|reads| reads + 1);
+        while let Some(&byte) = bytes.first() {
+            let taken = match self.header.get_mut(self.record_bytes) {
+                Some(place) => {
+                    *place = byte;
+                    1
+                }
+                None => bytes.len().min(self.record_length() - self.record_bytes),
+            };
+            (bytes, self.record_bytes) = (&bytes[taken..], self.record_bytes + taken);
+            if self.record_bytes == self.record_length() {
+                self.overhead_bytes += std::mem::take(&mut self.record_bytes);
+            }
+        }
+    }
+
+    /// Until the header is whole, this is some length that has not been reached.
+    fn record_length(&self) -> usize {
+        self.header.len() + usize::from(u16::from_be_bytes([self.header[3], self.header[4]]))
+    }
+}
+
+impl AsyncRead for MeteredSocket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.check()?;
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
+        self.count(&buffer.filled()[before..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncBufRead for Stream {
+    /// Gives the data of one record.
+    fn poll_fill_buf(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<&[u8]>> {
+        let this = self.get_mut();
+        this.unconsumed = ready!(Pin::new(&mut this.tls).poll_fill_buf(cx))?.len();
+        if this.unconsumed == 0 {
+            // A peer must not get away with its last record by saying goodbye straight after it.
+            return Poll::Ready(this.tls.get_ref().0.check().map(|()| &[][..]));
+        }
+        Pin::new(&mut this.tls).poll_fill_buf(cx)
+    }
+
+    fn consume(mut self: Pin<&mut Self>, bytes: usize) {
+        let allowance = if bytes > 0 && bytes == self.unconsumed { RECORD_ALLOWANCE_BYTES } else { 0 };
+        self.unconsumed -= bytes;
+        let socket = self.tls.get_mut().0;
+        socket.overhead_bytes = socket.overhead_bytes.saturating_sub(bytes + allowance);
+        Pin::new(&mut self.tls).consume(bytes);
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let data = ready!(self.as_mut().poll_fill_buf(cx))?;
+        let length = data.len().min(buffer.remaining());
+        buffer.put_slice(&data[..length]);
+        self.consume(length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+macro_rules! write_through {
+    ($type:ty, $field:ident) => {
+        impl AsyncWrite for $type {
+            fn poll_write(
+                mut self: Pin<&mut Self>,
+                cx: &mut Context,
+                bytes: &[u8],
+            ) -> Poll<io::Result<usize>> {
+                Pin::new(&mut self.$field).poll_write(cx, bytes)
+            }
+
+            fn poll_write_vectored(
+                mut self: Pin<&mut Self>,
+                cx: &mut Context,
+                parts: &[IoSlice],
+            ) -> Poll<io::Result<usize>> {
+                Pin::new(&mut self.$field).poll_write_vectored(cx, parts)
+            }
+
+            fn is_write_vectored(&self) -> bool {
+                self.$field.is_write_vectored()
+            }
+
+            fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+                Pin::new(&mut self.$field).poll_flush(cx)
+            }
+
+            fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+                Pin::new(&mut self.$field).poll_shutdown(cx)
+            }
+        }
+    };
+}
+
+write_through!(MeteredSocket, socket);
+write_through!(Stream, tls);
