@@ -103,6 +103,9 @@ impl Deployment<'_> {
     async fn upgrade(&self, cell: CellId, args: Vec<u8>, all: bool) -> Result<()> {
         let Session { pool, client, .. } = self.session;
         let (old, module) = (pool.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
+        if !self.force && old != module {
+            self.check_types(cell, old).await?;
+        }
         // First, and even if the cell runs this module, since this call runs only if `old` is still true.
         let manager = pool.manager(client, cell.subnet, cell.tenant);
         manager.deploy(self.module).await?;
@@ -110,9 +113,6 @@ impl Deployment<'_> {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
             let text = format!("{} runs this module already.{hint}", self.name);
             return self.report("unchanged", cell, module, 0, text);
-        }
-        if !self.force {
-            self.check_types(cell, old).await?;
         }
         let upgrade = |number| Upgrade { number, module, args: args.clone() };
         let mut upgraded = 1;
