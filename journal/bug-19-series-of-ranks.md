@@ -6,6 +6,9 @@
 
 **Fix.** It counts the nodes that export each metric, which is what it meant to check.
 
-**Test.** The same test now kills a node until a backup maker has won, and starts it again. With that the old check fails every time.
+**Test.** The same test. Whether a backup maker wins is up to the machine, so it now also checks a histogram, of which every node always has several series. With that the old
+check fails every time.
 
-**Cost.** A few seconds more for the test.
+Its last step sent a read through `tess read`, to see a refusal counted. Since bug 4's fix, `tess` sends no read without 2f + 1 certificates, so the test posts the read itself.
+
+**Cost.** None.

@@ -8,7 +8,8 @@ use std::process::Command;
 
 use serde_json::Value;
 use tess_cluster::{Binary, Fault, Lie, Options};
-use tess_protocol::Height;
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{Height, api, encode};
 
 use crate::net::{eventually, node};
 use crate::site::{Leashed, Site, options};
@@ -42,6 +43,15 @@ fn count(server: &str, query: &str) -> Option<usize> {
     Some(reply["data"]["result"].as_array()?.len())
 }
 
+fn post_read(api: &str) {
+    let ranges = vec![KeyRange::only(b"any key".to_vec())];
+    let body = encode(&api::Read { height_min: Height::GENESIS, ranges });
+    let head = format!("POST /v1/read HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+    let mut socket = TcpStream::connect(api).unwrap();
+    socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+    _ = socket.read_to_end(&mut Vec::new());
+}
+
 #[test]
 fn each_alert_fires_when_it_should_and_not_before() {
     succeed(prometheus("promtool").current_dir(RULES).args(["check", "config", "prometheus.yml"]));
@@ -67,17 +77,13 @@ async fn prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum() {
     sees(4, "up == 1 and tess_serving == 1 and tess_calls_answered_total > 0").await;
     sees(4, "rate(tess_rounds_won_total{rank='0'}[1m]) > 0").await;
     sees(4, "histogram_quantile(0.5, rate(tess_round_milliseconds_bucket[1m])) > 0").await;
-    // A backup maker wins while the first is down, as it may at any time on a busy machine.
-    site.suffer(&[3], Fault::Kill);
-    sees(1, "count(tess_rounds_won_total{rank!='0'})").await;
-    site.suffer(&[3], Fault::Start);
-    sees(4, "tess_serving == 1").await;
     // A rule that names a metric wrongly would never fire. Those of streams need a second subnet.
     let rules = fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
     let words = rules.split(|it: char| !it.is_ascii_lowercase() && it != '_');
     let of_streams = ["tess_stream_backlog_slices", "tess_stream_stopped"];
-    for metric in words.filter(|word| word.starts_with("tess_") && !of_streams.contains(word)) {
-        // A node may have several series of one name, such as one for each rank that has won a round.
+    let named = words.filter(|word| word.starts_with("tess_") && !of_streams.contains(word));
+    // Nodes are counted, since each has a series for every rank that has won a round, as it has for every bucket.
+    for metric in named.chain(["tess_round_milliseconds_bucket"]) {
         sees(4, &format!("count by (instance) ({metric})")).await;
     }
 
@@ -85,7 +91,8 @@ async fn prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum() {
     sees(1, "ALERTS{alertname='FinalizationStopped'}").await;
     sees(2, "tess_serving == 0").await;
     let refused = async || {
-        site.run("read counter --timeout 1");
+        // Not through `tess`, which sends no read until 2f + 1 nodes have shown a certificate.
+        post_read(&site.addresses(0).api);
         count(&server, "sum(tess_refusals_total{reason='unavailable'}) > 0").filter(|series| *series == 1)
     };
     eventually("a refusal", refused).await;
