@@ -1,19 +1,26 @@
 //! What the faults did to each subnet, and when.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use crate::load::Record;
-use crate::record::FaultKind;
+use crate::record::{Fault, FaultKind};
 
 /// "New events meet the target within 20 s of any repair", so that is how long draining may last.
 pub(crate) const DRAIN_US: u64 = 20_000_000;
+
+/// How many delays a subnet may take to make progress, beyond its usual limit, when its quorum includes delayed nodes. A call
+/// takes about five, and the timers must first grow in a few rounds that fail.
+const DELAYS_ALLOWED: u64 = 20;
 
 #[derive(Clone, Copy, Default)]
 struct Node {
     stopped: bool,
     paused: bool,
     lying: bool,
-    slowed: bool,
+    throttled: bool,
+    /// What is added to each message that it sends.
+    delay_us: Option<u64>,
     isolated: bool,
     /// Which partition it is in. Side 0 is the rest of the subnet.
     side: usize,
@@ -46,9 +53,29 @@ impl Health {
 
     /// The parts of that time in which it certainly had such a quorum.
     pub(crate) fn spans_with_quorum(&self, subnet: u16, during: Range<u64>) -> Vec<Range<u64>> {
+        self.spans_with(subnet, during, Node::is_sound)
+    }
+
+    /// The parts of that time in which it had to make progress and made none for over `limit_us`. Delayed nodes are connected,
+    /// so a quorum that needs them has to make progress too, within a limit that grows with their delay.
+    pub(crate) fn overdue(&self, subnet: u16, during: Range<u64>, limit_us: u64) -> Vec<Range<u64>> {
+        let nodes = self.spells(subnet, during.start..=during.end).flat_map(|spell| &spell.nodes);
+        let delays: BTreeSet<_> = nodes.filter_map(|node| node.delay_us).chain([0]).collect();
+        let overdue_within = |delay_us: u64| {
+            let counts = |node: &Node| node.is_connected() && node.delay_us.is_none_or(|own| own <= delay_us);
+            let mut spans = self.spans_with(subnet, during.clone(), counts);
+            spans.retain(|span| {
+                span.end - span.start > limit_us.saturating_add(delay_us.saturating_mul(DELAYS_ALLOWED))
+            });
+            spans
+        };
+        delays.into_iter().flat_map(overdue_within).collect()
+    }
+
+    fn spans_with(&self, subnet: u16, during: Range<u64>, counts: impl Fn(&Node) -> bool) -> Vec<Range<u64>> {
         let spells = self.spells(subnet, during.start..=during.end);
         let (mut spans, mut from_us) = (Vec::new(), during.start);
-        for outage in spells.filter(|spell| !spell.has_quorum(Node::is_sound)) {
+        for outage in spells.filter(|spell| !spell.has_quorum(&counts)) {
             spans.push(from_us..outage.from_us);
             from_us = from_us.max(outage.until_us);
         }
@@ -81,11 +108,16 @@ impl Spell {
 
 impl Node {
     fn is_sound(&self) -> bool {
-        !(self.stopped || self.paused || self.lying || self.slowed || self.behind)
+        self.is_connected() && self.delay_us.is_none()
     }
 
-    fn suffer(&mut self, fault: FaultKind, new_side: usize) {
-        match fault {
+    /// A throttled node does not count, since the record does not say how slow that makes it.
+    fn is_connected(&self) -> bool {
+        !(self.stopped || self.paused || self.lying || self.throttled || self.behind)
+    }
+
+    fn suffer(&mut self, fault: &Fault, new_side: usize) {
+        match fault.fault {
             FaultKind::Kill | FaultKind::PowerOff => (self.stopped, self.paused) = (true, false),
             FaultKind::Start => self.stopped = false,
             FaultKind::Wipe | FaultKind::Rewind => {
@@ -96,9 +128,13 @@ impl Node {
             FaultKind::Resume => self.paused = false,
             FaultKind::Partition => self.side = new_side,
             FaultKind::Isolate => self.isolated = true,
-            FaultKind::Delay | FaultKind::Throttle => self.slowed = true,
+            FaultKind::Delay => self.delay_us = Some(fault.ms.saturating_mul(1_000)),
+            FaultKind::Throttle => self.throttled = true,
             FaultKind::Lie | FaultKind::Miscompute => self.lying = true,
-            FaultKind::Heal => (self.lying, self.slowed, self.isolated, self.side) = (false, false, false, 0),
+            FaultKind::Heal => {
+                (self.lying, self.throttled, self.isolated) = (false, false, false);
+                (self.delay_us, self.side) = (None, 0);
+            }
         }
     }
 }
@@ -123,7 +159,7 @@ fn spells(record: &Record, subnet: u16) -> Vec<Spell> {
             (at, at)
         } else if let Some(fault) = faults.next() {
             for node in &fault.nodes {
-                nodes[usize::from(*node)].suffer(fault.fault, spells.len() + 1);
+                nodes[usize::from(*node)].suffer(fault, spells.len() + 1);
             }
             (fault.began_us, fault.applied_us)
         } else {

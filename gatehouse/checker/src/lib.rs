@@ -58,6 +58,5 @@ pub fn check(dir: &Path) -> anyhow::Result<Vec<Violation>> {
 /// steady traffic on every subnet gives this to better than a second or two.
 pub fn longest_stall_us(dir: &Path) -> anyhow::Result<u64> {
     let record = load::Record::read(dir)?;
-    let stalls = stalls::all(&record, &health::Health::of(&record));
-    Ok(stalls.iter().map(|stall| stall.during.end - stall.during.start).max().unwrap_or(0))
+    Ok(stalls::longest_us(&record, &health::Health::of(&record)))
 }

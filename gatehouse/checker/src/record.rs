@@ -41,6 +41,8 @@ recorded! {
         pub began_us: u64,
         pub applied_us: u64,
         pub fault: FaultKind,
+        #[serde(default)]
+        pub ms: u64,
         pub subnet: u16,
         pub nodes: Vec<u8>,
     }

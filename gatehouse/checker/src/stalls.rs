@@ -15,23 +15,17 @@ use crate::record::Reply;
 /// The driver asks every node once a second.
 pub(crate) const POLL_US: u64 = 1_000_000;
 
-/// A subnet had a sound quorum all this while, and no client verified a new height of it.
-pub(crate) struct Stall {
-    subnet: u16,
-    pub(crate) during: Range<u64>,
-}
-
 /// The driver must have been hearing from the subnet, or the stall might be its own.
 pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
-    for Stall { subnet, during } in all(record, health) {
-        if during.end - during.start > STALL_US
-            && was_heard(
+    for (subnet, gap) in gaps(record) {
+        for during in health.overdue(subnet, gap, STALL_US) {
+            if was_heard(
                 record,
                 subnet,
                 during.start + STALL_US + SKEW_US..during.end.saturating_sub(POLL_US),
-            )
-        {
-            broken!(findings, Finalizing, "subnet {subnet} certified nothing new during {during:?} us");
+            ) {
+                broken!(findings, Finalizing, "subnet {subnet} certified nothing new during {during:?} us");
+            }
         }
     }
 }
@@ -46,19 +40,25 @@ pub(crate) fn was_heard(record: &Record, subnet: u16, during: Range<u64>) -> boo
     })
 }
 
-pub(crate) fn all(record: &Record, health: &Health) -> Vec<Stall> {
-    let mut stalls = Vec::new();
+/// The longest that a subnet had a sound quorum, and no client verified a new height of it.
+pub(crate) fn longest_us(record: &Record, health: &Health) -> u64 {
+    let stalls = gaps(record).into_iter().flat_map(|(subnet, gap)| health.spans_with_quorum(subnet, gap));
+    stalls.map(|stall| stall.end - stall.start).max().unwrap_or(0)
+}
+
+/// For each subnet, the times from when a client verified a new height until one verified the next.
+fn gaps(record: &Record) -> Vec<(u16, Range<u64>)> {
+    let mut gaps = Vec::new();
     for sightings in first_sightings(record).chunk_by(|a, b| a.0 == b.0) {
         let (subnet, mut since_us, mut newest) = sightings[0];
         for &(_, at_us, height) in sightings {
             if height > newest {
-                let spans = health.spans_with_quorum(subnet, since_us..at_us);
-                stalls.extend(spans.into_iter().map(|during| Stall { subnet, during }));
+                gaps.push((subnet, since_us..at_us));
                 (since_us, newest) = (at_us, height);
             }
         }
     }
-    stalls
+    gaps
 }
 
 /// (subnet, when, height) for each certificate, sorted.

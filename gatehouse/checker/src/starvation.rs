@@ -8,16 +8,16 @@ use crate::load::Record;
 use crate::record::{Call, Sender};
 use crate::stalls::{POLL_US, was_heard};
 
-/// How long a subnet with a sound quorum may answer no person's call while some are waiting.
+/// How long a subnet with a quorum may answer no person's call while some are waiting.
 const STARVATION_US: u64 = 7_000_000;
 
 pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
     for subnet in 0..record.run.world.subnets {
         let silences = silences(record, health, subnet).into_iter();
-        for during in silences.flat_map(|silence| health.spans_with_quorum(subnet, silence)) {
+        for during in silences.flat_map(|silence| health.overdue(subnet, silence, STARVATION_US - 1)) {
             // The driver must have been hearing from the subnet, or the silence might be its own.
             let middle = during.start + STARVATION_US / 2..during.end.saturating_sub(POLL_US);
-            if during.end - during.start >= STARVATION_US && was_heard(record, subnet, middle) {
+            if was_heard(record, subnet, middle) {
                 broken!(
                     findings,
                     Finalizing,

@@ -63,7 +63,12 @@ impl Papers {
     /// Adds a fault on the first `count` nodes of a subnet.
     pub(crate) fn fault(&mut self, at_s: u64, fault: FaultKind, subnet: u16, count: u8) -> &mut Self {
         let (began_us, nodes) = (at_s * 1_000_000, (0..count).collect());
-        self.run.faults.push(Fault { began_us, applied_us: began_us + 500, fault, subnet, nodes });
+        self.run.faults.push(Fault { began_us, applied_us: began_us + 500, fault, ms: 0, subnet, nodes });
+        self
+    }
+
+    pub(crate) fn delay(&mut self, at_s: u64, ms: u64, subnet: u16, count: u8) -> &mut Self {
+        self.fault(at_s, FaultKind::Delay, subnet, count).run.faults.last_mut().unwrap().ms = ms;
         self
     }
 

@@ -268,6 +268,18 @@ fn a_subnet_that_finalizes_must_also_answer_waiting_calls() {
 }
 
 #[test]
+fn a_slow_network_earns_a_subnet_time_but_no_excuse() {
+    let subnet = (STALLS % u32::from(SMALL.subnets)) as u16;
+    for is_answered in [true, false] {
+        keep_waiting(hold(&[14]), 30, |_| (), is_answered).delay(1, 1_200, subnet, 13).passes();
+        let papers = keep_waiting(hold(&[14]), 34, |_| (), is_answered);
+        papers.clone().delay(1, 1_200, subnet, 13).breaks(Promise::Finalizing);
+        papers.clone().delay(1, 3_000, subnet, 13).passes();
+        papers.clone().delay(1, 3_000, subnet, 4).breaks(Promise::Finalizing);
+    }
+}
+
+#[test]
 fn an_answer_to_a_person_ends_a_silence_but_one_to_a_bot_does_not() {
     let beside = |sender| {
         let answer_bob = |shop: &mut Shop| {
