@@ -14,8 +14,8 @@ use crate::neighbour::Neighbour;
 use crate::{Drill, Figures};
 
 const LINK_MBIT_S: u32 = 200;
-/// A tenth more than blocks can carry at the usual pace.
-const PADDED_CALLS_PER_S: f64 = 1_200.0;
+/// A tenth more than blocks can carry at the usual pace, which is 20 blocks a second of 128 such calls.
+const PADDED_CALLS_PER_S: f64 = 2_816.0;
 const RANK_DELAY_MS: u64 = 150;
 
 const PAUSE_S_MAX: f64 = 2.0;
