@@ -123,7 +123,8 @@ impl Traffic {
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
         let refuses = |slot: &Slot| {
             let cell = self.id(*slot);
-            !cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant)
+            self.is_held_back(*slot)
+                || (!cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant))
         };
         (0..self.cells.len()).map(Slot).filter(refuses).map(|slot| self.id(slot)).collect()
     }

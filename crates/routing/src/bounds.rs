@@ -46,6 +46,14 @@ pub const LIGHT_GAS: u64 = BLOCK_GAS_MAX / 32;
 pub const WAY_BACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
+/// A subnet that owes this one something is in trouble once its newest header that has come here is this old.
+pub const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A cell's new calls are held back for this much running time after its last answer, and no longer.
+pub const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
+/// From this many of a tenant's calls in flight to one subnet, a cell is held back even before its first answer.
+pub const RUSH_CALLS: u64 = 1_024;
+/// Once a tenant's quota towards a sound subnet has been nearly used for this long, each cell has its share regardless.
+pub const STUCK_AFTER: Duration = Duration::from_secs(3);
 
 /// Later steps may pass the storage quota by this much, plus this part of the quota.
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;

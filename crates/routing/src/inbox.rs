@@ -3,10 +3,12 @@
 //! The front of an inbox is in the state, left there by earlier blocks. What arrives in this block stays in
 //! memory, and is written only if it is still there at the end.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::{CellId, Time};
+use tess_protocol::{CellId, SubnetId, Time};
 use tess_state::Foresight;
 
 use crate::arrivals::Queue;
@@ -29,6 +31,9 @@ pub struct CellRow {
     /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) has_large_outcome_until: Time,
+    /// For the subnets towards which it has unanswered calls, the running time of the last answer (rule Q6).
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) answered_at: BTreeMap<SubnetId, Time>,
 }
 
 impl CellRow {
@@ -84,6 +89,7 @@ impl Traffic {
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
             has_large_outcome_until: Time::default(),
+            answered_at: BTreeMap::new(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -196,7 +202,7 @@ impl Traffic {
         self.cells[slot.0].messages_run += 1;
         self.row_mut(slot).summary.seq += 1;
         if let Body::Answer { from, .. } = &message.body {
-            self.vacate(slot, from.subnet);
+            self.note_answer(slot, from.subnet);
         }
     }
 

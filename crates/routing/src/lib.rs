@@ -12,6 +12,7 @@ mod author_shares;
 mod backlogs;
 pub mod bounds;
 mod certified_slice;
+mod contacts;
 mod early;
 mod held;
 mod inbox;

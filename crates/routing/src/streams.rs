@@ -76,6 +76,7 @@ impl Traffic {
             self.state.delete_range(&slices, &numbered(slices.clone(), head.acknowledged));
         }
         if head != before {
+            self.router.note_heard(source, parcel.endorsement.header.time);
             self.router.streams.insert(source, head);
             self.outboxes.entry(source).or_default();
         }
@@ -101,6 +102,9 @@ impl Traffic {
     }
 
     fn append_slices(&mut self, peer: SubnetId, outbox: Outbox) {
+        if !outbox.slices.is_empty() {
+            self.router.note_sending(peer);
+        }
         let head = self.router.streams.entry(peer).or_default();
         for slice in outbox.slices {
             self.state.put(&numbered(layout::slices(peer), head.sent), &slice);

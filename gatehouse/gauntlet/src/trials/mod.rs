@@ -58,6 +58,8 @@ pub(crate) enum Trial {
     Furnace,
     /// 300,000 calls in one second, half of them for one section, and then nodes lose power
     Stampede,
+    /// With no fault, everyone buys in one section at the launch's rate, and nobody may be told `busy`
+    Rush,
     /// Bots besiege one section, while nodes and then whole subnets fail
     Siege,
     /// One seat, three users and cells of 4 MiB, on subnets of ten that are 120 ms apart
@@ -120,6 +122,11 @@ impl Trial {
             Self::ChangingGuard => (TOWN, second::changing_guard),
             Self::Furnace => (World { subnets: 1, nodes: 7, ..TOWN }, second::furnace),
             Self::Stampede => (World { nodes: 4, users: 200_000, wallets: 200, ..TOWN }, second::stampede),
+            Self::Rush => {
+                let shop =
+                    World { users: 320_004, wallets: 4, sections: 4, balance: 1_000, limit: 8, ..TOWN };
+                (World { subnets: 4, nodes: 4, hold_ms: 120_000, cell_kib: 1, ..shop }, second::rush)
+            }
             Self::Siege => (World { nodes: 7, ..TOWN }, second::siege),
             Self::OneSeat => {
                 let shop = World { users: 3, wallets: 3, sections: 1, rows: 1, letters: 1, limit: 1, ..TOWN };

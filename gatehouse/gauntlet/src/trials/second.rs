@@ -188,6 +188,19 @@ pub(super) fn stampede(s: &mut Script) {
     s.spell(5.0..9.0, "power_off", 1, 3..4);
 }
 
+pub(super) fn rush(s: &mut Script) {
+    const PER_SECOND: u32 = 60_000;
+    // Their wallets are on the three other subnets, which together send far more than the section can run.
+    let (wallets, subnets) = (s.world.wallets, s.world.subnets);
+    let buyers = (0..s.world.users).filter(|user| user % wallets % subnets != 0);
+    for (index, user) in (0..4 * PER_SECOND).zip(buyers) {
+        let (at, seat) = (f64::from(index) / f64::from(PER_SECOND), s.seat());
+        s.event(at, user, json!({"op": "buy", "section": 0, "seats": [seat]}));
+    }
+    // Every trial must move a ticket.
+    s.gifts(14.0..20.0, 100, 1.5, 0..s.world.users);
+}
+
 pub(super) fn siege(s: &mut Script) {
     s.crowd(0.0..44.0, 600, 0..19_800);
     s.gifts(0.0..44.0, 100, 1.5, 0..19_800);
