@@ -6,8 +6,8 @@ use tess_crypto::{Hash, SecretKey, Signature, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
-    BatchId, CertifiedSlice, Height, Identity, Malformed, NetworkId, NodeIndex, SignedCall, Subnet, SubnetId,
-    decode, encode,
+    BatchId, CertifiedSlice, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex, SignedCall,
+    Subnet, SubnetId, decode, encode,
 };
 
 /// Randomness for the cells that asked for it at `height`, signed only after that height was finalized.
@@ -24,7 +24,9 @@ impl Draw {
     }
 }
 
-/// Set in the length before a call if [`SignedCall::has_checked_pass`].
+/// Set in the length before a call if its [`IssuedPass`] follows it.
+const PASS_BIT: usize = 1 << 30;
+/// Up to version 5 this was the author's word that a call had a pass. Old logs have it, and it means nothing.
 const CHECKED_PASS_BIT: usize = 1 << 31;
 
 const AUTHOR_NAMESPACE: &[u8] = b"tess/batch";
@@ -46,15 +48,12 @@ pub struct Batch {
 impl Batch {
     /// `salt` tells apart batches with the same contents: a call that was turned away may be sent again.
     pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[CertifiedSlice], draws: &[Draw]) -> Self {
-        let mut bytes =
-            Vec::with_capacity(calls.iter().map(|call| 4 + call.bytes().len()).sum::<usize>() + 32);
+        let mut bytes = Vec::with_capacity(calls.iter().map(|call| 4 + call.size()).sum::<usize>() + 32);
         put_len(&mut bytes, calls.len());
         for call in calls {
-            put_len(
-                &mut bytes,
-                call.bytes().len() | if call.has_checked_pass() { CHECKED_PASS_BIT } else { 0 },
-            );
+            put_len(&mut bytes, call.bytes().len() | if call.pass().is_some() { PASS_BIT } else { 0 });
             bytes.extend_from_slice(call.bytes());
+            bytes.extend(call.pass().map(encode).unwrap_or_default());
         }
         bytes.extend(encode(&(salt, parcels, draws)));
         let (contents, author) = (Hash::of(&bytes), None);
@@ -83,8 +82,11 @@ impl Batch {
         let mut calls = Vec::new();
         for _ in 0..take_len(&mut rest)? {
             let len = take_len(&mut rest)?;
-            let call = SignedCall::parse(take(&mut rest, len & !CHECKED_PASS_BIT)?)?;
-            calls.push(if len & CHECKED_PASS_BIT == 0 { call } else { call.with_checked_pass() });
+            let call = SignedCall::parse(take(&mut rest, len & !(PASS_BIT | CHECKED_PASS_BIT))?)?;
+            calls.push(match len & PASS_BIT {
+                0 => call,
+                _ => call.with_pass(decode(&take(&mut rest, IssuedPass::BYTES)?)?),
+            });
         }
         let (_salt, parcels, draws, author): (u64, Vec<_>, Vec<_>, _) = decode(&rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {

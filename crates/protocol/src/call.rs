@@ -1,4 +1,5 @@
 use std::ops::Range;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -6,7 +7,9 @@ use bytes::Bytes;
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature};
 
 use crate::limits::{ARGS_BYTES_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX};
-use crate::{CallId, CellId, Malformed, NetworkId, Nonce, SubnetId, TenantId, decode, encode};
+use crate::{
+    CallId, CellId, IssuedPass, Malformed, NetworkId, Nonce, PassSubject, SubnetId, TenantId, decode, encode,
+};
 
 /// Who sent a message to a cell. The platform has verified it either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,7 +46,7 @@ impl Call<'_> {
         let mut bytes = [&[0; SENDER][..], &encode(&head), salt, self.method.as_bytes(), self.args].concat();
         let id = CallId(Hash::of(&bytes[SENDER..]));
         bytes[..SENDER].copy_from_slice(&key.sign(SignedCall::NAMESPACE, &id.0.0).0);
-        Ok(SignedCall { id, bytes: bytes.into(), has_checked_pass: false })
+        Ok(SignedCall { id, bytes: bytes.into(), pass: None })
     }
 }
 
@@ -72,8 +75,8 @@ fn method_span(bytes: &[u8]) -> Option<Range<usize>> {
 pub struct SignedCall {
     id: CallId,
     bytes: Bytes,
-    /// Not part of the bytes, so a client cannot claim it. Only a batch carries it.
-    has_checked_pass: bool,
+    /// Not part of the bytes. Only a batch carries it.
+    pass: Option<Arc<IssuedPass>>,
 }
 
 impl SignedCall {
@@ -86,19 +89,28 @@ impl SignedCall {
         let method = bytes.get(span.clone()).ok_or_else(too_short)?;
         str::from_utf8(method).map_err(|_| Malformed("the method is not UTF-8".into()))?;
         let args_len = bytes.len() - span.end;
-        let call = Self { id: CallId(Hash::of(&bytes[SENDER..])), bytes, has_checked_pass: false };
+        let call = Self { id: CallId(Hash::of(&bytes[SENDER..])), bytes, pass: None };
         check_lengths(call.cell(), span.len(), args_len)?;
         Ok(call)
     }
 
-    /// Records that the node which admits this call has found its sender's pass valid.
-    pub fn with_checked_pass(self) -> Self {
-        Self { has_checked_pass: true, ..self }
+    /// The same call, with the pass that it came with.
+    pub fn with_pass(self, pass: IssuedPass) -> Self {
+        Self { pass: Some(Arc::new(pass)), ..self }
     }
 
-    /// Whether the node that admitted the call says that it came with a valid pass. No other node can check that.
-    pub fn has_checked_pass(&self) -> bool {
-        self.has_checked_pass
+    /// In a valid batch, its issuer has signed it for [`Self::pass_subject`].
+    pub fn pass(&self) -> Option<&IssuedPass> {
+        self.pass.as_deref()
+    }
+
+    pub fn pass_subject(&self) -> PassSubject {
+        PassSubject { network: self.network(), tenant: self.cell().tenant, client: self.sender() }
+    }
+
+    /// What it takes of a batch, but for its length.
+    pub fn size(&self) -> usize {
+        self.bytes.len() + self.pass().map_or(0, |_| IssuedPass::BYTES)
     }
 
     /// The id of a call whose method or arguments are too long, which [`Self::parse`] refuses. Its sender knows it by that.

@@ -37,6 +37,19 @@ pub struct Pass {
     pub signature: Signature,
 }
 
+/// A pass as a batch carries it beside a call. With the issuer's key in it, any node can check its signature without a state.
+/// Whether that is the tenant's issuer, and whether the pass is in date, is decided when the call is executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IssuedPass {
+    pub issuer: PublicKey,
+    pub pass: Pass,
+}
+
+impl IssuedPass {
+    /// The size of its encoding.
+    pub const BYTES: usize = 112;
+}
+
 impl Pass {
     /// An issuer signs [`Pass::message`] under this namespace.
     pub const NAMESPACE: &[u8] = b"tess/pass";

@@ -1,10 +1,10 @@
-//! A tenant's pass policy, and the caps on the nonces of callers without a pass. Admission checks the passes.
+//! A tenant's pass policy, and the caps on the nonces of callers without a pass. A pass's signature is checked with its batch.
 
 use tess_protocol::api::Rejection;
 use tess_protocol::{PassPolicy, SignedCall, TenantId, keys};
 
-use crate::Traffic;
 use crate::layout::{self, Rows};
+use crate::{Account, Traffic};
 
 impl Traffic {
     /// The nonces that guests already have stay counted, because they stay in the state.
@@ -16,11 +16,24 @@ impl Traffic {
         }
     }
 
+    /// Rule U6. Whether the call is from neither the owner nor the holder of a current pass from the tenant's issuer.
+    fn is_guest(&self, account: &Account, call: &SignedCall) -> bool {
+        let is_holder = account.pass_policy.zip(call.pass()).is_some_and(|(policy, issued)| {
+            issued.issuer == policy.issuer && issued.pass.is_valid_at(self.time())
+        });
+        !is_holder && call.sender() != account.terms.owner
+    }
+
+    /// Rule U6. A lying node's calls have not been through admission, so a tenant that takes no guests is checked here too.
+    pub(crate) fn check_pass(&self, account: &Account, call: &SignedCall) -> Result<(), Rejection> {
+        let takes_guests = account.pass_policy.is_none_or(|policy| policy.guest_calls_per_s > 0);
+        if takes_guests || !self.is_guest(account, call) { Ok(()) } else { Err(no_room_for_guest(call)) }
+    }
+
     /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. An error changes nothing.
     pub(crate) fn reserve_guest_nonce(&mut self, call: &SignedCall, bytes: u64) -> Result<(), Rejection> {
         let tenant = call.cell().tenant;
-        let is_guest = |owner| !call.has_checked_pass() && call.sender() != owner;
-        let Some(account) = self.router.account(tenant).filter(|it| is_guest(it.terms.owner)) else {
+        let Some(account) = self.router.account(tenant).filter(|it| self.is_guest(it, call)) else {
             return Ok(());
         };
         // Keys are free and nonces stay for ever, so strangers could otherwise leave the owner no room for a module.
@@ -31,11 +44,16 @@ impl Traffic {
             let key = layout::guest_nonce_bytes(tenant);
             let used = self.state.read::<u64>(&key).unwrap_or(0) + bytes;
             if used > policy.guest_nonce_bytes {
-                return Err(Rejection::PassRequired);
+                return Err(no_room_for_guest(call));
             }
             self.state.write(&key, &used);
         }
         self.usage_mut(tenant).passless_nonce_bytes += bytes;
         Ok(())
     }
+}
+
+/// An honest node's call has a pass that is no good only if that has just run out, or the tenant has changed its issuer.
+fn no_room_for_guest(call: &SignedCall) -> Rejection {
+    if call.pass().is_some() { Rejection::BadPass } else { Rejection::PassRequired }
 }

@@ -64,6 +64,12 @@ pub(crate) fn key(client: Client) -> SecretKey {
     SecretKey::from_seed(Hash::of(&client.to_le_bytes()).0)
 }
 
+/// The call with a pass that `issuer` has truly signed, and that has always been valid.
+pub(crate) fn with_pass(call: SignedCall, issuer: Client, valid_until: Time) -> SignedCall {
+    let pass = Pass::issue(&key(issuer), call.pass_subject(), Time::default(), valid_until);
+    call.with_pass(IssuedPass { issuer: key(issuer).public(), pass })
+}
+
 pub(crate) fn manager(subnet: u16, tenant: TenantId) -> CellId {
     CellId::manager(SubnetId(subnet), tenant)
 }

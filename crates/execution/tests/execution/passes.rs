@@ -1,9 +1,9 @@
-//! The part of a tenant's pass policy that execution enforces: the cap on the nonces of callers without a pass.
+//! The part of a tenant's pass policy that execution enforces: whose passes count, and the cap on the nonces of callers without a pass.
 
 use tess_crypto::SecretKey;
 use tess_protocol::api::Rejection;
 use tess_protocol::manager::SET_PASS_POLICY;
-use tess_protocol::{Call, CellId, Nonce, PassPolicy, SignedCall, Verdict, encode};
+use tess_protocol::{Call, CellId, Nonce, PassPolicy, SignedCall, Time, Verdict, encode};
 
 use crate::net::*;
 
@@ -32,7 +32,8 @@ fn callers_without_a_pass_fill_only_their_own_part_of_the_storage() {
     };
 
     let guests = [101, 102, 103].map(|seed| call(&net, cell, seed, 0));
-    let (known_guest, holder) = (call(&net, cell, 101, 1), call(&net, cell, 104, 0).with_checked_pass());
+    let (known_guest, holder) =
+        (call(&net, cell, 101, 1), with_pass(call(&net, cell, 104, 0), ALICE, Time::NEVER));
     let latecomer = call(&net, cell, 105, 0);
 
     assert_eq!(guests.map(|call| rejection(&mut net, call)), [None, None, Some(Rejection::PassRequired)]);
@@ -58,4 +59,32 @@ fn keys_without_passes_cannot_keep_an_owner_from_deploying() {
     let another = [&PROBE[..], &[0, 1, 0]].concat();
     let verdict = net.manage(manager(0, SHOP), tess_protocol::manager::DEPLOY, &another);
     assert!(matches!(verdict, tess_protocol::Verdict::Replied(_)), "{verdict:?}");
+}
+
+/// Only a lying node would put any of these in a batch, once the first has run.
+#[test]
+fn a_tenant_that_takes_no_guests_runs_no_call_without_a_current_pass_from_its_issuer() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let policy =
+        PassPolicy { issuer: key(ALICE).public(), guest_calls_per_s: 0, guest_nonce_bytes: u64::MAX };
+    net.manage(manager(0, SHOP), SET_PASS_POLICY, &encode(&Some(policy)));
+    let (first, second) = (call(&net, cell, 1, 0), call(&net, cell, 1, 1));
+    let calls = [
+        with_pass(first, ALICE, Time::NEVER),
+        with_pass(second.clone(), ALICE, net.now),
+        with_pass(second.clone(), BOB, Time::NEVER),
+        second,
+        call(&net, cell, 2, 0),
+        call(&net, cell, 2, 1),
+    ];
+
+    let rejections = calls.map(|call| {
+        net.submit(&call);
+        net.block(0);
+        net.rejection(call.id())
+    });
+
+    let [bad, missing] = [Rejection::BadPass, Rejection::PassRequired].map(Some);
+    assert_eq!(rejections, [None, bad.clone(), bad, missing.clone(), missing.clone(), missing]);
 }

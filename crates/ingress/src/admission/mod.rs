@@ -17,14 +17,16 @@ mod usage;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use check::Unverified;
 pub use check::{CheckedCalls, SignatureCheck};
-use check::{ClaimedPass, Unverified};
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
 use tess_fair::ConnectionId;
 use tess_peers::RateLimiter;
 use tess_protocol::api::Rejection;
-use tess_protocol::{CallId, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode};
+use tess_protocol::{
+    CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
+};
 use unverified::UnverifiedCalls;
 
 /// A call that has waited this long at one stage is refused, because another replica may have room for it.
@@ -135,16 +137,20 @@ impl Admission {
         if is_over_allowance || !self.queue.has_room(&call, standing, from) {
             return Err(Rejection::Overloaded);
         }
-        self.unverified.push(Unverified { call, pass, standing, from, since: now }, &mut self.refusals);
+        let call = match pass {
+            Some(pass) => call.with_pass(pass),
+            None => call,
+        };
+        self.unverified.push(Unverified { call, standing, from, since: now }, &mut self.refusals);
         Ok(())
     }
 
     /// Passes are judged by block time, so that all nodes agree on them whatever their own clocks say.
-    fn claimed_pass(&self, now: Time, policy: PassPolicy, bytes: &[u8]) -> Result<ClaimedPass, Rejection> {
+    fn claimed_pass(&self, now: Time, policy: PassPolicy, bytes: &[u8]) -> Result<IssuedPass, Rejection> {
         let (block_time, executed_at) = self.block_time;
         let time = block_time + now.since(executed_at);
         let pass = decode::<Pass>(bytes).ok().filter(|pass| pass.is_valid_at(time));
-        pass.map(|pass| ClaimedPass { pass, issuer: policy.issuer }).ok_or(Rejection::BadPass)
+        pass.map(|pass| IssuedPass { pass, issuer: policy.issuer }).ok_or(Rejection::BadPass)
     }
 
     /// Forgets a closed connection, and those of its calls that have not been checked.

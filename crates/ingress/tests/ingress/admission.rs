@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
-use tess_protocol::{Batch, NetworkId, Nonce, Pass, PassPolicy, PassSubject, SignedCall, TenantId, Time};
+use tess_protocol::{
+    Batch, IssuedPass, NetworkId, Nonce, Pass, PassPolicy, PassSubject, SignedCall, TenantId, Time,
+};
 
 use crate::node::{ISSUER, Node, OWNER, count, forged, key, to_manager};
 use crate::{START, call};
@@ -224,6 +226,10 @@ fn pass(issuer: u8, client: u8, tenant: u16, valid_until: Time) -> Pass {
     Pass::issue(&key(issuer), subject, START - HOUR, valid_until)
 }
 
+fn issued(pass: Pass) -> IssuedPass {
+    IssuedPass { issuer: key(ISSUER).public(), pass }
+}
+
 fn policy(guest_calls_per_s: u32) -> PassPolicy {
     PassPolicy { issuer: key(ISSUER).public(), guest_calls_per_s, guest_nonce_bytes: 0 }
 }
@@ -247,7 +253,7 @@ fn only_the_issuers_current_pass_for_this_key_and_tenant_lets_a_call_in() {
     node.offer_with_pass("thief", &forged(&person), &pass(ISSUER, 1, 1, later).to_bytes());
     node.offer("guest", &person, 1);
 
-    assert_eq!(node.round(usize::MAX), [(person.with_checked_pass(), "holder")]);
+    assert_eq!(node.round(usize::MAX), [(person.with_pass(issued(pass(ISSUER, 1, 1, later))), "holder")]);
     let mut expected = vec![("cheat", Rejection::BadPass); 6];
     expected.extend([("guest", Rejection::PassRequired), ("thief", Rejection::BadSignature)]);
     assert_eq!(node.refusals(), expected);
@@ -274,14 +280,22 @@ fn guests_share_their_allowance_and_go_behind_the_holders() {
 }
 
 #[test]
-fn a_batch_keeps_the_word_that_a_pass_was_checked() {
-    let calls = [call(1, 1, 0, 100), call(2, 1, 0, 100).with_checked_pass()];
+fn a_batch_carries_its_calls_passes() {
+    let calls = [call(2, 1, 0, 100).with_pass(issued(pass(ISSUER, 2, 1, START))), call(1, 1, 0, 100)];
     let sent = tess_protocol::encode(&Batch::seal(0, &calls, &[], &[]));
 
     assert_eq!(tess_protocol::decode::<Batch>(&sent).unwrap().calls(), calls);
-    assert!(
-        !tess_protocol::decode::<SignedCall>(&tess_protocol::encode(&calls[1])).unwrap().has_checked_pass()
-    );
+    assert_eq!(tess_protocol::decode::<SignedCall>(&tess_protocol::encode(&calls[0])).unwrap().pass(), None);
+}
+
+#[test]
+fn a_false_pass_makes_its_batch_invalid() {
+    let is_valid = |pass| tess_ingress::all_signed([&call(1, 1, 0, 100).with_pass(issued(pass))]);
+    let extended = Pass { valid_until: START + HOUR, ..pass(ISSUER, 1, 1, START) };
+    let false_passes = [pass(1, 1, 1, START), pass(ISSUER, 2, 1, START), pass(ISSUER, 1, 2, START), extended];
+
+    assert!(is_valid(pass(ISSUER, 1, 1, START)));
+    assert_eq!(false_passes.map(is_valid), [false; 4]);
 }
 
 #[test]
