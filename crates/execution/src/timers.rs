@@ -26,11 +26,11 @@ pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }
     usage.next_timer = Some(usage.next_timer.map_or(at, |next| next.min(at)));
 }
 
-/// A congested tenant's timers stay where they are, and so go on counting against its storage.
+/// A congested tenant's timers stay where they are from the first whose cell is loaded, and so go on counting against its storage.
 pub(crate) fn release_due(traffic: &mut Traffic) {
     let (router, now) = (traffic.router(), traffic.time());
     let due = router.accounts().filter(|(_, account)| account.usage.next_timer.is_some_and(|at| at <= now));
-    let due: Vec<_> = due.map(|(id, _)| id).filter(|id| !router.is_congested(*id)).collect();
+    let due: Vec<_> = due.filter(|(_, account)| !account.controls.is_suspended).map(|(id, _)| id).collect();
     for tenant in due {
         traffic.usage_mut(tenant).next_timer = release(traffic, tenant);
     }
@@ -38,10 +38,12 @@ pub(crate) fn release_due(traffic: &mut Traffic) {
 
 /// Returns the time of the first timer that is left.
 fn release(traffic: &mut Traffic, tenant: TenantId) -> Option<Time> {
-    let mut released = 0;
+    let (mut released, is_congested) = (0, traffic.router().is_congested(tenant));
     loop {
         let (key, (at, to, handler, args)) = traffic.state.first::<Row>(layout::timers(tenant))?;
-        if at > traffic.time() || released == RELEASED_MAX {
+        let is_loaded =
+            |traffic: &mut Traffic| traffic.open_cell(to).is_some_and(|slot| !traffic.is_light(slot));
+        if at > traffic.time() || released == RELEASED_MAX || (is_congested && is_loaded(traffic)) {
             return Some(at);
         }
         released += 1;

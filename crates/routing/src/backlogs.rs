@@ -108,7 +108,7 @@ impl Router {
 
 impl Traffic {
     /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
-    pub(crate) fn is_light(&self, slot: Slot) -> bool {
+    pub fn is_light(&self, slot: Slot) -> bool {
         let cell = &self.cells[slot.0];
         let has_room_for_outcomes = |account: &Account| {
             let has_used_none = cell.row.has_large_outcome_until <= self.router.ledger.running;

@@ -20,6 +20,11 @@ pub const TENANT_EARLY_BYTES_MAX: u64 = 8 * MIB;
 /// What an early call is taken to weigh beyond its own bytes: its row and its place in the index.
 pub const EARLY_OVERHEAD_BYTES: u64 = 256;
 
+/// Once keys without a pass have filled their part of a tenant's storage, it takes one more this often. That is 2 GB a year.
+pub const NEW_KEY_INTERVAL: Duration = Duration::from_secs(1);
+/// What is not used of that is saved up for this long.
+pub const NEW_KEYS_SAVED_FOR: Duration = Duration::from_secs(3_600);
+
 /// With this many messages waiting, a cell or a tenant takes no more calls from clients.
 pub const CELL_INBOX_MAX: u64 = 16_384;
 pub const TENANT_INBOX_MAX: u64 = 65_536;
@@ -41,6 +46,9 @@ pub const RESERVE_GAS: u64 = BLOCK_GAS_MAX / 4;
 /// A cell is lightly loaded while fewer messages than this wait for it, and they are expected to take less than this gas.
 pub const LIGHT_MESSAGES: u64 = 64;
 pub const LIGHT_GAS: u64 = BLOCK_GAS_MAX / 32;
+/// How much of a cell's inbox the messages of one other tenant may take. They alone leave it lightly loaded.
+pub const VISITOR_MESSAGES: u64 = LIGHT_MESSAGES / 2;
+pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 
 /// How many cells of one chain may be waiting for an answer.
 pub const WAY_BACK_STEPS_MAX: usize = 16;

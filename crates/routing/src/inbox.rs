@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::{CellId, SubnetId, Time};
+use tess_protocol::{CellId, SubnetId, TenantId, Time};
 use tess_state::Foresight;
 
 use crate::arrivals::Queue;
 use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
 use crate::quotas::Unanswered;
+use crate::visitors::Visitor;
 use crate::{Body, Message, Traffic};
 
 /// The value under [`keys::cell`].
@@ -34,6 +35,9 @@ pub struct CellRow {
     /// For the subnets towards which it has unanswered calls, the running time of the last answer (rule Q6).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) answered_at: BTreeMap<SubnetId, Time>,
+    /// The other tenants that have messages waiting for it (rule I5).
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) visitors: BTreeMap<TenantId, Visitor>,
 }
 
 impl CellRow {
@@ -90,6 +94,7 @@ impl Traffic {
             unanswered: Unanswered::default(),
             has_large_outcome_until: Time::default(),
             answered_at: BTreeMap::new(),
+            visitors: BTreeMap::new(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -194,6 +199,7 @@ impl Traffic {
         cell.is_changed = true;
         let usage = self.usage_mut(message.to.tenant);
         usage.waiting = usage.waiting.saturating_sub(1);
+        self.refill(slot, &message);
         Some(message)
     }
 

@@ -21,6 +21,7 @@ const TIMERS: u8 = 7;
 const RESIDENT_MODULES: u8 = 8;
 const HELD: u8 = 9;
 const GUEST_NONCE_BYTES: u8 = 16;
+const VISITOR_QUEUES: u8 = 17;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -65,6 +66,13 @@ pub(crate) fn inbox(cell: CellId) -> Vec<u8> {
 pub(crate) fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
     let mut key = of_tenant(HELD, tenant);
     key.push(kind);
+    key
+}
+
+pub(crate) fn visitor_queue(cell: CellId, sender: TenantId) -> Vec<u8> {
+    let mut key = of_tenant(VISITOR_QUEUES, cell.tenant);
+    key.extend(cell.number.to_be_bytes());
+    key.extend(sender.0.to_be_bytes());
     key
 }
 

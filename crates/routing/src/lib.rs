@@ -25,6 +25,7 @@ mod quotas;
 mod router;
 mod streams;
 mod traffic;
+mod visitors;
 
 pub use account::{Account, Usage};
 pub use certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};

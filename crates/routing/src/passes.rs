@@ -3,6 +3,7 @@
 use tess_protocol::api::Rejection;
 use tess_protocol::{PassPolicy, SignedCall, TenantId, keys};
 
+use crate::bounds::{NEW_KEY_INTERVAL, NEW_KEYS_SAVED_FOR};
 use crate::layout::{self, Rows};
 use crate::{Account, Traffic};
 
@@ -30,14 +31,19 @@ impl Traffic {
         if takes_guests || !self.is_guest(account, call) { Ok(()) } else { Err(no_room_for_guest(call)) }
     }
 
-    /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. An error changes nothing.
-    pub(crate) fn reserve_guest_nonce(&mut self, call: &SignedCall, bytes: u64) -> Result<(), Rejection> {
+    /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count
+    /// as the tenant's storage. An error changes nothing.
+    pub(crate) fn reserve_guest_nonce(&mut self, call: &SignedCall, bytes: u64) -> Result<u64, Rejection> {
         let tenant = call.cell().tenant;
         let Some(account) = self.router.account(tenant).filter(|it| self.is_guest(it, call)) else {
-            return Ok(());
+            return Ok(bytes);
         };
         // Keys are free and nonces stay for ever, so strangers could otherwise leave the owner no room for a module.
-        if account.usage.passless_nonce_bytes + bytes > account.terms.quotas.storage_bytes / 2 {
+        let is_past_cap = account.usage.passless_nonce_bytes + bytes > account.terms.quotas.storage_bytes / 2;
+        // Nor can a nonce be forgotten, so without a trickle past the cap, one flood would keep newcomers out for ever.
+        let now = self.router.ledger.running;
+        let trickled_until = account.usage.trickled_until.max(now - NEW_KEYS_SAVED_FOR) + NEW_KEY_INTERVAL;
+        if is_past_cap && trickled_until > now {
             return Err(Rejection::TenantFull);
         }
         if let Some(policy) = account.pass_policy {
@@ -48,8 +54,11 @@ impl Traffic {
             }
             self.state.write(&key, &used);
         }
-        self.usage_mut(tenant).passless_nonce_bytes += bytes;
-        Ok(())
+        let usage = self.usage_mut(tenant);
+        let counted = if is_past_cap { 0 } else { bytes };
+        usage.passless_nonce_bytes += counted;
+        usage.trickled_until = if is_past_cap { trickled_until } else { now };
+        Ok(counted)
     }
 }
 

@@ -44,6 +44,10 @@ impl Net {
         let nonce = self.subnet(to.subnet).next_nonce(cell, user.0.public());
         let signed = tess_protocol::Call { network, cell, nonce, method, args: &args }.sign(&user.0);
         let signed = signed.expect("no node would take this call");
+        let signed = match self.passes.get(&(cell.tenant, signed.sender())) {
+            Some(pass) => signed.with_pass(*pass),
+            None => signed,
+        };
         self.endings.remove(&signed.id());
         let pending = Pending(signed.id(), PhantomData);
         self.subnet(to.subnet).calls.push(signed);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_crypto::PublicKey;
 use tess_protocol::api::Rejection;
-use tess_protocol::{Addresses, CallId, Network, NetworkId, Time, Verdict};
+use tess_protocol::{Addresses, CallId, IssuedPass, Network, NetworkId, TenantId, Time, Verdict};
 
 use crate::User;
 use crate::subnet::Subnet;
@@ -18,6 +19,7 @@ pub struct Net {
     pub(crate) id: NetworkId,
     pub(crate) subnets: Vec<Subnet>,
     pub(crate) endings: BTreeMap<CallId, Result<Verdict, Rejection>>,
+    pub(crate) passes: BTreeMap<(TenantId, PublicKey), IssuedPass>,
     now: Time,
     seed: u64,
 }
@@ -38,7 +40,14 @@ impl Net {
         let operator = User::owner().0.public();
         let network = Arc::new(Network::deal([0; 32], operator, subnets, 1, |_| Addresses::default()).0);
         let subnets = network.subnet_ids().map(|id| Subnet::new(network.clone(), id)).collect();
-        Self { id: network.id, subnets, endings: BTreeMap::new(), now: EPOCH, seed: 0 }
+        Self {
+            id: network.id,
+            subnets,
+            endings: BTreeMap::new(),
+            passes: BTreeMap::new(),
+            now: EPOCH,
+            seed: 0,
+        }
     }
 
     /// Each seed gives other answers to `tess_cell::random`.

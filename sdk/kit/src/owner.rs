@@ -4,9 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_cell::{Call, CellId, Raw};
 use tess_crypto::Hash;
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
+    ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE,
+    Upgrade,
 };
-use tess_protocol::{TenantId, encode, keys};
+use tess_protocol::{IssuedPass, Pass, PassPolicy, PassSubject, TenantId, Time, encode, keys};
 
 use crate::{Module, Net, Outcome, User, address};
 
@@ -66,6 +67,28 @@ impl Net {
     fn operate(&mut self, subnet: u16, method: &str, args: &impl BorshSerialize) {
         let operator = CellId { subnet, tenant: TenantId::OPERATOR.0, number: 0 };
         self.manage::<()>(operator, method, args).expect("the operator's call failed");
+    }
+
+    /// From now on the tenant takes calls only from its owner, and from the users that [`Net::issue_pass`] names.
+    pub fn require_passes(&mut self, tenant: u16) {
+        let policy =
+            PassPolicy { issuer: User::owner().0.public(), guest_calls_per_s: 0, guest_nonce_bytes: 0 };
+        for subnet in 0..self.subnets.len() as u16 {
+            let manager = CellId { subnet, tenant, number: 0 };
+            self.manage::<()>(manager, SET_PASS_POLICY, &Some(policy)).expect("the tenant has been admitted");
+        }
+    }
+
+    /// The user's calls to the tenant carry a pass from now on.
+    pub fn issue_pass(&mut self, tenant: u16, user: &User) {
+        let (owner, tenant, client) = (User::owner().0, TenantId(tenant), user.0.public());
+        let pass = Pass::issue(
+            &owner,
+            PassSubject { network: self.id, tenant, client },
+            Time::default(),
+            Time::NEVER,
+        );
+        self.passes.insert((tenant, client), IssuedPass { issuer: owner.public(), pass });
     }
 
     fn deploy(&mut self, cell: CellId, module: &Module) -> Outcome<Hash, Raw> {

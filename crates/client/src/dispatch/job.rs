@@ -36,7 +36,7 @@ pub enum Job {
     /// Puts a question to one source, or to any that seems well, and hands back its word unverified.
     Ask { replica: Option<NodeIndex>, question: Question, done: Done<Response> },
     /// Hands a call to a random replica and forgets it.
-    SendOnce(SignedCall),
+    SendOnce(Request),
 }
 
 impl Job {

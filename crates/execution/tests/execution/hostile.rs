@@ -64,8 +64,11 @@ fn storm(seed: u64) {
     }
     net.cut_off.clear();
     net.gas = BLOCK_GAS_MAX;
-    calls.iter().for_each(|(call, _)| _ = net.submit(call));
-    net.settle();
+    // A cell that is held back turns calls away (rule Q6), but none is once the network has settled.
+    for _ in 0..2 {
+        calls.iter().for_each(|(call, _)| _ = net.submit(call));
+        net.settle();
+    }
 
     check(&mut net, &cells, &calls);
 }

@@ -100,6 +100,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let world = World { users, wallets: 16, sections: 8, cell_kib: 0, ..script.world };
     let shop = Shop::new(stage.cluster.folder(), world)?.beside_the_first();
     shop.lay_out(drill.progress)?;
+    shop.let_any_key_call()?;
 
     drill.progress.show("starting the clients");
     let mut clients = draw_clients(&shop, in_node + in_chromium, &standard);

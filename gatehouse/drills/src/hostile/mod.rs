@@ -151,6 +151,8 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     }
     let (script, stage) =
         drill.stage(trace, |options| options.named_gateways = vec![Ipv4Addr::LOCALHOST.into()])?;
+    // Some attacks are strangers' calls to a section, which cost most where no pass is asked for.
+    stage.shop.let_any_key_call()?;
     let neighbour = Neighbour::move_in(&stage, Quotas::default(), &[])?;
     drill.progress.show("preparing the attacks");
     neighbour.runtime.block_on(prepare(drill, &stage, &neighbour, &mut turns))?;

@@ -57,6 +57,7 @@ fn sale(drill: &Drill, subscribers: usize, figures: &mut Figures) -> Result<f64>
     let world = World { users: BUYERS, wallets: 1, sections: 1, cell_kib: 0, ..script.world };
     let shop = Shop::new(stage.cluster.folder(), world)?.beside_the_first();
     shop.lay_out(drill.progress)?;
+    shop.let_any_key_call()?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let options = tess_client::Options { timeout: Duration::from_secs(120), ..Default::default() };

@@ -63,7 +63,6 @@ impl OpenShop {
         let gateways = Gateway::start_listed(&binary, cluster.folder(), READY_WITHIN)?;
         let shop = Shop::new(cluster.folder(), world)?.with_room_for(GUESTS);
         shop.lay_out(progress)?;
-        shop.require_passes()?;
         progress.clear();
 
         crate::runtime()?.block_on(self.trade(Arc::new(shop), &cluster))?;

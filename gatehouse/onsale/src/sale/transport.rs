@@ -69,7 +69,7 @@ impl Transport for Pooled<'_> {
         }
     }
 
-    fn send_once(&self, _: u32, call: SignedCall) {
-        self.pool.send_once(call);
+    fn send_once(&self, user: u32, call: SignedCall) {
+        self.pool.send_once_as(self.client(user), call);
     }
 }

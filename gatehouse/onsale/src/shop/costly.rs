@@ -29,6 +29,8 @@ impl Shop {
         if !faults.iter().any(|scheduled| scheduled.fault == Fault::Lie { how: Lie::Fill }) {
             return Ok(());
         }
+        // The liars have no passes, and their calls would do no harm if they were turned away.
+        self.let_any_key_call()?;
         self.change_quotas(Quotas { cells: self.quotas().cells + 1, ..self.quotas() })?;
         let module = wat::parse_str(module())?;
         crate::runtime()?.block_on(async {

@@ -1,8 +1,11 @@
 //! Whole sales on real nodes. No wait is judged here.
 
 use gatehouse_onsale::record::{Entry, Verdict};
-use gatehouse_onsale::trace::{Kind, Trace, World};
+use gatehouse_onsale::shop::Request;
+use gatehouse_onsale::trace::{Kind, Op, Trace, World};
 use gatehouse_onsale::{Progress, Record, Report, Schedule, Script, Shop, Stage, Standard, conclude, sale};
+use tess_client::{Client, ConnectionPool};
+use tess_crypto::SecretKey;
 use tess_protocol::manager::Quotas;
 
 use crate::{VILLAGE, trace};
@@ -117,4 +120,21 @@ fn a_replica_that_computes_another_root_is_in_the_record() {
         _ => None,
     });
     assert_eq!(wrong.collect::<Vec<_>>(), [(2, true)]);
+}
+
+#[test]
+fn a_key_that_is_no_users_cannot_hold_a_seat_in_a_shop_that_has_been_laid_out() {
+    let stranger_holds = |shop: &Shop| {
+        let stranger = Client::newcomer(SecretKey::from_seed([7; 32]));
+        let Request { cell, method, args } = shop.request(0, &Op::Hold { section: 0, seats: vec![0] });
+        let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            ConnectionPool::sharing(shop.verifier.clone(), Default::default())
+                .call(&stranger, cell, method, &args)
+                .await
+        });
+        assert!(format!("{answer:?}").contains("PassRequired"), "{answer:?}");
+    };
+    let lines = r#"{"at_us": 0, "user": 1, "op": "buy", "section": 0, "seats": ["1A"]}"#;
+
+    assert_eq!(verdicts(play_after(stranger_holds, trace(VILLAGE, lines)).1), [Some(Verdict::Done)]);
 }

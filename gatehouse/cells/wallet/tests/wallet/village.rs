@@ -73,6 +73,9 @@ impl Village {
             let args = (TERMS, ballast, Newcomers { first, holders });
             net.create_at(wallet(first), &Module::this_crate(), &args).unwrap();
         }
+        // As wherever Gatehouse is laid out. A section cannot tell a user's key from a stranger's.
+        net.require_passes(TENANT);
+        (0..TERMS.users).for_each(|number| net.issue_pass(TENANT, &user(number)));
         Self(net)
     }
 

@@ -1,0 +1,67 @@
+//! Rule I5. Each other tenant has only a small part of a cell's inbox, and the rest of its messages queue behind that.
+//!
+//! Their calls cannot be refused (rule S4), and run on the gas of the tenant that they call. In one queue with the cell's
+//! own callers, they could keep those waiting for as long as they liked.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::TenantId;
+
+use crate::bounds::{VISITOR_GAS, VISITOR_MESSAGES};
+use crate::layout::{self, Rows, numbered};
+use crate::{Body, Message, Slot, Traffic};
+
+/// One other tenant's messages for a cell. While any are queued, at least one is in the inbox, so the cell has a backlog.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Visitor {
+    in_inbox: u64,
+    /// The numbers of the queued messages are `front..back`.
+    front: u64,
+    back: u64,
+}
+
+impl Visitor {
+    fn has_room(&self, message_gas: u64) -> bool {
+        self.in_inbox < VISITOR_MESSAGES && self.in_inbox * message_gas < VISITOR_GAS
+    }
+}
+
+/// Answers count too, since all that one cell sends to another keeps its order.
+fn other_tenant(message: &Message) -> Option<TenantId> {
+    let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return None };
+    (from.tenant != message.to.tenant).then_some(from.tenant)
+}
+
+impl Traffic {
+    /// Puts a message in its cell's inbox, or in its sender's queue for that.
+    pub(crate) fn receive(&mut self, slot: Slot, message: Message) {
+        let Some(tenant) = other_tenant(&message) else { return self.enqueue(slot, message) };
+        let row = self.row_mut(slot);
+        let visitor = row.visitors.entry(tenant).or_default();
+        if visitor.front == visitor.back && visitor.has_room(row.message_gas.get()) {
+            visitor.in_inbox += 1;
+            return self.enqueue(slot, message);
+        }
+        let key = numbered(layout::visitor_queue(message.to, tenant), visitor.back);
+        visitor.back += 1;
+        let bytes = self.state.write(&key, &message);
+        self.charge_row(message.to.tenant, bytes);
+    }
+
+    /// Gives the place of a message that has left the inbox to the next of the same tenant's.
+    pub(crate) fn refill(&mut self, slot: Slot, taken: &Message) {
+        let Some(tenant) = other_tenant(taken) else { return };
+        // A message that an earlier version put in the inbox was never counted.
+        let Some(mut visitor) = self.row_mut(slot).visitors.remove(&tenant) else { return };
+        visitor.in_inbox -= 1;
+        while visitor.front < visitor.back && visitor.has_room(self.row(slot).message_gas.get()) {
+            let key = numbered(layout::visitor_queue(taken.to, tenant), visitor.front);
+            let Some(message) = self.state.read(&key) else { break };
+            self.state.delete(&key);
+            (visitor.front, visitor.in_inbox) = (visitor.front + 1, visitor.in_inbox + 1);
+            self.enqueue(slot, message);
+        }
+        if visitor.in_inbox > 0 {
+            self.row_mut(slot).visitors.insert(tenant, visitor);
+        }
+    }
+}
