@@ -93,6 +93,10 @@ impl Health {
         self.spells(subnet, during).any(|spell| spell.nodes[usize::from(node)].lying)
     }
 
+    pub(crate) fn was_delayed(&self, subnet: u16, node: u8, during: RangeInclusive<u64>) -> bool {
+        self.spells(subnet, during).any(|spell| spell.nodes[usize::from(node)].delay_us.is_some())
+    }
+
     fn spells(&self, subnet: u16, during: RangeInclusive<u64>) -> impl Iterator<Item = &Spell> {
         let spells = self.subnets[usize::from(subnet)].iter();
         spells.filter(move |spell| spell.from_us <= *during.end() && *during.start() <= spell.until_us)

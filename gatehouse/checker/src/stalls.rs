@@ -21,6 +21,7 @@ pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
         for during in health.overdue(subnet, gap, STALL_US) {
             if was_heard(
                 record,
+                health,
                 subnet,
                 during.start + STALL_US + SKEW_US..during.end.saturating_sub(POLL_US),
             ) {
@@ -30,13 +31,15 @@ pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
     }
 }
 
-/// Whether the driver asked the subnet for its newest certificate, and got one, within that time.
-pub(crate) fn was_heard(record: &Record, subnet: u16, during: Range<u64>) -> bool {
+/// Whether the driver asked the subnet for its newest certificate, and got one, within that time. A delayed node may answer
+/// later than the driver waits, so of such a node it is enough that it was asked.
+pub(crate) fn was_heard(record: &Record, health: &Health, subnet: u16, during: Range<u64>) -> bool {
     record.asked.iter().any(|asked| {
         (asked.subnet, asked.height) == (subnet, None)
-            && matches!(asked.reply, Reply::Certified { .. })
             && asked.asked_us > during.start
             && asked.answered_us < during.end
+            && (matches!(asked.reply, Reply::Certified { .. })
+                || health.was_delayed(subnet, asked.node, asked.asked_us..=asked.answered_us))
     })
 }
 

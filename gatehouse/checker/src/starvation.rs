@@ -17,7 +17,7 @@ pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
         for during in silences.flat_map(|silence| health.overdue(subnet, silence, STARVATION_US - 1)) {
             // The driver must have been hearing from the subnet, or the silence might be its own.
             let middle = during.start + STARVATION_US / 2..during.end.saturating_sub(POLL_US);
-            if was_heard(record, subnet, middle) {
+            if was_heard(record, health, subnet, middle) {
                 broken!(
                     findings,
                     Finalizing,

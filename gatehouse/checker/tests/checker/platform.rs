@@ -276,6 +276,11 @@ fn a_slow_network_earns_a_subnet_time_but_no_excuse() {
         papers.clone().delay(1, 1_200, subnet, 13).breaks(Promise::Finalizing);
         papers.clone().delay(1, 3_000, subnet, 13).passes();
         papers.clone().delay(1, 3_000, subnet, 4).breaks(Promise::Finalizing);
+
+        let mut unheard = papers.clone();
+        let meanwhile = unheard.asked().filter(|asked| (11 * SECOND..43 * SECOND).contains(&asked.asked_us));
+        meanwhile.filter(|asked| asked.subnet == subnet).for_each(|asked| asked.reply = Reply::Silent);
+        unheard.delay(1, 1_200, subnet, 13).breaks(Promise::Finalizing);
     }
 }
 
