@@ -15,3 +15,18 @@ a line takes the room of the cell's oldest lines, and is written even if there a
 
 **Cost.** The gas for one row at each such failure. A full tenant can pass its quota by one line, under 600 bytes, for each cell, and its logs may then show only
 the newest failure. A refusal is a handler's own choice, and is not logged.
+
+## Stored types that change
+
+**How it showed.** With two `u64` fields swapped, `tess deploy` said "Upgraded bank", and a certified read gave `balance: 0, debt: 490` for what was `balance: 490, debt: 0`.
+With a field added, every call that read it trapped.
+
+**Cause.** `tess deploy` never looked at the old module's interface.
+
+**Fix.** It now reads that module, and refuses if a `#[stored]` item is gone or has changed, unless the new module has an `upgrade` handler or `--force` is given. A field
+must keep its name, since a rename cannot be told from a swap. The arguments of timers and the contexts of answer handlers were written by the old module too, and no handler can convert
+them, so a change to those always needs `--force`. The manager itself checks nothing, because the interface is optional and no part of the protocol.
+
+**Test.** `stored_types::an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_converts_or_is_forced`. The first case, a cell built with the SDK on four real nodes, is refused too.
+
+**Cost.** An upgrade reads one more module. Scripts that put an unrelated module over a cell, or rename a field, need `--force`.
