@@ -76,6 +76,22 @@ fn five_replicas_that_agree_end_a_call_at_once_and_its_nonce_is_free_again() {
 }
 
 #[test]
+fn a_call_that_is_turned_away_and_runs_when_it_is_sent_again_takes_its_nonce_back() {
+    let (mut model, alice) = (Model::new(), user(1));
+    let signed = model.sign(&alice);
+    model.make(ALL, Manner::Rejects(Rejection::Suspended));
+    let refused = model.send(&alice, signed.clone());
+    model.run(ms(200));
+    assert_eq!(refused.error().rejection(), Some(&Rejection::Suspended));
+
+    model.make(ALL, Manner::Honest);
+    let again = model.send(&alice, signed);
+    model.run(ms(400));
+
+    assert_eq!((again.answer().seq, alice.next_nonce(CELL)), (1, Some(Nonce(1))));
+}
+
+#[test]
 fn a_call_that_may_have_run_or_may_yet_is_never_reported_as_rejected() {
     use Rejection::{NonceUsed, NotOwner, TenantFull, UnknownCell};
     for rejection in [NonceUsed { next: Nonce(1) }, UnknownCell(CELL), NotOwner, TenantFull] {
