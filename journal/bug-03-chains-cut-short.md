@@ -34,3 +34,7 @@ the tenants, before it demands an answer to every call: a chain of a tenant that
 its room. Suspension no longer ends an endless chain: it goes on when the tenant is resumed, unless its cell has been upgraded. Held messages take
 room in the state, which the quotas of calls in flight bound. There is a new table, a new field at the end of the row of usage, and the new bit in
 streams. Old rows and old slices read as before.
+
+**Found on the way.** The first run of `squeeze` failed in the Rust client. A call that is turned away as `Suspended` frees its nonce for the next call. If the same bytes were then
+sent again, as the error advises, and ran, the client still signed its next call with that nonce, which was refused as used. A certified outcome now moves the next nonce
+past its call (`a_call_that_is_turned_away_and_runs_when_it_is_sent_again_takes_its_nonce_back`).

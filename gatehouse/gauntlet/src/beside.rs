@@ -1,11 +1,11 @@
-//! The driver for trials that a trace cannot describe: those with a lodger, or with wipes that wait for each other.
+//! The driver for trials that a trace cannot describe: those with a lodger or a second shop, or with wipes that wait for each other.
 
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use gatehouse_onsale::sale::{Clock, Options};
 use gatehouse_onsale::trace::Trace;
 use gatehouse_onsale::{Progress, Stage, conclude};
@@ -16,6 +16,7 @@ use tess_protocol::{Height, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::figures::CATCH_UP_US_MAX;
 use crate::lodger::{Lodger, Order};
+use crate::squeeze::{Squeeze, SqueezedShop};
 
 /// Rule H5: how far behind a node may be and still serve.
 const HEIGHTS_BEHIND_MAX: u64 = 12;
@@ -27,6 +28,7 @@ pub(crate) struct Beside {
     /// In order of time.
     pub(crate) orders: Vec<Order>,
     pub(crate) relays: Vec<Relay>,
+    pub(crate) squeeze: Option<Squeeze>,
 }
 
 /// These nodes are wiped in turn, each at the first answer of the one before.
@@ -40,7 +42,7 @@ pub(crate) struct Relay {
 
 impl Beside {
     pub(crate) fn is_empty(&self) -> bool {
-        self.orders.is_empty() && self.relays.is_empty()
+        self.orders.is_empty() && self.relays.is_empty() && self.squeeze.is_none()
     }
 
     /// Does all that `gatehouse-onsale onsale` does, and the rest meanwhile.
@@ -50,11 +52,13 @@ impl Beside {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let move_in = || runtime.block_on(Lodger::move_in(&stage, &self.orders));
         let lodger = (!self.orders.is_empty()).then(move_in).transpose()?;
+        let shop = self.squeeze.as_ref().map(|squeeze| SqueezedShop::lay_out(&stage, squeeze)).transpose()?;
 
         stage.play(&script, &Options { progress: Progress::Log, ..Options::default() }, |clock| {
             let lodger = try_join_all(lodger.iter().map(|lodger| lodger.play(clock, script.end_us, out)));
             let relays = try_join_all(self.relays.iter().map(|relay| relay.run(&stage, clock)));
-            runtime.block_on(try_join(lodger, relays)).map(drop)
+            let shop = try_join_all(shop.iter().map(|shop| shop.play(clock, script.end_us)));
+            runtime.block_on(try_join3(lodger, relays, shop)).map(drop)
         })?;
         drop(stage);
 

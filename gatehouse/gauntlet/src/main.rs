@@ -7,6 +7,7 @@ mod figures;
 mod lodger;
 mod logs;
 mod script;
+mod squeeze;
 mod traffic;
 mod trials;
 
@@ -96,6 +97,10 @@ fn play(trial: Trial, options: &Options, out: &Path) -> Result<String> {
     match logs::check(&out.join("logs"))? {
         0 => ensure!(!matches!(trial, Trial::CutDownloads), "no download was cut: {figures}"),
         cut => line += &format!("; {cut} downloads cut"),
+    }
+    if beside.squeeze.is_some() {
+        let log = fs::read_to_string(&log_path)?;
+        line.extend(log.lines().filter(|it| it.starts_with("the squeezed shop")).map(|it| format!("; {it}")));
     }
     if !beside.orders.is_empty() {
         line += &format!("; {}", lodger::judge(out)?);

@@ -6,9 +6,11 @@ use fastrand::Rng;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tess_cell::CellId;
+use tess_protocol::SubnetId;
 
 use crate::beside::{Beside, Relay};
 use crate::lodger::{Act, Order, Who};
+use crate::squeeze::{Measure, Squeeze};
 
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct World {
@@ -71,6 +73,13 @@ impl Script {
 
     pub(crate) fn relay(&mut self, span: Range<f64>, subnet: u16, nodes: Range<u8>) {
         self.beside.relays.push(Relay { span_us: micros(span.start)..micros(span.end), subnet, nodes });
+    }
+
+    /// What the operator does to the second shop, on each of these subnets in turn. Give them in order of time.
+    pub(crate) fn measure(&mut self, at: f64, subnets: Range<u16>, measure: Measure) {
+        let seed = self.rng.u64(..);
+        let squeeze = self.beside.squeeze.get_or_insert(Squeeze { seed, measures: Vec::new() });
+        squeeze.measures.extend(subnets.map(|subnet| (micros(at), SubnetId(subnet), measure)));
     }
 
     /// The moments of a Poisson process.

@@ -46,6 +46,8 @@ pub(crate) enum Trial {
     Editions,
     /// The operator tightens and loosens each quota, while nodes crash and forget
     Quotas,
+    /// The operator lowers a second Gatehouse's quotas, and suspends it past its grace, amid buys and gifts
+    Squeeze,
     /// Downloads of a snapshot are cut short in every way, at either end
     CutDownloads,
     /// The same faults come so early that wiped nodes are replaying their peers' logs
@@ -114,6 +116,7 @@ impl Trial {
             Self::Alarms => (World { nodes: 7, ..TOWN }, second::alarms),
             Self::Editions => (World { subnets: 3, nodes: 4, rtt_ms: 80, ..TOWN }, second::editions),
             Self::Quotas => (World { subnets: 3, nodes: 4, rtt_ms: 5, ..TOWN }, second::quotas),
+            Self::Squeeze => (World { subnets: 3, nodes: 4, ..TOWN }, second::squeeze),
             Self::CutDownloads => {
                 (World { subnets: 1, nodes: 7, cell_kib: 400, ..TOWN }, second::cut_downloads)
             }

@@ -8,6 +8,7 @@ use tess_protocol::manager::Quotas;
 use super::business;
 use crate::lodger::{Act, DIARIES, Who, cell};
 use crate::script::Script;
+use crate::squeeze::Measure::{Grant, Resume, Suspend};
 
 pub(super) fn alarms(s: &mut Script) {
     business(s, 44.0, 500);
@@ -93,6 +94,28 @@ pub(super) fn quotas(s: &mut Script) {
         let (who, bytes) = (Who::Client(s.rng.u32(..2)), s.rng.u32(4_000..12_000));
         s.order(at, who, cell(2, 1), Act::Errand(Errand::Store(bytes)));
     }
+}
+
+pub(super) fn squeeze(s: &mut Script) {
+    business(s, 48.0, 200);
+    let usual = Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
+    // Its store is then full, and then so far past its quota that no chain starts.
+    s.measure(3.0, 1..2, Grant(Quotas { storage_bytes: 2 << 20, ..usual }));
+    s.measure(6.0, 0..3, Grant(Quotas { storage_bytes: 0, ..usual }));
+    s.measure(9.0, 0..3, Grant(usual));
+    // The first suspension has no grace, and that of the second runs out after a few messages.
+    s.measure(13.0, 0..1, Suspend { grace_gas: 0 });
+    s.spell(14.0..15.0, "power_off", 0, 0..4);
+    s.measure(18.0, 0..1, Resume);
+    s.measure(24.0, 1..3, Suspend { grace_gas: 200_000 });
+    s.measure(25.0, 1..3, Grant(Quotas { storage_bytes: 1 << 20, ..usual }));
+    s.fault(25.0, "wipe", 1, [0]);
+    s.measure(29.0, 1..3, Resume);
+    s.measure(32.0, 0..3, Grant(usual));
+    let least =
+        Quotas { cells: 0, storage_bytes: 0, cell_calls_in_flight: 1, calls_in_flight: 1, assured_gas: 0 };
+    s.measure(37.0, 0..3, Grant(least));
+    s.measure(41.0, 0..3, Grant(usual));
 }
 
 /// Until the first blocks are 20 s old, a wiped node replays its peers' logs.
