@@ -20,6 +20,7 @@ const EARLY_CALLS: u8 = 6;
 const TIMERS: u8 = 7;
 const RESIDENT_MODULES: u8 = 8;
 const HELD: u8 = 9;
+const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
 
@@ -94,6 +95,24 @@ pub(crate) fn stream_head(peer: SubnetId) -> Vec<u8> {
 
 pub fn slices(peer: SubnetId) -> Vec<u8> {
     [&keys::stream(peer)[..], &[1]].concat()
+}
+
+pub(crate) fn lanes(peer: SubnetId) -> Vec<u8> {
+    of_lanes(peer, 0)
+}
+
+/// Under it, [`numbered`] as the slices are, is how much of each belongs to which lane.
+pub(crate) fn slice_bytes(peer: SubnetId) -> Vec<u8> {
+    of_lanes(peer, 1)
+}
+
+pub(crate) fn lane_queues(peer: SubnetId) -> Vec<u8> {
+    of_lanes(peer, 2)
+}
+
+fn of_lanes(peer: SubnetId, part: u8) -> Vec<u8> {
+    let [high, low] = peer.0.to_be_bytes();
+    vec![PRIVATE, LANES, high, low, part]
 }
 
 fn of_tenant(table: u8, tenant: TenantId) -> Vec<u8> {

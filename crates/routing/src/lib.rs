@@ -16,6 +16,7 @@ mod contacts;
 mod early;
 mod held;
 mod inbox;
+mod lanes;
 pub mod layout;
 mod message;
 mod nonces;

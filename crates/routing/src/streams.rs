@@ -8,8 +8,8 @@ use tess_state::{FORESEEN_KEYS, Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::certified_slice::Contents;
+use crate::lanes::{Lane, SliceBytes};
 use crate::layout::{self, Rows, numbered};
-use crate::outcomes::append;
 use crate::{Body, Message, Traffic};
 
 /// How far both streams between this subnet and one peer have got. All three count slices.
@@ -25,20 +25,23 @@ pub struct StreamHead {
 /// One block's messages for one subnet, encoded end to end and cut into slices (rule S1).
 #[derive(Default)]
 pub(crate) struct Outbox {
-    slices: Vec<Vec<u8>>,
+    slices: Vec<(Vec<u8>, SliceBytes)>,
 }
 
 impl Outbox {
-    /// Returns the size of the message.
-    pub(crate) fn push(&mut self, message: &Message) -> u64 {
-        let mut slice = self.slices.pop().unwrap_or_default();
+    /// `write` appends one message. Returns its size.
+    pub(crate) fn push(&mut self, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        let (mut slice, mut lanes) = self.slices.pop().unwrap_or_default();
         let start = slice.len();
-        append(message, &mut slice);
-        let bytes = slice.len() - start;
-        let overflow = (start > 0 && slice.len() > SLICE_BYTES_MAX).then(|| slice.split_off(start));
-        self.slices.push(slice);
-        self.slices.extend(overflow);
-        bytes as u64
+        write(&mut slice);
+        let bytes = (slice.len() - start) as u64;
+        if start > 0 && slice.len() > SLICE_BYTES_MAX {
+            let overflow = slice.split_off(start);
+            self.slices.push((std::mem::replace(&mut slice, overflow), std::mem::take(&mut lanes)));
+        }
+        *lanes.entry(lane).or_default() += bytes;
+        self.slices.push((slice, lanes));
+        bytes
     }
 }
 
@@ -74,6 +77,7 @@ impl Traffic {
         if head.acknowledged > before.acknowledged {
             let slices = layout::slices(source);
             self.state.delete_range(&slices, &numbered(slices.clone(), head.acknowledged));
+            self.open_windows(source, head.acknowledged);
         }
         if head != before {
             self.router.note_heard(source, parcel.endorsement.header.time);
@@ -96,8 +100,10 @@ impl Traffic {
     }
 
     pub(crate) fn close_streams(&mut self) {
+        self.drain_lanes();
         for (peer, outbox) in std::mem::take(&mut self.outboxes) {
             self.append_slices(peer, outbox);
+            self.save_lanes(peer);
         }
     }
 
@@ -106,7 +112,8 @@ impl Traffic {
             self.router.note_sending(peer);
         }
         let head = self.router.streams.entry(peer).or_default();
-        for slice in outbox.slices {
+        for (slice, lanes) in outbox.slices {
+            self.state.write(&numbered(layout::slice_bytes(peer), head.sent), &lanes);
             self.state.put(&numbered(layout::slices(peer), head.sent), &slice);
             head.sent += 1;
         }

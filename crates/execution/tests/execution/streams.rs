@@ -4,6 +4,7 @@ use probe::Op::{Flood, Forward, Note, Put, Send};
 use tess_protocol::limits::PARCEL_BYTES_MAX;
 use tess_protocol::manager::Quotas;
 use tess_protocol::{CellId, CertifiedSlice, SubnetId, keys};
+use tess_routing::bounds::WINDOW_BYTES;
 use tess_routing::{BadSlice, Router, StreamHead, inspect, layout};
 
 use crate::net::*;
@@ -184,4 +185,31 @@ fn a_callee_does_not_pay_for_its_callers_context() {
         assert_eq!(shop, shop_then);
         assert!(rival < rival_then);
     }
+}
+
+/// Rule S7.
+#[test]
+fn what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_tenant() {
+    let mut net = Net::of(2);
+    net.admit(RIVAL, Quotas::default());
+    let ([near, far], [rival, far_rival]) = (net.probes([0, 1]), [0, 1].map(|it| net.probe(it, RIVAL, 1)));
+    net.cut_off.insert(1);
+    for tag in 0..300 {
+        net.run(near, &[Send(ask(far, &[Note(tag), Put(vec![], vec![0; 15_000])], tag))]);
+    }
+    let window = WINDOW_BYTES / 4;
+    let in_stream: usize = net.entries(0, layout::slices(SubnetId(1))).iter().map(|(_, it)| it.len()).sum();
+    assert!((window..window + 16_000).contains(&(in_stream as u64)), "{in_stream} bytes");
+    assert!(net.subnets[0].summary.queued_slices[&SubnetId(1)] > 48);
+
+    net.run(rival, &[Send(ask(far_rival, &[Note(0)], 0))]);
+    net.cut_off.clear();
+    while net.tags(far_rival).is_empty() {
+        net.round();
+    }
+    assert!(net.tags(far).len() < 150);
+
+    net.settle();
+    assert_eq!([far, near].map(|cell| net.tags(cell)), [(); 2].map(|()| Vec::from_iter(0..300)));
+    assert!(net.subnets[0].summary.queued_slices.is_empty());
 }
