@@ -6,7 +6,7 @@ handler trap with "memory allocation of 2047488 bytes", and the 10 were lost.
 **Cause.** The SDK decodes an answer before the handler starts, and a list can be over a hundred times larger in memory than on the wire. The SDK coped
 only with bytes that did not decode.
 
-**Fix.** An answer handler that traps or runs out of gas on a reply or a refusal is undone, and run once more with the failure `Unreadable` (rule I5 of
+**Fix.** An answer handler that traps or runs out of gas on a reply or a refusal is undone, and run once more with the failure `Unreadable` (rule I6 of
 docs/routing.md). A limit in the SDK's decoder would have been narrower: a callee can also choose an answer that leaves too little memory, or that costs too much gas
 to go through. `Unreadable` already meant that the callee has answered and may have committed. The first failure goes to the cell's log, and it is what the caller is
 told if the second run fails too.

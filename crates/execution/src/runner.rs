@@ -134,7 +134,7 @@ impl<'a> Runner<'a> {
         world.traffic.answer(slot, way_back, answer);
     }
 
-    /// Rule I5. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
+    /// Rule I6. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
     /// handler that fails on a reply or a refusal is run once more, without them.
     fn invoke_or_clean_up(&mut self, slot: Slot, task: Task) -> Ending {
         use sandbox::Answer::{Refused, Replied, Unreadable};
