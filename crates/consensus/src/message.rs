@@ -61,6 +61,8 @@ pub struct Ask {
     pub position: Position,
     /// Chains can be large, so few peers at a time are asked for them.
     pub wants_chain: bool,
+    /// Where the last chain from this peer ended. A long way goes on from there, since the asker's tip may be on another branch.
+    pub received: (Height, BlockHash),
     /// Rule S6. The nonce of the asker's start, while it still needs reports.
     pub nonce: Option<Time>,
 }

@@ -15,6 +15,11 @@ pub(crate) fn parent_of(block: &Block) -> Place {
     (block.height.minus(1), block.parent)
 }
 
+/// So many blocks of a chain are shown to those who judge payloads, beside the older ones that carry any.
+const RECENT_BLOCKS: usize = 64;
+/// A stretch of the chain with more blocks than this between two finalizations keeps its notarizations.
+pub(crate) const UNMARKED_BLOCKS_MAX: usize = 16;
+
 pub(crate) struct Tree {
     /// Each block's parent is here too, except the root's.
     blocks: BTreeMap<Place, Entry>,
@@ -28,13 +33,15 @@ struct Entry {
     proof: Notarized,
     /// Missing if the block is only known to be notarized because a descendant is.
     notarization: Option<Quorum>,
+    /// The nearest ancestor with a payload, which may be final by now.
+    payload_below: Option<Place>,
 }
 
 impl Tree {
     pub(crate) fn new(root: Block, proof: Notarized) -> Self {
         let place = (root.height, root.hash());
         Self {
-            blocks: [(place, Entry { block: root, proof, notarization: None })].into(),
+            blocks: [(place, Entry { block: root, proof, notarization: None, payload_below: None })].into(),
             root: place,
             tip: place,
         }
@@ -82,10 +89,45 @@ impl Tree {
         chain
     }
 
+    /// The same without its older empty blocks, so that a poll costs no more in a long outage.
+    pub(crate) fn abridged(&self, place: Place) -> Vec<&Block> {
+        let (mut chain, mut next) = (Vec::new(), Some(place));
+        while let Some(entry) = next.filter(|it| it.0 > self.root.0).and_then(|it| self.blocks.get(&it)) {
+            chain.push(&entry.block);
+            next =
+                if chain.len() < RECENT_BLOCKS { Some(parent_of(&entry.block)) } else { entry.payload_below };
+        }
+        chain.reverse();
+        chain
+    }
+
+    /// The chain up to `place`, from just above the highest of the `known` blocks on it, or else the root. Each block
+    /// comes with its notarization, if it has one.
+    pub(crate) fn way_to(&self, place: Place, known: &[Place]) -> Vec<(&Block, Option<&Quorum>)> {
+        let (mut way, mut next) = (Vec::new(), place);
+        while let Some(entry) = self.blocks.get(&next).filter(|_| next != self.root && !known.contains(&next))
+        {
+            way.push((&entry.block, entry.notarization.as_ref()));
+            next = parent_of(&entry.block);
+        }
+        way.reverse();
+        way
+    }
+
+    /// The notarizations up to `place` that must outlive its finalization, for its chain to be served in runs.
+    pub(crate) fn waypoints(&self, place: Place) -> Vec<Quorum> {
+        let way = self.way_to(place, &[]);
+        let is_long = way.len() > UNMARKED_BLOCKS_MAX;
+        way.into_iter().filter_map(|(_, quorum)| quorum.filter(|_| is_long)).cloned().collect()
+    }
+
     /// Adds a block whose parent is here.
     pub(crate) fn insert(&mut self, block: Block, proof: Notarized) {
         let place = (block.height, block.hash());
-        self.blocks.entry(place).or_insert(Entry { block, proof, notarization: None });
+        let payload_below = self.blocks.get(&parent_of(&block)).and_then(|parent| {
+            if parent.block.payload.is_empty() { parent.payload_below } else { Some(parent_of(&block)) }
+        });
+        self.blocks.entry(place).or_insert(Entry { block, proof, notarization: None, payload_below });
         if place.0 > self.tip.0 {
             self.tip = place;
         }

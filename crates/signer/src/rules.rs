@@ -57,6 +57,15 @@ pub struct HeaderRule {
     last: Height,
 }
 
+/// Rule S9. Decides which header may be signed for an upgrade's stop. That block has no successor to be certified through,
+/// so its header must be signed whenever the node has started, and the disk keeps it from being a second one.
+///
+/// `H` names a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StopRule<H> {
+    chosen: Option<(Height, H)>,
+}
+
 impl<B: Copy + Eq> VoteRules<B> {
     /// Rule S6. An old disk looks like a current one, so every start goes to the highest round of a quorum.
     /// `reports` are the rounds of different peers' marks, all taken since this start.
@@ -150,5 +159,25 @@ impl HeaderRule {
         let is_new = height > self.last || Failpoint::HeadersRepeat.is_set();
         self.last = self.last.max(height);
         is_new
+    }
+}
+
+impl<H: Copy + Eq> StopRule<H> {
+    /// `on_disk` is the highest that was chosen in an earlier life.
+    pub fn start(on_disk: Option<(Height, H)>) -> Self {
+        Self { chosen: on_disk }
+    }
+
+    /// Returns whether the node may sign this header of the final block at `height` once it is on disk, and if so records that.
+    #[must_use]
+    pub fn choose(&mut self, height: Height, header: H) -> bool {
+        let is_allowed = self.chosen.is_none_or(|chosen| chosen.0 < height || chosen == (height, header));
+        self.chosen = if is_allowed { Some((height, header)) } else { self.chosen };
+        is_allowed
+    }
+
+    /// Whether rule S5 may sign at `height`. It may not where this rule has, as happens when an upgrade is called off.
+    pub fn leaves(&self, height: Height) -> bool {
+        self.chosen.is_none_or(|chosen| chosen.0 < height)
     }
 }

@@ -10,7 +10,9 @@ use tess_protocol::{
     Block, Draw, Endorsement, Header, Height, Identity, Network, NodeIndex, PROTOCOL_VERSION, Time, encode,
 };
 
-use crate::{Ballot, CheckedVote, Committee, Finalized, HeaderRule, Mark, Notarized, Vote, VoteRules, vote};
+use crate::{
+    Ballot, CheckedVote, Committee, Finalized, HeaderRule, Mark, Notarized, StopRule, Vote, VoteRules, vote,
+};
 
 const REPORT_NAMESPACE: &[u8] = b"tess/report";
 
@@ -25,6 +27,9 @@ pub struct Signer {
     /// Rule S8. The mark that shows the node to be repaired, once it is on disk.
     repaired: Option<Mark>,
     finalized: Height,
+    stop: StopRule<Header>,
+    /// Rule S9. The stop's header, once it is on disk.
+    durable_stop: Option<Header>,
 }
 
 enum Stage {
@@ -72,6 +77,8 @@ impl Signer {
             durable: None,
             repaired: None,
             finalized: Height::GENESIS,
+            stop: StopRule::start(None),
+            durable_stop: None,
         }
     }
 
@@ -198,11 +205,47 @@ impl Signer {
         shares: &Shares,
     ) -> Option<(Share, Signature)> {
         let Stage::Started(_, headers) = &mut self.stage else { return None };
+        let is_allowed = is_final(&self.committee, header, proof)
+            && shares.message() == header.message(self.committee.network())
+            && self.stop.leaves(header.height)
+            && headers.sign(header.height);
+        is_allowed.then(|| self.signatures_on(header, shares))
+    }
+
+    /// Rule S9. The log holds this header from an earlier life. To be called for each before any header is signed.
+    pub fn restore_stop_header(&mut self, header: Header) {
+        _ = self.stop.choose(header.height, header);
+    }
+
+    /// Rule S9. Returns true if this may be the header of an upgrade's stop, and should therefore be synced.
+    ///
+    /// The caller must never have offered [`Self::sign_header`] that height, in any life.
+    #[must_use]
+    pub fn choose_stop_header(&mut self, header: Header, proof: Finalized) -> bool {
+        is_final(&self.committee, &header, proof) && self.stop.choose(header.height, header)
+    }
+
+    /// The log has been synced, with this header in it.
+    pub fn synced_stop_header(&mut self, header: Header) {
+        self.durable_stop =
+            Some(header).filter(|_| self.stop == StopRule::start(Some((header.height, header))));
+    }
+
+    /// Rule S9. The header that [`Self::sign_stop_header`] would sign.
+    pub fn stop_header(&self) -> Option<Header> {
+        self.durable_stop
+    }
+
+    /// Rule S9. Like [`Self::sign_header`].
+    pub fn sign_stop_header(&self, shares: &Shares) -> Option<(Share, Signature)> {
+        let header =
+            self.durable_stop.filter(|it| shares.message() == it.message(self.committee.network()))?;
+        Some(self.signatures_on(&header, shares))
+    }
+
+    fn signatures_on(&self, header: &Header, shares: &Shares) -> (Share, Signature) {
         let message = header.message(self.committee.network());
-        let is_final = header.subnet == self.committee.subnet_id
-            && (header.height, header.block) == (proof.0.height, proof.0.block);
-        (is_final && shares.message() == message && headers.sign(header.height))
-            .then(|| (shares.sign(&self.certifying), self.voting.sign(Endorsement::NAMESPACE, &message)))
+        (shares.sign(&self.certifying), self.voting.sign(Endorsement::NAMESPACE, &message))
     }
 
     /// Rule S5. A draw is signed only once its height is final, so that no maker can know it when choosing a block.
@@ -210,6 +253,10 @@ impl Signer {
         let message = Draw::message(self.committee.network(), self.committee.subnet_id, height);
         (height <= self.finalized).then(|| self.certifying.sign(&message))
     }
+}
+
+fn is_final(committee: &Committee, header: &Header, Finalized(proof): Finalized) -> bool {
+    header.subnet == committee.subnet_id && (header.height, header.block) == (proof.height, proof.block)
 }
 
 fn report_message(committee: &Committee, asker: NodeIndex, nonce: Time, round: Height) -> Vec<u8> {

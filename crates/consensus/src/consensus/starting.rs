@@ -5,7 +5,6 @@ use tess_protocol::NodeIndex;
 use tess_signer::Finalized;
 
 use super::Consensus;
-use crate::outbox::Unsynced;
 use crate::{Chain, Record, Report};
 
 impl Consensus {
@@ -20,6 +19,7 @@ impl Consensus {
                 Record::Adopted(chain) => self.adopt_from_log(chain),
                 Record::Made(height) => self.rounds.entry(height).or_default().has_made = true,
                 Record::Equivocation(proof) => _ = self.convict(*proof),
+                Record::StopHeader(header) => self.signer.restore_stop_header(header),
                 Record::Mark(_) => {}
             }
         }
@@ -66,12 +66,7 @@ impl Consensus {
 
     pub(super) fn note_final(&mut self, proof: Finalized) {
         if self.signer.note_final(proof) {
-            self.outbox.hold(Unsynced {
-                mark: self.signer.mark(),
-                since: self.now,
-                vote: None,
-                own_block: None,
-            });
+            self.sync_mark();
         }
     }
 }

@@ -81,7 +81,8 @@ fn a_flood_of_questions_gets_a_trickle_of_answers() {
     net.traffic = Traffic::default();
 
     for _ in 0..1000 {
-        net.inject(3, 0, Message::Ask(Ask { position: Position::default(), wants_chain: true, nonce: None }));
+        let (position, received) = (Position::default(), Default::default());
+        net.inject(3, 0, Message::Ask(Ask { position, wants_chain: true, received, nonce: None }));
         net.run(ms(1));
     }
 

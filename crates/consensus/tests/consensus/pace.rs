@@ -273,6 +273,7 @@ fn liars_cannot_make_a_maker_late_by_telling_only_some_nodes_to_stretch() {
                     sent: now,
                     wall: now,
                     echoes: Vec::new(),
+                    sync_ms: 0,
                     stretch,
                     ready_at: Height::GENESIS,
                 };
@@ -303,6 +304,7 @@ fn liars_alone_can_neither_cause_a_stretch_nor_prevent_one() {
             sent: net.now,
             wall: net.now,
             echoes: Vec::new(),
+            sync_ms: 0,
             stretch,
             ready_at: Height::GENESIS,
         };

@@ -12,7 +12,7 @@
 use stateright::{Model, Property};
 use tess_failpoints::Failpoint;
 use tess_protocol::Height;
-use tess_signer::{HeaderRule, Mark, VoteRules};
+use tess_signer::{HeaderRule, Mark, StopRule, VoteRules};
 
 const QUORUM: usize = 3;
 /// All nodes have finalized this height, and are past the rounds that their first start made them wary of.
@@ -38,6 +38,8 @@ pub(crate) enum Flaw {
     NoSync,
     /// Reports that were made for an earlier start count.
     NoNonce,
+    /// The header of a stop is signed without being on disk.
+    StopNotLogged,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +49,10 @@ pub(crate) struct Subnet {
     /// Whether headers are signed too, each with either of two roots.
     pub(crate) signs_headers: bool,
     pub(crate) flaw: Option<Flaw>,
+    /// Whether the first height is an upgrade's stop. Each node may call that off, for good, at any time.
+    pub(crate) has_stop: bool,
+    /// Whether only certificates count as a fork, since they are all that a client sees.
+    pub(crate) judges_only_certificates: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -78,6 +84,9 @@ struct Node {
     is_forgetful: bool,
     votes: VoteRules<u8>,
     headers: Option<HeaderRule>,
+    /// What it has chosen is on disk too.
+    stop: StopRule<bool>,
+    stops: bool,
     disk: Mark<u8>,
     /// Its signatures, of all its lives, that are not yet in a quorum.
     signed: u64,
@@ -105,9 +114,22 @@ pub(crate) enum Action {
         hears: u8,
     },
     Lie(usize),
+    CallOff(usize),
 }
 
 impl Subnet {
+    /// Without headers, flaws or a stop.
+    pub(crate) fn new(fault: Fault, heights: u64) -> Self {
+        Self {
+            fault,
+            heights,
+            signs_headers: false,
+            flaw: None,
+            has_stop: false,
+            judges_only_certificates: false,
+        }
+    }
+
     fn blocks(&self, state: &State) -> impl Iterator<Item = Block> + use<> {
         let split = state.split;
         let at = move |height| (0..=u8::from(height >= split)).map(move |chain| Block { height, chain });
@@ -140,7 +162,16 @@ impl Subnet {
         votes.note_final(Height(BASE));
         assert!(headers.sign(Height(BASE)));
         let headers = self.signs_headers.then_some(headers);
-        Node { lies: false, is_forgetful: false, votes, headers, disk: votes.mark(), signed: 0 }
+        Node {
+            lies: false,
+            is_forgetful: false,
+            votes,
+            headers,
+            stop: StopRule::start(None),
+            stops: self.has_stop,
+            disk: votes.mark(),
+            signed: 0,
+        }
     }
 
     fn sign(&self, state: &State, node: &mut Node, kind: Kind, block: Block) -> Option<()> {
@@ -148,7 +179,12 @@ impl Subnet {
         let is_allowed = match kind {
             Kind::Notarize => node.votes.vote_to_notarize(Height(block.height), block.chain),
             Kind::Finalize => node.votes.vote_to_finalize(Height(block.height), block.chain),
-            Kind::Header | Kind::HeaderOfOtherRoot => node.headers.as_mut()?.sign(Height(block.height)),
+            _ if node.stops => {
+                block.height == BASE + 1 && node.stop.choose(Height(block.height), kind == Kind::Header)
+            }
+            Kind::Header | Kind::HeaderOfOtherRoot => {
+                node.stop.leaves(Height(block.height)) && node.headers.as_mut()?.sign(Height(block.height))
+            }
         };
         is_allowed.then_some(())?;
         node.signed |= bit(kind, block);
@@ -167,6 +203,9 @@ impl Subnet {
         }
         if let Some(round) = old_disk {
             (node.is_forgetful, node.disk) = (true, Mark::entering(Height(round)));
+        }
+        if old_disk.is_some() || self.flaw == Some(Flaw::StopNotLogged) {
+            node.stop = StopRule::start(None);
         }
         let (votes, headers) = VoteRules::start(node.disk, &reports[..count], QUORUM)?;
         (node.votes, node.headers) = (votes, self.signs_headers.then_some(headers));
@@ -219,6 +258,7 @@ impl Model for Subnet {
                     actions.extend((BASE + 1..=node.disk.round.0).chain([1]).map(|round| start(Some(round))));
                 }
             }
+            actions.extend(node.stops.then_some(Action::CallOff(index)));
             if self.fault == Fault::OldDisksThenLiar && others_are_sound {
                 actions.push(Action::Lie(index));
             }
@@ -241,6 +281,7 @@ impl Model for Subnet {
                 next.disks_lost += u8::from(self.flaw.is_some() && old_disk.is_some());
                 self.start(state, &mut next.nodes[node], old_disk, hears)?;
             }
+            Action::CallOff(index) => next.nodes[index].stops = false,
             Action::Lie(index) => next.nodes[index] = Node { lies: true, ..self.settled_node() },
         }
         let [a, b, c, d] = next.nodes.map(|node| if node.lies { u64::MAX } else { node.signed });
@@ -253,7 +294,7 @@ impl Model for Subnet {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always("final and certified blocks form one chain", |subnet, state| {
-                !subnet.proves_both_chains(state, &FINAL)
+                !subnet.proves_both_chains(state, &FINAL[usize::from(subnet.judges_only_certificates)..])
             }),
             Property::always("a block has one certified root", |subnet, state| {
                 let both = |block| bit(Kind::Header, block) | bit(Kind::HeaderOfOtherRoot, block);

@@ -33,11 +33,11 @@ fn check(subnet: Subnet) -> Option<&'static str> {
 }
 
 fn is_safe(fault: Fault, heights: u64, signs_headers: bool) -> bool {
-    check(Subnet { fault, heights, signs_headers, flaw: None }).is_none()
+    check(Subnet { signs_headers, ..Subnet::new(fault, heights) }).is_none()
 }
 
 fn forks(fault: Fault, flaw: Flaw) -> bool {
-    (2..=3).any(|heights| check(Subnet { fault, heights, signs_headers: false, flaw: Some(flaw) }).is_some())
+    (2..=3).any(|heights| check(Subnet { flaw: Some(flaw), ..Subnet::new(fault, heights) }).is_some())
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn each_part_of_rule_s5_is_needed() {
         Flaw::Set(Failpoint::HeadersRepeat),
         Flaw::Set(Failpoint::HeadersRestart),
     ] {
-        let subnet = Subnet { fault: Fault::Liar, heights: 2, signs_headers: true, flaw: Some(flaw) };
+        let subnet = Subnet { signs_headers: true, flaw: Some(flaw), ..Subnet::new(Fault::Liar, 2) };
         assert!(check(subnet).is_some(), "{flaw:?}");
     }
 }
@@ -104,8 +104,26 @@ fn rule_s8_is_needed() {
     assert!(forks(Fault::OldDisks, Flaw::Set(Failpoint::RepairedEarly)));
 }
 
-/// So "at most f at any one time" is too weak an assumption: a liar can sign for heights that are long past.
 #[test]
-fn a_later_liar_can_use_what_a_repaired_node_signed() {
-    assert!((2..=3).any(|heights| !is_safe(Fault::OldDisksThenLiar, heights, false)));
+fn rule_s9_gives_a_stop_one_certificate_with_a_liar_and_any_restarts_and_needs_its_disk() {
+    let subnet = Subnet { signs_headers: true, has_stop: true, ..Subnet::new(Fault::Liar, 1) };
+    assert_eq!(check(subnet), None);
+    assert_eq!(
+        check(Subnet { flaw: Some(Flaw::StopNotLogged), ..subnet }),
+        Some("a block has one certified root")
+    );
+}
+
+/// Bug 28. "At most f at any one time" is too weak an assumption: a liar can sign for heights that are long past.
+#[test]
+#[should_panic(expected = "a later liar has a second block finalized")]
+fn a_later_liar_cannot_use_what_a_repaired_node_signed() {
+    let is_safe = (2..=3).all(|heights| is_safe(Fault::OldDisksThenLiar, heights, false));
+    assert!(is_safe, "a later liar has a second block finalized");
+}
+
+#[test]
+fn but_it_gets_no_second_certificate() {
+    let subnet = Subnet::new(Fault::OldDisksThenLiar, 1);
+    assert_eq!(check(Subnet { signs_headers: true, judges_only_certificates: true, ..subnet }), None);
 }

@@ -21,10 +21,15 @@ fn subnet_of_13() -> (Sim, CellId) {
 
 /// The mean wait of calls made one after another, and the forgeries that node 0 checked meanwhile. The liars' shares
 /// come first, and `lie` may change each or, by returning false, withhold it.
-fn waits_beside(mut lie: impl FnMut(&mut HeaderShare) -> bool + 'static) -> (Duration, u64) {
+/// The last honest node's shares may come later than the rest.
+fn waits_beside(
+    last_is_late: bool,
+    mut lie: impl FnMut(&mut HeaderShare) -> bool + 'static,
+) -> (Duration, u64) {
     let (mut sim, cell) = subnet_of_13();
     (FIRST_LIAR..13).for_each(|liar| sim.distrust(liar));
     sim.meddle(move |Sending { from, to, message, held_for, .. }| match message {
+        PeerMessage::HeaderShare(_) if last_is_late && *from == FIRST_LIAR - 1 => *held_for = SECOND / 40,
         PeerMessage::HeaderShare(_) if *from < FIRST_LIAR => *held_for = SECOND / 100,
         PeerMessage::HeaderShare(signed) => *to = if lie(signed) { *to } else { Default::default() },
         _ => {}
@@ -36,7 +41,7 @@ fn waits_beside(mut lie: impl FnMut(&mut HeaderShare) -> bool + 'static) -> (Dur
 
 #[test]
 fn liars_shares_hold_up_no_certificate_and_are_seldom_checked() {
-    let (beside_silence, _) = waits_beside(|_| false);
+    let (beside_silence, _) = waits_beside(false, |_| false);
     let lies: [fn(&mut HeaderShare); 4] = [
         |signed| signed.share.0[47] ^= 1,
         |signed| signed.header.root.0 = signed.share.0[..32].try_into().unwrap(),
@@ -44,7 +49,7 @@ fn liars_shares_hold_up_no_certificate_and_are_seldom_checked() {
         |signed| signed.header.height = Height::GENESIS,
     ];
     for (number, lie) in lies.into_iter().enumerate() {
-        let (wait, forgeries) = waits_beside(move |signed| {
+        let (wait, forgeries) = waits_beside(false, move |signed| {
             lie(signed);
             true
         });
@@ -52,8 +57,17 @@ fn liars_shares_hold_up_no_certificate_and_are_seldom_checked() {
         assert!(wait < beside_silence * 11 / 10, "lie {number}: {wait:?} against {beside_silence:?}");
         // Four liars, once in every 8 seconds.
         assert!(forgeries <= 4 * (1 + (wait * CALLS).as_secs() / 8), "lie {number}: {forgeries} forgeries");
-        assert!(forgeries > 0 || number > 0, "the bad shares never came first");
     }
+
+    // A node waits a moment for the last shares (H1). Bad ones are sure to be tried only if an honest one is later than that.
+    let (beside_silence, _) = waits_beside(true, |_| false);
+    let (wait, forgeries) = waits_beside(true, move |signed| {
+        lies[0](signed);
+        true
+    });
+    assert!(wait < beside_silence * 11 / 10, "{wait:?} against {beside_silence:?}");
+    assert!(forgeries > 0, "the bad shares never came first");
+    assert!(forgeries <= 4 * (1 + (wait * CALLS).as_secs() / 8), "{forgeries} forgeries");
 }
 
 #[test]

@@ -236,7 +236,11 @@ impl Payloads for Pool<'_> {
 
     fn make(&mut self, _: Time, unfinalized: &[&Block]) -> Payload {
         let follows = unfinalized.first().is_none_or(|block| block.height <= self.finalized.next());
-        assert!(follows, "a maker that is not shown a block would repeat its batches");
+        // Only empty blocks are left out of a chain, and only below its last 64.
+        assert!(
+            follows || unfinalized.len() >= 64,
+            "a maker that is not shown a block would repeat its batches"
+        );
         if !self.has_work(unfinalized) || self.lie == Some(Lie::Mute) {
             return Payload::default();
         }

@@ -1,0 +1,160 @@
+//! Rule T4. How slow the network and the disks are at present, and how much of that the timers allow for.
+//!
+//! A node's *lag* is the round trip to it and two of its syncs. Liars can claim any lag, so each use of it takes the one
+//! that they cannot turn against that use. Only nodes that are still heard count, so nothing here outlasts its cause.
+
+use std::time::Duration;
+
+use tess_protocol::{NodeIndex, Time};
+use tess_signer::Committee;
+
+use crate::timing::RANK_DELAY_MAX;
+
+/// Beyond the idle pace, a node that is up sends a heartbeat at least once a second (C3). It is absent after this.
+const ABSENT_AFTER: Duration = Duration::from_millis(2500);
+/// The usual limits on the age of a block or a certificate leave room for this much lag.
+const USUAL_LAG_MAX: Duration = Duration::from_millis(250);
+/// The most that one heartbeat adds to the lag that has lasted.
+const LASTING_STEP_MAX: Duration = Duration::from_secs(2);
+/// Claims are cut to this, which keeps the arithmetic in range.
+const LAG_MAX: Duration = Duration::from_secs(600);
+/// How often each peer's return may clear the backoff between two finalizations. Liars can only pretend so often.
+const RETURNS_MAX: u8 = 4;
+
+/// Measures every node's lag, and keeps the backoff.
+pub(crate) struct Lags {
+    me: NodeIndex,
+    quorum: usize,
+    faults: usize,
+    absent_after: Duration,
+    nodes: Vec<Node>,
+    of_quorum: Option<Duration>,
+    of_slowest: Duration,
+    lateness: Duration,
+    lateness_of_quorum: Duration,
+    backoff: Duration,
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    heard_at: Option<Time>,
+    /// The last two.
+    round_trips: [Duration; 2],
+    sync: Duration,
+    /// Its lag, as far as that has lasted. Heartbeats that have queued up during a pause or a partition show long round
+    /// trips, but they arrive all at once, and this rises only with the time between them.
+    lasting: Duration,
+    /// How often its return has cleared the backoff since the last finalization.
+    returns: u8,
+}
+
+impl Node {
+    fn lag(&self, choose: fn(Duration, Duration) -> Duration) -> Duration {
+        (choose(self.round_trips[0], self.round_trips[1]) + 2 * self.sync).min(LAG_MAX)
+    }
+
+    fn is_heard(&self, now: Time, within: Duration) -> bool {
+        self.heard_at.is_some_and(|at| now.since(at) < within)
+    }
+}
+
+impl Lags {
+    pub(crate) fn new(committee: &Committee, idle_pace: Duration) -> Self {
+        Self {
+            me: committee.me,
+            quorum: committee.quorum(),
+            faults: committee.faults,
+            absent_after: idle_pace + ABSENT_AFTER,
+            nodes: vec![Node::default(); committee.size],
+            of_quorum: None,
+            of_slowest: Duration::ZERO,
+            lateness: Duration::ZERO,
+            lateness_of_quorum: Duration::ZERO,
+            backoff: Duration::ZERO,
+        }
+    }
+
+    /// Takes what a heartbeat says of its sender's disk, and the round trip that it showed, if any.
+    pub(crate) fn heard(&mut self, now: Time, from: NodeIndex, sync: Duration, round_trip: Option<Duration>) {
+        let index = usize::from(from.0);
+        if !self.nodes[index].is_heard(now, self.absent_after) {
+            self.nodes[index] = Node { returns: self.nodes[index].returns, ..Node::default() };
+            self.returned(from);
+        }
+        let node = &mut self.nodes[index];
+        let waited = node.heard_at.replace(now).map_or(Duration::ZERO, |at| now.since(at));
+        node.sync = sync;
+        node.round_trips = round_trip.map_or(node.round_trips, |newest| [newest, node.round_trips[0]]);
+        node.lasting = node.lag(Duration::min).min(node.lasting + LASTING_STEP_MAX.min(2 * waited));
+    }
+
+    /// To be called at every poll.
+    pub(crate) fn update(&mut self, now: Time, own_sync: Duration) {
+        let own = &mut self.nodes[usize::from(self.me.0)];
+        (own.heard_at, own.sync) = (Some(now), own_sync);
+        let heard = self.nodes.iter().filter(|node| node.is_heard(now, self.absent_after));
+        self.of_slowest = heard.clone().map(|node| node.lag(Duration::max)).max().unwrap_or_default();
+        let quickest_first = |lag: fn(&Node) -> Duration| {
+            let mut lags: Vec<_> = heard.clone().map(lag).collect();
+            lags.sort_unstable();
+            lags
+        };
+        self.of_quorum = quickest_first(|node| node.lag(Duration::min)).get(self.quorum - 1).copied();
+
+        // This node's own lasting lag stays zero, since a pause of its own looks like a slow sync. It counts only where
+        // no quorum can do without this node.
+        let lasting = quickest_first(|node| node.lasting);
+        let excess =
+            |lag: Option<&Duration>| lag.map_or(Duration::ZERO, |lag| lag.saturating_sub(USUAL_LAG_MAX));
+        self.lateness = excess(lasting.iter().rev().nth(self.faults));
+        let own = Some(2 * own_sync).filter(|_| lasting.len() == self.quorum);
+        self.lateness_of_quorum = excess(lasting.get(self.quorum - 1).max(own.as_ref()));
+    }
+
+    pub(crate) fn hears_quorum(&self) -> bool {
+        self.of_quorum.is_some()
+    }
+
+    /// By how much the lag of f + 1 nodes exceeds the usual. One of them is honest, so liars cannot raise it.
+    pub(crate) fn lateness(&self) -> Duration {
+        self.lateness
+    }
+
+    /// The same of the quickest quorum, or zero if none is heard. Liars can raise it while honest nodes are too few.
+    pub(crate) fn lateness_of_quorum(&self) -> Duration {
+        self.lateness_of_quorum
+    }
+
+    /// A rank delay that suits this node and the quickest quorum. Liars can raise it only while honest nodes are too few.
+    pub(crate) fn delay_for_quorum(&self) -> Duration {
+        let own = self.nodes[usize::from(self.me.0)].lag(Duration::min);
+        2 * self.of_quorum.unwrap_or_default().max(own)
+    }
+
+    /// A rank delay that suits every node that is heard. Liars cannot lower it.
+    pub(crate) fn delay_for_all(&self) -> Duration {
+        self.of_slowest * 5 / 2
+    }
+
+    pub(crate) fn backoff(&self) -> Duration {
+        self.backoff
+    }
+
+    /// Lengthens the backoff after a round that liars alone do not explain, up to what any node could need.
+    pub(crate) fn back_off(&mut self) {
+        self.backoff = (self.backoff * 5 / 4).min(self.delay_for_all()).max(RANK_DELAY_MAX);
+    }
+
+    pub(crate) fn finalized(&mut self) {
+        self.backoff = self.backoff * 7 / 8;
+        self.nodes.iter_mut().for_each(|node| node.returns = 0);
+    }
+
+    /// A peer is back, and its absence may be all that made the rounds fail.
+    pub(crate) fn returned(&mut self, peer: NodeIndex) {
+        let returns = &mut self.nodes[usize::from(peer.0)].returns;
+        if self.backoff > RANK_DELAY_MAX && *returns < RETURNS_MAX {
+            (self.backoff, *returns) = (RANK_DELAY_MAX, *returns + 1);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Rule H5: no replica serves a state that is over 5 s old or 12 heights behind, unless the subnet is slow.
+
+use std::time::Duration;
+
+use tess_consensus::{Heartbeat, Message};
+use tess_protocol::api::Phase;
+use tess_protocol::{CellId, Height, NodeIndex};
+use tess_replica::PeerMessage;
+use tess_sim::{Lane, Setup, Sim};
+
+use crate::stories::{SECOND, add, comes_back};
+
+const MS: Duration = Duration::from_millis(1);
+/// A reading of the others' clocks may be a few milliseconds off.
+const AGE_MAX: Duration = Duration::from_millis(5010);
+
+fn subnet(nodes: u8) -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    add(&mut sim, cell, 1);
+    (sim, cell)
+}
+
+/// The greatest age, by the true time, of a state that `node` serves in the next 20 s.
+fn oldest_served(sim: &mut Sim, node: usize, mut each_step: impl FnMut(&mut Sim)) -> Duration {
+    let ages = (0..2000).filter_map(|_| {
+        each_step(sim);
+        sim.run_for(10 * MS);
+        let status = sim.status(node).filter(|status| status.phase == Phase::Serving)?;
+        Some(sim.now().since(status.certificate?.header.time))
+    });
+    ages.max().unwrap_or_default()
+}
+
+#[test]
+fn a_clock_that_is_set_back_does_not_make_a_state_younger() {
+    let (mut sim, cell) = subnet(4);
+    sim.slow([0], Lane::State, 700 * MS);
+    sim.run_for(5 * SECOND);
+    add(&mut sim, cell, 1);
+    sim.kill(1..3);
+    sim.run_for(2 * SECOND);
+
+    sim.jump_clock([0], -60);
+
+    let age = oldest_served(&mut sim, 0, |_| {});
+    assert!((4 * SECOND..AGE_MAX).contains(&age), "a state was served at the age of {age:?}");
+}
+
+#[test]
+fn a_wiped_node_serves_no_old_height_while_it_has_yet_to_hear_from_f_peers() {
+    let (mut sim, cell) = subnet(4);
+    sim.meddle(|sending| {
+        sending.to = if sending.from == 3 { sending.to.without(NodeIndex(0)) } else { sending.to }
+    });
+    sim.wipe([0]);
+    sim.slow([0], Lane::State, 300 * MS);
+
+    let mut most_behind = 0;
+    for _ in 0..400 {
+        let client = sim.new_client();
+        sim.begin_call(&client, cell, "add", &1u64);
+        sim.run_for(25 * MS);
+        let certified =
+            |node| sim.status(node).unwrap().certificate.map_or(Height::GENESIS, |it| it.header.height);
+        if sim.status(0).unwrap().phase == Phase::Serving {
+            most_behind = certified(1).above(certified(0)).max(most_behind);
+        }
+    }
+
+    assert!(most_behind <= 12, "a state was served {most_behind} heights behind");
+    sim.heal([0]);
+    comes_back(&mut sim, 0, 10 * SECOND);
+}
+
+#[test]
+fn liars_who_claim_to_be_slow_do_not_raise_the_limit_though_the_quorum_needs_them() {
+    let (mut sim, _) = subnet(13);
+    sim.kill([0, 1, 2, 3, 12]);
+
+    let age = oldest_served(&mut sim, 4, |sim| claim_to_be_slow(sim, 4..12));
+
+    assert!((4 * SECOND..AGE_MAX).contains(&age), "a state was served at the age of {age:?}");
+}
+
+#[test]
+fn nor_do_the_heartbeats_that_have_queued_up_while_a_node_was_paused() {
+    let (mut sim, _) = subnet(4);
+    sim.pause([0]);
+    sim.run_for(4 * SECOND);
+    sim.kill(1..4);
+    sim.run_for(4 * SECOND);
+
+    sim.resume([0]);
+
+    let age = oldest_served(&mut sim, 0, |_| {});
+    assert!(age < AGE_MAX, "a state was served at the age of {age:?}");
+}
+
+#[test]
+fn nor_does_a_nodes_own_distance_from_a_quick_subnet() {
+    let (mut sim, _) = subnet(4);
+    sim.delay([0], 3 * SECOND);
+    sim.run_for(20 * SECOND);
+
+    assert_eq!(sim.metric(0, "tess_stale_after_microseconds") / 1_000_000, 5);
+}
+
+/// Nodes 0 to 3 say that their messages and their syncs take a minute.
+pub(crate) fn claim_to_be_slow(sim: &mut Sim, to: std::ops::Range<usize>) {
+    let (now, stretch, ready_at) = (sim.now(), Default::default(), Height::GENESIS);
+    let echoes = vec![now - 60 * SECOND; 13];
+    let heartbeat = Heartbeat { sent: now, wall: now, echoes, sync_ms: 60_000, stretch, ready_at };
+    let message = PeerMessage::Consensus(Message::Heartbeat(heartbeat));
+    (0..4).for_each(|liar| to.clone().for_each(|node| sim.inject(liar, node, &message)));
+}

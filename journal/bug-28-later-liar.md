@@ -1,0 +1,31 @@
+# Bug 28: a node that begins to lie after a wiped one was repaired can have a second block finalized
+
+**Open.** `a_later_liar_cannot_use_what_a_repaired_node_signed`, in the signer's model, is expected to fail. `wipes.rs` plays the story in the simulator.
+
+**How it shows.** Of four nodes, A and D vote to finalize block B. D is cut off, and A loses its disk. A, C and E finalize a rival, which repairs A. Later C begins to lie, and
+sends D its vote to finalize B. With A's old vote and its own, D has a quorum. Never was more than one node faulty.
+
+## Why no rule for starting can prevent it
+
+Take any rule by which A decides, from its disk and its peers' answers, what to vote for. Let the round have had two blocks, B1 and B2. C and E have each voted for both, have
+seen no quorum, and have not voted to finalize. D is silent, and A starts from a disk that shows no vote in this round. Three histories look exactly so to A, C and E:
+
+0. A was only stopped before the round, and its disk is current. D has crashed.
+1. A and D saw B1 notarized, and voted to finalize it. A's disk was then rewound, and D is cut off.
+2. The same with B2.
+
+History 0 has one fault, so A, C and E must go on and finalize some block at that height. They do the same in the other two. That block is not B1, or not B2; say it is not B1. In
+history 1, A is then repaired, as far as anyone can ever tell. C may now turn, and its vote with the two old ones is a finalization of B1. D cannot refuse that, since it is
+just what D would see if E had crashed and C's honest vote had been delayed. So progress with n - f nodes, rewound disks, a later liar, and finality from one quorum of votes to finalize
+cannot all be had.
+
+## What was considered
+
+- *A wiped node abstains in round W.* An empty disk can be told from a current one, so this escapes the argument for wipes, though not for rewinds. But the round then never ends
+  while f others are down, and a subnet must now survive that. It trades a fork that no client can see for a lasting stall.
+- *Old votes to finalize expire.* That makes safety rest on clocks, delays every repair by the expiry, and finalizes nothing on a network that is slower than it.
+- *A third step,* in which a block is final only once a quorum says that it has seen a finalization. That escapes the argument, since a misled node is alone in saying so. It costs every call
+  one more message delay. And the certificate is that step already: it takes a quorum, each of which has seen the finalization.
+
+So what is left of the bug is a node that executes a wrong block, serves nobody, and recovers from a snapshot. `but_it_gets_no_second_certificate` checks that in every state of the model,
+over one height. Against liars who keep changing without limit no step helps, since a key that was once taken can sign for ever. That needs new keys.
