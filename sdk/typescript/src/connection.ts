@@ -5,6 +5,10 @@ import { openSocket } from "./platform.ts";
 import { decodeResponses, encodeMessage, REJECTION_KINDS, type Response } from "./wire.ts";
 
 const MESSAGE_BYTES_MAX = 4 * 1024 * 1024;
+/** Rule W2. A call can be accepted, and then get a verdict or a rejection. The rest is slack. */
+const [ANSWERS_A_REQUEST, UNASKED_MAX] = [4, 64];
+/** An honest server closes a message once it passes 256 KiB, and an update has over 130 bytes. */
+const MESSAGE_UPDATES_MAX = 4096;
 
 export interface ConnectionEvents {
   onOpen(handshakesMs: number): void;
@@ -18,6 +22,8 @@ export class Connection {
   isOpen = false;
   #socket?: WebSocket;
   #isClosed = false;
+  /** How many more responses may come, besides subscriptions' updates. */
+  #answers = UNASKED_MAX;
 
   constructor(
     url: string,
@@ -42,7 +48,9 @@ export class Connection {
   }
 
   send(request: Uint8Array): void {
-    if (this.isOpen) this.#socket!.send(encodeMessage(request));
+    if (!this.isOpen) return;
+    this.#answers += ANSWERS_A_REQUEST;
+    this.#socket!.send(encodeMessage(request));
   }
 
   close(): void {
@@ -61,7 +69,10 @@ export class Connection {
     try {
       if (!(data instanceof ArrayBuffer) || data.byteLength > MESSAGE_BYTES_MAX)
         throw new Invalid("a message is text, or too long");
-      for (const response of decodeResponses(new Uint8Array(data))) this.events.onResponse(response);
+      const responses = decodeResponses(new Uint8Array(data), this.#answers + MESSAGE_UPDATES_MAX);
+      this.#answers -= responses.filter((response) => !("isUpdate" in response)).length;
+      if (this.#answers < 0) throw new Invalid("there are more responses than were asked for");
+      for (const response of responses) this.events.onResponse(response);
     } catch (error) {
       if (!(error instanceof Invalid)) throw error;
       this.fail(error);

@@ -14,6 +14,8 @@ const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000, duringStall: 5
 const REPEATED_FROM_ROUND = 3;
 /** Rule T4. How long other pages can put off a page's hedge. */
 const BUSY_MS_MAX = 4000;
+/** Rule T1. How long proofs that are being verified can put off a hedge. */
+const VERIFYING_MS_MAX = 1500;
 
 /** Something that the client worked around. */
 export interface Trouble {
@@ -41,6 +43,10 @@ export interface Message extends Pick<Attempt, "key" | "bytes"> {
 /** A request that goes to more and more sources until it is answered. A subclass says what an answer is. */
 export abstract class HedgedRequest<T> implements Waiter {
   readonly result: Promise<T>;
+  /** Where to start in place of the primary, if that source has a connection. */
+  first?: Source;
+  /** The source that last gave an acceptable answer. */
+  winner?: Source;
   protected isEnded = false;
   protected lastTrouble?: string;
   /** Where it waits now. */
@@ -74,11 +80,18 @@ export abstract class HedgedRequest<T> implements Waiter {
   /** Hears that the first hedge went unanswered, before each later round. */
   protected onRound(_round: number): void {}
 
-  /** Sends the request to the primary alone, with a new timer. */
+  /** Sends the request to the primary alone, or else to `first`, with a new timer. */
   start(awaited = this.awaited): void {
     this.#reset();
     this.awaited = awaited;
-    this.#sendToPrimary();
+    const { first } = this;
+    this.first = undefined;
+    if (!first || !this.#transport.isLinked(first)) return this.#sendToPrimary();
+    const { limits } = this.#transport;
+    this.#expect(
+      limits.silenceMs(awaited) + (this.#transport.isOpen(first) ? 0 : limits.silenceMs("connect")),
+    );
+    this.sendTo(first);
   }
 
   fail(error: unknown): void {
@@ -151,6 +164,7 @@ export abstract class HedgedRequest<T> implements Waiter {
   /** Rules C2, H5 and T3. `winner` gave an acceptable answer. If more are to come, it alone is asked for the `next`. */
   protected prefer(winner: Source, next?: Awaited): void {
     const { sources, limits } = this.#transport;
+    this.winner = winner;
     const others = this.waitingAt.flatMap((source) =>
       source === winner ? [] : (this.waitMsAt(source) ?? []),
     );
@@ -273,11 +287,16 @@ export abstract class HedgedRequest<T> implements Waiter {
     else if (round >= REPEATED_FROM_ROUND) transport.send(this.#attempts.get(open[0])!);
   }
 
-  /** The request is overdue after `ms`, and after the proofs that have arrived by then are judged. */
+  /** The request is overdue after `ms`, and after the proofs that have arrived by then are judged or have had their time. */
   #expect(ms: number): void {
     clearTimeout(this.#timer);
     const timer = setTimeout(async () => {
-      await Promise.all(this.#verifying);
+      let limit: ReturnType<typeof setTimeout> | undefined;
+      await Promise.race([
+        Promise.all(this.#verifying),
+        new Promise((wake) => (limit = setTimeout(wake, VERIFYING_MS_MAX))),
+      ]);
+      clearTimeout(limit);
       if (this.#timer === timer) this.#onOverdue();
     }, Math.ceil(ms));
     [this.#timer, this.#dueMs] = [timer, performance.now() + ms];

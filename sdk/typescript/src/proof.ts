@@ -18,11 +18,11 @@ export interface Stamp {
   timeUs: number;
 }
 
-/** What a source claims. Its witness hashes to the root in its certificate, but anyone may have made that up. */
+/** What a source claims. Anyone may have made it up, so no work is spent on it until a request wants it verified. */
 export interface Proof {
   claim: Stamp;
-  claimedWitness: Witness;
   certificate: Uint8Array;
+  witness: Uint8Array;
 }
 
 /** A proof whose certificate the subnet signed. */
@@ -35,27 +35,31 @@ export function readProof(reader: Reader): Proof {
   const certificate = reader.take(HEADER_BYTES + SIGNATURE_BYTES);
   const header = new Reader(certificate);
   const claim = { subnet: header.u16(), height: header.u64(), timeUs: header.u64() };
-  const claimedWitness = new Witness(reader.bytes());
-  if (!equal(claimedWitness.root, certificate.subarray(HEADER_BYTES - 32, HEADER_BYTES)))
-    throw new Invalid("the witness does not hash to the certified root");
-  return { claim, claimedWitness, certificate };
+  return { claim, certificate, witness: reader.bytes() };
 }
 
 /** Checks certificates against the keys in the network file. */
 export class Verifier {
   /** A pairing costs far more than all the rest, and every proof at one height carries the same certificate. */
   readonly #checks = new Map<string, Promise<boolean>>();
+  /** One proof of outcomes may answer many calls. */
+  readonly #witnesses = new WeakMap<Proof, Promise<Witness>>();
 
   constructor(private readonly network: NetworkFile) {
     void loadPairing();
   }
 
   /** Throws `Invalid` unless all that the witness shows was in the state of `subnet` at the stamp's height. */
-  async verify(subnet: number, { claim, claimedWitness, certificate }: Proof): Promise<Verified> {
+  async verify(subnet: number, proof: Proof): Promise<Verified> {
+    const { claim, certificate } = proof;
     if (claim.subnet !== subnet) throw new Invalid(`the proof is from subnet ${claim.subnet}`);
     if (!(await this.#isSigned(subnet, certificate)))
       throw new Invalid("the subnet did not sign the certificate");
-    return { stamp: claim, witness: claimedWitness };
+    if (!this.#witnesses.has(proof)) this.#witnesses.set(proof, Witness.read(proof.witness));
+    const witness = await this.#witnesses.get(proof)!;
+    if (!equal(witness.root, certificate.subarray(HEADER_BYTES - 32, HEADER_BYTES)))
+      throw new Invalid("the witness does not hash to the certified root");
+    return { stamp: claim, witness };
   }
 
   #isSigned(subnet: number, certificate: Uint8Array): Promise<boolean> {

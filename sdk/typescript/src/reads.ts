@@ -81,7 +81,7 @@ abstract class RangeRequest<T> extends HedgedRequest<T> {
   }
 }
 
-function bytesOf(pages: Page[]): number {
+export function bytesOf(pages: Page[]): number {
   return pages
     .flatMap((page) => page.entries)
     .reduce((sum, { key, value }) => sum + key.length + value.length, 0);
@@ -205,6 +205,7 @@ export class Query extends FreshRequest<Read> {
 
   protected accept(source: Source, read: Read): void {
     if (!read.isStale) this.prefer(source);
+    this.winner = source;
     this.finish(read);
   }
 }
@@ -216,16 +217,22 @@ export class PageQuery extends RangeRequest<Read> {
     subnet: number,
     ranges: Selection[],
     private readonly height: number,
+    /** The source that gave the page before, if that is known. */
+    private readonly keeper?: Source,
   ) {
     super(context, subnet, ranges, "page");
+    this.first = keeper;
   }
 
   protected message(source: Source): Message {
     const [tag, asked] = [this.context.transport.newTag(), this.ask()];
+    let isAnswered = false;
     return {
       key: tag,
       bytes: encodeQuery(tag, this.subnet, "Exactly", this.height, asked),
       onProof: async (proof) => {
+        if (isAnswered) return;
+        isAnswered = true;
         if (proof.claim.height !== this.height) throw new Invalid("the page is of another height");
         const read = await this.verify(proof, asked, this.waitMsAt(source));
         if (this.isEnded) return;
@@ -246,7 +253,8 @@ export class PageQuery extends RangeRequest<Read> {
   /** The next try begins at another source, in case this one serves first pages and no others. */
   #giveUp(): void {
     const { transport } = this.context;
-    for (const primary of transport.open(this.subnet).slice(0, 1)) transport.sources.demote(primary);
+    const failed = this.keeper ?? transport.open(this.subnet).at(0);
+    if (failed) transport.sources.demote(failed);
     this.fail(new CursorExpired(this.height));
   }
 }

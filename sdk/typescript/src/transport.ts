@@ -1,14 +1,16 @@
 // A client's connections, and the requests that wait on each. The numbered rules are those of docs/client-policy.md.
 
+import { toHex } from "./bytes.ts";
 import { Connection } from "./connection.ts";
 import { DialBudget } from "./dials.ts";
 import type { Invalid } from "./errors.ts";
 import type { Awaited, Limits } from "./limits.ts";
 import { isGateway, type Source, type Sources } from "./sources.ts";
-import { verdictsIn, type Answer, type Response } from "./wire.ts";
+import type { Answer, Response } from "./wire.ts";
 
 /** Between a client's second and third dial, and between a request's second and third copy. */
 export const STAGGER_MS = 80;
+const [ID_BYTES, ID_START_BYTES, MISSES_MAX] = [32, 3, 1000];
 const SPARE_KEPT_MS = 10_000;
 /** Rule C6. */
 const FAILURES_BEFORE_REPLICAS = 3;
@@ -74,6 +76,11 @@ export class Transport {
 
   isOpen(source: Source): boolean {
     return this.#links.get(source)?.connection.isOpen ?? false;
+  }
+
+  /** Whether the source has a connection, open or opening. */
+  isLinked(source: Source): boolean {
+    return this.#links.has(source);
   }
 
   /** Rule C2. The sources of this subnet that have an open connection. The first is the primary. */
@@ -219,7 +226,7 @@ export class Transport {
     const connection = new Connection(source.url, {
       onOpen: (handshakesMs) => this.#onOpen(source, subnet, handshakesMs),
       onResponse: (response) => {
-        for (const [key, answer] of answersIn(response)) attempts.get(key)?.onAnswer(answer);
+        for (const [key, answer] of answersIn(response, attempts)) attempts.get(key)?.onAnswer(answer);
       },
       onFailure: (error) => {
         this.#failures += Number(isGateway(source));
@@ -284,9 +291,19 @@ export class Transport {
   }
 }
 
-/** One proof of outcomes may answer several calls. */
-function answersIn(response: Response): [Attempt["key"], Answer][] {
+/** One proof of outcomes may answer several calls. It goes to each whose id is among its bytes, which is cheap to find out. */
+function answersIn(response: Response, attempts: Link["attempts"]): [Attempt["key"], Answer][] {
   if ("key" in response) return [[response.key, response.answer]];
-  const { claim, claimedWitness } = response.outcomes;
-  return [...verdictsIn(claim.subnet, claimedWitness).keys()].map((id) => [id, response.outcomes]);
+  const ids = [...attempts.keys()].filter((key) => typeof key === "string");
+  const starts = new Set(ids.map((id) => parseInt(id.slice(0, 2 * ID_START_BYTES), 16)));
+  const [{ witness }, found] = [response.outcomes, new Set<string>()];
+  for (let [end, start, misses] = [0, 0, 0]; end < witness.length && found.size < ids.length; end++) {
+    start = ((start << 8) | witness[end]) & (2 ** (8 * ID_START_BYTES) - 1);
+    if (!starts.has(start) || end + 1 < ID_START_BYTES) continue;
+    const id = toHex(witness.subarray(end + 1 - ID_START_BYTES, end + 1 - ID_START_BYTES + ID_BYTES));
+    if (attempts.has(id) && !found.has(id)) found.add(id);
+    // Someone has filled it with the starts of ids, so the calls had better look for themselves.
+    else if (++misses > MISSES_MAX) ids.forEach((id) => found.add(id));
+  }
+  return [...found].map((id) => [id, response.outcomes]);
 }

@@ -78,7 +78,7 @@ export type Outcome<Reply = Uint8Array, Refusal = Uint8Array> = Verdict<Reply, R
 export type Answer = Proof | Rejection;
 
 /** An answer for the request with this tag or call id, or a proof of the outcomes of any number of calls. */
-export type Response = { key: number | string; answer: Answer } | { outcomes: Proof };
+export type Response = { key: number | string; answer: Answer; isUpdate?: true } | { outcomes: Proof };
 
 /** What a witness says of one call: its last verdict, or only that it has taken its nonce. */
 export type Shown = (Verdict & Pick<Outcome, "seq" | "given">) | "accepted";
@@ -128,7 +128,8 @@ function encodeRanges(ranges: Asked[]): Uint8Array {
 }
 
 /** A message of the socket. */
-export function decodeResponses(bytes: Uint8Array): Response[] {
+export function decodeResponses(bytes: Uint8Array, countMax = Infinity): Response[] {
+  if (new Reader(bytes).u32() > countMax) throw new Invalid("there are more responses than were asked for");
   return Reader.whole(bytes, (reader) => reader.list(() => readResponse(reader)));
 }
 
@@ -140,8 +141,13 @@ export function readResponse(reader: Reader): Response {
     case "NotAccepted":
       return { key: toHex(reader.take(32)), answer: readRejection(reader) };
     case "Read":
-    case "Update":
-      return { key: reader.u32(), answer: reader.bool() ? readProof(reader) : readRejection(reader) };
+    case "Update": {
+      const response = {
+        key: reader.u32(),
+        answer: reader.bool() ? readProof(reader) : readRejection(reader),
+      };
+      return kind === "Update" && "claim" in response.answer ? { ...response, isUpdate: true } : response;
+    }
     default:
       throw new Invalid(`no ${kind} was asked for`);
   }

@@ -8,6 +8,8 @@ import { Invalid } from "./errors.ts";
 const KEY_BYTES_MAX = 320;
 const BUCKET_BYTES_MAX = 1022;
 const VALUE_BYTES_MAX = 1024 * 1024;
+/** How long one witness may hold the thread at a time. */
+const SLICE_MS = 30;
 const [EMPTY, BRANCH, BUCKET, BLOB, WITHHELD, PRUNED] = [0, 1, 2, 3, 4, 5];
 
 export interface Entry {
@@ -39,17 +41,29 @@ type OpenBranch = { position: number; firstItem: number; left?: Node };
 
 /** The state trie with most of it pruned away. It means nothing until `root` is found to be a certified one. */
 export class Witness {
-  readonly root: Uint8Array;
+  #root!: Uint8Array;
   readonly #items: Item[] = [];
+  readonly #steps: Generator<void, void>;
 
-  constructor(bytes: Uint8Array) {
-    if (bytes.length === 1 && bytes[0] === EMPTY) {
-      this.root = nodeHash(EMPTY, 0, new Uint8Array());
-      return;
+  /** Reads all of it at once, unless it is only to be begun. */
+  constructor(bytes: Uint8Array, isOnlyBegun = false) {
+    this.#steps = this.#read(bytes);
+    while (!isOnlyBegun && !this.#steps.next().done);
+  }
+
+  /** Lets timers and other messages run meanwhile, because a liar's witness can take seconds to hash. */
+  static async read(bytes: Uint8Array): Promise<Witness> {
+    const witness = new Witness(bytes, true);
+    for (let pauseAtMs = performance.now() + SLICE_MS; !witness.#steps.next().done;) {
+      if (performance.now() < pauseAtMs) continue;
+      await new Promise((wake) => setTimeout(wake));
+      pauseAtMs = performance.now() + SLICE_MS;
     }
-    const top = Reader.whole(bytes, (reader) => this.#tree(reader));
-    if (!top.anchor) throw new Invalid("the whole witness is pruned");
-    this.root = top.hash;
+    return witness;
+  }
+
+  get root(): Uint8Array {
+    return this.#root;
   }
 
   /** Every entry shown, which says nothing of what lies between them. */
@@ -75,8 +89,20 @@ export class Witness {
     return { entries };
   }
 
+  *#read(bytes: Uint8Array): Generator<void, void> {
+    if (bytes.length === 1 && bytes[0] === EMPTY) {
+      this.#root = nodeHash(EMPTY, 0, new Uint8Array());
+      return;
+    }
+    const reader = new Reader(bytes);
+    const top = yield* this.#tree(reader);
+    if (reader.left > 0) throw new Invalid("bytes are left over after the witness");
+    if (!top.anchor) throw new Invalid("the whole witness is pruned");
+    this.#root = top.hash;
+  }
+
   // With a stack of its own: a witness may be 2,880 branches deep, which is too much for JavaScript's.
-  #tree(reader: Reader): Node {
+  *#tree(reader: Reader): Generator<void, Node> {
     const open: OpenBranch[] = [];
     for (;;) {
       const tag = reader.u8();
@@ -91,6 +117,7 @@ export class Witness {
       while (open.at(-1)?.left) node = this.#close(open.pop() as Required<OpenBranch>, node);
       if (open.length === 0) return node;
       open.at(-1)!.left = node;
+      yield;
     }
   }
 

@@ -1,0 +1,18 @@
+# Bug 54: one message froze the TypeScript client for minutes
+
+**How it showed.** A gateway answered a call with 19,000 forged outcomes, and Node.js froze for over two minutes. Witnesses that nobody had asked
+for held it for 6 s each.
+
+**Cause.** The client hashed every witness as it decoded it, and began a pairing for every proof at once. A request's timer waited for all of that.
+
+**Fix.** Rules W1, W2 and T1 of the [client policy](../docs/client-policy.md#work). Nothing is spent on a proof until a request wants it, and a proof
+of outcomes finds its calls by a scan for their ids. The certificate comes first, one at a time for each request and source. Hashing gives way
+every 30 ms, since a true certificate can come with a false witness. Verifying puts off a hedge by 1.5 s at most. A connection that sends many more
+responses than were asked for is closed. Updates are not counted, so a source can still keep a subscriber busy with true ones, one at a time.
+
+The Rust client has had a budget for each link. The driver's buyers drop a source at its first false proof.
+
+**Tests.** Those named "a call gets past a gateway that sends ...", in both `liars.test.ts`, and
+`a_buyer_gets_past_a_gateway_that_forges_outcomes_calls_nonces_early_or_repeats_an_old_state`.
+
+**Cost.** A device that needs over 1.5 s for a proof hedges. A false proof that no request waits for is no longer reported as a lie.

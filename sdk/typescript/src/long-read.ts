@@ -1,0 +1,141 @@
+// A read of several pages, which only the source of its first page can finish. Rule H6 of docs/client-policy.md.
+
+import { jittered } from "./dials.ts";
+import { CursorExpired, Unanswered } from "./errors.ts";
+import { run } from "./hedging.ts";
+import type { CellId } from "./network.ts";
+import { PagedRead, withRow, type CellRead } from "./paging.ts";
+import { bytesOf, PageQuery, Query, type Context } from "./reads.ts";
+import type { Source } from "./sources.ts";
+import type { Waiter } from "./transport.ts";
+import type { Selection } from "./wire.ts";
+
+/** How long a read runs alone, and then how long each rival has to show that its source is faster. */
+const TRIAL_MS = 2000;
+const RESTART_MS = 200;
+
+/** One try at all the pages. */
+interface Attempt {
+  source?: Source;
+  /** The bytes that it has read since the last trial began. */
+  gained: number;
+  stop: AbortController;
+}
+
+/**
+ * A liar can send each page just in time and refuse the last. So a rival read runs beside a long one, at each source in turn.
+ * It is kept if it is over twice as fast. Otherwise the link may be what is slow, so the next rival waits longer.
+ */
+export class LongRead {
+  readonly #attempts = new Set<Attempt>();
+  /** The sources that have had their turn. */
+  readonly #tried = new Map<Source, unknown>();
+  #timer?: ReturnType<typeof setTimeout>;
+  #pauseMs = 0;
+  #lastPageMs = performance.now();
+  #resolve!: (read: CellRead) => void;
+  #reject!: (error: unknown) => void;
+
+  constructor(
+    private readonly context: Context,
+    private readonly cell: CellId,
+    private readonly ranges: Selection[],
+  ) {}
+
+  /** Fails with `Unanswered` when the signal fires, or when no page has come for `silenceMs`. */
+  async run(signal: AbortSignal, silenceMs?: number): Promise<CellRead> {
+    const { transport } = this.context;
+    const result = new Promise<CellRead>(
+      (resolve, reject) => ([this.#resolve, this.#reject] = [resolve, reject]),
+    );
+    const giveUp = () => this.#reject(new Unanswered(this.cell.subnet, "no source sent all the pages"));
+    // This keeps the attempts' connections open between their pages.
+    const waiter: Waiter = { onChange() {}, onRecovery() {} };
+    const watchdog = setInterval(() => {
+      if (performance.now() - this.#lastPageMs >= (silenceMs ?? Infinity)) giveUp();
+    }, TRIAL_MS);
+    transport.wait(waiter);
+    signal.addEventListener("abort", giveUp);
+    try {
+      if (signal.aborted) giveUp();
+      else this.#start();
+      this.#after(TRIAL_MS, () => this.#beginTrial());
+      return await result;
+    } finally {
+      signal.removeEventListener("abort", giveUp);
+      clearInterval(watchdog);
+      clearTimeout(this.#timer);
+      for (const attempt of this.#attempts) this.#stop(attempt);
+      transport.stopWaiting(waiter);
+    }
+  }
+
+  #beginTrial(): void {
+    const older = [...this.#attempts];
+    for (const attempt of older) attempt.gained = 0;
+    const source = this.#nextSource();
+    const rival = source || older.length === 0 ? this.#start(source) : undefined;
+    this.#after(TRIAL_MS, () => {
+      const isNoFaster = (other: Attempt) => this.#attempts.has(other) && rival!.gained <= 2 * other.gained;
+      if (rival && this.#attempts.has(rival) && older.some(isNoFaster)) {
+        this.#stop(rival);
+        this.#pauseMs += TRIAL_MS;
+      }
+      this.#after(this.#pauseMs, () => this.#beginTrial());
+    });
+  }
+
+  /** One that has not had its turn, if it has a connection or may be dialled. */
+  #nextSource(): Source | undefined {
+    const [{ transport }, { subnet }] = [this.context, this.cell];
+    for (const { source } of this.#attempts) if (source) this.#tried.set(source, true);
+    const source = transport.next(subnet, this.#tried, 0);
+    if (!source) this.#tried.clear();
+    return source;
+  }
+
+  #start(source?: Source): Attempt {
+    const attempt: Attempt = { source, gained: 0, stop: new AbortController() };
+    if (source) this.#tried.set(source, true);
+    this.#attempts.add(attempt);
+    this.#read(attempt).then(this.#resolve, (error) => {
+      if (!this.#attempts.delete(attempt)) return;
+      if (!(error instanceof CursorExpired)) return this.#reject(error);
+      if (this.#attempts.size === 0) this.#after(jittered(RESTART_MS), () => this.#beginTrial());
+    });
+    return attempt;
+  }
+
+  async #read(attempt: Attempt): Promise<CellRead> {
+    const { context, cell, ranges } = this;
+    const page = async (query: Query | PageQuery) => {
+      const read = await run(query, attempt.stop.signal, () => query.unanswered());
+      [attempt.source, this.#lastPageMs] = [query.winner, performance.now()];
+      attempt.gained += bytesOf(read.pages);
+      this.#tried.set(query.winner!, true);
+      return read;
+    };
+    const first = new Query(context, cell.subnet, withRow(cell, ranges), "Retained");
+    first.first = attempt.source;
+    const read = new PagedRead(cell, ranges, await page(first));
+    while (!read.isComplete) {
+      const { remaining, result } = read;
+      read.add(
+        await page(new PageQuery(context, cell.subnet, remaining, result.stamp.height, attempt.source)),
+      );
+    }
+    // A rival that has won takes the primary's place, so that the next read does not wait for the same source again.
+    if (this.#tried.size > 1) context.transport.sources.promote(attempt.source!, cell.subnet);
+    return read.result;
+  }
+
+  #stop(attempt: Attempt): void {
+    this.#attempts.delete(attempt);
+    attempt.stop.abort();
+  }
+
+  #after(ms: number, step: () => void): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(step, ms);
+  }
+}
