@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tess_client::CancelOnDrop;
 use tess_fair::{Account, Cost, FairQueue, Origin};
@@ -15,6 +16,9 @@ use crate::upstream::Selection;
 /// An address that is not reserved may take this part of the budget. The gateways and nodes behind this one cannot tell its
 /// users apart, so one must not be able to fill theirs.
 const ADDRESS_DIVISOR: usize = 16;
+
+/// How old a feed's state may be, as under a replica's rule H5.
+const AGE_MAX: Duration = Duration::from_secs(5);
 
 /// Names one subscription of one client.
 pub(crate) type Key = (SessionId, Tag);
@@ -39,7 +43,12 @@ pub(crate) struct Feeds {
 /// One feed and its subscribers, of whom there is at least one.
 #[derive(Default)]
 pub(crate) struct Feed {
-    pub(crate) newest: Option<Proof>,
+    newest: Option<Proof>,
+    /// When that proof becomes too old. Each proof puts this off only by the block time since the one before, so one that was
+    /// held up on its way, as when the gateway is paused, is known to be old.
+    current_until: Option<Instant>,
+    /// Whether the last sweep found it too old.
+    was_old: bool,
     /// Present once it has been subscribed to upstream.
     pub(crate) cancel: Option<CancelOnDrop>,
     /// In order of origin.
@@ -99,12 +108,22 @@ impl Feeds {
     }
 
     /// Keeps a proof that has come for a feed if it is the newest, and counts its bytes.
-    pub(crate) fn fetched(&mut self, selection: &Arc<Selection>, proof: Proof, is_from_feed: bool) {
+    pub(crate) fn fetched(
+        &mut self,
+        now: Instant,
+        selection: &Arc<Selection>,
+        proof: Proof,
+        is_from_feed: bool,
+    ) {
         let Some(feed) = self.by_selection.get_mut(selection) else { return };
         feed.recent_bytes += if is_from_feed { proof.witness.len() } else { 0 };
         let height = |proof: &Proof| proof.certificate.header.height;
         if feed.newest.as_ref().is_none_or(|newest| height(newest) < height(&proof)) {
-            feed.newest = Some(proof);
+            let time = |proof: &Proof| proof.certificate.header.time;
+            let elapsed =
+                feed.newest.as_ref().map_or(Duration::ZERO, |newest| time(&proof).since(time(newest)));
+            let until = feed.current_until.map_or(now + AGE_MAX, |until| until + elapsed);
+            (feed.newest, feed.current_until) = (Some(proof), Some(until.min(now + AGE_MAX)));
         }
         self.charge(selection);
     }
@@ -120,6 +139,19 @@ impl Feeds {
         let feed = self.by_selection.get_mut(&selection)?;
         feed.charged = None;
         Some(feed.subscribers_at(feed.subscribers.first()?.0.origin).collect())
+    }
+
+    /// The subscribers of the feeds that were too old at this look and at the last, a second ago. A gateway that was itself
+    /// held up has caught up by then.
+    pub(crate) fn stalled(&mut self, now: Instant) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for feed in self.by_selection.values_mut() {
+            let is_old = feed.current_until.is_some_and(|until| now >= until);
+            if std::mem::replace(&mut feed.was_old, is_old) && is_old {
+                keys.extend(&feed.subscribers);
+            }
+        }
+        keys
     }
 
     /// To be called once a second.
@@ -157,6 +189,11 @@ impl Feeds {
 }
 
 impl Feed {
+    /// The newest proof, unless it is too old to be sent.
+    pub(crate) fn current(&self, now: Instant) -> Option<&Proof> {
+        self.newest.as_ref().filter(|_| self.current_until.is_some_and(|until| now < until))
+    }
+
     pub(crate) fn subscribers(&self) -> Vec<Key> {
         self.subscribers.iter().copied().collect()
     }
@@ -192,7 +229,7 @@ mod tests {
             let selection = self.0.join(&selection, key);
             self.1.insert(key, selection.clone());
             let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: vec![0; bytes].into() };
-            (0..updates).for_each(|_| self.0.fetched(&selection, proof.clone(), true));
+            (0..updates).for_each(|_| self.0.fetched(Instant::now(), &selection, proof.clone(), true));
             while let Some(keys) = self.0.overdrawn() {
                 keys.into_iter().for_each(|key| self.0.leave(&self.1.remove(&key).unwrap(), key));
             }

@@ -441,7 +441,10 @@ impl State {
                 let bytes =
                     if let Some(Response::Read(_, Ok(proof))) = &response { proof.witness.len() } else { 0 };
                 self.window(subnet).release(slot, bytes);
-                response.inspect(|response| self.clients.respond(session, response));
+                match response {
+                    Some(response) => self.clients.respond(session, &response),
+                    None => self.clients.server.close(session, &Rejection::Unavailable.to_string()),
+                }
             }
         }
     }
@@ -455,10 +458,11 @@ impl State {
             // Otherwise the requests for a subnet that has stopped would each wait out all those ahead of them.
             _ if now >= since + READ_TIMEOUT => return self.give_up(session, tag, &kind),
             Kind::Shared(purpose, height_min) => {
-                let (reader, occupy) = (Reader { session, tag, purpose, height_min, permit }, || {
+                let (reader, occupy) = (Reader { session, tag, purpose, height_min, since, permit }, || {
                     window.occupy(session.origin, 0)
                 });
                 return self.reads.read(
+                    now,
                     Arc::new(selection),
                     reader,
                     occupy,
@@ -492,7 +496,7 @@ impl State {
         self.budget.sweep();
         self.calls.sweep(now);
         self.windows.iter_mut().for_each(Window::sweep);
-        self.subscriptions.sweep();
+        self.subscriptions.sweep(now, &self.clients);
         for (subnet, progress) in self.upstream.network().subnet_ids().zip(&mut self.progress) {
             match self.upstream.newest(subnet) {
                 newest if newest > progress.0 => *progress = (newest, Some(now), 0),

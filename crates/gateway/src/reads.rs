@@ -15,6 +15,9 @@ use crate::window::Slot;
 
 /// Without other traffic the gateway would not learn of a newer height, so a proof is not kept for longer.
 const CACHE_LIFETIME: Duration = Duration::from_millis(100);
+/// A fetch serves only those who came before it was sent, or at most this much later. However long it is held up, as when the
+/// gateway is paused, a read then gets a state that was current (rule H5) when it came.
+const SHARING_TIME: Duration = Duration::from_millis(400);
 /// A reader who has seen a height that the gateway has not gets this many fetches, and then `Stale`.
 const FETCHES_MAX: u8 = 4;
 
@@ -24,7 +27,15 @@ pub(crate) struct Reader {
     pub(crate) tag: Tag,
     pub(crate) purpose: Purpose,
     pub(crate) height_min: Height,
+    /// When its request came.
+    pub(crate) since: Instant,
     pub(crate) permit: Permit,
+}
+
+impl Reader {
+    fn can_share(&self, fetch_sent: Instant) -> bool {
+        self.since <= fetch_sent + SHARING_TIME
+    }
 }
 
 /// Which request a reader made.
@@ -41,11 +52,17 @@ pub(crate) type Served = (Reader, Arc<Selection>, Result<Proof, Rejection>);
 /// Those who wait for one fetch, each with the number of fetches that were too old for it.
 type Readers = Vec<(Reader, u8)>;
 
-/// The fetches that are under way, and the proofs that recent ones brought.
+struct Cached {
+    proof: Proof,
+    fetch_sent: Instant,
+    until: Instant,
+}
+
+/// The fetches that are under way, with when each was sent, and the proofs that recent ones brought.
 #[derive(Default)]
 pub(crate) struct Reads {
-    fetching: HashMap<Arc<Selection>, (Slot, Readers)>,
-    cache: HashMap<Arc<Selection>, (Instant, Proof)>,
+    fetching: HashMap<Arc<Selection>, (Instant, Slot, Readers)>,
+    cache: HashMap<Arc<Selection>, Cached>,
     expiries: VecDeque<(Instant, Arc<Selection>)>,
     served: Vec<Served>,
 }
@@ -54,6 +71,7 @@ impl Reads {
     /// Calls `occupy` if the read needs a fetch of its own.
     pub(crate) fn read(
         &mut self,
+        now: Instant,
         selection: Arc<Selection>,
         reader: Reader,
         occupy: impl FnOnce() -> Slot,
@@ -61,14 +79,15 @@ impl Reads {
         counters: &mut Counters,
     ) {
         let height_min = reader.height_min.max(upstream.newest(selection.subnet));
-        if let Some((_, proof)) = self.cache.get(&selection)
+        if let Some(Cached { proof, fetch_sent, .. }) = self.cache.get(&selection)
+            && reader.can_share(*fetch_sent)
             && proof.certificate.header.height >= height_min
         {
             self.served.push((reader, selection, Ok(proof.clone())));
-        } else if let Some((_, readers)) = self.fetching.get_mut(&selection) {
+        } else if let Some((_, _, readers)) = self.fetching.get_mut(&selection) {
             readers.push((reader, 0));
         } else {
-            self.fetch(selection, occupy(), vec![(reader, 0)], upstream, counters);
+            self.fetch(now, selection, occupy(), vec![(reader, 0)], upstream, counters);
         }
     }
 
@@ -81,9 +100,10 @@ impl Reads {
         upstream: &Upstream,
         counters: &mut Counters,
     ) -> Option<Slot> {
-        let ((slot, readers), mut unserved) = (self.fetching.remove(&selection)?, Vec::new());
+        let ((fetch_sent, slot, readers), mut unserved) = (self.fetching.remove(&selection)?, Vec::new());
         for (reader, fetches) in readers {
             match result.as_ref().map(|proof| proof.certificate.header.height) {
+                Ok(_) if !reader.can_share(fetch_sent) => unserved.push((reader, fetches)),
                 Ok(at) if at < reader.height_min && fetches + 1 < FETCHES_MAX => {
                     unserved.push((reader, fetches + 1))
                 }
@@ -96,19 +116,19 @@ impl Reads {
         }
         if let Ok(proof) = result {
             self.expiries.push_back((now + CACHE_LIFETIME, selection.clone()));
-            self.cache.insert(selection.clone(), (now + CACHE_LIFETIME, proof));
+            self.cache.insert(selection.clone(), Cached { proof, fetch_sent, until: now + CACHE_LIFETIME });
         }
         if unserved.is_empty() {
             return Some(slot);
         }
-        self.fetch(selection, slot, unserved, upstream, counters);
+        self.fetch(now, selection, slot, unserved, upstream, counters);
         None
     }
 
     /// Must be called before [`Reads::read`] whenever time has passed.
     pub(crate) fn expire(&mut self, now: Instant) {
         while let Some((_, selection)) = self.expiries.pop_front_if(|(until, _)| *until <= now) {
-            if self.cache.get(&selection).is_some_and(|(until, _)| *until <= now) {
+            if self.cache.get(&selection).is_some_and(|cached| cached.until <= now) {
                 self.cache.remove(&selection);
             }
         }
@@ -123,6 +143,7 @@ impl Reads {
     /// reached it would be taken for stale.
     fn fetch(
         &mut self,
+        now: Instant,
         selection: Arc<Selection>,
         slot: Slot,
         readers: Readers,
@@ -132,6 +153,6 @@ impl Reads {
         let wanted = readers.iter().map(|(reader, _)| reader.height_min).max().unwrap_or_default();
         counters.fetches += 1;
         upstream.fetch(selection.clone(), wanted.min(upstream.newest(selection.subnet)));
-        self.fetching.insert(selection, (slot, readers));
+        self.fetching.insert(selection, (now, slot, readers));
     }
 }

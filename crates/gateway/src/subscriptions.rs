@@ -82,7 +82,7 @@ impl Subscriptions {
     ) {
         let subscribed = self.subscribers.get(&key).map(|subscriber| subscriber.selection.clone());
         let Some(selection) = subscribed.filter(|subscribed| **subscribed == *selection) else { return };
-        let first = first.map(|proof| self.feeds.fetched(&selection, proof, false));
+        let first = first.map(|proof| self.feeds.fetched(now, &selection, proof, false));
         self.publish(now, &[key], first, clients);
         if let Some(feed) = self.feeds.get_mut(&selection).filter(|feed| feed.cancel.is_none()) {
             upstream.subscribe(selection, feed.cancel.insert(CancelOnDrop::default()).token());
@@ -97,7 +97,7 @@ impl Subscriptions {
         clients: &mut Clients,
     ) {
         let keys = self.feeds.get_mut(selection).map(|feed| feed.subscribers()).unwrap_or_default();
-        let update = update.map(|proof| self.feeds.fetched(selection, proof, true));
+        let update = update.map(|proof| self.feeds.fetched(now, selection, proof, true));
         self.publish(now, &keys, update, clients);
     }
 
@@ -109,7 +109,10 @@ impl Subscriptions {
         }
     }
 
-    pub(crate) fn sweep(&mut self) {
+    /// To be called once a second. It ends the subscriptions that would otherwise hear nothing.
+    pub(crate) fn sweep(&mut self, now: Instant, clients: &Clients) {
+        let stalled = self.feeds.stalled(now);
+        self.end(&stalled, &Rejection::Unavailable, clients);
         self.feeds.sweep();
     }
 
@@ -174,7 +177,7 @@ impl Subscriptions {
     /// The proof that a subscriber can be sent now. If it must wait for its interval, this sets its timer.
     fn due(&mut self, now: Instant, key: Key, clients: &Clients) -> Option<Proof> {
         let subscriber = self.subscribers.get_mut(&key).filter(|it| it.is_owed && !it.is_queued)?;
-        let newest = self.feeds.get_mut(&subscriber.selection)?.newest.as_ref();
+        let newest = self.feeds.get_mut(&subscriber.selection)?.current(now);
         let proof = newest.filter(|proof| proof.certificate.header.height >= subscriber.height_min)?;
         if now < subscriber.not_before && !std::mem::replace(&mut subscriber.has_timer, true) {
             self.timers.push(Reverse((subscriber.not_before, key)));

@@ -30,13 +30,13 @@ pub(crate) struct Selection {
 /// Something that the pool has to report. Every proof in it has been verified, here or by a trusted gateway.
 pub(crate) enum Event {
     Outcome(Outcome),
-    /// A call has ended without a last verdict. With no rejection, its time ran out.
-    CallEnded(SessionId, CallId, Option<Rejection>),
+    /// A call has ended without a last verdict. If its time ran out, the rejection is `Unavailable`.
+    CallEnded(SessionId, CallId, Rejection),
     /// The answer to [`Upstream::fetch`].
     Fetched(Arc<Selection>, Result<Proof, Rejection>),
     /// A feed's new state, or its end.
     Update(Arc<Selection>, Result<Proof, Rejection>),
-    /// The answer to a request that is shared with no other, by the number that it was given.
+    /// The answer to a request that is shared with no other, by the number that it was given. A status may have none.
     Answered(u64, Option<Response>),
 }
 
@@ -106,7 +106,7 @@ impl Upstream {
                     proof: proof.clone(),
                     chunk_key: keys::outcome_chunk(receipt.height, receipt.chunk),
                 }),
-                Err(error) => Event::CallEnded(session, id, error.rejection().cloned()),
+                Err(error) => Event::CallEnded(session, id, rejection_for(&error)),
             });
         };
         self.calls.order(subnet, Job::Relay { call, pass, cancel, listener: Box::new(listener) });
@@ -183,6 +183,10 @@ fn proof_of(reading: Result<Reading, Error>) -> Result<Proof, Rejection> {
     match reading {
         Ok(Reading { certificate, witness, .. }) => Ok(Proof { certificate, witness }),
         Err(Error::HeightExpired(height)) => Err(Rejection::HeightNotRetained(height)),
-        Err(error) => Err(error.rejection().cloned().unwrap_or(Rejection::Unavailable)),
+        Err(error) => Err(rejection_for(&error)),
     }
+}
+
+fn rejection_for(error: &Error) -> Rejection {
+    error.rejection().cloned().unwrap_or(Rejection::Unavailable)
 }

@@ -72,7 +72,7 @@ impl Replica {
                 self.retention.restart_from(None, log_from.max(past_suspect_checkpoint), &mut self.out)
             }
         }
-        self.pending.restart_from(&restored.outcomes);
+        self.pending.restart_from(now, &restored.outcomes, &mut self.out);
         self.follow(now, summary);
     }
 }
