@@ -68,6 +68,8 @@ impl Error {
 pub enum Trouble {
     #[error("no replica answered; the subnet may have lost its quorum")]
     Silence,
+    #[error("no replica sent all the pages in that time")]
+    SlowPages,
     #[error("replica {0} cannot be reached")]
     Unreachable(NodeId),
     #[error(

@@ -3,10 +3,14 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::{self, ExitCode};
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use tess_client::Error;
-use tess_protocol::Certificate;
+use tess_protocol::{Certificate, Time};
+
+/// Twice the age of any state that an honest replica of a healthy subnet serves.
+const AGE_MAX: Duration = Duration::from_secs(10);
 
 /// Listed in `tess --help`. Clap exits with 2 by itself.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +61,19 @@ impl Output {
         }
     }
 
+    /// Returns whether the state may not be the present one: the client library has marked it, or it [`looks_old`].
+    pub(crate) fn warn_if_stale(self, certificate: &Certificate, is_marked: bool) -> bool {
+        let is_stale = is_marked || looks_old(certificate);
+        if is_stale {
+            self.remark(format!(
+                "warning: this may not be the present state. By this machine's clock, height {} is {:.0?} old",
+                certificate.header.height,
+                age(certificate)
+            ));
+        }
+        is_stale
+    }
+
     pub(crate) fn error(self, error: &anyhow::Error) -> Exit {
         if self.is_json {
             self.result(json!({ "error": format!("{error:#}") }), "");
@@ -65,6 +82,16 @@ impl Output {
         }
         error.downcast_ref().map_or(Exit::Error, Exit::after)
     }
+}
+
+/// A run of `tess` has seen too little to know the subnet's time, so it goes by the machine's date. That may be wrong, so it
+/// only ever leads to a warning.
+pub(crate) fn looks_old(certificate: &Certificate) -> bool {
+    age(certificate) > AGE_MAX
+}
+
+fn age(certificate: &Certificate) -> Duration {
+    (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(certificate.header.time)
 }
 
 pub(crate) fn certified(certificate: &Certificate) -> String {

@@ -31,6 +31,8 @@ pub enum Job {
     Read { client: Option<Client>, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// The same with a choice of height. [`ReadAt::Exactly`] is asked of a source that answered from that height.
     Query { client: Option<Client>, at: ReadAt, ranges: Vec<KeyRange>, done: Done<Reading> },
+    /// Reads a first page, starting with the source whose turn it is. Turns that follow each other go to different ones.
+    Retain { client: Client, turn: usize, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Keeps a subscription at some source that works, until it is cancelled.
     Subscribe(Subscriber),
     /// Puts a question to one source, or to any that seems well, and hands back its word unverified.
@@ -44,7 +46,9 @@ impl Job {
         match self {
             Self::Call { done, .. } | Self::Resend { done, .. } => done(Err(error)),
             Self::Relay { mut listener, .. } => listener(Err(error)),
-            Self::Read { done, .. } | Self::Query { done, .. } => done(Err(error)),
+            Self::Read { done, .. } | Self::Query { done, .. } | Self::Retain { done, .. } => {
+                done(Err(error))
+            }
             Self::Subscribe(mut subscriber) => (subscriber.listener)(Err(error)),
             Self::Ask { done, .. } => done(Err(error)),
             Self::SendOnce(_) => {}

@@ -41,11 +41,12 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     };
     session.remember_heights()?;
 
-    let CellReading { certificate, summary, .. } = reading;
+    let CellReading { certificate, summary, is_stale, .. } = reading;
+    let is_stale = session.output.warn_if_stale(&certificate, is_stale);
     let (height, time) = (certificate.header.height, certificate.header.time);
     let json = json!({
         "value": value, "cell": cell.to_string(),
-        "height": height, "time_us": time, "seq": summary.seq, "certificate": certificate,
+        "height": height, "time_us": time, "seq": summary.seq, "certificate": certificate, "is_stale": is_stale,
     });
     session.output.result(json, format!("{value:#}"));
     session.output.remark(format!("({})", certified(&certificate)));

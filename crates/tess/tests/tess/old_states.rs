@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value, json};
@@ -71,7 +72,8 @@ impl Liar {
             keys::cell_name(OWNER.tenant, "counter"),
             keys::cell(COUNTER).into(),
         ];
-        let ranges = [nonces.clone(), rows.map(KeyRange::only).to_vec()].concat();
+        let store = KeyRange::under(keys::cell_store(COUNTER).to_vec());
+        let ranges = [nonces.clone(), rows.map(KeyRange::only).to_vec(), vec![store]].concat();
         let request = encode(&vec![Request::Read(0, Read { height_min: seen(site, site), ranges })]);
         let node = format!("ws://{}/v1/socket", site.addresses(0).api);
         let old = eventually("a proof", async || {
@@ -165,6 +167,20 @@ async fn a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_repla
         let runs = present(&site).await.summary(COUNTER.number).await.unwrap().unwrap().module;
         assert_eq!(code == 0, runs == Hash::of(&PROBE), "exit {code}: {said}");
     }
+}
+
+#[tokio::test]
+async fn a_read_of_a_state_that_is_old_by_the_machines_date_is_marked() {
+    let site = Site::with_counter(options()).await;
+    let [liar, _] = Liar::pair(&site).await;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+
+    let (_, said) = liar.clone().run(&site, "read counter --hex ff").await;
+    let (_, json) = liar.run(&site, "read counter --hex ff --json").await;
+
+    assert!(said.contains("warning: this may not be the present state"), "{said}");
+    assert_eq!(serde_json::from_str::<Value>(&json).unwrap()["is_stale"], true);
+    eventually("a fresh read", async || (site.json("read counter")["is_stale"] == false).then_some(())).await;
 }
 
 #[tokio::test]

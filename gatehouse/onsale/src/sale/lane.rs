@@ -99,7 +99,7 @@ impl<'a> Lane<'a> {
                 &self.forger,
             )?
         } else {
-            client.sign(network, cell, method, &args)?
+            client.sign_without_keeping(network, cell, method, &args)?
         };
         if self.sale.script.is_resent(event) {
             self.kept.insert(event, (signed.clone(), op.clone()));

@@ -140,7 +140,7 @@ impl Buyer {
         self.prefer(cx, index, from);
         let Request { cell, kind: Kind::Read(read), .. } = &mut self.requests[index] else { return };
         let stage = std::mem::replace(&mut read.stage, Stage::First);
-        let is_retained = !matches!(stage, Stage::Whole);
+        let (is_retained, is_later) = (!matches!(stage, Stage::Whole), matches!(stage, Stage::Later { .. }));
         let pages = match stage {
             Stage::Whole | Stage::First => CellReading::first_page(*cell, reading),
             Stage::Later { mut so_far, .. } => {
@@ -153,7 +153,9 @@ impl Buyer {
                 if is_retained {
                     read.stage = Stage::Later { so_far: Box::new(so_far), unread };
                 }
-                self.restart(cx, index);
+                if !(is_later && self.leave_slow_pager(cx, index, from)) {
+                    self.restart(cx, index);
+                }
             }
             whole => {
                 if let Kind::Read(read) = self.requests.remove(index).kind {

@@ -1,0 +1,162 @@
+//! One buyer and three make-believe gateways, of which the first to be asked lies. Time is simulated.
+
+use std::sync::{Arc, OnceLock};
+
+use tess_client::{Error, Keys, with_row};
+use tess_crypto::{SecretKey, threshold};
+use tess_protocol::api::{ReadAt, Rejection, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
+use tess_protocol::*;
+use tess_state::State;
+
+use super::*;
+use crate::buyers::request::Read;
+
+const CELL: CellId = CellId { subnet: SubnetId(0), tenant: TenantId(1), number: 1 };
+const ROWS: u8 = 32;
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lie {
+    /// It sends thousands of false outcomes in one message.
+    Forges,
+    /// It answers every read from height 1.
+    Repeats,
+    /// It sends each page just in time.
+    Drips,
+    SaysEarly,
+}
+
+/// A subnet in whose state a call has been accepted at height 1, and answered at height 2.
+struct Scene {
+    verifier: Verifier,
+    state: State,
+    certificates: Vec<Certificate>,
+    client: Client,
+    call: SignedCall,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let client = Client::newcomer(SecretKey::from_seed([1; 32]));
+        let (mut network, _) = Network::deal([1; 32], client.public(), 1, 4, |_| Addresses::default());
+        let (group, secrets) = threshold::deal([2; 32], 1, 1);
+        network.subnets[0].certifying.key = group.key;
+        let (call, mut state) = (client.sign(network.id, CELL, "add", &[]).unwrap(), State::in_memory());
+        state.put(&keys::cell(CELL), &[0; 40]);
+        (0..ROWS).for_each(|row| _ = state.put(&keys::cell_data(CELL, &[row]), &[0; PAGE_BYTES_MIN]));
+        let certify = |(height, verdict): (u64, Verdict)| {
+            let (height, time) = (Height(height), Time(0));
+            let outcomes = vec![Outcome { call: call.id(), seq: 1, verdict }];
+            state.put(&keys::outcome_chunk(height, 0), &encode(&OutcomeChunk { time, outcomes }));
+            let root = state.commit(height.0).unwrap();
+            let header = Header { subnet: CELL.subnet, height, time, block: BlockHash::default(), root };
+            let mut shares = threshold::Shares::new(&header.message(network.id));
+            shares.add(0, shares.sign(&secrets[0]));
+            let signature =
+                threshold::Combiner::new(&group).unwrap().combine(&mut shares, |_| false).unwrap();
+            Certificate { header, signature }
+        };
+        let certificates = [(1, Verdict::Accepted), (2, Verdict::Replied(Vec::new()))].map(certify).to_vec();
+        Self { verifier: Verifier::new(network.into()).unwrap(), state, certificates, client, call }
+    }
+
+    fn prove(&mut self, height: u64, ranges: &[KeyRange], bytes: usize) -> Proof {
+        let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
+        let is_enough = |_, _, shown| shown >= bytes;
+        let witness = self.state.page(height, &bounds, READ_BYTES_MAX, PAGE_BYTES_MIN, &is_enough).unwrap();
+        Proof { certificate: self.certificates[height as usize - 1], witness: witness.into() }
+    }
+
+    /// Returns the responses, and how long they take.
+    fn answer(&mut self, request: api::Request, lie: Option<Lie>) -> (Duration, Vec<Response>) {
+        let outcome = [KeyRange::only(keys::outcome_chunk(Height(2), 0))];
+        let responses = match (request, lie) {
+            (api::Request::Call(call), Some(Lie::SaysEarly)) => {
+                vec![Response::NotAccepted(call.id(), Rejection::NonceEarly { next: Nonce(0) })]
+            }
+            (api::Request::Call(_), Some(Lie::Forges)) => {
+                let proof = self.prove(2, &outcome, usize::MAX);
+                let forge = |height| {
+                    let mut forged = proof.clone();
+                    forged.certificate.header.height = Height(height);
+                    Response::Outcomes(forged)
+                };
+                (1000..20_000).map(forge).collect()
+            }
+            (api::Request::Call(_), _) => vec![Response::Outcomes(self.prove(2, &outcome, usize::MAX))],
+            (api::Request::Query(tag, Query { at, ranges, .. }), _) => {
+                let (height, drips) =
+                    (if lie == Some(Lie::Repeats) { 1 } else { 2 }, lie == Some(Lie::Drips));
+                let page = self.prove(height, &ranges, if drips { PAGE_BYTES_MIN } else { usize::MAX });
+                let steps = if drips && matches!(at, ReadAt::Exactly(_)) { 90 } else { 1 };
+                return (STEP * steps, vec![Response::Read(tag, Ok(page))]);
+            }
+            (other, _) => panic!("{other:?}"),
+        };
+        (STEP, responses)
+    }
+
+    /// How long the buyer takes to get a good answer. Just after it has asked, its user hears of height 2.
+    fn wait(&mut self, lie: Lie, kind: Kind, result: &OnceLock<Result<(), Error>>) -> Duration {
+        // No proof is ever too old, so that only the lie under test can make the buyer move.
+        let (began, behaviour) = (Instant::now(), Behaviour { checks_freshness: false, redials: false });
+        let verifier = Verifier::new(self.verifier.network().clone()).unwrap();
+        let mut buyer = Buyer::new(self.client.clone(), 3, Time(0), Duration::from_millis(30), began);
+        let mut cx = Context { now: began, verifier: &verifier, behaviour, actions: &mut Vec::new() };
+        let (mut liar, mut on_the_way) = (None, Vec::new());
+        buyer.submit(&mut cx, CELL, kind, false);
+        while result.get().is_none() && cx.now - began < Duration::from_secs(60) {
+            for action in std::mem::take(cx.actions) {
+                match action {
+                    Action::Connect(source) => buyer.opened(&mut cx, source),
+                    Action::Send(source, request) => {
+                        let is_liar = *liar.get_or_insert(source) == source;
+                        let (delay, responses) = self.answer(request, is_liar.then_some(lie));
+                        on_the_way.push((cx.now + delay, source, responses));
+                        self.client.see(CELL.subnet, Height(2));
+                    }
+                    Action::Close(source) => on_the_way.retain(|(_, from, _)| *from != source),
+                }
+            }
+            cx.now += STEP;
+            let now = cx.now;
+            for (_, source, responses) in on_the_way.extract_if(.., |(due, ..)| *due <= now) {
+                responses.into_iter().for_each(|response| buyer.receive(&mut cx, source, response));
+            }
+            buyer.tick(&mut cx);
+            buyer.close_idle(&mut cx);
+        }
+        assert_eq!(result.get(), Some(&Ok(())));
+        cx.now - began
+    }
+}
+
+fn call_past(lie: Lie) -> Duration {
+    let (mut scene, result) = (Scene::new(), Arc::new(OnceLock::new()));
+    let slot = result.clone();
+    let done = Box::new(move |receipt: Result<_, _>| _ = slot.set(receipt.map(drop)));
+    scene.wait(lie, Kind::Call { call: scene.call.clone(), is_accepted: false, done }, &result)
+}
+
+fn read_past(lie: Lie, keys: &[Keys]) -> Duration {
+    let result = Arc::new(OnceLock::new());
+    let (slot, ranges) = (result.clone(), with_row(CELL, keys));
+    let done = Box::new(move |reading: Result<_, _>| _ = slot.set(reading.map(drop)));
+    let mut scene = Scene::new();
+    let read = Read { ranges, stage: Stage::Whole, made: Instant::now(), slow_tries: 0, done };
+    scene.wait(lie, Kind::Read(Box::new(read)), &result)
+}
+
+#[test]
+fn a_buyer_gets_past_a_gateway_that_forges_outcomes_calls_nonces_early_or_repeats_an_old_state() {
+    let waits = [call_past(Lie::Forges), call_past(Lie::SaysEarly), read_past(Lie::Repeats, &[])];
+    assert!(waits.iter().all(|wait| *wait < Duration::from_secs(1)), "{waits:?}");
+}
+
+#[test]
+fn a_buyer_gets_past_a_gateway_that_drips_its_pages() {
+    let wait = read_past(Lie::Drips, &[Keys::Prefix(&[])]);
+    assert!(wait < Duration::from_secs(6), "{wait:?}");
+}
