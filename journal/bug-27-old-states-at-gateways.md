@@ -9,6 +9,7 @@ sharing and by the cache. The updates that had gathered in its sockets were pass
 state's age by block time: each proof puts off its expiry only by the block time since the one before, and to at most 5 s from now. An
 expired state is not sent. Neither rule uses the machine's date. A machine whose monotonic clock stops during the pause defeats both.
 
-**Test.** `a_gateway_that_wakes_from_a_pause_serves_no_old_state`.
+**Tests.** `a_gateway_that_wakes_from_a_pause_serves_no_old_state` pauses a real gateway, and without the fix gets old updates. Whether it also gets old reads is a
+race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_it` holds up the fetch instead.
 
 **Cost.** Where a fetch takes over 400 ms, late readers wait for a second one. There is still only one at a time for each selection.
