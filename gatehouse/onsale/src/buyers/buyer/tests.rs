@@ -45,7 +45,7 @@ impl Scene {
         network.subnets[0].certifying.key = group.key;
         let (call, mut state) = (client.sign(network.id, CELL, "add", &[]).unwrap(), State::in_memory());
         state.put(&keys::cell(CELL), &[0; 40]);
-        (0..ROWS).for_each(|row| _ = state.put(&keys::cell_data(CELL, &[row]), &[0; PAGE_BYTES_MIN]));
+        (0..ROWS).for_each(|row| state.put(&keys::cell_data(CELL, &[row]), &[0; PAGE_BYTES_MIN]));
         let certify = |(height, verdict): (u64, Verdict)| {
             let (height, time) = (Height(height), Time(0));
             let outcomes = vec![Outcome { call: call.id(), seq: 1, verdict }];
