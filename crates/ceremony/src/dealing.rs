@@ -19,6 +19,7 @@ use commonware_utils::{Faults, N3f1, Participant};
 use num_traits::ToPrimitive;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
+use tess_crypto::Hash;
 use tess_crypto::threshold::{Group, GroupKey, MEMBERS_MAX, SecretShare};
 use tess_protocol::{NodeId, encode};
 use zeroize::Zeroizing;
@@ -59,11 +60,13 @@ pub(crate) struct Dealing<T: Faults> {
 }
 
 impl<T: Faults> Dealing<T> {
-    /// Returns what to send to each member.
+    /// Returns what to send to each member. Receipts and transcripts are signed for the `nonces`, of which one is our own, so none
+    /// from an earlier attempt is valid.
     pub(crate) fn start(
         roster: &Roster,
         me: NodeId,
         keys: &Keys,
+        nonces: &[Hash],
         purpose: &str,
     ) -> Result<(Self, Vec<Dealt>)> {
         let members = roster.entries().filter(|(node, _)| node.subnet == me.subnet).map(|(node, entry)| {
@@ -72,7 +75,7 @@ impl<T: Faults> Dealing<T> {
         });
         let members: Vec<_> = members.collect::<Result<_>>()?;
         let set = Set::from_iter_dedup(members.clone());
-        let namespace = encode(&(b"tess/ceremony", roster.fingerprint(), me.subnet, purpose));
+        let namespace = encode(&(b"tess/ceremony", roster.fingerprint(), me.subnet, nonces, purpose));
         let info = Info::new::<T>(&namespace, 0, None, Mode::NonZeroCounter, Reveal::V1, set.clone(), set)?;
 
         let signer = PrivateKey::decode_cfg(keys.voting.seed().to_vec(), &())?;

@@ -1,15 +1,17 @@
 //! What participants say to each other, in the order of the rounds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_crypto::Signature;
 use tess_crypto::threshold::Group;
+use tess_crypto::{Hash, Signature};
 use tess_protocol::NodeId;
 
 /// Each pair is for the beacon key and then the certifying key. It has no `Debug`, since a dealing is a secret.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// To everyone.
-    Present,
+    /// To everyone: a random number. Those of a subnet's members together name this attempt.
+    Present(Hash),
+    /// To the subnet: the number that the sender had from each member, and a hash of the commitments that it will deal.
+    Pledge { nonces: Vec<Hash>, commitments: Hash },
     /// To each of the subnet: a commitment to the sender's polynomial, and its value at the receiver's place.
     Dealing([(Vec<u8>, Vec<u8>); 2]),
     /// To each of the subnet: the sender's signature on the commitment that its share fits.

@@ -3,10 +3,12 @@
 use std::iter::repeat;
 
 use anyhow::{Context, Result, ensure};
+use tess_crypto::Hash;
 use tess_crypto::threshold::{Group, SecretShare};
-use tess_protocol::{Identity, Network, NetworkId, NodeId, Subnet};
+use tess_protocol::{Identity, Network, NetworkId, NodeId, Subnet, encode};
 
-use crate::dealing::{Beacon, Certifying, Dealing};
+use crate::dealing::{Beacon, Certifying, Dealing, Dealt};
+use crate::roster::random_seed;
 use crate::{Charter, Keys, Message, Post, Rounds, Stop, charter};
 
 /// Picks one kind of message.
@@ -21,10 +23,11 @@ macro_rules! expect {
 /// The error is a [`Stop`] if a participant is to blame.
 pub async fn generate(rounds: &mut Rounds<'_, impl Post>, keys: &Keys) -> Result<(Identity, Network)> {
     let (everyone, node) = (rounds.roster.everyone(), rounds.me);
-    let is_present = |message| matches!(message, Message::Present).then_some(());
-    rounds.exchange("greeting", &everyone, repeat(Message::Present), is_present).await?;
+    let ours = Message::Present(Hash(random_seed()?));
+    let greetings = rounds.exchange("greeting", &everyone, repeat(ours), expect!(Present)).await?;
+    let nonces = greetings.into_iter().filter(|(from, _)| from.subnet == node.subnet).map(|(_, nonce)| nonce);
 
-    let (groups, shares) = deal(rounds, keys).await?;
+    let (groups, shares) = deal(rounds, keys, nonces.collect()).await?;
     let place = usize::from(node.index.0);
     let fits = groups.iter().zip(&shares).all(|(group, share)| group.members[place] == share.public());
     ensure!(fits, "this node's shares do not fit the subnet's keys");
@@ -50,17 +53,25 @@ pub async fn sign_off(
     Ok(Charter { network, sign_offs })
 }
 
-/// The three rounds within a subnet, for both of its keys at once.
-async fn deal(rounds: &mut Rounds<'_, impl Post>, keys: &Keys) -> Result<([Group; 2], [SecretShare; 2])> {
+/// The four rounds within a subnet, for both of its keys at once.
+async fn deal(
+    rounds: &mut Rounds<'_, impl Post>,
+    keys: &Keys,
+    nonces: Vec<Hash>,
+) -> Result<([Group; 2], [SecretShare; 2])> {
     let (roster, me) = (rounds.roster, rounds.me);
     let members = roster.members(me.subnet);
-    let (mut beacon, low) = Dealing::<Beacon>::start(roster, me, keys, "beacon")?;
-    let (mut certifying, high) = Dealing::<Certifying>::start(roster, me, keys, "certifying")?;
+    let (mut beacon, low) = Dealing::<Beacon>::start(roster, me, keys, &nonces, "beacon")?;
+    let (mut certifying, high) = Dealing::<Certifying>::start(roster, me, keys, &nonces, "certifying")?;
+    let pledges = pledge(rounds, nonces, hash_of_commitments(me, &low[0], &high[0])).await?;
 
     let dealings = low.into_iter().zip(high).map(|pair| Message::Dealing(pair.into()));
     let dealings = rounds.exchange("dealing", &members, dealings, expect!(Dealing)).await?;
     let receipts = check_each(rounds, dealings, |from, [low, high]| {
-        Ok(Message::Receipt([beacon.take_share(from, low)?, certifying.take_share(from, high)?]))
+        let is_pledged = hash_of_commitments(from, &low, &high) == pledges[usize::from(from.index.0)];
+        let receipts = [beacon.take_share(from, low)?, certifying.take_share(from, high)?];
+        ensure!(is_pledged, "dealt another polynomial than it had pledged");
+        Ok(Message::Receipt(receipts))
     })?;
 
     let receipts = rounds.exchange("receipt", &members, receipts, expect!(Receipt)).await?;
@@ -76,6 +87,39 @@ async fn deal(rounds: &mut Rounds<'_, impl Post>, keys: &Keys) -> Result<([Group
 
     let (beacon, certifying) = (beacon.finish()?, certifying.finish()?);
     Ok(([beacon.0, certifying.0], [beacon.1, certifying.1]))
+}
+
+/// Binds every member to its commitments before any is shown, and returns their hashes. A dealer who had seen the others'
+/// could choose its own to cancel them, and with f accomplices would know the whole key.
+///
+/// It also makes sure that honest members mean the same attempt, or they would take each other's receipts for false. If a member
+/// gave them different nonces, those of the smaller part find that over f disagree with them, and stop before they deal. The f
+/// who may lie cannot bring that about for an honest member's nonce.
+async fn pledge(
+    rounds: &mut Rounds<'_, impl Post>,
+    nonces: Vec<Hash>,
+    ours: Hash,
+) -> Result<Vec<Hash>, Stop> {
+    let members = rounds.roster.members(rounds.me.subnet);
+    let ours = Message::Pledge { nonces: nonces.clone(), commitments: ours };
+    let expected = |message| match message {
+        Message::Pledge { nonces, commitments } if nonces.len() == members.len() => {
+            Some((nonces, commitments))
+        }
+        _ => None,
+    };
+    let pledges = rounds.exchange("pledge", &members, repeat(ours), expected).await?;
+
+    let faults = (members.len() - 1) / 3;
+    check_each(rounds, members.iter().copied().zip(nonces).collect(), |member, nonce| {
+        let others = pledges.iter().filter(|(_, (theirs, _))| theirs[usize::from(member.index.0)] != nonce);
+        (others.count() <= faults).then_some(()).context("sent different greetings to different members")
+    })?;
+    Ok(pledges.into_iter().map(|(_, (_, commitments))| commitments).collect())
+}
+
+fn hash_of_commitments(dealer: NodeId, (low, _): &Dealt, (high, _): &Dealt) -> Hash {
+    Hash::of(&encode(&(b"tess/pledge", dealer, low, high)))
 }
 
 /// Takes a subnet's keys only on the word of all its members.

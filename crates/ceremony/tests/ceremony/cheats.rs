@@ -1,7 +1,7 @@
 use std::cell::{Cell, RefCell};
 
 use tess_ceremony::{Message, Stop};
-use tess_crypto::Signature;
+use tess_crypto::{Hash, Signature};
 use tess_protocol::NodeId;
 
 use crate::room::{Ending, Room, id};
@@ -48,10 +48,11 @@ async fn a_dealer_whose_polynomial_would_lower_the_threshold_is_named() {
 
 #[tokio::test]
 async fn a_dealer_that_shows_one_member_another_polynomial_stops_the_ceremony() {
-    let spare = RefCell::new(None);
+    let (spare, cheat) = (RefCell::new(None), Cell::new(id(0, 0)));
     // Of nodes 0.0 and 0.2, the second to deal passes the first's true dealing for 0.1 off as its own.
     let tamper = |from, to, message: Message| match message {
         Message::Dealing(_) if to == id(0, 1) && (from == id(0, 0) || from == id(0, 2)) => {
+            cheat.set(from);
             Some(spare.borrow_mut().get_or_insert(message).clone())
         }
         message => Some(message),
@@ -60,10 +61,49 @@ async fn a_dealer_that_shows_one_member_another_polynomial_stops_the_ceremony() 
 
     for (_, ending) in endings {
         let stop: Stop = ending.unwrap_err().downcast().unwrap();
-        // The receipt is for the other polynomial. The rest cannot tell whose fault that is, so they hear both names.
-        assert_eq!(stop.culprits, [id(0, 1)]);
-        assert!([id(0, 0), id(0, 2)].contains(&stop.witness));
+        assert_eq!((stop.witness, stop.culprits), (id(0, 1), vec![cheat.get()]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_dealt_until_every_member_has_pledged() {
+    let tamper = |from, _, message| {
+        assert!(from == id(0, 2) || !matches!(message, Message::Dealing(_)));
+        (from != id(0, 2) || matches!(message, Message::Present(_))).then_some(message)
+    };
+    let endings = Room::with_subnets(&[4]).await.hold_in_memory(&tamper).await;
+    assert_all_name(endings, id(0, 2), "sent no pledge in time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_splits_the_others_between_two_attempts_is_named_however_it_splits_them() {
+    for misled in 1..6 {
+        let tamper = |from, to: NodeId, message| match message {
+            Message::Present(_) if from == id(0, 6) && to.index.0 < misled => {
+                Some(Message::Present(Hash::default()))
+            }
+            // It backs each member's own view.
+            Message::Pledge { mut nonces, commitments } if from == id(0, 6) && to.index.0 < misled => {
+                nonces[6] = Hash::default();
+                Some(Message::Pledge { nonces, commitments })
+            }
+            message => Some(message),
+        };
+        let endings = Room::with_subnets(&[7]).await.hold_in_memory(&tamper).await;
+        assert_all_name(endings, id(0, 6), "sent different greetings");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn f_members_that_misreport_the_greetings_get_nobody_blamed() {
+    let tamper = |from: NodeId, _, mut message| {
+        if let (5.., Message::Pledge { nonces, .. }) = (from.index.0, &mut message) {
+            nonces.fill(Hash::default());
+        }
+        Some(message)
+    };
+    let endings = Room::with_subnets(&[7]).await.hold_in_memory(&tamper).await;
+    assert!(endings.iter().all(|(_, ending)| ending.is_ok()));
 }
 
 #[tokio::test]
@@ -123,8 +163,8 @@ async fn a_member_that_withholds_a_receipt_is_named_and_its_share_is_not_publish
     let tamper = |from, to, message| {
         transcripts
             .update(|sent| sent + u32::from(from == id(0, 1) && matches!(message, Message::Transcript(_))));
-        let is_withheld =
-            (from, to) == (id(0, 2), id(0, 1)) && !matches!(message, Message::Present | Message::Dealing(_));
+        let is_withheld = (from, to) == (id(0, 2), id(0, 1))
+            && !matches!(message, Message::Present(_) | Message::Pledge { .. } | Message::Dealing(_));
         (!is_withheld).then_some(message)
     };
 
