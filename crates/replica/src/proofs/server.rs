@@ -359,8 +359,11 @@ impl ProofServer {
             }
             (Some(newest), ReadAt::Newest { .. }) => Ok(newest),
             (Some(newest), ReadAt::Exactly(height)) => {
-                let found =
-                    Some(newest).filter(|it| it.header.height == height).or(self.retained.renew(now, height));
+                let found = Some(newest).filter(|it| it.header.height == height).or(self.retained.renew(
+                    now,
+                    height,
+                    connection.origin,
+                ));
                 found.filter(|it| prover.turn.holds(it)).ok_or(Rejection::HeightNotRetained(height))
             }
             (Some(newest), ReadAt::Retained { min }) => {

@@ -399,6 +399,43 @@ fn readers_keep_at_most_sixteen_old_heights_and_none_for_over_two_minutes() {
 }
 
 #[test]
+fn one_address_cannot_hold_all_the_heights_that_are_renewed() {
+    // A gateway has one address for many readers.
+    for (is_named, readers, strangers) in [(false, 1, 1), (true, 8, 1), (true, 8, 16)] {
+        let mut it = Fixture::new();
+        let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
+        let (honest, mut heights) = (from(99, is_named), Vec::new());
+        let is_served = |it: &mut Fixture, connection, at| {
+            it.ask(connection, Request::Query(0, Query { subnet: SUBNET, at, ranges: vec![x()] }));
+            it.results(0).pop().unwrap().is_ok()
+        };
+        // The strangers come first, and renew every height there is.
+        for number in 0..16 + readers {
+            let (reader, at) = (if number < 16 { from(0, false) } else { honest }, it.height);
+            assert!(is_served(&mut it, reader, ReadAt::Retained { min: at }));
+            heights.push(at);
+            it.set_x(&number.to_string());
+            it.run(250);
+        }
+
+        for second in 0..30 {
+            it.run(1000);
+            it.set_x("busy");
+            for (number, height) in (0..).zip(&heights) {
+                is_served(&mut it, from(number % strangers, false), ReadAt::Exactly(*height));
+            }
+            for height in &heights[16..] {
+                assert!(
+                    is_served(&mut it, honest, ReadAt::Exactly(*height)),
+                    "a read failed after {second} s"
+                );
+            }
+        }
+        it.state.with_state(&mut |state| assert!(state.versions().count() <= 18));
+    }
+}
+
+#[test]
 fn each_range_stops_at_its_own_limit() {
     let mut it = Fixture::new();
     let limited = |start: &[u8], entries, bytes| KeyRange {
