@@ -102,6 +102,8 @@ pub enum Invalid {
     Root,
     #[error("a witness that leaves out keys that were asked for")]
     Incomplete,
+    #[error("a witness that shows much more than was asked for")]
+    Padded,
     #[error("an answer for a height that was not asked for")]
     Height,
     #[error("an answer to another question")]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tess_crypto::threshold;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::limits::PAGE_BYTES_MIN;
+use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::{
     CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, SubnetId, Time, Verdict, decode,
 };
@@ -17,6 +17,9 @@ use crate::Invalid;
 
 /// Replicas answer at their newest height, so older certificates seldom come back.
 const HEIGHTS_REMEMBERED: usize = 256;
+
+/// How much a witness may show that nobody asked for.
+const PADDING_BYTES_MAX: usize = 4 << 10;
 
 /// Checks certificates and proofs. Share one between threads, and each certificate costs them one pairing in all.
 #[derive(Debug)]
@@ -160,6 +163,14 @@ impl Verifier {
             && pages[..=short].iter().map(Page::bytes).sum::<usize>() < PAGE_BYTES_MIN
         {
             return Err(Invalid::Incomplete);
+        }
+        // A gateway passes the whole witness on to every reader and subscriber, at their expense.
+        if let Some(bytes @ 1..) = proof.witness.len().checked_sub(PADDING_BYTES_MAX) {
+            let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
+            let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
+            if bytes > witness.useful_bytes(&bounds, READ_BYTES_MAX, &is_enough) {
+                return Err(Invalid::Padded);
+            }
         }
         Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone(), is_stale: false })
     }

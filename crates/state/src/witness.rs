@@ -92,6 +92,43 @@ impl<'a> Witness<'a> {
         })
     }
 
+    /// How many of its bytes [`crate::State::page`] could have put in a page of `ranges`, given the same `bytes_max` and
+    /// `is_enough`. The rest is padding.
+    pub fn useful_bytes(
+        &self,
+        ranges: &[(&[u8], &[u8])],
+        bytes_max: usize,
+        is_enough: &dyn Fn(usize, usize, usize) -> bool,
+    ) -> usize {
+        let mut needs = Needs::default();
+        let mut total_bytes = 0;
+        for (number, &(start, end)) in ranges.iter().enumerate() {
+            let (mut entries, mut bytes, mut last) = (0, 0, None);
+            for item in self.items_from(start) {
+                match *item {
+                    Item::Shown((key, value)) if key < end => {
+                        (entries, bytes, last) = (entries + 1, bytes + key.len() + value.len(), Some(key));
+                        total_bytes += if needs.wants_value(key) { 0 } else { key.len() + value.len() };
+                        if total_bytes >= bytes_max || is_enough(number, entries, bytes) {
+                            break;
+                        }
+                    }
+                    // The next key may be needed to show where the range ends.
+                    Item::Shown((key, _)) | Item::Withheld(key) => {
+                        needs.keys.push(key);
+                        break;
+                    }
+                    Item::Gap(_) => break,
+                }
+            }
+            needs.values.extend(last.map(|last| (start, last)));
+        }
+        let Ok(root) = wire::fold(self.bytes, &mut needs) else { return self.bytes.len() };
+        let starts = ranges.iter().map(|(start, _)| *start).chain(ranges.is_empty().then_some(&[][..]));
+        starts.for_each(|start| needs.add_path(root, start));
+        needs.bytes()
+    }
+
     fn items_from(&self, start: &[u8]) -> &[Item<'a>] {
         let before = self.items.partition_point(|item| match item {
             Item::Shown((key, _)) | Item::Withheld(key) => *key < start,
@@ -137,6 +174,70 @@ impl<'a> Fold<'a> for Listing<'a> {
         };
         self.0[place] = Some(Item::Gap(Span { anchor, position, side }));
         Listed::Anchored(anchor)
+    }
+}
+
+/// Finds the nodes of a witness that a page needs.
+#[derive(Default)]
+struct Needs<'a> {
+    /// The first and the last key of each run whose values are wanted.
+    values: Vec<(&'a [u8], &'a [u8])>,
+    /// Keys that are wanted without their values.
+    keys: Vec<&'a [u8]>,
+    /// Children come before their parent.
+    nodes: Vec<Need>,
+}
+
+struct Need {
+    is_needed: bool,
+    /// What the node itself takes, if it is needed.
+    bytes: usize,
+    branch: Option<(Position, [usize; 2])>,
+}
+
+/// A tag and a hash.
+const PRUNED_BYTES: usize = 33;
+
+impl Needs<'_> {
+    fn wants_value(&self, key: &[u8]) -> bool {
+        self.values.iter().any(|(first, last)| (*first..=*last).contains(&key))
+    }
+
+    /// A prover goes towards a range's start, whatever it finds there.
+    fn add_path(&mut self, mut node: usize, key: &[u8]) {
+        loop {
+            self.nodes[node].is_needed = true;
+            let Some((position, sides)) = self.nodes[node].branch else { return };
+            node = sides[position.side(key)];
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        let pruned = |sides: [usize; 2]| sides.iter().filter(|side| !self.nodes[**side].is_needed).count();
+        let needed = self.nodes.iter().filter(|node| node.is_needed);
+        needed.map(|node| node.bytes + PRUNED_BYTES * node.branch.map_or(0, |(_, sides)| pruned(sides))).sum()
+    }
+}
+
+impl Fold<'_> for Needs<'_> {
+    type Output = usize;
+
+    fn tip(&mut self, tip: Tip) -> usize {
+        let wants = |key: &[u8]| self.wants_value(key) || self.keys.contains(&key);
+        let (is_needed, bytes) = match tip {
+            Tip::Bucket(run) => (Entries(run).any(|(key, _)| wants(key)), 3 + run.len()),
+            Tip::Blob((key, value)) if self.wants_value(key) => (true, 7 + key.len() + value.len()),
+            Tip::Blob((key, _)) | Tip::BlobKey(key, _) => (wants(key), 2 + key.len() + PRUNED_BYTES),
+            Tip::Pruned(_) => (false, PRUNED_BYTES),
+        };
+        self.nodes.push(Need { is_needed, bytes, branch: None });
+        self.nodes.len() - 1
+    }
+
+    fn branch(&mut self, position: Position, sides: [usize; 2]) -> usize {
+        let is_needed = sides.iter().any(|side| self.nodes[*side].is_needed);
+        self.nodes.push(Need { is_needed, bytes: 3, branch: Some((position, sides)) });
+        self.nodes.len() - 1
     }
 }
 

@@ -78,6 +78,29 @@ fn a_padded_witness_that_shows_nothing_of_the_first_range_is_refused() {
 }
 
 #[test]
+fn a_true_proof_of_much_more_than_was_asked_is_refused() {
+    let (mut chain, [all]) = chain_with(200);
+    let key = |number: u32| keys::cell_data(CELL, &number.to_be_bytes());
+    chain.state.put(&key(201), &[7; 60_000]);
+    chain.certify(Time(2));
+    let (one, large) = (KeyRange::only(key(0)), KeyRange::only(key(201)));
+    let few = KeyRange { limit: keys::Limit { entries: 3, bytes: u32::MAX }, ..all.clone() };
+
+    // Other keys, the value of a neighbour that shows a key to be absent, and entries past a limit.
+    for (asked, proved) in [
+        (&one, vec![one.clone(), large.clone()]),
+        (&one, vec![all.clone()]),
+        (&KeyRange::only(key(200)), vec![large.clone()]),
+        (&few, vec![all.clone()]),
+    ] {
+        let (asked, padded) = ([asked.clone()], chain.prove(chain.height(), &proved));
+        let honest = chain.prove(chain.height(), &asked);
+        assert!(chain.verifier.reading(SUBNET, &honest, &asked).is_ok());
+        assert_eq!(chain.verifier.reading(SUBNET, &padded, &asked).err(), Some(Invalid::Padded));
+    }
+}
+
+#[test]
 fn a_proof_may_stop_at_a_ranges_limit_and_no_sooner() {
     let (mut chain, [all]) = chain_with(200);
     let limited = |entries, bytes| [KeyRange { limit: keys::Limit { entries, bytes }, ..all.clone() }];

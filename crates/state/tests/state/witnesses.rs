@@ -73,6 +73,31 @@ fn a_long_range_comes_in_pages_that_each_make_progress() {
 }
 
 #[test]
+fn no_byte_of_an_honest_page_is_taken_for_padding() {
+    let rng = &mut Rng::with_seed(62);
+    for changes in [0, 1, 2, 10, 100, 3000] {
+        let (mut state, ..) = world(rng, changes);
+        for _ in 0..2000 {
+            let bounds = Vec::from_iter((0..rng.usize(0..=8)).map(|_| match (key(rng), rng.u8(0..3)) {
+                (start, 0) => (start.clone(), [&start[..], &[0]].concat()),
+                (start, 1) => (start.clone(), [&start[..], &[255]].concat()),
+                (start, _) => (start, key(rng)),
+            }));
+            let ranges = Vec::from_iter(bounds.iter().map(|(start, end)| (&start[..], &end[..])));
+            let limits = [(); 8].map(|()| ((1 << rng.u8(0..12)) - 1, (1 << rng.u8(0..20)) - 1));
+            let is_enough =
+                |range: usize, entries, bytes| entries >= limits[range].0 || bytes >= limits[range].1;
+            let bytes_max = 1 << rng.u8(8..18);
+
+            let page = state.page(1, &ranges, bytes_max, bytes_max / 8, &is_enough).unwrap();
+
+            let useful = Witness::parse(&page).unwrap().useful_bytes(&ranges, bytes_max, &is_enough);
+            assert!(useful >= page.len(), "{useful} of {} bytes for {ranges:?}, {limits:?}", page.len());
+        }
+    }
+}
+
+#[test]
 fn a_large_neighbour_stays_out_of_a_proof_of_absence() {
     let mut state = State::in_memory();
     state.put(b"ballast", &[9; 50_000]);
