@@ -11,7 +11,7 @@ byte at a time, and a handshake that failed after our own dial was charged to no
 it takes off the data that each yields. A link fails once 2 KiB of whole records have held no data, whatever they were, or once its
 handshake has taken 32 reads. A handshake's price covers about that much. The peer is then neither read nor dialled for 2 s. A dial waits
 for the peer's budget, and is charged even if its handshake fails. The ceremony uses the same stream. Clients' links are
-bug 61, and the API's port already measures the CPU time of each connection (K1).
+[bug 61](bug-61-empty-fragments.md), and the API's port already measures the CPU time of each connection (K1).
 
 **Tests.** On real processes, `liars_who_send_session_tickets_cannot_stop_a_subnet` and
 `one_liar_of_another_subnet_cannot_stop_a_subnet_whose_nodes_are_all_honest`. `crates/node/tests/node/tls_misuse.rs` has key updates from

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hyper::StatusCode;
-use tess_server::{Reply, Server, reply, serve_admin};
+use tess_server::{ADMIN_LIMITS, Limits, Reply, Server, reply, serve_admin};
 use tokio::net::{self, TcpListener, TcpSocket};
 use tokio::runtime::{self, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
@@ -78,14 +78,16 @@ async fn operate(
     let upstream_sockets =
         network.nodes().count().max(network.subnets.len() * config.upstream.gateways.len());
     let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
-    let connections_max = config.limits.connections.min(files.saturating_sub(SPARE_FILES + upstream_sockets));
-    let server = Server::new(tess_server::Limits {
-        connections_max,
+    let mut limits = Limits {
+        connections_max: config.limits.connections,
         memory_bytes_max: config.limits.buffers_mib.saturating_mul(1 << 20),
         idle_before_eviction: IDLE_BEFORE_EVICTION,
         reserved: config.listen.reserved.clone(),
+        reserved_places: Limits::RESERVED_PLACES,
         queues_handshakes: config.listen.handshake_queue,
-    });
+    };
+    Limits::fit_into(files.saturating_sub(SPARE_FILES + upstream_sockets), &mut [&mut limits]);
+    let (connections_max, server) = (limits.connections_max, Server::new(limits));
     let (upstream, events) = Upstream::new(network, &config.upstream)?;
     let gateway = Gateway::new(server.clone(), upstream, config.limits, interceptor.clone());
 
@@ -93,7 +95,7 @@ async fn operate(
     if let Some(address) = &config.listen.admin {
         let gateway = gateway.clone();
         let answer = async move |request: hyper::Request<_>| admin_page(&gateway, request.uri().path());
-        task::spawn_local(serve_admin(bind(address, "admin").await?, answer));
+        task::spawn_local(serve_admin(bind(address, "admin").await?, ADMIN_LIMITS, answer));
     }
     let turns = gateway.clone();
     task::spawn_local(async move { turns.run(events, &pacer).await });

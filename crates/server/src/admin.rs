@@ -13,17 +13,20 @@ use crate::http::{Reply, charged, http1};
 use crate::transport::TimeSliced;
 use crate::{ConnectionTable, Limits};
 
-const LIMITS: Limits = Limits {
+/// What an admin port has unless files are short.
+pub const ADMIN_LIMITS: Limits = Limits {
     connections_max: 256,
     memory_bytes_max: 64 << 20,
     idle_before_eviction: Duration::ZERO,
     reserved: Vec::new(),
+    reserved_places: 0,
     queues_handshakes: true,
 };
 
 /// Answers every HTTP request on `listener` with `answer`, which must bound the bodies that it reads. It never returns.
 pub async fn serve_admin(
     listener: TcpListener,
+    limits: Limits,
     answer: impl AsyncFn(hyper::Request<Incoming>) -> Reply + 'static,
 ) {
     let answer = Rc::new(answer);
@@ -38,5 +41,5 @@ pub async fn serve_admin(
         });
         async { drop(http1().serve_connection(TokioIo::new(socket), service).await) }
     };
-    ConnectionTable::new(LIMITS).accept(listener, serve).await;
+    ConnectionTable::new(limits).accept(listener, serve).await;
 }

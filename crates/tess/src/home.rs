@@ -7,43 +7,81 @@
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, process};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
+use rustix::process::{getegid, geteuid};
 use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::{CallId, Height, NetworkId, SignedCall};
 
 use crate::Globals;
 
 const DEFAULT_DIR: &str = ".tess";
+const STICKY: u32 = 0o1000;
 
 impl Globals {
-    pub(crate) fn dir(&self) -> PathBuf {
-        let nearest = || {
-            let here = env::current_dir().ok()?;
-            here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(|dir| dir.is_dir())
-        };
-        self.dir.clone().or_else(nearest).unwrap_or_else(|| DEFAULT_DIR.into())
+    /// A folder that was found, and not named, must be the user's own. It holds keys, the network file and compiled code.
+    pub(crate) fn dir(&self) -> Result<PathBuf> {
+        if let Some(dir) = &self.dir {
+            return Ok(dir.clone());
+        }
+        let here = env::current_dir().unwrap_or_default();
+        let found = here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(|dir| dir.is_dir());
+        let Some(dir) = found else { return Ok(DEFAULT_DIR.into()) };
+        // Whoever may write to the folder above could put another in its place, unless that folder is sticky.
+        let (name, folder, above) =
+            (dir.symlink_metadata()?, dir.metadata()?, dir.with_file_name(".").metadata()?);
+        let is_safe = is_ours(&name)
+            && is_ours(&folder)
+            && !others_may_write(&folder)
+            && (!others_may_write(&above) || above.mode() & STICKY != 0);
+        ensure!(
+            is_safe,
+            "{} belongs to another user, or others may change it. To use it all the same, name it with --dir",
+            dir.display()
+        );
+        Ok(dir)
     }
 
     pub(crate) fn key(&self) -> Result<SecretKey> {
-        key_in(&self.key_file())
+        key_in(&self.key_file()?)
     }
 
     /// For a command that a new key would make useless.
     pub(crate) fn existing_key(&self) -> Result<SecretKey> {
-        ensure!(self.key_file().exists(), "there is no key in {}", self.key_file().display());
-        self.key()
+        let file = self.key_file()?;
+        ensure!(file.exists(), "there is no key in {}", file.display());
+        key_in(&file)
     }
 
-    fn key_file(&self) -> PathBuf {
-        self.key.clone().unwrap_or_else(|| self.dir().join("user.key"))
+    /// A key that was not named must be known to the user alone.
+    fn key_file(&self) -> Result<PathBuf> {
+        if let Some(file) = &self.key {
+            return Ok(file.clone());
+        }
+        let file = self.dir()?.join("user.key");
+        ensure!(
+            file.metadata().map_or(true, |key| is_ours(&key) && key.mode() & 0o077 == 0),
+            "{} belongs to another user, or is open to others. If it is yours, run `chmod 600` on it, or name it with --key",
+            file.display()
+        );
+        Ok(file)
     }
+}
+
+/// Root can change any of the user's files anyway.
+fn is_ours(file: &Metadata) -> bool {
+    [0, geteuid().as_raw()].contains(&file.uid())
+}
+
+/// Many systems give each user a group of its own, which may write to all that the user makes.
+fn others_may_write(folder: &Metadata) -> bool {
+    folder.mode() & 0o002 != 0 || (folder.mode() & 0o020 != 0 && folder.gid() != getegid().as_raw())
 }
 
 /// Makes one if the file is missing.

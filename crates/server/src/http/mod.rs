@@ -28,7 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use self::routes::Routes;
 use crate::server::Client;
 use crate::table::MemoryCharge;
-use crate::transport::{self, Socket, Transport};
+use crate::transport::{self, Appetite, BeneathHttp, Socket, Transport};
 use crate::{Connection, websocket};
 
 const HEAD_BYTES_MAX: usize = 32 << 10;
@@ -36,6 +36,12 @@ const HTTP2_STREAMS_MAX: u32 = 100;
 
 /// How much of its request bodies an HTTP/2 client may send ahead of what has been read and counted.
 const HTTP2_WINDOW_BYTES: u32 = 64 << 10;
+
+/// HTTP/1.1 keeps a buffer that can double until it passes the largest head, and a table of at most 100 fields.
+const HTTP1_APPETITE: Appetite = Appetite { per_byte: 4, bytes_max: 3 * HEAD_BYTES_MAX };
+
+/// In HTTP/2 one byte can stand for a whole field. An unfinished head can be a thousand of those, and several frames more.
+const HTTP2_APPETITE: Appetite = Appetite { per_byte: 512, bytes_max: 8 * HEAD_BYTES_MAX };
 
 /// What a request in progress is counted as, besides its head and its body.
 const REQUEST_MEMORY_BYTES: usize = 8 << 10;
@@ -69,9 +75,10 @@ pub(crate) async fn serve(client: Client, socket: TcpStream, tls: Option<TlsAcce
 /// If the client asks for a WebSocket, returns its URI, the socket, and what was read beyond the request.
 async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<(Uri, Socket, Vec<u8>)>> {
     let routes = Rc::new(Routes::new(client.clone()));
+    let socket = BeneathHttp::new(&client.connection, socket, HTTP1_APPETITE);
     let http = http1().serve_connection(TokioIo::new(socket), service(routes.clone()));
     let rest = http.without_shutdown().await.map_err(io::Error::other)?;
-    let mut socket = rest.io.into_inner();
+    let mut socket = rest.io.into_inner().socket;
     match routes.upgraded.take() {
         // The URI is copied because it shares the HTTP parser's buffer.
         Some(uri) => Ok(Some((uri.to_string().parse().unwrap_or_default(), socket, rest.read_buf.to_vec()))),
@@ -95,6 +102,7 @@ async fn serve_http2(client: &Client, socket: Socket) -> io::Result<()> {
         .initial_stream_window_size(HTTP2_WINDOW_BYTES)
         .initial_connection_window_size(HTTP2_WINDOW_BYTES);
     let routes = Rc::new(Routes::new(client.clone()));
+    let socket = BeneathHttp::new(&client.connection, socket, HTTP2_APPETITE);
     let mut http = pin!(builder.serve_connection(TokioIo::new(socket), service(routes)));
     let ended = poll_fn(|cx| {
         let polled = http.as_mut().poll(cx);

@@ -40,12 +40,12 @@ pub(crate) struct Restore {
 }
 
 pub(crate) fn backup(args: &Backup, globals: &Globals) -> Result<Exit> {
-    let copied = tess_backup::export(&read_network(&network_file(globals))?, &args.from, &args.folder)?;
+    let copied = tess_backup::export(&read_network(&network_file(globals)?)?, &args.from, &args.folder)?;
     report(globals, &args.folder, &copied, "fetched")
 }
 
 pub(crate) fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
-    let network = read_network(&network_file(globals))?;
+    let network = read_network(&network_file(globals)?)?;
     let Some(folder) = args.folder else { return verify_sign_offs(globals) };
     let scratch = tempfile::tempdir_in(args.scratch.unwrap_or_else(env::temp_dir))?;
     report(globals, &folder, &tess_backup::verify(&network, &folder, scratch.path())?, "checked")
@@ -57,7 +57,7 @@ pub(crate) fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
 }
 
 fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
-    let file = network_file(globals);
+    let file = network_file(globals)?;
     let charter: Charter = serde_json::from_slice(&fs::read(&file)?)?;
     charter.verify().with_context(|| format!("{} is not what a ceremony made", file.display()))?;
     let (fingerprint, nodes) = (charter.fingerprint(), charter.sign_offs.len());
@@ -72,8 +72,8 @@ fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-fn network_file(globals: &Globals) -> PathBuf {
-    globals.dir().join("network.json")
+fn network_file(globals: &Globals) -> Result<PathBuf> {
+    Ok(globals.dir()?.join("network.json"))
 }
 
 fn report(

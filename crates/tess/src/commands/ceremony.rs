@@ -27,7 +27,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let (dir, output) = (globals.dir(), globals.output());
+    let (dir, output) = (globals.dir()?, globals.output());
     let (identity_file, network_file) = (dir.join(secrets::IDENTITY), dir.join("network.json"));
     ensure!(
         !identity_file.exists(),

@@ -27,7 +27,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
-    let network = read_network(&globals.dir().join("network.json"))?;
+    let network = read_network(&globals.dir()?.join("network.json"))?;
     let find = |name: &String| {
         network
             .nodes()

@@ -78,7 +78,7 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()>
 }
 
 fn issue(client: PublicKey, lifetime: Duration, globals: &Globals) -> Result<()> {
-    let network = Folder::open(globals.dir())?.network().id;
+    let network = Folder::open(globals.dir()?)?.network().id;
     let subject = PassSubject { network, tenant: TenantId(globals.tenant), client };
     let now = Time::default() + SystemTime::now().duration_since(UNIX_EPOCH)?;
     let pass = Pass::issue(&globals.existing_key()?, subject, now - BACKDATING, now + lifetime);

@@ -50,7 +50,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
 /// Returns once every node and gateway serves and the user can deploy.
 pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork> {
-    let (dir, output) = (globals.dir(), globals.output());
+    let (dir, output) = (globals.dir()?, globals.output());
     let mut options = Options::new(env::current_exe()?);
     options.rtt = Duration::from_millis(args.rtt.into());
 

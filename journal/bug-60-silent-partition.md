@@ -1,0 +1,16 @@
+# Bug 60: a gateway stayed deaf long after a partition had healed
+
+**How it showed.** A firewall dropped the packets between a gateway and its nodes for a minute. Afterwards a new client read at once, and the
+gateway after 47 s.
+
+**Cause.** Nothing closed a silent link, so TCP's back-off decided when it was next tried, which can be two minutes later.
+
+**Fix.** A pool's sockets have the options that peers' links have: a probe after 2 s of quiet, and the end of the connection when data or a
+probe has gone unacknowledged for 4 s. The link then dials afresh at least every 3.5 s. A shorter cut leaves a back-off of under 4 s at either end.
+
+**Test.** `a_gateway_serves_again_within_seconds_of_the_end_of_a_silent_partition`.
+
+**Changed test.** The cut lasts 30 s and not 60, after which TCP would wait some 20 s. The gateway must serve within 5 s of a new client, where
+the limit was 10 s from the end of the cut. The read before the cut is tried until it succeeds.
+
+**Cost.** A probe every 2 s on an idle link. A replica that does not read for 4 s while its buffers are full loses the connection.
