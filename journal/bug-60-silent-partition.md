@@ -14,3 +14,8 @@ probe has gone unacknowledged for 4 s. The link then dials afresh at least every
 the limit was 10 s from the end of the cut. The read before the cut is tried until it succeeds.
 
 **Cost.** A probe every 2 s on an idle link. A replica that does not read for 4 s while its buffers are full loses the connection.
+
+**The other clients.** The TypeScript client and the driver's buyers cannot or do not set these options. They hedge an overdue request to a new
+connection, as often as rule C4 of [the client policy](../docs/client-policy.md) allows, which is every 30 s, jittered, once a cut has lasted. After a cut of 60 s
+from all gateways, 16 TypeScript clients read again after 0 to 27 s, and half of them within 6 s. That is unchanged: a browser cannot tell a cut from a gateway's
+queue of handshakes, and the gaps are what lets gateways recover from a storm. The buyers were not measured.

@@ -1,0 +1,17 @@
+# Bug 68: the stale mark, and the renewed heights
+
+## One address could hold all 16 renewed heights
+
+**How it showed.** It was found by reading, and then shown by the test below. A stranger retained 16 heights and renewed them, and every other
+reader's long read failed with `HeightNotRetained` after its first 10 s.
+
+**Cause.** Of the heights that had outlived their first lifetime, the oldest 16 were kept, whoever had asked.
+
+**Fix** (`crates/replica/src/proofs/retained.rs`). A height remembers the origins that renew it. When over 16 are renewed, one goes from the class,
+named or not, that has over half. It is the height whose least greedy reader holds most, so reading another's height does not endanger it. Among equals the newest goes.
+
+**Test.** `one_address_cannot_hold_all_the_heights_that_are_renewed`.
+
+**Cost, and what is left.** Up to 128 origins are remembered for each height. A replica sees a gateway as one origin, so a stranger who reads through a gateway can
+still use up that gateway's part, and its other users must then finish a read in 10 s or ask elsewhere. A limit at the gateway was considered and not built:
+every page renews its height, so a limit that stopped the stranger would also fail ordinary reads from a shared address.
