@@ -13,6 +13,8 @@ use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
 pub(crate) const SOURCE_BYTES_PER_S: u64 = 6_000_000;
 /// How many requests a node has open at each source. They keep it near its rate up to a round trip of 130 ms.
 pub(crate) const REQUESTS_PER_SOURCE: usize = 3;
+/// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
+const READ_BYTES: u64 = 400;
 
 /// Queues each peer's requests, and hands them to the state worker one at a time, at a limited rate.
 pub(crate) struct SnapshotServer {
@@ -58,10 +60,10 @@ impl SnapshotServer {
     }
 
     /// A small response can take as much work as a quarter of a full one, so none counts for less.
-    pub(crate) fn served(&mut self, peer: NodeIndex, bytes: usize) {
+    pub(crate) fn served(&mut self, peer: NodeIndex, bytes: usize, reads: u64) {
         let Some(client) = self.clients.get_mut(&peer) else { return };
         if let Some(began) = client.serving_since.take().filter(|_| peer != self.me) {
-            client.rate.spend(began, bytes.max(SNAPSHOT_RESPONSE_BYTES / 4) as u64);
+            client.rate.spend(began, (bytes.max(SNAPSHOT_RESPONSE_BYTES / 4) as u64).max(READ_BYTES * reads));
         }
     }
 

@@ -77,7 +77,7 @@ impl Sim {
         self.costly_calls.insert(cell.subnet, CostlyCall { cell, method: "burn" });
     }
 
-    fn install(&mut self, subnet: u16, number: u32, module: &[u8]) -> CellId {
+    pub fn install(&mut self, subnet: u16, number: u32, module: &[u8]) -> CellId {
         let (operator, manager) =
             (self.operator.clone(), CellId::manager(SubnetId(subnet), TenantId::OPERATOR));
         let create = Create { number, name: None, module: Hash::of(module), args: Vec::new() };

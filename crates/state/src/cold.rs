@@ -4,24 +4,18 @@
 //! only when its children are cold and nothing else holds them. So no record has two nodes in one
 //! version's lineage, and moving a record means changing one place.
 
+use crate::Error;
 use crate::arena::{Arena, Body, Branch, NodeId, Status};
 use crate::store::Record;
 use crate::trie::Trie;
-use crate::{Error, hashing};
 
 impl Trie {
     /// Reads a cold node back. Its children come in cold.
     #[cold]
     pub(crate) fn warm(&mut self, id: NodeId) -> Result<Option<Branch>, Error> {
         let place = self.nodes.place(id);
-        let mut record = self.segments.read(place)?;
-        let hash = match &mut record {
-            Record::Branch(position, children) => hashing::branch(*position, children.map(|child| child.0)),
-            Record::Leaf(leaf) => leaf.seal(),
-        };
-        if hash != self.nodes[id].hash {
-            return Err(self.segments.damage(place, "it does not match its hash"));
-        }
+        self.records_read += 1;
+        let record = self.segments.read_checked(place, self.nodes[id].hash)?;
         let body = match record {
             Record::Branch(position, children) => {
                 let children = children.map(|(hash, place)| self.nodes.add_cold(hash, place));

@@ -244,6 +244,19 @@ fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late()
 }
 
 #[test]
+fn the_wait_for_attestations_shrinks_when_a_slow_spell_ends() {
+    let (mut pool, peers) = node();
+    let batches = spread(&mut pool, LIAR, 0..1, 1);
+    pool.set_slack(Duration::from_secs(4), &peers);
+    assert!(pool.gather(START, &block_of(&batches), &peers).is_none());
+    assert!(pool.deadline() > START + Duration::from_secs(4));
+
+    pool.set_slack(Duration::ZERO, &peers);
+
+    assert_eq!(unchecked(&mut pool, START + Duration::from_millis(100)), batches);
+}
+
+#[test]
 fn a_node_checks_all_of_a_block_when_it_is_on_duty_and_otherwise_none() {
     let checked = |height: u64| {
         let (mut pool, peers) = node();

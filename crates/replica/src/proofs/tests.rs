@@ -93,7 +93,11 @@ impl Fixture {
         });
         let header = Header { subnet: SUBNET, height, time: self.now, block: Default::default(), root };
         let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
-        self.state.run(vec![Job(Task::State(StateTask::Certified { certificate, pinned: Vec::new() }))]);
+        self.state.run(vec![Job(Task::State(StateTask::Certified {
+            certificate,
+            pinned: Vec::new(),
+            leased: Default::default(),
+        }))]);
         self.notice(Some(certificate), Vec::new());
     }
 

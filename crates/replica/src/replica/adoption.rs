@@ -1,7 +1,7 @@
 //! Going on from a state that the replica did not reach by executing the last block.
 
 use tess_failpoints::probe;
-use tess_protocol::Time;
+use tess_protocol::{Block, Certificate, Time};
 
 use super::Replica;
 use crate::certifier::Repair;
@@ -26,6 +26,48 @@ impl Replica {
         }
     }
 
+    /// Rules J1 and J10. The blocks may be for a gap, or have that of the snapshot which is being fetched.
+    pub(super) fn on_blocks(&mut self, now: Time, blocks: Vec<Block>) {
+        if let Some(certificate) = self.catch_up.target_ahead_of(self.consensus.finalized())
+            && let Some(block) = blocks.iter().find(|block| {
+                block.height == certificate.header.height && block.hash() == certificate.header.block
+            })
+        {
+            probe!("catch-up: consensus goes ahead of a download");
+            self.jump(now, block, certificate);
+            self.ledger.finalized(block.clone());
+            self.retention.expect(certificate);
+            self.retention.need_checkpoint(block.height, &mut self.out);
+        }
+        self.ledger.fill_gap(blocks);
+    }
+
+    /// Has consensus go on from a certified block, unless it is past that. The log's later records join that block.
+    fn jump(&mut self, now: Time, block: &Block, certificate: Certificate) {
+        let proof = self.consensus.signer().committee().check_certificate(&certificate);
+        self.out.append(Entry::Base(block.clone(), Box::new(certificate)));
+        self.consensus.jump(now, block.clone(), proof.expect("it was checked when offered"));
+        self.batches.pool.skip_ahead();
+    }
+
+    /// To be called while the replica is not current.
+    pub(super) fn run_catch_up(&mut self, now: Time) {
+        if !self.ledger.keep_batches(now, self.catch_up.target(), &mut self.batches.pool) {
+            probe!("catch-up: the batches after a snapshot outgrow their bound");
+            self.catch_up.give_up_target();
+        }
+        let finalized = self.consensus.finalized();
+        let ahead = self.catch_up.poll(
+            now,
+            &self.ledger,
+            finalized,
+            &mut self.certifier,
+            &mut self.peers,
+            &mut self.out,
+        );
+        ahead.into_iter().for_each(|certificate| self.retention.expect(certificate));
+    }
+
     pub(super) fn adopt(&mut self, now: Time, restored: Restored, origin: Origin) {
         let Restored { certificate, summary, .. } = &restored;
         let height = summary.block.height;
@@ -39,11 +81,7 @@ impl Replica {
                     "catch-up: a snapshot is older than the checkpoint",
                     height < self.retention.durable()
                 );
-                let certificate = certificate.expect("a snapshot is of a certified state");
-                let proof = self.consensus.signer().committee().check_certificate(&certificate);
-                self.out.append(Entry::Base(summary.block.clone(), Box::new(certificate)));
-                self.consensus.jump(now, summary.block.clone(), proof.expect("it was checked when offered"));
-                self.batches.pool.skip_ahead();
+                self.jump(now, &summary.block, certificate.expect("a snapshot is of a certified state"));
             }
             Origin::Damage(error) => {
                 probe!("recovery: damage to the state is found while running");
@@ -68,6 +106,7 @@ impl Replica {
                 self.retention.restart_from(*certificate, log_from, &mut self.out)
             }
             Origin::Reset | Origin::Damage(_) => {
+                self.retention.set_salvaged(None);
                 let past_suspect_checkpoint = self.retention.durable().next();
                 self.retention.restart_from(None, log_from.max(past_suspect_checkpoint), &mut self.out)
             }

@@ -1,6 +1,6 @@
 //! What the other replicas of this subnet send.
 
-use tess_protocol::{NodeId, NodeIndex, NodeSet, Time};
+use tess_protocol::{Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
 use super::Replica;
@@ -52,8 +52,10 @@ impl Replica {
             PeerMessage::FetchBlocks(height) => {
                 out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
             }
-            PeerMessage::Blocks(blocks) => self.ledger.fill_gap(blocks),
-            PeerMessage::FetchSnapshots => out.tell(from, PeerMessage::Snapshots(self.retention.offer(now))),
+            PeerMessage::Blocks(blocks) => self.on_blocks(now, blocks),
+            PeerMessage::FetchSnapshots => {
+                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from)))
+            }
             PeerMessage::Snapshots(offers) => {
                 self.retention
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
@@ -61,8 +63,13 @@ impl Replica {
             }
             PeerMessage::FetchPiece(request) => {
                 self.retention.note_wanted(now);
+                // A backup sends nothing else.
+                if from == self.me.index {
+                    self.retention.lease(now, from, Height(request.version));
+                }
                 self.snapshot_server.receive(from, request)
             }
+            PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(from, piece, out),
             PeerMessage::Stream(_) => {}
         }

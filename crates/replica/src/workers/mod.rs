@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod log;
+mod scrubber;
 mod shared_state;
 mod state;
 mod verifier;

@@ -18,6 +18,9 @@ const PART_BYTES_MIN: usize = 16 << 10;
 const PART_BYTES_MAX: usize = 1 << 20;
 /// When memory is short, keeping up matters more than a short pause.
 const HURRY: usize = 8;
+/// Old versions may keep this much of removed files open, and twice the size of the files that remain.
+const RETIRED_BYTES_SPARE: u64 = 256 << 20;
+const FREE_SLOTS_MIN: usize = 4;
 
 #[derive(Debug)]
 #[must_use]
@@ -26,7 +29,7 @@ pub enum Progress {
     More(Checkpoint),
     /// A restart will now find this version.
     Durable(Version),
-    /// It is over and saved no version: it was a download's, or the state was reset meanwhile.
+    /// It is over and saved no version: it was for drafts or old versions, or the state was reset meanwhile.
     Done,
 }
 
@@ -49,6 +52,8 @@ enum Goal {
         is_alone: bool,
     },
     Drafts(Vec<Draft>),
+    /// Old versions, which are written only so that they can be evicted. No manifest names them.
+    Spill(Vec<NodeId>),
 }
 
 impl Goal {
@@ -56,6 +61,7 @@ impl Goal {
         match self {
             Self::Version { root, .. } => Vec::from_iter(*root),
             Self::Drafts(drafts) => drafts.iter().map(|draft| draft.root).collect(),
+            Self::Spill(roots) => roots.clone(),
         }
     }
 }
@@ -77,6 +83,7 @@ impl State {
         }
         store.floor = version;
         let is_past_spills = version >= store.newest_at_spill;
+        self.trie.release(self.salvaged.take());
         self.drafts.discard_if_abandoned(&mut self.trie);
         probe!("checkpoint: a version is saved during a download", !self.drafts.tries.is_empty());
         self.begin(Goal::Version {
@@ -94,6 +101,39 @@ impl State {
         self.begin(Goal::Drafts(self.drafts.tries.clone()))
     }
 
+    /// Begins to write what only these old versions hold, so that it can be evicted, if memory is getting short.
+    /// They must be older than the last checkpoint. Write it like any checkpoint.
+    pub fn spill(
+        &mut self,
+        versions: impl IntoIterator<Item = Version>,
+    ) -> Result<Option<Checkpoint>, Error> {
+        let floor = self.idle_store()?.floor;
+        let nodes = &self.trie.nodes;
+        let old = versions.into_iter().filter(|version| *version < floor);
+        let roots = old.filter_map(|version| *self.frozen.get(&version)?);
+        let roots = Vec::from_iter(roots.filter(|root| nodes[*root].status != Status::Saved));
+        if roots.is_empty() || nodes.unsaved_bytes <= nodes.budget_bytes / 4 {
+            return Ok(None);
+        }
+        probe!("checkpoint: an old version is spilled");
+        self.begin(Goal::Spill(roots)).map(Some)
+    }
+
+    /// Whether old versions keep too much of the disk from being freed.
+    pub fn is_short_of_disk(&self) -> bool {
+        let segments = &self.trie.segments;
+        let retired_bytes: u64 = segments.retired().map(|segment| segment.bytes).sum();
+        retired_bytes > 2 * segments.bytes() + RETIRED_BYTES_SPARE
+            || segments.slots.iter().filter(|slot| slot.is_none()).count() < FREE_SLOTS_MIN
+    }
+
+    /// Closes the removed files that no version reads, where their ages alone would keep them. It looks at every node in memory.
+    pub fn close_unused_segments(&mut self) {
+        if self.trie.segments.retired().next().is_some() {
+            self.trie.segments.close_unused(self.trie.nodes.segments_in_use());
+        }
+    }
+
     /// Carries on once a part is written.
     pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
@@ -106,12 +146,14 @@ impl State {
         let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
 
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
-        store.victims = victims;
+        if !matches!(job.goal, Goal::Spill(_)) {
+            store.victims = victims;
+        }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         self.close_retired_segments();
         self.attempt(|_, _| match job.goal {
             Goal::Version { version, .. } => Ok(Progress::Durable(version)),
-            Goal::Drafts(_) => Ok(Progress::Done),
+            Goal::Drafts(_) | Goal::Spill(_) => Ok(Progress::Done),
         })
     }
 
@@ -225,6 +267,15 @@ impl Job {
 }
 
 impl Store {
+    pub(super) fn is_saving_a_version(&self) -> bool {
+        self.job.as_ref().is_some_and(|job| matches!(job.goal, Goal::Version { .. }))
+    }
+
+    /// Whether the manifest may name records that are not on the disk yet.
+    pub(super) fn is_ending(&self) -> bool {
+        self.writing && self.job.as_ref().is_none_or(|job| job.pending.is_empty())
+    }
+
     /// Moves the manifest on to a goal whose nodes all have places, and retires the segments that nothing needs.
     fn end(&mut self, goal: &Goal, trie: &mut Trie) -> Ending {
         let manifest = &mut self.manifest;
@@ -241,6 +292,7 @@ impl Store {
                 let entry = |draft: &Draft| (saved(draft.root).0, saved(draft.root).1, draft.fetched_bytes);
                 manifest.drafts = drafts.iter().map(entry).collect();
             }
+            Goal::Spill(_) => return Ending { manifest: None, replaced },
         }
         let roots = manifest.saved.iter().filter_map(|saved| Some(saved.root?.1));
         let roots = roots.chain(manifest.drafts.iter().map(|(_, place, _)| *place));

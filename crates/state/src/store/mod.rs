@@ -12,6 +12,7 @@ mod manifest;
 mod part;
 mod record;
 mod recovery;
+mod scrub;
 mod segments;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use checkpoint::Progress;
 pub use part::{Checkpoint, Written};
 pub(crate) use record::{Place, Record};
 pub use recovery::Restored;
+pub use scrub::Scrub;
 pub(crate) use segments::Segments;
 
 use crate::Version;

@@ -22,7 +22,7 @@ pub struct Checkpoint {
 
 /// What the last part does besides.
 pub(super) struct Ending {
-    /// Absent for a download's drafts while a manifest would overwrite that of a damaged checkpoint.
+    /// Absent for old versions, and for a download's drafts while a manifest would overwrite that of a damaged checkpoint.
     pub(super) manifest: Option<Manifest>,
     /// The files that nothing needs once the manifest is written.
     pub(super) replaced: Vec<String>,

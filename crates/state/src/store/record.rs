@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
+use crate::hashing;
 use crate::leaf::Leaf;
 use crate::position::Position;
 use crate::wire::{self, Reader, tag};
@@ -87,6 +88,13 @@ impl Record {
         }
         let checksum = crc32fast::hash(&out[start..]);
         out.extend_from_slice(&checksum.to_le_bytes());
+    }
+
+    pub(crate) fn hash(&mut self) -> Hash {
+        match self {
+            Self::Branch(position, children) => hashing::branch(*position, children.map(|child| child.0)),
+            Self::Leaf(leaf) => leaf.seal(),
+        }
     }
 
     /// The caller must still check the node's hash.

@@ -105,7 +105,7 @@ impl State {
     }
 
     /// Forgets everything in memory, and with it any failure. The last checkpoint stays on disk until the next
-    /// replaces it, and nothing that is saved from now on refers to it.
+    /// replaces it, and nothing that is saved from now on refers to it, unless it is [salvaged](State::salvage).
     pub fn reset(&mut self) {
         let old = std::mem::replace(self, Self::in_memory());
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;

@@ -1,0 +1,116 @@
+//! Rule J11. Damage to the checkpoint is found while peers still have sound copies, and costs only what it has hit.
+
+use tess_protocol::decode;
+use tess_state::{Error, Scrub, State};
+
+use crate::job::Report;
+
+/// How many steps are left out before the first pass, and between two passes.
+const FIRST_REST: u32 = 10;
+const REST: u32 = 60;
+
+/// Has the last checkpoint read back: a step at a time while it is trusted, and all at once when it is known to be damaged.
+pub(super) struct Scrubber {
+    mode: Mode,
+    /// A step is with the checkpoint worker.
+    is_reading: bool,
+    passes: usize,
+    /// A node without peers has nowhere to fetch from, so it goes on for as long as it does not need the damaged record.
+    has_peers: bool,
+}
+
+enum Mode {
+    /// The next step starts at this key, once so many have been left out.
+    Watching {
+        start: Vec<u8>,
+        rest: u32,
+    },
+    /// The state has been forgotten, and the pass that finds all the damage has yet to begin.
+    Damaged,
+    Salvaging,
+    /// Nothing is to be learned until the damaged checkpoint has been replaced.
+    Waiting,
+}
+
+impl Scrubber {
+    pub(super) fn new(has_peers: bool) -> Self {
+        let mode = Mode::Watching { start: Vec::new(), rest: FIRST_REST };
+        Self { mode, is_reading: false, passes: 0, has_peers }
+    }
+
+    pub(super) fn step(&mut self, state: &State, reports: &mut Vec<Report>) {
+        match &mut self.mode {
+            Mode::Watching { rest: rest @ 1.., .. } => *rest -= 1,
+            Mode::Watching { start, .. } if !self.is_reading => {
+                let Some(scrub) = state.scrub(start) else { return };
+                self.is_reading = true;
+                reports.push(Report::ScrubPart(Box::new(scrub), start.is_empty().then_some(self.passes)));
+            }
+            _ => {}
+        }
+    }
+
+    /// The state has been reset because of damage.
+    pub(super) fn damaged(&mut self) {
+        self.mode = Mode::Damaged;
+    }
+
+    /// A new checkpoint is durable.
+    pub(super) fn replaced(&mut self) {
+        if !matches!(self.mode, Mode::Watching { .. }) {
+            self.mode = Mode::Watching { start: Vec::new(), rest: FIRST_REST };
+        }
+    }
+
+    /// Begins the pass over a damaged checkpoint, as soon as it can be read.
+    pub(super) fn poll(&mut self, state: &State, reports: &mut Vec<Report>) {
+        if matches!(self.mode, Mode::Damaged)
+            && !self.is_reading
+            && let Some(scrub) = state.scrub(&[])
+        {
+            (self.mode, self.is_reading) = (Mode::Salvaging, true);
+            reports.push(Report::ScrubPart(Box::new(scrub), None));
+        }
+    }
+
+    /// Takes a step's result. It fails if a checkpoint that was trusted turns out to be damaged.
+    pub(super) fn scrubbed(
+        &mut self,
+        scrub: Box<Scrub>,
+        state: &mut State,
+        reports: &mut Vec<Report>,
+    ) -> Result<(), Error> {
+        self.is_reading = false;
+        let (bytes, damaged_records) = (scrub.bytes_read(), scrub.damage().len() as u64);
+        match &mut self.mode {
+            Mode::Damaged | Mode::Waiting => {}
+            // A checkpoint that has been replaced may have been the last to use the record. The step is taken again.
+            Mode::Watching { .. } if damaged_records > 0 && !state.is_of_last_checkpoint(&scrub) => {}
+            Mode::Watching { start, rest } => {
+                match scrub.damage().next() {
+                    Some(error) if self.has_peers => return Err(error.clone()),
+                    Some(error) => tracing::error!("{error}, and there are none; restore a backup"),
+                    None => {}
+                }
+                reports.push(Report::Scrubbed { bytes, damaged_records });
+                if scrub.is_done() {
+                    (*start, *rest, self.passes) = (Vec::new(), REST, self.passes + 1);
+                } else {
+                    *start = scrub.last_key().into();
+                }
+            }
+            Mode::Salvaging if !scrub.is_done() => {
+                self.is_reading = true;
+                reports.push(Report::ScrubPart(scrub, None));
+            }
+            Mode::Salvaging => {
+                self.mode = Mode::Waiting;
+                tracing::warn!(bytes, damaged_records, "the damaged checkpoint has been read through");
+                reports.push(Report::Scrubbed { bytes, damaged_records });
+                let note = state.salvage(*scrub)?;
+                reports.extend(note.and_then(|note| decode(&note).ok()).map(Report::Salvaged));
+            }
+        }
+        Ok(())
+    }
+}

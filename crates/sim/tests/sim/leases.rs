@@ -1,0 +1,138 @@
+//! Rules J9 and J10. Downloads that take longer than a pin lasts, of states that change faster than they can be fetched.
+
+use std::time::Duration;
+
+use tess_protocol::api::Phase;
+use tess_protocol::{CellId, Height};
+use tess_replica::{PeerMessage, Rigging};
+use tess_sim::{Setup, Sim, Weather};
+
+use crate::stories::{SECOND, assert_reached};
+
+/// That is 56 MB, which is all rewritten every ten seconds, and takes twenty to fetch.
+const ROWS: u32 = 60_000;
+
+/// `write(first, count, length, suffix, stamp)` puts `count` rows of `length` bytes, under their numbers and `suffix`.
+const CELL: &str = r#"(module
+    (import "tess" "put" (func $put (param i32 i32 i32 i32)))
+    (memory 1)
+    (global (export "__heap_base") i32 (i32.const 4096))
+    (func (export "call:write") (result i64) (local $done i32)
+        (i32.store8 (i32.const 20) (i32.load (i32.const 4212)))
+        (i32.store (i32.const 1024) (i32.load (i32.const 4216)))
+        (loop
+            (i32.store (i32.const 16) (i32.add (i32.load (i32.const 4200)) (local.get $done)))
+            (call $put (i32.const 16) (i32.const 5) (i32.const 1024) (i32.load (i32.const 4208)))
+            (br_if 0 (i32.ne (i32.load (i32.const 4204)) (local.tee $done (i32.add (local.get $done) (i32.const 1))))))
+        (i64.const 1)))"#;
+
+/// Four nodes whose tenant writes 6,000 small rows a second, each in a bucket of its own. Their links carry 3 MB a second.
+struct Churn {
+    sim: Sim,
+    cell: CellId,
+    rows: u32,
+    written: u32,
+}
+
+impl Churn {
+    fn new(rows: u32, setup: Setup) -> Self {
+        let weather = Weather { link_mbit_s: 24, ..Weather::default() };
+        let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, weather, ..setup });
+        let cell = sim.install(0, 1, &wat::parse_str(CELL).unwrap());
+        (0..rows).step_by(2_000).for_each(|first| sim.call::<()>(cell, "write", &[first, 2_000, 900, 0, 0]));
+        Self { sim, cell, rows, written: 0 }
+    }
+
+    fn run_until(&mut self, limit: Duration, mut is_done: impl FnMut(&mut Sim) -> bool) -> bool {
+        let end = self.sim.now() + limit;
+        while self.sim.now() < end && !is_done(&mut self.sim) {
+            let (client, args) =
+                (self.sim.new_client(), [self.written % self.rows, 1_200, 4, 1, self.written]);
+            self.sim.begin_call(&client, self.cell, "write", &args);
+            self.written += 1_200;
+            self.sim.run_for(SECOND / 5);
+        }
+        is_done(&mut self.sim)
+    }
+
+    /// Node 3 is away for 40 s, and then has 90 s to serve. Returns the most memory that its state has taken.
+    fn returns(&mut self, is_wiped: bool) -> usize {
+        self.sim.kill([3]);
+        self.run_until(40 * SECOND, |_| false);
+        if is_wiped {
+            self.sim.wipe([3])
+        } else {
+            self.sim.start([3])
+        }
+        let (start, mut peak_bytes) = (self.sim.now(), 0);
+        let serves = self.run_until(90 * SECOND, |sim| {
+            peak_bytes = peak_bytes.max(sim.resident_bytes(3));
+            sim.status(3).unwrap().phase == Phase::Serving
+        });
+        let took = self.sim.now().since(start);
+        println!("{took:.0?}, and {} bytes", self.sim.metric(3, "tess_snapshot_received_bytes_total"));
+        assert!(serves, "the node is still catching up\n{}", self.sim.describe());
+        assert!(took > 15 * SECOND, "the story needs a download that outlasts a pin");
+        peak_bytes
+    }
+}
+
+#[test]
+fn a_node_returns_though_the_state_changes_faster_than_it_can_be_fetched() {
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..Setup::default() });
+    churn.returns(false);
+}
+
+#[test]
+fn so_does_a_wiped_node_though_neither_it_nor_its_sources_have_the_memory_for_that_state() {
+    let memory_budget_bytes = 24 << 20;
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes, ..Setup::default() });
+
+    let peak_bytes = churn.returns(true);
+
+    assert!(peak_bytes < 3 * memory_budget_bytes, "it took {} MiB", peak_bytes >> 20);
+}
+
+/// The subnet goes on with three nodes, and the fourth only ever asks them to keep one state.
+#[test]
+fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
+    let mut churn = Churn::new(6_000, Setup { memory_budget_bytes: 40 << 20, ..Setup::default() });
+    churn.sim.kill([3]);
+    // The pin is then of a height that node 0 has in no checkpoint.
+    churn.run_until(37 * SECOND, |_| false);
+    let pin = *offers_of(&mut churn.sim).last().unwrap();
+
+    churn.run_until(70 * SECOND, |sim| {
+        sim.inject(3, 0, &PeerMessage::KeepSnapshot(pin));
+        false
+    });
+
+    assert!(offers_of(&mut churn.sim).contains(&pin));
+    assert_reached(&["checkpoint: an old version is spilled"]);
+    churn.run_until(12 * SECOND, |_| false);
+    assert!(!offers_of(&mut churn.sim).contains(&pin), "a lease that is not renewed lapses");
+}
+
+/// The heights that node 0 offers node 3.
+fn offers_of(sim: &mut Sim) -> Vec<Height> {
+    let heights = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let seen = heights.clone();
+    sim.meddle(move |sending| {
+        if let (0, PeerMessage::Snapshots(offers)) = (sending.from, &sending.message)
+            && sending.to.iter().any(|node| node.0 == 3)
+        {
+            seen.replace(offers.iter().map(|offer| offer.header.height).collect());
+        }
+    });
+    sim.inject(3, 0, &PeerMessage::FetchSnapshots);
+    sim.run_for(SECOND / 10);
+    heights.take()
+}
+
+/// What is left of bug 30. The bound is lowered so far that the calls of a few seconds pass it.
+#[test]
+#[should_panic(expected = "the node is still catching up")]
+fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
+    let rigging = Rigging { kept_batch_bytes: Some(4 << 10), ..Rigging::default() };
+    Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..Setup::default() }).returns(false);
+}

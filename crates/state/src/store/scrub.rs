@@ -1,0 +1,168 @@
+//! Reading the last checkpoint back to find damage, and keeping what is sound of it.
+
+use tess_crypto::Hash;
+use tess_failpoints::probe;
+
+use super::record::{Place, Record};
+use super::segments::Segments;
+use crate::position::Position;
+use crate::{Error, State, Version};
+
+/// One call of [`Scrub::read`] stops after this many records or bytes.
+const STEP_RECORDS: usize = 2048;
+const STEP_BYTES: u64 = 2 << 20;
+/// A checkpoint with more unreadable records than this is not worth keeping.
+const DAMAGED_MAX: usize = 1 << 14;
+
+/// A walk over one checkpoint's records, in the order of their keys. It needs nothing of the state, so it can wait for
+/// the disk on another thread.
+pub struct Scrub {
+    segments: Segments,
+    version: Version,
+    note: Vec<u8>,
+    root: (Hash, Place),
+    /// The walk has yet to skip the keys before this.
+    start: Option<Vec<u8>>,
+    /// A stack of subtrees, each with its way from the root.
+    pending: Vec<(Hash, Place, Vec<bool>)>,
+    /// Of the last sound leaf.
+    last_key: Vec<u8>,
+    damaged: Vec<(Vec<bool>, Error)>,
+    bytes_read: u64,
+}
+
+impl State {
+    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while the next takes its place.
+    pub fn scrub(&self, start: &[u8]) -> Option<Scrub> {
+        let saved = self.store.as_ref().filter(|store| !store.is_ending())?.manifest.saved.as_ref()?;
+        let (hash, place) = saved.root?;
+        Some(Scrub {
+            segments: self.trie.segments.clone(),
+            version: saved.version,
+            note: saved.note.clone(),
+            root: (hash, place),
+            start: (!start.is_empty()).then(|| start.into()),
+            pending: vec![(hash, place, Vec::new())],
+            last_key: start.into(),
+            damaged: Vec::new(),
+            bytes_read: 0,
+        })
+    }
+
+    /// Whether `scrub` is of the last checkpoint.
+    pub fn is_of_last_checkpoint(&self, scrub: &Scrub) -> bool {
+        let saved = self.store.as_ref().and_then(|store| store.manifest.saved.as_ref());
+        saved.is_some_and(|saved| (saved.version, saved.root) == (scrub.version, Some(scrub.root)))
+    }
+
+    /// Takes back all that a scrub from the first key to the last has found sound, after a [`State::reset`]. Downloads
+    /// use it, and it is served to peers, until the next version is saved. Returns the checkpoint's note, unless
+    /// nothing is kept.
+    pub fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
+        let is_replaced = self.store.as_ref().is_none_or(|store| store.is_saving_a_version());
+        let is_ruined =
+            scrub.damaged.len() > DAMAGED_MAX || scrub.damaged.iter().any(|(turns, _)| turns.is_empty());
+        if is_replaced || is_ruined || !scrub.is_done() || !self.is_of_last_checkpoint(&scrub) {
+            return Ok(None);
+        }
+        let root = self.attempt(|trie, _| {
+            let mut root = trie.nodes.add_cold(scrub.root.0, scrub.root.1);
+            for (turns, error) in scrub.damaged {
+                let damaged = trie.follow(root, &turns)?.ok_or(error)?;
+                let missing = trie.nodes.add_cold(trie.nodes[damaged].hash, Place::MISSING);
+                trie.fill(&mut root, missing);
+            }
+            Ok(root)
+        })?;
+        probe!("recovery: a damaged checkpoint is salvaged");
+        self.trie.release(self.salvaged.replace(root));
+        self.drafts.look_again();
+        Ok(Some(scrub.note))
+    }
+}
+
+impl Scrub {
+    /// Reads a few more megabytes.
+    pub fn read(&mut self) {
+        if let Some(start) = self.start.take() {
+            // Damage on the way is met again by the walk, which then begins at the root.
+            _ = self.skip_to(&start);
+        }
+        let (last_byte, first_key) = (self.bytes_read + STEP_BYTES, self.last_key.clone());
+        for records in 1.. {
+            let Some((hash, place, turns)) = self.pending.pop() else { return };
+            self.bytes_read += place.length() as u64;
+            match self.segments.read_checked(place, hash) {
+                Ok(Record::Branch(_, children)) => {
+                    let sides = children.into_iter().zip([false, true]).rev();
+                    self.pending.extend(
+                        sides.map(|((hash, place), turn)| (hash, place, [&turns[..], &[turn]].concat())),
+                    );
+                }
+                Ok(Record::Leaf(leaf)) => leaf.first_key().clone_into(&mut self.last_key),
+                Err(error) => self.damaged.push((turns, error)),
+            }
+            if self.damaged.len() > DAMAGED_MAX {
+                return self.pending.clear();
+            }
+            // The next scrub goes on from the last leaf, so this must get to a new one, however deep that lies.
+            if (records >= STEP_RECORDS || self.bytes_read >= last_byte) && self.last_key > first_key {
+                return;
+            }
+        }
+    }
+
+    /// Leaves only the subtrees that may have keys from `start` on.
+    fn skip_to(&mut self, start: &[u8]) -> Result<(), Error> {
+        let (mut path, mut node) = (Vec::new(), self.root);
+        let leaf = loop {
+            match self.segments.read_checked(node.1, node.0)? {
+                Record::Branch(position, children) => {
+                    path.push((node, position, children[1]));
+                    node = children[position.side(start)];
+                }
+                Record::Leaf(leaf) => break leaf,
+            }
+        };
+        // Below the bit at which `start` parts from the keys that are there, all lie on one side of it.
+        let parting = Position::parting(leaf.first_key(), start);
+        let shared =
+            path.iter().take_while(|(_, position, _)| parting.is_none_or(|it| *position < it)).count();
+        let (mut pending, mut turns) = (Vec::new(), Vec::new());
+        for (_, position, (hash, place)) in &path[..shared] {
+            let goes_right = position.side(start) == 1;
+            pending.extend((!goes_right).then(|| (*hash, *place, [&turns[..], &[true]].concat())));
+            turns.push(goes_right);
+        }
+        let rest =
+            path.get(shared).map_or(Some(node), |(top, ..)| (start < leaf.first_key()).then_some(*top));
+        pending.extend(rest.map(|(hash, place)| (hash, place, turns)));
+        self.pending = pending;
+        Ok(())
+    }
+
+    /// Has the next reads of one segment come from the disk, and not from the cache, which would hide damage. Give
+    /// each pass a new `turn`.
+    pub fn drop_cache(&self, turn: usize) {
+        let files = Vec::from_iter(self.segments.live().filter_map(|(_, segment)| segment.file.as_ref()));
+        files.get(turn % files.len().max(1)).into_iter().for_each(|file| file.shelve());
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Where a scrub of this checkpoint, or of a later one, should go on.
+    pub fn last_key(&self) -> &[u8] {
+        &self.last_key
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.bytes_read
+    }
+
+    /// Each record that has failed its check.
+    pub fn damage(&self) -> impl ExactSizeIterator<Item = &Error> {
+        self.damaged.iter().map(|(_, error)| error)
+    }
+}

@@ -1,0 +1,28 @@
+# Bug 30: a tenant's writes kept a node from ever catching up
+
+**How it showed.** A tenant with 270 MB overwrote 16,000 small rows a second, on a fifth of its gas. A node that had been down for 30 s
+had fetched 1,311 MiB after two minutes, and executed nothing.
+
+**Cause.** A pin lived 15 s, so each 15 s of changes had to be fetched within 15 s. A write of four bytes changes a kilobyte.
+
+**Fix.** The node fetches one state to the end, and then executes the blocks after it, which are far smaller than what they change.
+
+- A source keeps the state that a peer says it is fetching (rule J9). It cannot tell a liar from a slow peer, so it bounds the cost and not
+  the time: one state for each peer, written to disk when memory is short, and given up when old files take too much of the disk.
+- The returning node follows consensus from the snapshot's block, and keeps the batches itself (J10). Had the sources kept them, any liar
+  could have filled their memory and their logs.
+- It notes the certificates of the pins that pass meanwhile (J2), so that its replay can write checkpoints and keep to its memory budget.
+
+**Tests.** `leases` in the simulator, `large_states::a_node_returns_while_a_tenant_writes_16_000_rows_a_second` on real processes, and
+the state's `an_old_version_that_is_spilled_takes_no_memory_and_little_disk`.
+The tenant in `large_states` is now assured a whole block. With the default quotas, rule G10 no longer lets it make the calls that fill its store.
+
+**Cost.** There is a new message, `KeepSnapshot`. A source's disk may hold three times the files that it did, and a checkpoint during a lease
+looks at every node in memory once. A node that is catching up may hold as many bytes of batches as its memory budget. A download of a state
+that changes slowly ends further behind than it did, and has more to replay.
+
+**What is still open.** The batches are kept in memory. If those of one download outgrow the bound, the node turns to a newer snapshot, as it used to.
+With the default of 512 MiB, calls of 2 MB a second leave it about four minutes, in which four nodes fetch 3 GB and thirteen 12 GB. A tenant that
+changes more than that, as fast as it is fetched, still keeps the node away. To end that, the batches must go to the disk and be read back, which the log cannot do yet.
+`leases::a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` is expected to fail. Liars can also lease other states while
+a tenant rewrites everything, and so bring a source to its bound on the disk; no test shows that. A larger `memory_budget_mib` on the returning node raises the first bound.

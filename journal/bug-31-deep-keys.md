@@ -1,0 +1,13 @@
+# Bug 31: one deep key that kept changing kept a node from catching up
+
+**How it showed.** A cell made a path 2,304 levels deep with 330 KB of keys, and rewrote the deepest once a second. With a round trip of 50 ms,
+a node that had been away for a minute did not serve within three more.
+
+**Cause.** An outline went down seven levels, so the path took 329 round trips in a row. That outlasted the pin, and in the next every hash on the path was new.
+
+**Fix.** An outline has up to 127 branches, however deep they go, so that path takes 19 round trips. A tenant can still make a path take more, by
+giving it bushy siblings, but the source now keeps the state until the download ends (rule J9, and [bug 30](bug-30-downloads-that-never-end.md)).
+
+**Test.** `deep_paths::a_node_catches_up_however_deep_the_key_that_keeps_changing`, in the simulator. The node serves after 2 s.
+
+**Cost.** An older node would take such an outline for false, so this is a change of the protocol.
