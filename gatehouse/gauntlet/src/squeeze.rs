@@ -68,6 +68,9 @@ impl<'a> SqueezedShop<'a> {
         };
         let shop = Shop::new(stage.cluster.folder(), world)?.beside_the_first();
         shop.lay_out(Progress::Log)?;
+        for user in (0..USERS).map(|user| shop.user(user)) {
+            user.set_pass(shop.tenant, shop.issue_pass(user.public())?.to_bytes());
+        }
         Ok(Self { squeeze, shop, operator: Client::new(stage.cluster.folder().operator()?) })
     }
 
