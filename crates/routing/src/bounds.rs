@@ -58,6 +58,8 @@ pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A cell's new calls are held back for this much running time after its last answer, and no longer.
 pub const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
+/// Nor are they for this long after a quota has been filled towards a subnet in trouble.
+pub const DRAINING_TIME: Duration = Duration::from_secs(10);
 /// From this many of a tenant's calls in flight to one subnet, a cell is held back even before its first answer.
 pub const RUSH_CALLS: u64 = 1_024;
 /// Once a tenant's quota towards a sound subnet has been nearly used for this long, each cell has its share regardless.
