@@ -1,0 +1,37 @@
+# Bug 39: buys got a certified `busy` with no fault anywhere
+
+This is fixed for the shipped quotas and Gatehouse's layout. Two cases are open.
+
+**How it showed.** On four subnets of four, everyone bought in one section at 60,000 calls a second. Between 10,000 and 86,000 buys were refused
+as `busy`, which uses up the nonce and breaks promise P18.
+
+**Cause.** Each source admitted calls as fast as it could run them, and one destination had to run those of all sources. Nothing slowed
+admission as the calls in flight piled up, so the first sign was a full quota.
+
+**Fix.** Rule Q6. From three quarters of a quota, a cell that has calls in flight to that subnet takes no new calls: they are turned away as
+`Overloaded`, with their nonces unused, and admission refuses them too. This lasts only while the subnet is heard from, which means that one of its
+headers that is under 2 s old has moved a stream. A subnet that is cut off or slow falls behind by that measure, so the hold ends, the quota fills,
+and only the calls that need that subnet are told `busy`. No quota is overdrawn.
+
+Two limits keep the hold from becoming a way to starve a cell. It ends 30 s after the cell's last answer, so a callee cannot keep it up by never
+answering. And it is off for 10 s once a quota has been filled towards a subnet in trouble, since a slow subnet is heard from now and then.
+
+**Tests.** These fail without the hold and pass with it: `a_rush_on_one_cell_is_delayed_and_never_busy`,
+`nor_is_a_rush_that_fills_the_quota_before_the_first_answer`, and in the simulator
+`a_rush_on_one_cell_from_three_subnets_is_delayed_and_nobody_is_told_busy` (2,257 of 9,000 were not served). Three more test that the hold ends. The
+gauntlet's trial `rush` is the trace that first showed the bug, followed by some gifts.
+
+**A changed test.** `no_storm_loses_repeats_or_reorders_anything` submitted every call once more at its end, and expected none to be turned away.
+With its quota of 12 some are now delayed, so it submits them twice. It checks what it did before.
+
+**Cost.** A held cell delays all its callers, also those who need other subnets, because where a call will go is not known until it has run. That
+lasts while the rush does, and for up to 2 s after a subnet is cut off in the middle of one. A subnet that is slow, but under 2 s behind, cannot be
+told from one that is much wanted. The rows of cells, tenants and the subnet are longer.
+
+**What is left.** A cell with no call in flight is not held back, since it may never make one. So a rush can still fill a quota
+
+- that is not much larger than the number of cells that call: `nor_is_a_rush_through_as_many_cells_as_the_quota_has_places` is expected to fail;
+- of under about 1,400 calls, in one burst before any answer has come. The tests of promise P25 demand `Busy` for such a burst.
+
+Holding back the whole tenant would end the first case. It was not done, because anyone who could keep one quota nearly full could then delay all of a
+tenant's calls, which is bug 41 again.
