@@ -10,7 +10,8 @@ showed the tenant's old row while the other twelve could not be reached. The com
 
 **Fix.** A command fixes its nonce before it reads what its call depends on (`Manager::guard_reads`). Its reads are no older than that
 nonce, and the call runs only if the nonce is still unused. That is a compare-and-swap on all that the key has done, and needs no fresh
-source. `newest_certificate` now waits for 2f + 1 replicas, or two of three or more gateways, and otherwise fails. For the heights, see
+source. `newest_certificate` now fails unless f + 1 replicas answer, or two of three or more gateways. We first demanded 2f + 1, but then a client
+that could reach only two of four nodes could not call a subnet that was working. For the heights, see
 [bug 8](bug-08-reads-go-back.md).
 
 | Command | What it reads before it writes | Now |
@@ -28,5 +29,5 @@ The guard covers one key's own calls. If a tenant's owner has changed, it does n
 `a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_replaced` run `tess` on a machine that has seen nothing, and whose
 only gateway lies. `one_replica_alone_cannot_tell_a_client_where_to_start` is for the third cause.
 
-**Cost.** A client that has verified nothing yet, and so every run of `tess`, fails after its timeout if it can reach fewer than 2f + 1
+**Cost.** A client that has verified nothing yet, and so every run of `tess`, fails after its timeout if it can reach fewer than f + 1
 replicas, or only one of three or more gateways. `tess deploy` of an unchanged module makes a call, so it needs the owner's key.

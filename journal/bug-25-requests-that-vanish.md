@@ -17,7 +17,7 @@ clients send again by themselves, which hid it.
 | gateway | a feed's state is 5 s old, at two looks a second apart | its subscriptions end with `Unavailable` |
 | gateway | no replica answers a request for the status | the socket is closed, since a status cannot be refused |
 
-A replica does not yet tell a client at the moment when it drops its own batch, so that client hears after 60 to 65 s.
+An early call that routing drops is rejected at once. A replica that drops its own batch says nothing then, so that client hears after 60 to 65 s.
 
 **Tests.** On 13 processes: `a_call_is_delayed_or_rejected_in_an_outage_of_25_s`, `a_call_to_a_gateway_is_delayed_or_rejected_in_an_outage_of_65_s`,
 `an_early_call_that_is_dropped_is_rejected` and `a_gateway_ends_its_subscriptions_when_their_subnet_loses_its_quorum`. In `pending_requests.rs`:

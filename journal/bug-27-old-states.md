@@ -1,4 +1,4 @@
-# Bug 27: replicas served states older than rule H5 allows
+# Bug 27: replicas and gateways served states older than rule H5 allows
 
 **How it showed.** A replica with a slow clock served two reads of a state 5.7 s old. A node that had just been wiped served one that was 21 heights behind,
 where H5 allows 12. Each was seen once on real processes, and the causes were found by reading and then reproduced in the simulator.
@@ -16,3 +16,19 @@ thread, uses that. The 12 heights are counted from the lowest but f of the *peer
 `a_wiped_node_serves_no_old_height_while_it_has_yet_to_hear_from_f_peers`.
 
 **Cost.** In a bare quorum, a replica that has executed 12 heights fewer than all the others refuses calls and reads until it has caught up.
+
+## At gateways
+
+**How it showed.** A gateway that woke from a pause served 13 reads of a state that was up to 8 s old.
+
+**Cause.** It took a proof to be as new as its arrival. The answer to a fetch from before the pause was given to readers who came after it, by
+sharing and by the cache. The updates that had gathered in its sockets were passed on likewise.
+
+**Fix.** A fetch serves only the readers who came before it was *sent*, or up to 400 ms later. Others wait for the next. A feed counts its
+state's age by block time: each proof puts off its expiry only by the block time since the one before, and to at most 5 s from now. An
+expired state is not sent. Neither rule uses the machine's date. A machine whose monotonic clock stops during the pause defeats both.
+
+**Tests.** `a_gateway_that_wakes_from_a_pause_serves_no_old_state` pauses a real gateway, and without the fix gets old updates. Whether it also gets old reads is a
+race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_it` holds up the fetch instead.
+
+**Cost.** Where a fetch takes over 400 ms, late readers wait for a second one. There is still only one at a time for each selection.

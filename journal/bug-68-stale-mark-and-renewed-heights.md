@@ -15,3 +15,15 @@ named or not, that has over half. It is the height whose least greedy reader hol
 **Cost, and what is left.** Up to 128 origins are remembered for each height. A replica sees a gateway as one origin, so a stranger who reads through a gateway can
 still use up that gateway's part, and its other users must then finish a read in 10 s or ask elsewhere. A limit at the gateway was considered and not built:
 every page renews its height, so a limit that stopped the stranger would also fail ordinary reads from a shared address.
+
+## The stale mark
+
+**How it showed.** By reading: `tess read` dropped `is_stale`, and a Rust subscription that fell silent was never marked, though promises.md says that both are.
+
+**Fix.** After 5 s of silence `CellSubscription::next` returns the last state once more, marked as stale, as the TypeScript client does (rule F8). So it marks an update
+that has lain unread for that long. `tess read` and `tess logs` warn of a marked state, and `tess read --json` has `is_stale`. A run of `tess` has seen too little to know
+the subnet's time, so it also marks a state that is 10 s old by the machine's date. The driver's buyers take a stale answer for none.
+
+**Tests.** `a_subscription_that_falls_silent_gives_its_last_state_as_stale` and `a_read_of_a_state_that_is_old_by_the_machines_date_is_marked`.
+
+**Cost.** On a machine whose date is over 10 s ahead, every read comes with the warning. The exit code is still 0.

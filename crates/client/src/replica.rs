@@ -1,12 +1,10 @@
 //! Questions for one replica in particular.
 
-use std::future::ready;
-
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Certificate, Height, NodeId, NodeIndex, SubnetId};
+use tess_protocol::{Certificate, Height, NodeId, SubnetId};
 use tokio::time::{Instant, sleep};
 
 use crate::dispatch::{Job, Question, admits};
@@ -75,31 +73,32 @@ impl ConnectionPool {
         }
     }
 
-    /// The newest certificate of the first 2f + 1 replicas (or two gateways) to show one. Fewer may all be liars, or behind.
+    /// The newest certificate of the first 2f + 1 replicas (or two gateways) to show one. If the others fail, f + 1 replicas will
+    /// do, of which one is honest but may be behind. Fewer may all be liars.
+    ///
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
+        let members = self.network().subnet(subnet).ok_or(Error::UnknownSubnet(subnet))?;
         let (sources, started) = (self.sources(subnet).ok_or(Error::UnknownSubnet(subnet))?, Instant::now());
-        let ask = async |index: usize| {
-            let node = NodeId { subnet, index: NodeIndex(index as u8) };
-            loop {
-                let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
-                match pool.certificate(node, None).await {
-                    Ok(Some(certificate)) => return Some(certificate),
-                    Err(Error::UnknownNode(_)) => return None,
-                    _ if started.elapsed() + RETRY_PAUSE >= self.timeout() => return None,
-                    _ => sleep(RETRY_PAUSE).await,
-                }
+        let needed = sources.witnesses_min();
+        let mut trouble = Trouble::NoReplica(subnet);
+        loop {
+            let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
+            let ask = |index| pool.certificate(NodeId { subnet, index }, None);
+            let answers: FuturesUnordered<_> =
+                members.everyone().iter().take(sources.count).map(ask).collect();
+            let shown = answers.filter_map(async |answer| answer.ok().flatten());
+            let shown: Vec<_> = shown.take(sources.witnesses()).collect().await;
+            match shown.iter().max_by_key(|certificate| certificate.header.height) {
+                Some(newest) if shown.len() >= needed => return Ok(*newest),
+                Some(_) => trouble = Trouble::TooFew { subnet, shown: shown.len(), needed },
+                None => {}
             }
-        };
-        let (answers, needed) =
-            (FuturesUnordered::from_iter((0..sources.count).map(ask)), sources.witnesses());
-        let shown: Vec<_> = answers.filter_map(ready).take(needed).collect().await;
-        let trouble = match shown.iter().max_by_key(|certificate| certificate.header.height) {
-            Some(newest) if shown.len() == needed => return Ok(*newest),
-            Some(_) => Trouble::TooFew { subnet, shown: shown.len(), needed },
-            None => Trouble::NoReplica(subnet),
-        };
-        Err(Error::ReadTimedOut { waited: started.elapsed(), trouble })
+            if started.elapsed() + RETRY_PAUSE >= self.timeout() {
+                return Err(Error::ReadTimedOut { waited: started.elapsed(), trouble });
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     async fn ask(&self, node: NodeId, question: Question) -> Result<Response, Error> {

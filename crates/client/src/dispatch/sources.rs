@@ -58,4 +58,9 @@ impl Sources {
     pub(crate) fn witnesses(&self) -> usize {
         if self.are_gateways { self.faults + 1 } else { 2 * self.faults + 1 }
     }
+
+    /// How many will do if the others cannot be reached. One of them is honest.
+    pub(crate) fn witnesses_min(&self) -> usize {
+        self.faults + 1
+    }
 }
