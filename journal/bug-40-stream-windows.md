@@ -16,7 +16,8 @@ other tenants have a second, smaller lane, because a stranger can cause them by 
 | A stream for each tenant | every proof, request and acknowledgement would change, and the destination would have to share its room between tenants that it has not admitted |
 
 **Tests.** In the simulator, `neighbours::nor_does_one_that_fills_its_part_of_seven_streams` and `nor_of_two_streams_between_subnets_of_13`: the other tenant's slowest call now takes
-640 ms, against 380 ms without the flood. In execution, `streams::what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_tenant`.
+640 ms, against 380 ms without the flood. In execution, `streams::what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_tenant` and
+`answers_that_a_stranger_asks_for_do_not_hold_up_a_tenants_own_messages`.
 
 **Cost.** A tenant moves one window for each round trip of an acknowledgement, even when it is alone. Among 8 subnets that is 146 KiB in a stream for a default tenant, and 585 KiB for Gatehouse, which
 also paces how a backlog drains after an outage. A message that waits is written once more, and pays for that. Each stream that is in use writes two more small rows in a block. The format of streams is unchanged, and slices

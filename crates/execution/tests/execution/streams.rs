@@ -1,10 +1,10 @@
 //! Between subnets: exactly once and in order, whatever a maker does with the parcels.
 
-use probe::Op::{Flood, Forward, Note, Put, Send};
+use probe::Op::{Flood, Forward, Get, Note, Put, Send};
 use tess_protocol::limits::PARCEL_BYTES_MAX;
 use tess_protocol::manager::Quotas;
 use tess_protocol::{CellId, CertifiedSlice, SubnetId, keys};
-use tess_routing::bounds::WINDOW_BYTES;
+use tess_routing::bounds::{FOREIGN_WINDOW_BYTES_MAX, WINDOW_BYTES};
 use tess_routing::{BadSlice, Router, StreamHead, inspect, layout};
 
 use crate::net::*;
@@ -212,4 +212,29 @@ fn what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_te
     net.settle();
     assert_eq!([far, near].map(|cell| net.tags(cell)), [(); 2].map(|()| Vec::from_iter(0..300)));
     assert!(net.subnets[0].summary.queued_slices.is_empty());
+}
+
+/// Rule S7. The rival's small calls make the shop send it 4.5 MB of replies.
+#[test]
+fn answers_that_a_stranger_asks_for_do_not_hold_up_a_tenants_own_messages() {
+    let mut net = Net::of(2);
+    net.admit(RIVAL, Quotas::default());
+    let ([near, far], rival) = (net.probes([0, 1]), net.probe(1, RIVAL, 1));
+    net.run(near, &[Put(vec![], vec![0; 15_000])]);
+    (0..3).for_each(|_| _ = net.send(BOB, rival, &[Flood(ask(near, &[Get(vec![])], 0), 100)]));
+    // Subnet 1 sends them all, but takes none of the replies.
+    for _ in 0..100 {
+        net.block(0);
+        net.cut_off.insert(0);
+        net.block(1);
+        net.cut_off.clear();
+    }
+    assert!(net.subnets[0].summary.queued_slices[&SubnetId(1)] > 48);
+    let in_stream: usize = net.entries(0, layout::slices(SubnetId(1))).iter().map(|(_, it)| it.len()).sum();
+    assert!(in_stream as u64 <= FOREIGN_WINDOW_BYTES_MAX + 16_000, "{in_stream} bytes");
+
+    let sent = net.head(0, 1).sent;
+    net.send(ALICE, near, &[Send(ask(far, &[Note(0)], 0))]);
+    net.block(0);
+    assert_eq!(net.head(0, 1).sent, sent + 1);
 }
