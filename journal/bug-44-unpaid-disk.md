@@ -15,4 +15,6 @@ is [bug 3](bug-03-chains-cut-short.md) again. It has its own limit, of a thousan
 
 **Cost.** Such a tenant's reads cost 70 times as much, so a block makes about 1,900 of them, and a handler that makes over a thousand is out of gas.
 
-**What is left.** The exempt tenant is trusted, and so is the operator's count: eight busy tenants of 64 MiB fill the default budget. SECURITY.md says so.
+**What is left.** The exempt tenant is trusted, and so is the operator's count: eight busy tenants of 64 MiB fill the default budget. SECURITY.md says so, and
+`gas_pays_for_reads_from_the_disk_by_a_tenant_that_is_assured_a_whole_block` is expected to fail. At this price a block would hold a few hundred of Gatehouse's calls, so ending the
+exemption needs a record in the state of which cells were used lately, and a cache that follows it. That has not been tried.
