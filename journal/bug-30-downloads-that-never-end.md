@@ -11,6 +11,9 @@ had fetched 1,311 MiB after two minutes, and executed nothing.
   the time: one state for each peer, written to disk when memory is short, and given up when old files take too much of the disk.
 - The returning node follows consensus from the snapshot's block, and keeps the batches itself (J10). Had the sources kept them, any liar
   could have filled their memory and their logs.
+- It stays with that snapshot for as long as f + 1 peers offer it (J4), also after it has been cut off for a moment. Otherwise liars could
+  turn it to each new pin, by offering only that one while an honest peer is away.
+- It allows a request twice the time that all the open ones take at the pace of the last responses (J5). With a fixed second, a slow link filled up with copies.
 - It notes the certificates of the pins that pass meanwhile (J2), so that its replay can write checkpoints and keep to its memory budget.
 
 **Tests.** `leases` in the simulator, `large_states::a_node_returns_while_a_tenant_writes_16_000_rows_a_second` on real processes, and

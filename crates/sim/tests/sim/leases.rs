@@ -26,7 +26,11 @@ const CELL: &str = r#"(module
             (br_if 0 (i32.ne (i32.load (i32.const 4204)) (local.tee $done (i32.add (local.get $done) (i32.const 1))))))
         (i64.const 1)))"#;
 
-/// Four nodes whose tenant writes 6,000 small rows a second, each in a bucket of its own. Their links carry 3 MB a second.
+fn four_nodes() -> Setup {
+    Setup { nodes: 4, ..Setup::default() }
+}
+
+/// A subnet whose tenant writes 6,000 small rows a second, each in a bucket of its own. Their links carry 3 MB a second.
 struct Churn {
     sim: Sim,
     cell: CellId,
@@ -37,7 +41,7 @@ struct Churn {
 impl Churn {
     fn new(rows: u32, setup: Setup) -> Self {
         let weather = Weather { link_mbit_s: 24, ..Weather::default() };
-        let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, weather, ..setup });
+        let mut sim = Sim::new(Setup { real_signatures: false, weather, ..setup });
         let cell = sim.install(0, 1, &wat::parse_str(CELL).unwrap());
         (0..rows).step_by(2_000).for_each(|first| sim.call::<()>(cell, "write", &[first, 2_000, 900, 0, 0]));
         Self { sim, cell, rows, written: 0 }
@@ -56,7 +60,7 @@ impl Churn {
     }
 
     /// Node 3 is away for 40 s, and then has 90 s to serve. Returns the most memory that its state has taken.
-    fn returns(&mut self, is_wiped: bool) -> usize {
+    fn returns(&mut self, is_wiped: bool, mut meanwhile: impl FnMut(&mut Sim)) -> usize {
         self.sim.kill([3]);
         self.run_until(40 * SECOND, |_| false);
         if is_wiped {
@@ -66,6 +70,7 @@ impl Churn {
         }
         let (start, mut peak_bytes) = (self.sim.now(), 0);
         let serves = self.run_until(90 * SECOND, |sim| {
+            meanwhile(sim);
             peak_bytes = peak_bytes.max(sim.resident_bytes(3));
             sim.status(3).unwrap().phase == Phase::Serving
         });
@@ -79,24 +84,49 @@ impl Churn {
 
 #[test]
 fn a_node_returns_though_the_state_changes_faster_than_it_can_be_fetched() {
-    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..Setup::default() });
-    churn.returns(false);
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    churn.returns(false, |_| {});
 }
 
 #[test]
 fn so_does_a_wiped_node_though_neither_it_nor_its_sources_have_the_memory_for_that_state() {
     let memory_budget_bytes = 24 << 20;
-    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes, ..Setup::default() });
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes, ..four_nodes() });
 
-    let peak_bytes = churn.returns(true);
+    let peak_bytes = churn.returns(true, |_| {});
 
     assert!(peak_bytes < 3 * memory_budget_bytes, "it took {} MiB", peak_bytes >> 20);
+}
+
+/// Node 6 is down, so three honest sources are left, where a node can usually count on four. Each newer pin has five.
+#[test]
+fn liars_that_offer_only_the_newest_pin_cannot_keep_a_download_turning() {
+    let mut churn = Churn::new(ROWS, Setup { nodes: 7, memory_budget_bytes: 128 << 20, ..four_nodes() });
+    churn.sim.kill([6]);
+    (0..2).for_each(|liar| churn.sim.distrust(liar));
+    churn.sim.meddle(|sending| {
+        if let (0 | 1, PeerMessage::Snapshots(offers)) = (sending.from, &mut sending.message) {
+            offers.drain(..offers.len().saturating_sub(1));
+        }
+    });
+
+    churn.returns(false, |_| {});
+}
+
+#[test]
+fn a_node_that_is_cut_off_now_and_then_goes_on_with_the_same_snapshot() {
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+
+    churn.returns(false, |sim| match sim.elapsed().as_secs() % 12 {
+        0..2 => sim.partition([3]),
+        _ => sim.heal([3]),
+    });
 }
 
 /// The subnet goes on with three nodes, and the fourth only ever asks them to keep one state.
 #[test]
 fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
-    let mut churn = Churn::new(6_000, Setup { memory_budget_bytes: 40 << 20, ..Setup::default() });
+    let mut churn = Churn::new(6_000, Setup { memory_budget_bytes: 40 << 20, ..four_nodes() });
     churn.sim.kill([3]);
     // The pin is then of a height that node 0 has in no checkpoint.
     churn.run_until(37 * SECOND, |_| false);
@@ -134,5 +164,6 @@ fn offers_of(sim: &mut Sim) -> Vec<Height> {
 #[should_panic(expected = "the node is still catching up")]
 fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     let rigging = Rigging { kept_batch_bytes: Some(4 << 10), ..Rigging::default() };
-    Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..Setup::default() }).returns(false);
+    Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() })
+        .returns(false, |_| {});
 }

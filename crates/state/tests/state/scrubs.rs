@@ -143,3 +143,23 @@ fn an_old_version_that_is_spilled_takes_no_memory_and_little_disk() {
     assert_holds(&mut state, 32, &model);
     assert_holds(&mut open(&disk, 0).0, 32, &model);
 }
+
+#[test]
+fn many_old_versions_are_found_to_take_too_much_of_the_disk() {
+    let rng = &mut Rng::with_seed(0);
+    let mut model = rows(20_000, rng);
+    let (mut state, _disk) = saved(&model, 1 << 20);
+
+    let newest = (2..70).find(|version| {
+        rewrite(&mut state, &mut model, rng, 1);
+        state.commit(*version).unwrap();
+        save(&mut state, *version);
+        state.close_unused_segments();
+        state.is_short_of_disk()
+    });
+
+    (2..newest.unwrap()).for_each(|version| state.release(version));
+    state.close_unused_segments();
+    assert!(!state.is_short_of_disk());
+    assert_holds(&mut state, 1, &rows(20_000, &mut Rng::with_seed(0)));
+}
