@@ -10,8 +10,9 @@ probe has gone unacknowledged for 4 s. The link then dials afresh at least every
 
 **Test.** `a_gateway_serves_again_within_seconds_of_the_end_of_a_silent_partition`.
 
-**Changed test.** The cut lasts 30 s and not 60, after which TCP would wait some 20 s. The gateway must serve within 5 s of a new client, where
-the limit was 10 s from the end of the cut. The read before the cut is tried until it succeeds.
+**Changed test.** The gateway must serve within 5 s of a new client, where
+the limit was 10 s from the end of the cut. The read before the cut is tried until it succeeds. The cut must stay at 60 s: with one of 30 s
+the test passed without the fix.
 
 **Cost.** A probe every 2 s on an idle link. A replica that does not read for 4 s while its buffers are full loses the connection.
 
