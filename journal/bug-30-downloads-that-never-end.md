@@ -29,3 +29,6 @@ With the default of 512 MiB, calls of 2 MB a second leave it about four minutes,
 changes more than that, as fast as it is fetched, still keeps the node away. To end that, the batches must go to the disk and be read back, which the log cannot do yet.
 `leases::a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` is expected to fail. Liars can also lease other states while
 a tenant rewrites everything, and so bring a source to its bound on the disk; no test shows that. A larger `memory_budget_mib` on the returning node raises the first bound.
+
+**A control had to follow.** With `--control sources-do-not-take-turns`, seed 95 now recovered after 15 s: the node stayed with its snapshot until the liars stopped offering it.
+So that control also turns leases and that preference off. It plays only the seeds whose liars answer "gone", one in forty, and must still find a failure among the first 2,000.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tess_liar::{Strategy, Streams};
+use tess_liar::{Snapshots, Strategy, Streams};
 
 use crate::nemesis::{Nemesis, faults, members};
 use crate::setup::pick;
@@ -27,11 +27,21 @@ pub(crate) struct Scenario<'a> {
 }
 
 impl<'a> Scenario<'a> {
+    /// Whether the trial with this `rng` keeps a node down among liars that say they no longer hold their snapshots.
+    pub(crate) fn has_gone_snapshots(mut rng: Rng, sim: &Sim) -> bool {
+        let (mut nodes, _, kind) = Self::draw(&mut rng, sim);
+        (2..4).contains(&kind) && matches!(draw_liars(&mut rng, &mut nodes).snapshots, Snapshots::Gone)
+    }
+
+    fn draw(rng: &mut Rng, sim: &Sim) -> (Vec<usize>, bool, u8) {
+        (members(sim, rng.u16(..sim.setup.subnets)).collect(), rng.bool(), rng.u8(0..16))
+    }
+
     /// Does nothing in most trials. No node may have been tainted yet.
     pub(crate) fn play(mut rng: Rng, sim: &'a mut Sim, workload: &'a mut Workload, nemesis: &'a mut Nemesis) {
-        let (nodes, has_other_faults) = (members(sim, rng.u16(..sim.setup.subnets)).collect(), rng.bool());
+        let (nodes, has_other_faults, kind) = Self::draw(&mut rng, sim);
         let mut scenario = Self { sim, workload, nemesis, rng, has_other_faults, nodes };
-        match scenario.rng.u8(0..16) {
+        match kind {
             _ if faults(scenario.sim) == 0 => {}
             0..2 => scenario.gaps_and_power_cuts(),
             2..4 => scenario.straggler_among_liars(),
@@ -91,13 +101,7 @@ impl<'a> Scenario<'a> {
     /// or the last, since code that breaks ties by index favours those.
     fn recruit_liars(&mut self) -> usize {
         let mut nodes = self.nodes.clone();
-        match self.rng.u8(0..4) {
-            0 => self.rng.shuffle(&mut nodes),
-            1 => nodes.reverse(),
-            _ => {}
-        }
-        let streams = pick(&mut self.rng, &[Streams::Honest, Strategy::STARVE.streams]);
-        let strategy = Strategy { snapshots: pick(&mut self.rng, &SNAPSHOTS), streams, ..Strategy::HONEST };
+        let strategy = draw_liars(&mut self.rng, &mut nodes);
         let (liars, others) = nodes.split_at(faults(self.sim));
         self.nemesis.recruit(self.sim, liars, strategy);
         pick(&mut self.rng, others)
@@ -118,4 +122,15 @@ impl<'a> Scenario<'a> {
             self.sim.run_for(Duration::from_micros(self.rng.u64(1..50_000)));
         }
     }
+}
+
+/// Puts the liars first among `nodes`, and returns what they do.
+fn draw_liars(rng: &mut Rng, nodes: &mut [usize]) -> Strategy {
+    match rng.u8(0..4) {
+        0 => rng.shuffle(nodes),
+        1 => nodes.reverse(),
+        _ => {}
+    }
+    let streams = pick(rng, &[Streams::Honest, Strategy::STARVE.streams]);
+    Strategy { snapshots: pick(rng, &SNAPSHOTS), streams, ..Strategy::HONEST }
 }
