@@ -17,9 +17,9 @@ that could reach only two of four nodes could not call a subnet that was working
 | Command | What it reads before it writes | Now |
 |---|---|---|
 | `admit`, `up` | the tenant's row | guarded |
-| `deploy` of a cell that exists | its module; with `--all`, the cells that run that module | guarded on each subnet. "Runs this module already" had the same fault, and now also takes a call |
-| `deploy` of a new cell | that its name and number are free | the manager checks both |
-| `passes` | whether a subnet has admitted the tenant | nothing is written back |
+| `deploy` of a cell that exists | its module; with `--all`, the cells that run that module | guarded on each subnet, and see the end. "Runs this module already" had the same fault, and now also takes a call |
+| `deploy` of a new cell | that its name and number are free | the manager checks both, on its own subnet; for the others see the end |
+| `passes` | whether a subnet has admitted the tenant | nothing is written back; see the end |
 | `suspend`, `resume` | nothing | |
 | `call` | the cell's interface | nothing is written back |
 
@@ -31,3 +31,10 @@ only gateway lies. `one_replica_alone_cannot_tell_a_client_where_to_start` is fo
 
 **Cost.** A client that has verified nothing yet, and so every run of `tess`, fails after its timeout if it can reach fewer than f + 1
 replicas, or only one of three or more gateways. `tess deploy` of an unchanged module makes a call, so it needs the owner's key.
+
+**Independent attack.** `admit`, with or without `--modules`, and `suspend` held, by reading and by the tests above. But a nonce guards only a subnet that is
+*called*. Shown an old state of a second subnet, three commands left it alone and exited with 0: `passes` skipped it, `deploy --all` left its
+cells on the old module, and `deploy` made a second, empty cell of a name that it already had. Now, before a command leaves a subnet alone, it waits
+for a state of it that is as recent by certified time as its own call on another (`Session::catch_up_with`). The machine's date plays no part.
+`a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed` failed on all three. The cost is a wait for one more block, and an error if
+that subnet's time stays behind the other's for the whole timeout. A change within the two subnets' difference of clocks can still be missed.

@@ -24,3 +24,8 @@ limit allowed.
 
 **Cost.** A few additions for each record. A link on which TLS reports any fault, such as a record damaged on its way, comes back after
 2 s and not at once. A handshake that comes in and fails is still a stranger's, under K1 and K9.
+
+**Independent attack.** Nothing was found. The first case was run again with 13 nodes and 4 liars, twice: 391 calls against the control's 390, and on a busier
+machine 249 against 218. `a_path_that_cuts_everything_into_small_segments_keeps_its_link` shows that an honest peer trips neither limit when its handshake
+and its full records come 36 bytes at a time. By reading, a stranger cannot have a peer paused or charged unless it is on the path or answers at that peer's
+address, where it could cut the link anyway. One that crowds a peer's port makes our dials fail, and each costs that peer one handshake of its budget.

@@ -12,3 +12,6 @@ take turns by account, so one address's thousands do not delay another's one (`c
 tests in `status.rs` count what is kept, and who goes first.
 
 **Cost.** A push and a pop of a fair queue for each status.
+
+**Independent attack.** By reading only, and nothing was found: every ending of a connection, over HTTP too, reaches `closed`, which takes it out of all three
+collections. The other things that the router keeps for a connection end at the same place, and a gateway's requests for the status hold a permit.

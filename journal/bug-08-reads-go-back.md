@@ -20,3 +20,6 @@ lock that could prevent that.
 "a tab's reads never go back, though another tab shares its store".
 
 **Cost.** `tess` syncs a small file and its folder for each result at a new height.
+
+**Independent attack.** By reading only, and nothing was found. Each way to a verified outcome, read or update in both libraries notes its height before the user hears
+of it, and `tess` prints results only through the output that saves.

@@ -94,6 +94,16 @@ impl Deployment<'_> {
         let admitted = manager.tenant().await?;
         ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
         let module = manager.deploy(self.module).await?;
+        // This manager checks the name on its own subnet only.
+        for other in self.session.pool.network().subnet_ids().filter(|other| *other != subnet) {
+            self.session.catch_up_with(other, subnet).await?;
+            let namesake = self.session.manager(other).find(self.name).await?;
+            ensure!(
+                namesake.is_none(),
+                "subnet {other} has a cell named `{}` after all; run this again",
+                self.name
+            );
+        }
         let create =
             Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };
         let cell = manager.create(&create).await?;
@@ -117,7 +127,7 @@ impl Deployment<'_> {
         let upgrade = |number| Upgrade { number, module, args: args.clone() };
         let mut upgraded = 1;
         for subnet in pool.network().subnet_ids().filter(|_| all) {
-            self.session.catch_up(subnet).await?;
+            self.session.catch_up_with(subnet, cell.subnet).await?;
             let manager = pool.manager(client, subnet, cell.tenant);
             manager.guard_reads().await?;
             let mut others = manager.cells().await?;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 use tess_cluster::Folder;
 use tess_crypto::PublicKey;
@@ -58,22 +58,30 @@ pub(crate) async fn run(action: Action, globals: &Globals) -> Result<Exit> {
 async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
-    let (tenant, mut is_admitted) = (session.tenant, false);
-    for subnet in session.pool.network().subnet_ids() {
-        session.catch_up(subnet).await?;
+    let tenant = session.tenant;
+    let set_if_admitted = async |subnet| {
         let manager = session.manager(subnet);
         if manager.tenant().await?.is_none() {
-            continue;
+            return anyhow::Ok(false);
         }
-        is_admitted = true;
         let receipt = manager.set_pass_policy(policy).await?;
         let rule = policy.map_or("no passes".into(), |policy| format!("passes signed by {}", policy.issuer));
         session.output.result(
             json!({ "subnet": subnet, "tenant": tenant, "policy": policy, "height": receipt.height }),
             format!("Tenant {tenant} requires {rule}: {}.", certified(&receipt.certificate)),
         );
+        Ok(true)
+    };
+    let (mut called, mut skipped) = (None, Vec::new());
+    for subnet in session.pool.network().subnet_ids() {
+        session.catch_up(subnet).await?;
+        if set_if_admitted(subnet).await? { called = Some(subnet) } else { skipped.push(subnet) }
     }
-    anyhow::ensure!(is_admitted, "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
+    let called = called.with_context(|| format!("no subnet has a tenant {tenant}. {NOT_ADMITTED}"))?;
+    for subnet in skipped {
+        session.catch_up_with(subnet, called).await?;
+        set_if_admitted(subnet).await?;
+    }
     Ok(())
 }
 

@@ -15,7 +15,8 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::*;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::{accept_async, connect_async};
+use tokio_tungstenite::tungstenite::handshake::server;
+use tokio_tungstenite::{accept_hdr_async, connect_async};
 
 use crate::desk::Desk;
 use crate::net::{PATIENCE, PROBE, SUBNET, eventually, key};
@@ -24,11 +25,11 @@ use crate::site::{Leashed, Site, options};
 const OPERATOR: CellId = CellId { subnet: SUBNET, tenant: TenantId::OPERATOR, number: 0 };
 const OWNER: CellId = CellId { subnet: SUBNET, tenant: TenantId(1), number: 0 };
 const COUNTER: CellId = CellId { number: 1, ..OWNER };
+const SECOND: SubnetId = SubnetId(1);
 
 /// A gateway that answers from one old proof whenever it may, and passes all else on to an honest node.
 #[derive(Clone)]
 struct Liar {
-    node: String,
     verifier: Arc<Verifier>,
     old: Proof,
     /// The reads that it passes on even so.
@@ -53,6 +54,10 @@ async fn present(site: &Site) -> Manager {
     pool(site).manager(&reader, SUBNET, OWNER.tenant)
 }
 
+fn socket_url(network: &Network, subnet: SubnetId) -> String {
+    format!("ws://{}/v1/socket", network.subnet(subnet).unwrap().members[0].addresses.api)
+}
+
 /// Another machine with the same keys, which has seen nothing.
 fn other_desk(site: &Site) -> Desk {
     let desk = Desk::new();
@@ -74,8 +79,22 @@ impl Liar {
         ];
         let store = KeyRange::under(keys::cell_store(COUNTER).to_vec());
         let ranges = [nonces.clone(), rows.map(KeyRange::only).to_vec(), vec![store]].concat();
-        let request = encode(&vec![Request::Read(0, Read { height_min: seen(site, site), ranges })]);
-        let node = format!("ws://{}/v1/socket", site.addresses(0).api);
+        let liar = Self::keeping(site, SUBNET, seen(site, site), ranges).await;
+        [liar.clone(), Self { exempt: nonces, ..liar }]
+    }
+
+    /// One that keeps what the second subnet now has of tenant 1, and is honest about the first.
+    async fn about_the_second(site: &Site, height_min: Height) -> Self {
+        let nonce = keys::nonce(CellId { subnet: SECOND, ..OWNER }, &site.whoami().parse().unwrap());
+        let names = ["counter", "other"].map(|name| keys::cell_name(OWNER.tenant, name));
+        let rows = [nonce.into(), keys::tenant(OWNER.tenant)].into_iter().chain(names).map(KeyRange::only);
+        let ranges = rows.chain([KeyRange::under(keys::cells_of(OWNER.tenant))]).collect();
+        Self::keeping(site, SECOND, height_min, ranges).await
+    }
+
+    async fn keeping(site: &Site, subnet: SubnetId, height_min: Height, ranges: Vec<KeyRange>) -> Self {
+        let request = encode(&vec![Request::Read(0, Read { height_min, ranges })]);
+        let node = socket_url(site.cluster.network(), subnet);
         let old = eventually("a proof", async || {
             let mut socket = connect_async(&node).await.unwrap().0;
             socket.send(Message::Binary(request.clone().into())).await.unwrap();
@@ -84,9 +103,7 @@ impl Liar {
                 _ => None,
             }
         });
-        let (old, verifier) = (old.await, pool(site).verifier().clone());
-        let liar = Self { node, verifier, old, exempt: Vec::new() };
-        [liar.clone(), Self { exempt: nonces, ..liar }]
+        Self { old: old.await, verifier: pool(site).verifier().clone(), exempt: Vec::new() }
     }
 
     /// Runs a command on a machine that knows no other gateway, and returns its exit code and words.
@@ -98,7 +115,8 @@ impl Liar {
         fs::write(file, network.to_string()).unwrap();
         let server = tokio::spawn(async move {
             loop {
-                self.serve(listener.accept().await.unwrap().0).await;
+                let (liar, stream) = (self.clone(), listener.accept().await.unwrap().0);
+                tokio::spawn(async move { liar.serve(stream).await });
             }
         });
         let line = format!("{line} --via-gateways");
@@ -108,13 +126,19 @@ impl Liar {
     }
 
     async fn serve(&self, stream: TcpStream) -> Option<()> {
-        let (mut client, mut node) =
-            (accept_async(stream).await.ok()?, connect_async(&self.node).await.ok()?.0);
+        let mut subnet = SUBNET;
+        #[expect(clippy::result_large_err, reason = "the library chooses the type")]
+        let note_subnet = |request: &server::Request, response| {
+            subnet = if request.uri().to_string().ends_with("subnet=1") { SECOND } else { SUBNET };
+            Ok(response)
+        };
+        let mut client = accept_hdr_async(stream, note_subnet).await.ok()?;
+        let mut node = connect_async(socket_url(self.verifier.network(), subnet)).await.ok()?.0;
         loop {
             tokio::select! {
                 message = node.next() => client.send(message?.ok()?).await.ok()?,
                 message = client.next() => for request in decode::<Vec<Request>>(&message?.ok()?.into_data()).ok()? {
-                    match self.answer(&request) {
+                    match self.answer(&request).filter(|_| subnet == self.old.certificate.header.subnet) {
                         Some(lie) => client.send(Message::Binary(encode(&vec![lie]).into())).await.ok()?,
                         None => node.send(Message::Binary(encode(&vec![request]).into())).await.ok()?,
                     }
@@ -127,7 +151,8 @@ impl Liar {
         match request {
             Request::Certificate(tag, None) => Some(Response::Certificate(*tag, Some(self.old.certificate))),
             Request::Query(tag, Query { at: ReadAt::Newest { min }, ranges, .. }) => {
-                let pages = self.verifier.reading(SUBNET, &self.old, ranges).ok()?.pages;
+                let subnet = self.old.certificate.header.subnet;
+                let pages = self.verifier.reading(subnet, &self.old, ranges).ok()?.pages;
                 let can_lie = *min <= self.old.certificate.header.height
                     && pages.iter().all(|page| page.rest.is_none())
                     && !ranges.iter().any(|range| self.exempt.contains(range));
@@ -167,6 +192,33 @@ async fn a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_repla
         let runs = present(&site).await.summary(COUNTER.number).await.unwrap().unwrap().module;
         assert_eq!(code == 0, runs == Hash::of(&PROBE), "exit {code}: {said}");
     }
+}
+
+/// A nonce guards only a subnet that is called. Each of these commands leaves one alone because of what it has read there.
+#[tokio::test]
+async fn a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed() {
+    let site = Site::new(tess_cluster::Options { subnets: 2, ..options() }).await;
+    let admit = |subnet| site.json(&format!("admit 1 --subnet {subnet} --name a --owner {}", site.whoami()));
+    fs::write(site.path("second.wasm"), [&PROBE[..], &[0, 2, 1, b'x']].concat()).unwrap();
+    admit(0);
+    site.json("deploy second.wasm --name counter");
+    let unadmitted = Liar::about_the_second(&site, Height::GENESIS).await;
+    let admitted = Height(admit(1)["height"].as_u64().unwrap());
+    let empty = Liar::about_the_second(&site, admitted).await;
+    site.json("deploy second.wasm --name other --subnet 1");
+
+    let mut misled = Vec::new();
+    for (liar, line) in [
+        (&unadmitted, "passes waive"),
+        (&empty, "deploy probe.wasm --name other"),
+        (&empty, "deploy probe.wasm --name counter --all"),
+    ] {
+        let (code, said) = liar.clone().run(&site, &format!("{line} --timeout 5")).await;
+        misled.extend((code == 0).then_some((line, said)));
+    }
+
+    assert!(misled.is_empty(), "these said that they were done: {misled:#?}");
+    assert_eq!(site.json("deploy probe.wasm --name counter --all")["cells"], 2);
 }
 
 #[tokio::test]
