@@ -9,7 +9,9 @@ and the identity, which cannot be made again, was gone. The draft of `owner.json
 it does not help to swap the folder while the command runs either. Only plain files are accepted. `backup` and `restore` refuse to write a file that has a second
 name. `verify` and `restore` open the backup read-only, and create nothing in it.
 
+The first version refused links in a node's own folder too, which broke the test that links a log to `/dev/full`. Only the node's user can write there, so those are followed again.
+
 **Tests.** `repairs::the_keeper_of_a_backup_cannot_have_a_file_outside_it_overwritten` and `nor_can_the_keeper_use_a_hard_link_or_the_draft_of_the_marker`, both on real processes.
 
-**Cost.** Files in a data folder can no longer be symbolic links, though the folder itself can. A backup that was copied with hard links cannot be refreshed,
+**Cost.** A backup that was copied with hard links cannot be refreshed,
 which would have changed the copy too.
