@@ -50,7 +50,7 @@ groups:
       - alert: StreamStopped
         expr: quantile by (subnet, from) (0.5, tess_stream_stopped) > 0
         labels: { severity: page }
-        annotations: { summary: "Subnet {{ $labels.subnet }} cannot decode the stream from subnet {{ $labels.from }}" }
+        annotations: { summary: "Subnet {{ $labels.subnet }} cannot take the stream from subnet {{ $labels.from }}" }
 
   - name: nodes
     rules:

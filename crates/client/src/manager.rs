@@ -7,8 +7,8 @@ use tess_crypto::Hash;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RESUME, SET_PASS_POLICY,
-    SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
+    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME, Realign,
+    SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
 };
 use tess_protocol::{CellId, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 
@@ -54,6 +54,13 @@ impl Manager {
     /// For the operator's manager alone.
     pub async fn resume(&self, id: TenantId) -> Result<Receipt, Error> {
         self.call(RESUME, &encode(&id)).await
+    }
+
+    /// For the operator's manager of a subnet that has been restored. Returns `None` if `peer` has never dealt with it.
+    pub async fn realign(&self, peer: SubnetId) -> Result<Option<Receipt>, Error> {
+        let theirs = self.pool.manager(&self.client, peer, TenantId::OPERATOR);
+        let Some(head) = theirs.get(keys::stream_head(self.cell.subnet)).await? else { return Ok(None) };
+        self.call(REALIGN, &encode(&Realign { peer, head: head.into() })).await.map(Some)
     }
 
     /// For the operator's manager alone.

@@ -5,10 +5,10 @@ use tess_crypto::Hash;
 use tess_protocol::keys::CellSummary;
 use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, RESUME,
-    SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, Upgrade,
+    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
+    Realign, SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, Upgrade,
 };
-use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, keys};
+use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, encode, keys};
 use tess_routing::layout::row_bytes;
 use tess_routing::{Answer, Body, Slot, WayBack};
 
@@ -45,7 +45,7 @@ impl Runner<'_> {
         let tenant = call.cell().tenant;
         self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
-            ADMIT | SUSPEND | RESUME | LIMIT_MODULES if tenant != TenantId::OPERATOR => {
+            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN if tenant != TenantId::OPERATOR => {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
             }
             ADMIT => self.admit(arguments(call)?),
@@ -54,6 +54,11 @@ impl Runner<'_> {
             LIMIT_MODULES => {
                 let LimitModules { id, modules } = arguments(call)?;
                 self.control(id, |controls| controls.modules = modules)
+            }
+            REALIGN => {
+                let Realign { peer, head } = arguments(call)?;
+                let head = decode(&head).map_err(|_| invalid("that is not the head of a stream"))?;
+                Ok(Answer::Replied(encode(&self.traffic().realign(peer, &head))))
             }
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),

@@ -176,6 +176,11 @@ pub fn stream(peer: SubnetId) -> Vec<u8> {
     [&[STREAMS][..], &peer.0.to_be_bytes()].concat()
 }
 
+/// How far the streams to and from `peer` have got.
+pub fn stream_head(peer: SubnetId) -> Vec<u8> {
+    [&stream(peer)[..], &[0]].concat()
+}
+
 /// An [`crate::OutcomeChunk`].
 pub fn outcome_chunk(height: Height, chunk: u32) -> Vec<u8> {
     [&outcomes()[..], &height.0.to_be_bytes(), &chunk.to_be_bytes()].concat()

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey};
 
-use crate::TenantId;
 use crate::limits::BLOCK_GAS_MAX;
+use crate::{SubnetId, TenantId};
 
 /// Takes an [`Admit`]. Admitting a tenant again changes its owner and quotas.
 pub const ADMIT: &str = "admit";
@@ -18,6 +18,8 @@ pub const SUSPEND: &str = "suspend";
 pub const RESUME: &str = "resume";
 /// Takes a [`LimitModules`].
 pub const LIMIT_MODULES: &str = "limit_modules";
+/// Takes a [`Realign`], and replies whether the streams had to move.
+pub const REALIGN: &str = "realign";
 /// Takes a module's bytes as they are, and replies with their hash.
 pub const DEPLOY: &str = "deploy";
 /// Takes a [`Create`].
@@ -82,6 +84,14 @@ impl Default for Controls {
     fn default() -> Self {
         Self { modules: 4_096, is_suspended: false }
     }
+}
+
+/// Has a subnet that was restored from a backup go on with its streams from where one peer has them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Realign {
+    pub peer: SubnetId,
+    /// The peer's row under [`crate::keys::stream_head`] of the restored subnet.
+    pub head: Vec<u8>,
 }
 
 /// Stops a tenant's cells from starting anything new. Suspending it again replaces its `grace_gas`.

@@ -90,7 +90,7 @@ pub fn timer(tenant: TenantId, at: Time, ticket: u64) -> Vec<u8> {
 }
 
 pub(crate) fn stream_head(peer: SubnetId) -> Vec<u8> {
-    [&keys::stream(peer)[..], &[0]].concat()
+    keys::stream_head(peer)
 }
 
 pub fn slices(peer: SubnetId) -> Vec<u8> {

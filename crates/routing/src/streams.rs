@@ -3,16 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
-use tess_protocol::{CertifiedSlice, SubnetId, keys};
+use tess_protocol::{CertifiedSlice, SubnetId, Time, keys};
 use tess_state::{FORESEEN_KEYS, Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::certified_slice::Contents;
 use crate::lanes::{Lane, SliceBytes};
 use crate::layout::{self, Rows, numbered};
-use crate::{Body, Message, Traffic};
+use crate::{Body, Message, Stamps, Traffic};
 
-/// How far both streams between this subnet and one peer have got. All three count slices.
+/// How far both streams between this subnet and one peer have got. The first three count slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StreamHead {
     pub sent: u64,
@@ -20,6 +20,11 @@ pub struct StreamHead {
     pub acknowledged: u64,
     /// Taken from the peer.
     pub received: u64,
+    /// The stamps of the last slice sent and the last taken (rule S8).
+    #[borsh(deserialize_with = "layout::added_field")]
+    pub sent_stamp: Time,
+    #[borsh(deserialize_with = "layout::added_field")]
+    pub received_stamp: Time,
 }
 
 /// One block's messages for one subnet, encoded end to end and cut into slices (rule S1).
@@ -59,31 +64,46 @@ impl Traffic {
 
         let before = self.router.streams.get(&source).copied().unwrap_or_default();
         let mut head = before;
+        // Rule S8. Its slices are refused too, since they may answer calls that this subnet no longer knows of.
+        if self.has_forgotten(source, &head, &contents.head) {
+            return self.out_of_line.push(source);
+        }
         for (number, slice) in contents.slices {
             // Rule S3.
             if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
                 self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
+                let (stamps, slice) = Stamps::split(slice);
+                if number == head.received && !stamps.follows(&head) {
+                    self.out_of_line.push(source);
+                    break;
+                }
                 // Rule S6.
                 let Some(messages) = decode_slice(slice, source, here) else {
                     self.undecodable.push((source, number));
                     break;
                 };
-                head.received = head.received.max(number + 1);
+                if number == head.received {
+                    (head.received, head.received_stamp) = (number + 1, stamps.own);
+                }
                 self.deliver_all(messages);
             }
         }
         // Rule S5.
-        head.acknowledged = head.acknowledged.max(contents.head.received.min(head.sent));
+        head.acknowledged = head.acknowledged.max(contents.head.received);
         if head.acknowledged > before.acknowledged {
-            let slices = layout::slices(source);
-            self.state.delete_range(&slices, &numbered(slices.clone(), head.acknowledged));
-            self.open_windows(source, head.acknowledged);
+            self.free_slices(source, head.acknowledged);
         }
         if head != before {
             self.router.note_heard(source, parcel.endorsement.header.time);
             self.router.streams.insert(source, head);
             self.outboxes.entry(source).or_default();
         }
+    }
+
+    pub(crate) fn free_slices(&mut self, peer: SubnetId, end: u64) {
+        let slices = layout::slices(peer);
+        self.state.delete_range(&slices, &numbered(slices.clone(), end));
+        self.open_windows(peer, end);
     }
 
     fn deliver_all(&mut self, messages: Vec<Message>) {
@@ -114,8 +134,10 @@ impl Traffic {
         let head = self.router.streams.entry(peer).or_default();
         for (slice, lanes) in outbox.slices {
             self.state.write(&numbered(layout::slice_bytes(peer), head.sent), &lanes);
+            let own = self.router.ledger.time.max(Time(head.sent_stamp.0.saturating_add(1)));
+            let slice = Stamps { previous: head.sent_stamp, own }.join(&slice);
             self.state.put(&numbered(layout::slices(peer), head.sent), &slice);
-            head.sent += 1;
+            (head.sent, head.sent_stamp) = (head.sent + 1, own);
         }
         self.state.write(&layout::stream_head(peer), head);
     }

@@ -29,6 +29,8 @@ pub(crate) struct Source {
     taken_at: Option<Height>,
     /// A slice that could not be decoded (rule S6).
     undecodable: Option<u64>,
+    /// Whether execution has refused a parcel under rule S8, and neither stream has moved since.
+    pub(crate) is_out_of_line: bool,
     /// The nodes that are always asked, each with the limit on its probes. There is one, unless that subnet is larger.
     partners: BTreeMap<NodeIndex, RateLimiter>,
     /// The f nodes from which a backup is chosen. With a partner they make f + 1, so one is honest.
@@ -56,6 +58,7 @@ impl Source {
             backlog_end: 0,
             taken_at: None,
             undecodable: None,
+            is_out_of_line: false,
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
             backups: (1..=faults).map(backup).collect(),
@@ -114,9 +117,20 @@ impl Source {
         }
     }
 
+    pub(crate) fn refused(&mut self) {
+        if !std::mem::replace(&mut self.is_out_of_line, true) {
+            tracing::error!(
+                peer = %self.id,
+                "the streams do not line up, so one of the two subnets was restored; they wait for `tess realign` of that one"
+            );
+        }
+        self.links.values_mut().for_each(Link::reject);
+    }
+
     /// Takes the head after a block, and drops what can no longer be of use.
     pub(crate) fn executed(&mut self, now: Time, height: Height, head: StreamHead) {
         let before = std::mem::replace(&mut self.head, head);
+        self.is_out_of_line &= (head.received, head.acknowledged) == (before.received, before.acknowledged);
         if head.received > before.received {
             self.taken_at = Some(height);
         }

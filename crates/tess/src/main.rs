@@ -15,7 +15,7 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, deploy, dev, keygen, logs, manifests, new, passes,
-    read, resend, status, suspend, up, whoami,
+    read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -115,6 +115,8 @@ enum Command {
     Suspend(suspend::Suspend),
     /// End a tenant's suspension
     Resume(suspend::Target),
+    /// Go on with the streams of a subnet that has been restored from a backup
+    Realign(realign::Args),
     /// Copy a certified snapshot out of a running node
     Backup(backup::Backup),
     /// Check a backup against the network file, or that file's own signatures, without the network
@@ -154,6 +156,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
+        Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => backup::backup(&args, globals),
         Command::Verify(args) => backup::verify(args, globals),

@@ -79,8 +79,8 @@ fn acknowledged_slices_are_freed_and_then_the_streams_fall_silent() {
     net.settle();
     deliver(&mut net, 1, &[&old]);
 
-    assert_eq!(net.head(0, 1), StreamHead { sent: 3, acknowledged: 3, received: 1 });
-    assert_eq!(net.head(1, 0), StreamHead { sent: 1, acknowledged: 1, received: 3 });
+    assert_eq!(net.head(0, 1), StreamHead { sent: 3, acknowledged: 3, received: 1, ..net.head(0, 1) });
+    assert_eq!(net.head(1, 0), StreamHead { sent: 1, acknowledged: 1, received: 3, ..net.head(1, 0) });
     assert_eq!(net.entries(0, keys::stream(SubnetId(1))).len(), 1);
     assert!(net.make_block(0).batches[0].parcels().is_empty());
 }
@@ -129,7 +129,9 @@ fn a_subnet_without_gas_still_takes_and_acknowledges_slices() {
 fn spoil_second_slice(net: &mut Net, spoil: fn(&mut Vec<u8>)) -> CellId {
     let (receiver, _) = three_parcels(net);
     let (key, mut slice) = net.entries(0, layout::slices(SubnetId(1))).remove(1);
-    spoil(&mut slice);
+    let mut messages = slice.split_off(slice.len() - tess_routing::Stamps::split(&slice).1.len());
+    spoil(&mut messages);
+    slice.extend(messages);
     net.subnets[0].twin = None;
     net.subnets[0].state.put(&key, &slice);
     net.block(0);

@@ -102,7 +102,8 @@ pub(super) fn slice() -> Box<dyn Target> {
         let witness = Witness::parse(&parcel.witness).expect("a replica made it");
         slices.extend(witness.entries().filter(|(key, _)| key.starts_with(&prefix)).map(|it| it.1.to_vec()));
     }
-    fixed(slices, |mut input| {
+    fixed(slices, |input| {
+        let (_, mut input) = tess_routing::Stamps::split(input);
         while !input.is_empty() {
             if Message::deserialize(&mut input).is_err() {
                 return false;

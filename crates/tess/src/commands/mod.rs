@@ -12,6 +12,7 @@ pub(crate) mod manifests;
 pub(crate) mod new;
 pub(crate) mod passes;
 pub(crate) mod read;
+pub(crate) mod realign;
 pub(crate) mod resend;
 pub(crate) mod status;
 pub(crate) mod suspend;

@@ -1,0 +1,105 @@
+//! Keeps a subnet that was restored from a backup from reusing the numbers of slices that it has forgotten (rule S8).
+//!
+//! The peer would take the new slices for ones that it has had, and acknowledge them. So each slice bears a stamp, and the stamp
+//! of the slice before it. A subnet takes only a slice that follows the last that it took, and frees only what the peer has truly taken.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::{SubnetId, Time, encode};
+
+use crate::bounds::ROW_BYTE_GAS;
+use crate::layout::{self, numbered};
+use crate::{StreamHead, Traffic};
+
+/// Begins a slice that has stamps. A slice from before there were any begins with its subnet's number, which is lower.
+const STAMPED: [u8; 2] = [0xff; 2];
+
+/// A stamp is the block time at which a slice was made, raised if need be to be above the stamp before. 0 is no stamp.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Stamps {
+    pub(crate) previous: Time,
+    pub(crate) own: Time,
+}
+
+impl Stamps {
+    /// Returns a slice's stamps and its messages.
+    pub fn split(slice: &[u8]) -> (Self, &[u8]) {
+        let stamped = || {
+            let mut rest = slice.strip_prefix(&STAMPED)?;
+            Some((Self::deserialize(&mut rest).ok()?, rest))
+        };
+        stamped().unwrap_or((Self::default(), slice))
+    }
+
+    pub(crate) fn join(self, messages: &[u8]) -> Vec<u8> {
+        [&STAMPED[..], &encode(&self), messages].concat()
+    }
+
+    /// Whether the slice comes next for a subnet with this head, as far as stamps can tell.
+    pub(crate) fn follows(self, head: &StreamHead) -> bool {
+        head.received_stamp == Time::default() || head.received_stamp == self.previous
+    }
+}
+
+impl Traffic {
+    /// Whether `theirs`, the peer's head, acknowledges a slice that this subnet does not remember having sent.
+    pub(crate) fn has_forgotten(&mut self, peer: SubnetId, ours: &StreamHead, theirs: &StreamHead) -> bool {
+        theirs.received > ours.acknowledged
+            && self.stamp_of(peer, theirs.received - 1) != Some(theirs.received_stamp)
+    }
+
+    /// The operator's step after a restore. Goes on with both streams from where the peer has them, and returns whether
+    /// either had to move. Any head that the peer has had leaves streams that are in line as they are.
+    pub fn realign(&mut self, peer: SubnetId, theirs: &StreamHead) -> bool {
+        if self.router.destination(peer) == self.router.here {
+            return false;
+        }
+        let before = self.router.streams.get(&peer).copied().unwrap_or_default();
+        let mut head = before;
+        if self.has_forgotten(peer, &head, theirs) {
+            self.renumber(peer, &mut head, theirs);
+        }
+        // The peer has freed these, so this subnet took them in the time that it has lost.
+        if theirs.acknowledged > head.received {
+            (head.received, head.received_stamp) = (theirs.acknowledged, Time::default());
+        }
+        if head != before {
+            self.router.streams.insert(peer, head);
+            self.outboxes.entry(peer).or_default();
+        }
+        head != before
+    }
+
+    /// Frees the slices from before the backup, which the peer has all taken, and moves the newer ones to follow its last.
+    fn renumber(&mut self, peer: SubnetId, head: &mut StreamHead, theirs: &StreamHead) {
+        let is_new = |number: &u64| self.stamp_of(peer, *number) > Some(theirs.received_stamp);
+        let first_new = (head.acknowledged..head.sent).find(is_new).unwrap_or(head.sent);
+        // Only a false head fails this. The second bound leaves the count room to grow.
+        let Some(shift) = theirs.received.checked_sub(first_new).filter(|_| theirs.received < u64::MAX / 2)
+        else {
+            return;
+        };
+        self.free_slices(peer, first_new);
+        for number in (first_new..head.sent).rev() {
+            for table in [layout::slices(peer), layout::slice_bytes(peer)] {
+                let key = numbered(table.clone(), number);
+                let Some(row) = self.state.get(&key).map(<[u8]>::to_vec) else { continue };
+                self.gas_used += row.len() as u64 * ROW_BYTE_GAS;
+                self.state.delete(&key);
+                self.state.put(&numbered(table, number + shift), &row);
+            }
+        }
+        let first = numbered(layout::slices(peer), theirs.received);
+        if let Some((stamps, messages)) = self.state.get(&first).map(Stamps::split) {
+            let slice = Stamps { previous: theirs.received_stamp, ..stamps }.join(messages);
+            self.state.put(&first, &slice);
+        } else {
+            head.sent_stamp = theirs.received_stamp;
+        }
+        (head.sent, head.acknowledged) = (head.sent + shift, theirs.received);
+    }
+
+    /// `None` if there is no such slice.
+    fn stamp_of(&mut self, peer: SubnetId, number: u64) -> Option<Time> {
+        self.state.get(&numbered(layout::slices(peer), number)).map(|slice| Stamps::split(slice).0.own)
+    }
+}

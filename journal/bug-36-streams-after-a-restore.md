@@ -1,0 +1,25 @@
+# Bug 36: a restored subnet's new messages were dropped in silence
+
+**How it showed.** It was found by reading, and then shown in the simulator. Subnet 0 went back to a backup, having lost three calls each way. Its next calls to subnet 1
+neither ran nor failed, and were freed as if they had run. Calls towards it waited for ever.
+
+**Cause.** Only its number identified a slice. The restored subnet used numbers again, the peer took those slices for copies, and its old acknowledgement freed them. In the other direction the
+peer had freed the slices that the restored subnet asked for.
+
+**Fix (rule S8).** Each slice names the stamp of the one before it, and each acknowledgement the stamp of the last slice taken. So the two histories cannot be mixed, however many slices the
+subnet sends before it hears of the other. The streams then stop, with nothing freed, and `StreamStopped` fires. The operator's `tess realign` moves the new slices to where the peer is.
+
+| Considered | Why not |
+|---|---|
+| Notice an acknowledgement that is above `sent` | The subnet may send that many new slices first |
+| Fail the lost messages | The way back travels in the message, so once a slice is freed nobody knows whom to tell |
+| Realign without the operator | Work that was under way at the backup runs again, and nothing can tell whether its first run had sent anything. A tenant should be suspended before its cells get an answer twice |
+
+**What remains.** That is the loss of the restore itself: the calls of the lost time may be answered twice or never. Renumbering assumes that block time after the restore is later than the last
+lost block's. If the subnet only took slices in the lost time, and sent none, no alert fires until the backlog is large, so the manual says to realign after every restore.
+
+**Tests.** In the simulator, `restores::a_restored_subnet_drops_no_message` and its two neighbours. On real processes,
+`repairs::the_streams_of_a_restored_subnet_wait_for_the_operator_and_lose_nothing`.
+
+**Cost.** 18 bytes for each slice, 16 for each head, and one read for each acknowledgement. Slices and heads of version 5 are still read. There is a new command, and the operator's key can now drop messages. While streams
+are out of line, their subnets keep making blocks at the busy pace.
