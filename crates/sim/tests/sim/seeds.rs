@@ -1,7 +1,7 @@
 use std::ops::ControlFlow;
 use std::thread::available_parallelism;
 
-use tess_sim::{search, trial};
+use tess_sim::{search, search_uneven, trial};
 
 /// Each of these once failed. A change to the mix of faults gives a seed another history, so what they found is also
 /// told in `regressions.rs`.
@@ -43,4 +43,17 @@ fn one_seed_gives_one_history() {
 
     assert_eq!(first, again);
     assert_ne!(first.digest, other.digest);
+}
+
+#[test]
+fn so_do_subnets_of_any_size_with_nodes_at_different_distances() {
+    let mut findings = Vec::new();
+    search_uneven(0..20, cores().min(4), |(_, result)| {
+        findings.extend(result.err());
+        ControlFlow::Continue(())
+    });
+    assert!(
+        findings.is_empty(),
+        "replay with `cargo xtask sim --uneven --seeds 1 --first-seed SEED`: {findings:#?}"
+    );
 }
