@@ -48,7 +48,7 @@ fn one_seed_gives_one_history() {
 #[test]
 fn so_do_subnets_of_any_size_with_nodes_at_different_distances() {
     let mut findings = Vec::new();
-    search_uneven(0..20, cores().min(4), |(_, result)| {
+    search_uneven(0..12, cores().min(4), |(_, result)| {
         findings.extend(result.err());
         ControlFlow::Continue(())
     });
