@@ -23,9 +23,14 @@ the heartbeats that had queued up showed long round trips.
 | four are down, and the syncs of one take 3 s | | 18 s | | 219 |
 
 **Tests.** In the simulator: `admitted::*_connected_nodes_*`, `outside::a_subnet_whose_*`, `a_subnet_with_slow_disks_keeps_the_timers_that_work`,
-and `staleness::` for what must not raise the limit.
+and `staleness::` for what must not raise the limit. The simulator's `--uneven` seeds have subnets of 2 to 14 nodes at changing distances and with changing disks, and demand progress
+throughout while the other f lie or are down.
 
-**Cost.** On a slow subnet a replica serves states that are over 5 s old; `tess_stale_after_microseconds` shows its limit. Liars that the quorum
+On thirteen real processes with 1.2 s on every message, all 450 calls were answered, after 11 s at the median; before, none of the 425 in that span was. The
+checker of an on-sale now counts a delayed node as connected, and allows 20 times the delay more.
+
+**Cost.** On a slow subnet a replica serves states that are over 5 s old; `tess_stale_after_microseconds` shows its limit. That is unavoidable if it is to serve at all: with syncs of 2 s, no
+certificate is ever under 5 s old. Liars that the quorum
 needs can make a subnet slow in this sense, by really being slow. A round whose first maker is late costs one more sync on a node or two.
 
 **Limits.** Lags are cut to ten minutes and syncs to 65 s. Other time limits, such as the 20 s for which a batch waits, do not follow the lag.
