@@ -15,7 +15,7 @@ use crate::search::in_parallel;
 use crate::setup::pick;
 use crate::trial::{PAUSE_MAX, finalized, storm_and_audit};
 use crate::workload::Workload;
-use crate::{Finding, Lane, Passed, Setup, Sim, Weather, strategies};
+use crate::{Finding, Lane, Passed, Setup, Sim, Strategy, Weather, strategies};
 
 /// A pause may be this many times the slowest honest node's delay and sync longer, as for the checker of an on-sale.
 const PAUSE_PER_DELAY: u32 = 20;
@@ -50,7 +50,8 @@ fn trial(seed: u64) -> Passed {
         if sim.costly_calls.is_empty() {
             sim.install_costly_cell(0);
         }
-        nemesis.recruit(&mut sim, &faulty, strategies::draw(&mut rng));
+        // A flood takes minutes to simulate for each minute that it lasts, and these spells are long.
+        nemesis.recruit(&mut sim, &faulty, Strategy { flood: None, ..strategies::draw(&mut rng) });
     } else {
         sim.kill(faulty.iter().copied().filter(|_| rng.u8(0..4) > 0).collect::<Vec<_>>());
     }
