@@ -24,7 +24,7 @@ the heartbeats that had queued up showed long round trips.
 
 **Tests.** In the simulator: `admitted::*_connected_nodes_*`, `outside::a_subnet_whose_*`, `a_subnet_with_slow_disks_keeps_the_timers_that_work`,
 and `staleness::` for what must not raise the limit. The simulator's `--uneven` seeds have subnets of 2 to 14 nodes at changing distances and with changing disks, and demand progress
-throughout while the other f lie or are down.
+throughout while the other f lie (in any way but floods) or are down.
 
 On thirteen real processes with 1.2 s on every message, all 450 calls were answered, after 11 s at the median; before, none of the 425 in that span was. The
 checker of an on-sale now counts a delayed node as connected, and allows 20 times the delay more.
