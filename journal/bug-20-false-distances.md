@@ -25,6 +25,9 @@ fail, the first maker waits a constant 75 ms, where it waited one of its own del
 **Tests.** `false_distances::` in the simulator. The idle subnet now pauses for 2.4 s, with the restart for 2.5 s, and under load for 1.5 s.
 `nor_can_they_stop_one_whose_distant_node_is_a_second_away` is new.
 
+One other test changed. `liars_shares_hold_up_no_certificate_and_are_seldom_checked` demanded that a bad share be tried at least once, which happened only if honest
+shares chanced to come over 3 ms apart, and with the new timing they did not. Its four runs keep their limits. That demand has moved to a fifth run, with the same limits, in which one honest share is late.
+
 **Cost.** Heartbeats are two bytes longer, so the peer protocol changes. With over f + 2 rounds unfinalized, a maker that fails costs 500 ms.
 
 **Limits.** Each liar can pretend four times between two finalizations to have returned, and so put one node's backoff back to 500 ms. That

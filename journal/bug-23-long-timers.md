@@ -10,7 +10,7 @@ Liars can claim to be that node, so a peer's return puts the backoff back. The a
 as f + 1 peers lag.
 
 **Tests.** In the simulator: `liars_cannot_leave_long_timers_behind_them` (now 1.2 s), `nor_can_they_use_those_to_backdate_a_block`, and the new
-`nor_can_they_by_claiming_to_be_slow`.
+`nor_can_they_by_claiming_to_be_slow`, which guards what the new rule adds and passes on the old one too.
 
 **Cost.** None beyond bug 20's.
 
