@@ -15,3 +15,7 @@ The first version refused links in a node's own folder too, which broke the test
 
 **Cost.** A backup that was copied with hard links cannot be refreshed,
 which would have changed the copy too.
+
+**Independent attack.** The folder itself could still be a link, if it was put there before the command began. That mattered for `restore`: see [bug 37](bug-37-operators-procedures.md). `backup` now
+refuses such a folder too. By reading, a keeper who removes a hard link just after it has been opened passes the check for a second name. What stops that is Linux's `fs.protected_hardlinks`,
+which is on by default under systemd, and lets nobody link a file that they cannot write.

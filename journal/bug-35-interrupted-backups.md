@@ -10,3 +10,5 @@ as `passed_over`. The next backup that succeeds clears the torn file away.
 **Test.** `repairs::a_backup_stays_whole_until_the_next_has_succeeded`, which now also restores from that folder and refreshes it.
 
 **Cost.** None.
+
+**Independent attack.** `tess backup` was killed at each of its writes, syncs, removals and opens in turn, 161 times over three refreshes. Each time the folder could be verified, and the next backup mended it.

@@ -10,3 +10,7 @@
 The first uses two users only when it runs as root. Systemd itself was not run.
 
 **Cost.** None.
+
+**Independent attack.** The fix had opened a hole. The node's user owns `/var/lib/tess`, so it could make `data` a link to any folder that holds no files, and root's `tess restore` would
+give it that folder. `restore` and `backup` now refuse a folder that is a symbolic link (`neither_a_restore_nor_a_backup_follows_a_link_in_place_of_its_folder`). The cost is that an operator who uses
+such a link must name its target. A node still follows it.
