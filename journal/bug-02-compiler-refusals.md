@@ -31,3 +31,8 @@ subnet goes on, also after a restart.
 
 **Cost.** Release builds unwind again. Cells' code no longer uses AVX, BMI or LZCNT, and a node needs x86-64-v2. A new version of Wasmtime, even a
 security patch, needs a new protocol version. The effect on speed was not measured apart.
+
+**Independent attack.** No module stopped a node, and the compiler refused none. 436,000 valid modules from `wasm-smith` were compiled and run, many with a recursive call put in at
+random. So were 3,184 that repeat one instruction 150 to 250 times, with its operands in each kind of place, before they recurse, to find a frame that outgrows our count, and 28 written by hand at the limits of
+nesting, offsets, memories and tables. By reading, a refusal leaves nothing in any cache or among the resident modules. Two things remain that the verdict could depend on: the code still
+builds for other architectures, and the list of versions names Wasmtime but not the parser and encoder that we use ourselves.

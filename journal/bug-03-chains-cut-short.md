@@ -38,3 +38,17 @@ streams. Old rows and old slices read as before.
 **Found on the way.** The first run of `squeeze` failed in the Rust client. A call that is turned away as `Suspended` frees its nonce for the next call. If the same bytes were then
 sent again, as the error advises, and ran, the client still signed its next call with that nonce, which was refused as used. A certified outcome now moves the next nonce
 past its call (`a_call_that_is_turned_away_and_runs_when_it_is_sent_again_takes_its_nonce_back`).
+
+**Independent attack.** Two holes were found, and both are fixed.
+
+- The limit that came with [bug 44](bug-44-unpaid-disk.md) failed later steps once the operator lowered `assured_gas`. See that page.
+- Calls that were only being refused used up the grace, so whoever had calls waiting could have a suspended tenant's honest chains held. They now use none
+  (`calls_that_are_refused_use_none_of_the_grace`).
+
+A new story, `messages_between_two_cells_keep_their_order_wherever_they_wait`, sends calls between two tenants through held queues, full lanes and full parts of inboxes,
+while a twin is restarted or given a snapshot. In 400 seeds nothing was lost, repeated or reordered, storage stayed bounded, and held messages kept no subnet busy. In 399 random
+stories of Gatehouse, with suspensions, quotas, cuts and upgrades of wallets, money and seats added up.
+
+By reading: held messages count against no storage quota, and at the default quotas they can take about 1.6 GB for each subnet that sends them. A tenant that has spent its overdraft
+can leave that state only by clients' calls that delete, or by a higher quota, since it can deploy nothing and even an answer that would free room is held. What a suspension costs other
+tenants is [bug 70](bug-70-chains-held-by-a-suspension.md).

@@ -12,3 +12,6 @@ unpaid work for each is a small constant, whatever a tenant stores.
 **Test.** `unpaid::prefetching_does_no_more_work_than_gas_pays_for`. It compares the ring with and without the reads, on the same machine.
 
 **Cost.** A path of more than 40 levels is prefetched only that far. No result changes.
+
+**Independent attack.** Only by reading: nothing was found that a guess can still make grow. The test compares wall times. At a load of 106 on 32 cores, the ring's blocks took 69 to 106 ms in four runs,
+and it fails only if all three of one run take over 450.

@@ -30,3 +30,6 @@ them, so a change to those always needs `--force`. The manager itself checks not
 **Test.** `stored_types::an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_converts_or_is_forced`. The first case, a cell built with the SDK on four real nodes, is refused too.
 
 **Cost.** An upgrade reads one more module. Scripts that put an unrelated module over a cell, or rename a field, need `--force`.
+
+**Independent attack.** By reading, nothing was found against the rules as stated. The comparison cannot see into a value of type `Raw`, nor into a module that has no interface. A module that
+keeps an old `upgrade` handler passes, but the command then prints each change that the handler must convert.

@@ -15,3 +15,6 @@ told if the second run fails too.
 
 **Cost.** Such a message can take twice a message's gas. The ABI has one more failure, 7, which cells built with the SDK already read as `Unreadable`. A handler that
 panics on purpose at a reply is now run again, so it must not take `Unreadable` to mean that the callee did nothing.
+
+**Independent attack.** By reading, the second run starts from a clean store, with its sends given back, and cannot be run a third time. Gatehouse's wallet takes `Unreadable` to mean that
+nothing happened, but no reply of its own cells can make its handlers trap or run out of gas. Only a faulty upgrade could bring that about.

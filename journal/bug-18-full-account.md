@@ -12,3 +12,6 @@ account, so accounts that are already stored, and the clients that read them, st
 
 **Cost.** One more read for a buy, and three reads and two writes for a gift. A gift's first step now stores a few bytes, so it fails, and changes nothing, when the tenant's
 storage is full. The price of the shop's calls was not measured again.
+
+**Independent attack.** After each of 399 random stories, with 3,328 gifts of which 767 succeeded, `giving` was empty and the tickets added up. By reading, a gift that began under the
+old module is not counted, so the bug can still strike during that one upgrade.

@@ -12,3 +12,5 @@ check fails every time.
 Its last step sent a read through `tess read`, to see a refusal counted. Since bug 4's fix, `tess` sends no read without 2f + 1 certificates, so the test posts the read itself.
 
 **Cost.** None.
+
+**Independent attack.** The new check is as strict as the old: it demands all four nodes for each metric. It passed on a machine with a load of over 50.

@@ -9,3 +9,5 @@
 **Test.** `lost_work::timers_keep_their_order_through_a_short_suspension`.
 
 **Cost.** A held timer does not count towards its tenant's storage, just as one in an inbox does not. It now counts once in its cell's `seq`, where it counted twice.
+
+**Independent attack.** By reading, no way was found for a timer to overtake a held one: none is released during a suspension, and a cell takes its held timers before its inbox.

@@ -330,3 +330,17 @@ On that reader's advice the median is checked again, at five rounds more for bot
 ## Other changes for speed
 
 Two heartbeats in `pace.rs` gained the field that rule M2 added, and the client's model can be given another time between blocks. No assertion changed.
+
+## Cells, backups and the checker
+
+An independent reader checked these.
+
+- `calls_under_way_finish_within_the_grace_and_wait_without_it`: right. The old test demanded the loss of bug 3, and the new one also demands that the chain finishes once. The wait is [bug 70](bug-70-chains-held-by-a-suspension.md).
+- `stories` restored all default quotas before it demanded an answer to every call: looser than it had to be. Now it raises only the quota of storage, and only for a tenant that is over it by more than the least overdraft.
+- `gas_pays_for_reads_from_the_disk` shares its body with an expected failure: the same workload and limit. The removed `write_the_ring_module` checked nothing.
+- `a_branch_with_more_targets_than_the_compiler_takes_does_not_stop_the_replicas` and `a_backup_stays_whole_until_the_next_has_succeeded`: stricter, with all their old assertions.
+- `prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum`: the old one was wrong, and the new one is as strict. It still demands a counted refusal, of a read that it now posts itself.
+- `fixtures::record` fails for a listed version, where it used to do nothing: stricter.
+- The checker's rule for delayed nodes: stricter. A quorum of sound nodes has its old limits, and one that needs delayed nodes had none.
+- The load of `weak-makers`, from 1,200 to 2,816 calls a second: as strict, by reading. The old load could not fill 20 blocks a second, and no limit has changed. The links carry about 1,650 such calls a
+  second, so the blocks are full only if that slows the rounds.

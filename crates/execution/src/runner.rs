@@ -59,7 +59,9 @@ impl<'a> Runner<'a> {
         // Rule G10. The cell's own row had to be read.
         let disk_gas = if self.traffic().account(to.tenant).pays_for_disk() { gas::of_disk(0) } else { 0 };
         self.traffic().charge(to.tenant, LOOKUP_GAS + disk_gas);
-        if let Some(failure) = suspension::refusal(self.traffic(), slot, &body) {
+        let refusal = suspension::refusal(self.traffic(), slot, &body);
+        let is_refused = refusal.is_some();
+        if let Some(failure) = refusal {
             self.traffic().answer(slot, way_back, Answer::Failed(failure));
         } else if to.is_manager() {
             self.manage(slot, &body, way_back);
@@ -68,6 +70,11 @@ impl<'a> Runner<'a> {
         }
         let gas = self.traffic().gas_used() - gas_before;
         self.traffic().note_cost(slot, gas);
+        // Rule G9. Anyone can send calls that are refused, so those must not use up what is kept for the tenant's chains.
+        if !is_refused {
+            let usage = self.traffic().usage_mut(to.tenant);
+            usage.grace_gas = usage.grace_gas.saturating_sub(gas);
+        }
     }
 
     fn handle(&mut self, slot: Slot, body: &Body, mut way_back: WayBack) {

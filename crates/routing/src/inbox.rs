@@ -220,7 +220,6 @@ impl Traffic {
         let usage = self.usage_mut(self.id(slot).tenant);
         usage.message_gas.note(gas);
         usage.peak_gas = usage.peak_gas.max(gas);
-        usage.grace_gas = usage.grace_gas.saturating_sub(gas);
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.

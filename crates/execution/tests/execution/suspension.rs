@@ -4,7 +4,7 @@ use probe::Op::*;
 use probe::{Event, script};
 use tess_protocol::api::Rejection;
 use tess_protocol::manager::{DEPLOY, Quotas, RESUME, SUSPEND, Suspend};
-use tess_protocol::{Failure, TenantId, Verdict, encode};
+use tess_protocol::{CallId, Failure, TenantId, Verdict, encode};
 
 use crate::net::*;
 
@@ -73,6 +73,57 @@ fn calls_under_way_finish_within_the_grace_and_wait_without_it() {
         assert_eq!((net.verdict(call), net.count(far)), (replied(&11u64), 1));
         assert_eq!([near, far].map(|cell| net.summary_of(cell).unwrap().seq), [2, 1]);
     }
+}
+
+/// Anyone can have calls waiting for a tenant, so refusing them must not use up what is kept for its chains.
+#[test]
+fn calls_that_are_refused_use_none_of_the_grace() {
+    let mut net = Net::of(2);
+    let [near, far] = net.probes([0, 1]);
+    let call = net.send(ALICE, near, &[Forward(ask(far, &[Add(1)], 0))]);
+    net.block(0);
+    net.gas = 0;
+    let refused = Vec::from_iter((0..30).map(|_| net.send(BOB, near, &[])));
+    net.block(0);
+
+    net.gas = u64::MAX;
+    suspend(&mut net, 0, SHOP, 20_000);
+    net.settle();
+
+    assert_eq!((net.verdict(refused[29]), net.verdict(call)), (suspended(), replied(&1u64)));
+}
+
+/// The rival calls the shop, which has forwarded that call when it is suspended without grace.
+fn suspend_amid_another_tenants_chain(net: &mut Net) -> CallId {
+    net.admit(RIVAL, Quotas::default());
+    let ([near, far], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let inner = [Forward(ask(far, &[Add(1)], 0))];
+    let call = net.send(ALICE, rival, &[Forward(ask(near, &inner, 0).then(&[Add(7)]))]);
+    net.block(0);
+    suspend(net, 0, SHOP, 0);
+    net.wait(100);
+    call
+}
+
+#[test]
+fn another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace() {
+    let mut net = Net::of(2);
+    let call = suspend_amid_another_tenants_chain(&mut net);
+
+    suspend(&mut net, 0, SHOP, Suspend::GRACE_GAS);
+    net.settle();
+
+    assert_eq!(net.verdict(call), replied(&7u64));
+}
+
+/// A known issue. Only the suspended tenant's code could say how the call ends, and any other answer might be wrong.
+#[test]
+#[should_panic(expected = "waits for the suspended tenant")]
+fn another_tenants_chain_is_answered_while_a_suspension_lasts() {
+    let mut net = Net::of(2);
+    let call = suspend_amid_another_tenants_chain(&mut net);
+
+    assert_eq!(net.verdict(call), replied(&7u64), "the rival waits for the suspended tenant");
 }
 
 /// Rule I1, whenever the grace ends or is renewed, and however little gas the blocks have.
