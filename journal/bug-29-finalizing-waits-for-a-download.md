@@ -15,7 +15,9 @@ at the state, and they are unchanged. A node whose peers still had the old block
 answers nobody, and counts as forgetful until it has the state on its disk (H5).
 
 **What is left.** The subnet finalizes empty blocks, but answers no call until the download ends, since a certificate needs n - f
-nodes to have the state. Sources do not send faster meanwhile.
+nodes to have the state. On four real processes with 124 MB rewritten, blocks were finalized again after 1.8 s, and calls answered after 11.8 s.
+Sources do not send faster meanwhile, which would shorten that but not end it; it was not tried.
+`leases::a_subnet_that_needs_a_returning_node_answers_within_5_s` is expected to fail.
 
 **Test.** `outside::a_node_that_missed_125_mb_makes_up_the_quorum_within_5_s`, in the simulator.
 

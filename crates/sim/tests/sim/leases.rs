@@ -167,3 +167,21 @@ fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() })
         .returns(false, |_| {});
 }
+
+/// What is left of bug 29. A certificate needs the returning node's share, and so its state.
+#[test]
+#[should_panic(expected = "no call is answered until the download ends")]
+fn a_subnet_that_needs_a_returning_node_answers_within_5_s() {
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    churn.sim.kill([3]);
+    churn.run_until(40 * SECOND, |_| false);
+    let Churn { mut sim, cell, .. } = churn;
+    sim.start([3]);
+    sim.kill([0]);
+
+    let client = sim.new_client();
+    let call = sim.begin_call(&client, cell, "write", &[0u32, 1, 4, 1, 0]);
+
+    let is_answered = sim.run_until(5 * SECOND, |_| call.answer().is_some());
+    assert!(is_answered, "no call is answered until the download ends");
+}
