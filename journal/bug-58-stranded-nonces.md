@@ -15,3 +15,9 @@ it, and never gives a nonce back.
 `a_call_that_is_signed_while_one_that_was_turned_away_goes_out_again_gets_the_next_nonce`.
 
 **Cost.** A call that was signed and saved runs after a restore, ahead of the next one, even if it had never been sent.
+
+**Independent attack.** No call can run twice, and no gap is left that the next call does not fill. But a rejection gave back more than its own nonce, in two
+ways, both with no liar. The calls that had been signed after it were forgotten in the count, so new calls took their nonces, and one of each pair ended as
+unknown. And an old call that was sent again for its outcome, and met `BadPass`, put the count back to its long-used nonce. Now the next nonce passes over those
+of calls that are kept, as in the TypeScript client, and only a kept call gives its nonce back. `a_nonce_that_is_given_back_does_not_free_those_of_later_calls` and
+`an_old_call_that_is_sent_again_and_turned_away_gives_no_nonce_back` failed before. Signing now looks through the client's unsettled calls.

@@ -90,7 +90,9 @@ impl Sim {
     }
 
     pub fn sign(&self, client: &Client, cell: CellId, method: &str, args: &[u8]) -> SignedCall {
-        client.sign(self.network.id, cell, method, args).expect("the call is within the limits")
+        client
+            .sign_without_keeping(self.network.id, cell, method, args)
+            .expect("the call is within the limits")
     }
 
     pub fn send(&mut self, client: &Client, call: SignedCall) -> Ticket<Receipt> {

@@ -63,7 +63,7 @@ impl Dispatcher {
             Work::Read { at: ReadAt::Exactly(_), .. } => PAGE_PATIENCE,
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
-            Work::Subscribe { .. } => pending.backed_off(usual * 2, 0).min(PATIENCE_MAX),
+            Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(PATIENCE_MAX),
             _ => backed_off(usual),
         }
     }

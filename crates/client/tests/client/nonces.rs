@@ -137,3 +137,47 @@ fn a_client_with_a_past_signs_nothing_until_it_has_learned_its_nonce() {
     let client = Client::new(SecretKey::from_seed(Hash::default().0));
     assert_eq!(client.sign(NetworkId::default(), CELL, "add", &[]), Err(Error::NonceUnknown(CELL)));
 }
+
+/// Alice signs three calls, and the first is turned away.
+fn with_a_gap() -> (Model, Client, tess_protocol::SignedCall) {
+    let (mut model, alice) = (Model::new(), user(1));
+    let signed = model.sign(&alice);
+    model.make(ALL, Manner::Rejects(Rejection::TenantFull));
+    let refused = model.send(&alice, signed.clone());
+    let later = [(); 2].map(|()| model.sign(&alice));
+    model.run(ms(200));
+    assert_eq!(refused.error().rejection(), Some(&Rejection::TenantFull));
+    model.make(ALL, Manner::Honest);
+    later.into_iter().for_each(|call| drop(model.send(&alice, call)));
+    (model, alice, signed)
+}
+
+#[test]
+fn a_nonce_that_is_given_back_does_not_free_those_of_later_calls() {
+    for is_sent_again in [false, true] {
+        let (mut model, alice, refused) = with_a_gap();
+
+        let filler = if is_sent_again { model.send(&alice, refused) } else { model.call(&alice) };
+        let next = model.call(&alice);
+        model.run(ms(2000));
+
+        assert!(filler.result().is_some_and(Result::is_ok) && next.result().is_some_and(Result::is_ok));
+        assert_eq!((model.ran.len(), model.ran.last()), (4, Some(&next.answer().call)));
+    }
+}
+
+#[test]
+fn an_old_call_that_is_sent_again_and_turned_away_gives_no_nonce_back() {
+    let (mut model, alice) = (Model::new(), user(1));
+    let old = model.sign(&alice);
+    model.send(&alice, old.clone());
+    model.call(&alice);
+    model.run(ms(400));
+
+    model.make(ALL, Manner::Rejects(Rejection::BadPass));
+    let again = model.resend(&alice, old);
+    model.run(ms(200));
+
+    assert_eq!(again.error().rejection(), Some(&Rejection::BadPass));
+    assert_eq!(alice.next_nonce(CELL), Some(Nonce(2)));
+}

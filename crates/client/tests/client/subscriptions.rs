@@ -1,6 +1,6 @@
 use tess_protocol::api::{Rejection, Request};
 
-use crate::model::{Manner, Model, ms, user};
+use crate::model::{ALL, Manner, Model, ms, user};
 
 #[test]
 fn a_subscription_leaves_a_replica_that_dies_goes_silent_lies_or_repeats_an_old_state() {
@@ -34,4 +34,16 @@ fn a_healthy_subscription_stays_where_it_is_until_it_is_dropped() {
     assert!(
         matches!(&model.sent[..], [(first, Request::Subscribe(..)), (last, Request::Unsubscribe(_))] if first == last)
     );
+}
+
+#[test]
+fn a_subscription_gets_updates_from_replicas_that_are_two_seconds_away() {
+    let mut model = Model::new();
+    model.make(ALL, Manner::Far);
+    let (_subscription, heights) = model.subscribe(&user(1));
+    model.run(ms(10_000));
+    let before = heights.lock().unwrap().len();
+    model.run(ms(10_000));
+
+    assert!(heights.lock().unwrap().len() >= before + 90, "{heights:?}");
 }
