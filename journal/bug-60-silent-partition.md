@@ -20,3 +20,7 @@ the test passed without the fix.
 connection, as often as rule C4 of [the client policy](../docs/client-policy.md) allows, which is every 30 s, jittered, once a cut has lasted. After a cut of 60 s
 from all gateways, 16 TypeScript clients read again after 0 to 27 s, and half of them within 6 s. That is unchanged: a browser cannot tell a cut from a gateway's
 queue of handshakes, and the gaps are what lets gateways recover from a storm. The buyers were not measured.
+
+**Independent attack.** Nothing was found in the Rust pool. What is left of the TypeScript client was not fixed, since more dials are what rule C4 is there to prevent. It
+is worse than measured above if the replicas cannot be reached either, as every other dial then goes to one: against connections that stayed dead, one client
+read again only after 117 s in all. Its test is "expected to fail: a client reads again within 5 s of the end of a silent partition".

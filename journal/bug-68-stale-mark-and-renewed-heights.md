@@ -27,3 +27,7 @@ the subnet's time, so it also marks a state that is 10 s old by the machine's da
 **Tests.** `a_subscription_that_falls_silent_gives_its_last_state_as_stale` and `a_read_of_a_state_that_is_old_by_the_machines_date_is_marked`.
 
 **Cost.** On a machine whose date is over 10 s ahead, every read comes with the warning. The exit code is still 0.
+
+**Independent attack.** What is left was shown through a real gateway: a stranger there cost a reader at another address its height after 11 s. It was not fixed. One page
+at 9 s keeps a height until 19 s, so the gateway would have to ration ordinary pages, or the protocol would have to name the reader. Its test, which is expected to fail, is
+`one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed`. The stale mark came and went as it should on real nodes with 1.2 and 2 s added to every message.

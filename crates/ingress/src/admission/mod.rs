@@ -106,6 +106,11 @@ impl Admission {
         (self.tenants, self.block_time) = (tenants, (block_time, now));
     }
 
+    /// Takes the time between this node's batches.
+    pub fn set_period(&mut self, period: Duration) {
+        self.queue.set_period(period);
+    }
+
     /// Accepts a call for a signature check. A refusal here is cheap, and changes nothing, so it may go by what the call
     /// claims.
     pub fn offer(

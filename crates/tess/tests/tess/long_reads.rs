@@ -1,0 +1,87 @@
+//! Reads of several pages through a gateway, which a replica sees as one address.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use futures_util::{SinkExt, StreamExt};
+use tess_cluster::Gateway;
+use tess_protocol::api::{Query, ReadAt, Rejection, Request, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{Height, decode, encode};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
+use tokio_tungstenite::{WebSocketStream, client_async};
+
+use crate::net::{PATIENCE, SUBNET, TESS, eventually};
+use crate::site::{Site, options};
+
+/// As many as a replica renews.
+const HEIGHTS: usize = 16;
+
+/// Someone with an address of their own.
+struct Reader(WebSocketStream<TcpStream>);
+
+impl Reader {
+    async fn at(address: Ipv4Addr, gateway: &str) -> Self {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((address, 0).into()).unwrap();
+        let socket = socket.connect(gateway.parse().unwrap()).await.unwrap();
+        Self(client_async("ws://gateway/v1/socket", socket).await.unwrap().0)
+    }
+
+    async fn read(&mut self, at: ReadAt) -> Result<Height, Rejection> {
+        let query = Query { subnet: SUBNET, at, ranges: vec![KeyRange::only(keys::last_block())] };
+        self.0.send(encode(&vec![Request::Query(0, query)]).into()).await.unwrap();
+        match decode::<Vec<_>>(&self.0.next().await.unwrap().unwrap().into_data()).unwrap().pop() {
+            Some(Response::Read(_, answer)) => answer.map(|proof| proof.certificate.header.height),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn retain_above(&mut self, height: Height) -> Height {
+        eventually("a height", async || self.read(ReadAt::Retained { min: height.next() }).await.ok()).await
+    }
+
+    /// Reads a page of each height, and forgets those that are gone.
+    async fn renew(&mut self, heights: &mut Vec<Height>) {
+        for height in std::mem::take(heights) {
+            let is_gone =
+                matches!(self.read(ReadAt::Exactly(height)).await, Err(Rejection::HeightNotRetained(_)));
+            heights.extend((!is_gone).then_some(height));
+        }
+    }
+}
+
+/// The open part of bug 68.
+#[tokio::test]
+#[should_panic(expected = "a stranger has cost another reader its height")]
+async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed() {
+    let site = Site::new(tess_cluster::Options { nodes: 1, gateways: 1, ..options() }).await;
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();
+    let gateway = &site.cluster.network().gateways[0];
+    let mut stranger = Reader::at(Ipv4Addr::new(127, 9, 1, 1), gateway).await;
+    let mut honest = Reader::at(Ipv4Addr::new(127, 9, 2, 1), gateway).await;
+    let (mut hoard, mut newest) = (Vec::new(), Height::GENESIS);
+
+    // A second try is for a machine so busy that the stranger has lost some of its own.
+    for _ in 0..2 {
+        let began = Instant::now();
+        while hoard.len() < HEIGHTS && began.elapsed() < PATIENCE {
+            newest = stranger.retain_above(newest).await;
+            hoard.push(newest);
+            stranger.renew(&mut hoard).await;
+        }
+        newest = honest.retain_above(newest).await;
+        let (began, mut wanted) = (Instant::now(), vec![newest]);
+        while began.elapsed() < Duration::from_secs(15) {
+            sleep(Duration::from_secs(1)).await;
+            stranger.renew(&mut hoard).await;
+            honest.renew(&mut wanted).await;
+            assert!(
+                !wanted.is_empty(),
+                "a stranger has cost another reader its height, after {:?}",
+                began.elapsed()
+            );
+        }
+    }
+}
