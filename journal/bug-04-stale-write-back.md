@@ -10,7 +10,7 @@ showed the tenant's old row while the other twelve could not be reached. The com
 
 **Fix.** A command fixes its nonce before it reads what its call depends on (`Manager::guard_reads`). Its reads are no older than that
 nonce, and the call runs only if the nonce is still unused. That is a compare-and-swap on all that the key has done, and needs no fresh
-source. `newest_certificate` now fails unless f + 1 replicas answer, or two of three or more gateways. We first demanded 2f + 1, but then a client
+source. `newest_certificate` now fails unless f + 1 replicas answer. We first demanded 2f + 1, but then a client
 that could reach only two of four nodes could not call a subnet that was working. For the heights, see
 [bug 8](bug-08-reads-go-back.md).
 
@@ -30,7 +30,7 @@ The guard covers one key's own calls. If a tenant's owner has changed, it does n
 only gateway lies. `one_replica_alone_cannot_tell_a_client_where_to_start` is for the third cause.
 
 **Cost.** A client that has verified nothing yet, and so every run of `tess`, fails after its timeout if it can reach fewer than f + 1
-replicas, or only one of three or more gateways. `tess deploy` of an unchanged module makes a call, so it needs the owner's key.
+replicas. `tess deploy` of an unchanged module makes a call, so it needs the owner's key.
 
 **Independent attack.** `admit`, with or without `--modules`, and `suspend` held, by reading and by the tests above. But a nonce guards only a subnet that is
 *called*. Shown an old state of a second subnet, three commands left it alone and exited with 0: `passes` skipped it, `deploy --all` left its
@@ -38,3 +38,8 @@ cells on the old module, and `deploy` made a second, empty cell of a name that i
 for a state of it that is as recent by certified time as its own call on another (`Session::catch_up_with`). The machine's date plays no part.
 `a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed` failed on all three. The cost is a wait for one more block, and an error if
 that subnet's time stays behind the other's for the whole timeout. A change within the two subnets' difference of clocks can still be missed.
+
+**A bug that the fix made.** At first it also demanded two of three or more gateways. So with two gateways dead or silent and the third honest, every
+`tess --via-gateways` failed after its timeout, though one good gateway is promised to be enough. The second witness guarded nothing that the nonce does not, and two
+liars could supply it. The client now waits 2 s for a second gateway, and then settles for one. `one_good_gateway_of_three_can_tell_a_client_where_to_start` failed
+without that. The cost is that one lying gateway can show a new run of `tess` an old state while the others do not answer, as it could before.

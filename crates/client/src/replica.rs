@@ -1,16 +1,21 @@
 //! Questions for one replica in particular.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Certificate, Height, NodeId, SubnetId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::dispatch::{Job, Question, admits};
 use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
 
-const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How long a second gateway has to show its certificate, after the first.
+const SECOND_GATEWAY_WAIT: Duration = Duration::from_secs(2);
 
 impl ConnectionPool {
     /// The node's certificate of a recent height, or its newest, verified. `None` if it says it has none.
@@ -74,7 +79,7 @@ impl ConnectionPool {
     }
 
     /// The newest certificate of the first 2f + 1 replicas (or two gateways) to show one. If the others fail, f + 1 replicas will
-    /// do, of which one is honest but may be behind. Fewer may all be liars.
+    /// do, of which one is honest but may be behind. Fewer may all be liars. One gateway will do if no second answers in time, since it may be the only good one.
     ///
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
@@ -87,8 +92,13 @@ impl ConnectionPool {
             let ask = |index| pool.certificate(NodeId { subnet, index }, None);
             let answers: FuturesUnordered<_> =
                 members.everyone().iter().take(sources.count).map(ask).collect();
-            let shown = answers.filter_map(async |answer| answer.ok().flatten());
-            let shown: Vec<_> = shown.take(sources.witnesses()).collect().await;
+            let mut answers = pin!(answers.filter_map(async |answer| answer.ok().flatten()));
+            let mut shown = Vec::from_iter(answers.next().await);
+            let others = answers.take(sources.witnesses() - 1).collect::<Vec<_>>();
+            shown.extend(match sources.are_gateways {
+                true => timeout(SECOND_GATEWAY_WAIT, others).await.unwrap_or_default(),
+                false => others.await,
+            });
             match shown.iter().max_by_key(|certificate| certificate.header.height) {
                 Some(newest) if shown.len() >= needed => return Ok(*newest),
                 Some(_) => trouble = Trouble::TooFew { subnet, shown: shown.len(), needed },

@@ -59,8 +59,9 @@ impl Sources {
         if self.are_gateways { self.faults + 1 } else { 2 * self.faults + 1 }
     }
 
-    /// How many will do if the others cannot be reached. One of them is honest.
+    /// How many will do if the others cannot be reached. One of f + 1 replicas is honest. No number of gateways need
+    /// include an honest one, and all but one of them may be down.
     pub(crate) fn witnesses_min(&self) -> usize {
-        self.faults + 1
+        if self.are_gateways { 1 } else { self.faults + 1 }
     }
 }
