@@ -56,7 +56,7 @@ pub const WAY_BACK_STEPS_MAX: usize = 16;
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 /// A subnet that owes this one something is in trouble once its newest header that has come here is this old.
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// A cell's new calls are held back for this much running time after its last answer, and no longer.
+/// A cell's new calls are held back for this much running time after there was last room, and no longer.
 pub const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
 /// Nor are they for this long after a quota has been filled towards a subnet in trouble.
 pub const DRAINING_TIME: Duration = Duration::from_secs(10);

@@ -32,9 +32,10 @@ pub struct CellRow {
     /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) has_large_outcome_until: Time,
-    /// For the subnets towards which it has unanswered calls, the running time of the last answer (rule Q6).
+    /// For each subnet that it has unanswered calls to, and can be held back for, the running time at which that became so, or
+    /// at which one of its calls last found room (rule Q6).
     #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) answered_at: BTreeMap<SubnetId, Time>,
+    pub(crate) had_room_at: BTreeMap<SubnetId, Time>,
     /// The other tenants that have messages waiting for it (rule I5).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) visitors: BTreeMap<TenantId, Visitor>,
@@ -93,7 +94,7 @@ impl Traffic {
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
             has_large_outcome_until: Time::default(),
-            answered_at: BTreeMap::new(),
+            had_room_at: BTreeMap::new(),
             visitors: BTreeMap::new(),
         };
         let slot = self.add_slot(id, row);
@@ -207,6 +208,7 @@ impl Traffic {
     pub fn begin(&mut self, slot: Slot, message: &Message) {
         self.cells[slot.0].messages_run += 1;
         self.row_mut(slot).summary.seq += 1;
+        self.runs_client_call = matches!(message.body, Body::Client(_));
         if let Body::Answer { from, .. } = &message.body {
             self.note_answer(slot, from.subnet);
         }

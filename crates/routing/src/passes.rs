@@ -1,5 +1,7 @@
 //! A tenant's pass policy, and the caps on the nonces of callers without a pass. A pass's signature is checked with its batch.
 
+use std::collections::BTreeSet;
+
 use tess_protocol::api::Rejection;
 use tess_protocol::{PassPolicy, SignedCall, TenantId, keys};
 
@@ -29,6 +31,20 @@ impl Traffic {
     pub(crate) fn check_pass(&self, account: &Account, call: &SignedCall) -> Result<(), Rejection> {
         let takes_guests = account.pass_policy.is_none_or(|policy| policy.guest_calls_per_s > 0);
         if takes_guests || !self.is_guest(account, call) { Ok(()) } else { Err(no_room_for_guest(call)) }
+    }
+
+    /// A call's id does not cover its pass, so a liar can copy a holder's call without it. Whoever waits for the true copy
+    /// must not be told, as if for good, that its pass is wrong.
+    pub(crate) fn forget_copies_without_a_pass<'a>(&mut self, calls: impl Iterator<Item = &'a SignedCall>) {
+        let is_about_the_pass = |why: &Rejection| matches!(why, Rejection::BadPass | Rejection::PassRequired);
+        if !self.turned_away.iter().any(|(_, why)| is_about_the_pass(why)) {
+            return;
+        }
+        let is_holders = |call: &&SignedCall| {
+            self.router.account(call.cell().tenant).is_some_and(|it| !self.is_guest(it, call))
+        };
+        let of_holders: BTreeSet<_> = calls.filter(is_holders).map(SignedCall::id).collect();
+        self.turned_away.retain(|(call, why)| !(is_about_the_pass(why) && of_holders.contains(call)));
     }
 
     /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count

@@ -69,3 +69,16 @@ fn a_liar_cannot_raise_its_share_by_sending_an_honest_author_calls_that_never_ru
 
     assert_eq!(of_liar.iter().filter(|call| net.rejection(call.id()).is_none()).count(), 8);
 }
+
+/// An early call leaves its cell lightly loaded, and takes no gas until it is released.
+#[test]
+fn the_reserve_does_not_let_a_liar_store_early_calls_without_limit() {
+    let (mut net, [cell, _]) = subnet_of_four();
+    let early = Vec::from_iter((0..200).map(|client| net.sign(client, cell, 1, &COSTLY)));
+    let mut block = net.make_block(0);
+    block.batches.push(Arc::new(Batch::seal(0, &early, &[], &[]).signed_by(&net.identities[0])));
+
+    net.execute(0, block);
+
+    assert_eq!(early.iter().filter(|call| net.rejection(call.id()).is_none()).count(), 8 + 2);
+}

@@ -3,6 +3,7 @@
 use probe::Op::{Forward, Note, Send, Trap};
 use probe::{Event, Op};
 use tess_crypto::Hash;
+use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::Quotas;
 use tess_protocol::{CellId, SignedCall, Verdict, encode, keys};
@@ -64,11 +65,16 @@ fn storm(seed: u64) {
     }
     net.cut_off.clear();
     net.gas = BLOCK_GAS_MAX;
-    // A cell that is held back turns calls away (rule Q6), but none is once the network has settled.
-    for _ in 0..2 {
-        calls.iter().for_each(|(call, _)| _ = net.submit(call));
-        net.settle();
+    calls.iter().for_each(|(call, _)| _ = net.submit(call));
+    net.settle();
+    // A cell that is held back turns calls away (rule Q6), and the early calls behind those may be dropped (U5). Only a call
+    // whose sender was told so is sent again, so one that was lost in silence stays lost.
+    for (call, _) in &calls {
+        if matches!(net.rejection(call.id()), Some(Rejection::Overloaded | Rejection::NonceEarly { .. })) {
+            net.submit(call);
+        }
     }
+    net.settle();
 
     check(&mut net, &cells, &calls);
 }

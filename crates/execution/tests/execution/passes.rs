@@ -88,3 +88,23 @@ fn a_tenant_that_takes_no_guests_runs_no_call_without_a_current_pass_from_its_is
     let [bad, missing] = [Rejection::BadPass, Rejection::PassRequired].map(Some);
     assert_eq!(rejections, [None, bad.clone(), bad, missing.clone(), missing.clone(), missing]);
 }
+
+/// A call's id does not cover its pass, so whoever waits for the true copy would be told what was wrong with the others.
+#[test]
+fn a_liars_copy_without_the_pass_does_not_get_a_holders_call_reported_as_refused() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let policy = PassPolicy { issuer: key(OWNER).public(), guest_calls_per_s: 0, guest_nonce_bytes: 0 };
+    net.manage(manager(0, SHOP), SET_PASS_POLICY, &encode(&Some(policy)));
+    let [first, early] = [0, 1].map(|nonce| net.sign(BOB, cell, nonce, &[]));
+
+    net.submit(&early);
+    net.submit(&with_pass(early.clone(), BOB, Time::NEVER));
+    net.submit(&with_pass(early.clone(), OWNER, Time::NEVER));
+    net.block(0);
+    let told = net.rejection(early.id());
+    net.submit(&with_pass(first, OWNER, Time::NEVER));
+    net.block(0);
+
+    assert_eq!((told, net.verdict(early.id())), (None, replied(&())));
+}

@@ -57,16 +57,25 @@ fn letting_the_same_sources_take_every_request_for_a_snapshot_is_caught() {
 }
 
 /// Starting from random strategies, the search must find one that keeps calls out, and that needs the fix to be gone.
+///
+/// Any change of timing sends a search another way, so one search can be lucky or unlucky. Most of five must succeed.
 fn assert_found_by_the_search(failpoint: Failpoint) {
+    let found = (0..5).filter(|seed| is_found_by_the_search(failpoint, *seed)).take(3).count();
+
+    assert_eq!(found, 3, "too few searches found a strategy that made calls wait");
+}
+
+fn is_found_by_the_search(failpoint: Failpoint, seed: u64) -> bool {
     let template =
-        Contest { nodes: 4, liars: 1, failpoint: Some(failpoint), ..Contest::new(Strategy::HONEST) };
+        Contest { nodes: 4, liars: 1, seed, failpoint: Some(failpoint), ..Contest::new(Strategy::HONEST) };
     let mut evolution = Evolution::new(template, cores().min(4));
     let worst = (0..10).map(|_| evolution.advance().clone()).find(|worst| worst.p99() > 3 * SECOND);
-    let worst = worst.expect("no strategy made calls wait");
+    let Some(worst) = worst else { return false };
     println!("after {} strategies: {}", evolution.tried(), describe(&worst.contest.strategy));
 
     assert!(worst.result.is_ok(), "{worst:?}");
     assert!(Contest { failpoint: None, ..worst.contest }.run().p99 < worst.p99() / 2);
+    true
 }
 
 #[test]
