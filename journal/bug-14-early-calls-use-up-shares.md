@@ -12,3 +12,6 @@ loaded cell also gets past a share that is used up (rule U8, see [bug 49](bug-49
 **Test.** `a_strangers_early_calls_do_not_use_up_the_honest_authors_shares` fails without the fix. With it all 200 are answered, within 190 ms.
 
 **Cost.** It changes what a block does. A liar can now store a share of early calls beside its share of calls that run.
+
+**Independent attack.** The reserve of rule U8 charged nothing for an early call, so a liar could store any number past its share: 200 of 200, against a share of 8. Early calls now have a reserve of their own, of
+the same size as the other. `the_reserve_does_not_let_a_liar_store_early_calls_without_limit` fails without that.

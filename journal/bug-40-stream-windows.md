@@ -25,3 +25,7 @@ from before count against no window. `tess_stream_backlog_slices` includes what 
 
 **What is left.** Windows add up, so each further tenant that floods adds about two blocks to the others' wait. A stranger who calls a tenant for large replies can delay that tenant's messages to third tenants on the
 stranger's subnet, though not those between its own cells.
+
+**Independent attack.** `queues::no_queue_loses_repeats_or_reorders_anything` sends calls and answers through lanes, other tenants' queues and held queues at once, while quotas change, tenants are suspended and
+one is admitted late. A twin reloads everything from the state before each block. In 100 seeds there was no fork, loss, repeat or change of order, and no row was left over. An `UnknownCell` that routing gave before
+a tenant was admitted can be overtaken by that tenant's first messages, but no cell sent it (read, not run).

@@ -12,3 +12,5 @@ calls was answered, even within its own subnet.
 **Cost.** It changes what a block does. A tenant that answers from the end of chains can pass its allowance by 16 KiB for each call that its quotas
 let it have in flight, which is 750 MiB for each subnet at the default. It pays 64 gas for each of those bytes, and the cells that gave them take no
 more calls until they have been pruned.
+
+**Independent attack.** Read, and nothing was found in the allowance. Rule Q6 had opened another way to the same harm: [bug 75](bug-75-held-back-by-stuck-chains.md).

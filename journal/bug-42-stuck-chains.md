@@ -20,3 +20,5 @@ counter, so no fix could have passed it. They now expect one more than the count
 
 **Cost.** It changes what a block does. A tenant can have about twice as many calls in flight as before. A bystander can still be told `Busy` in the first
 3 s, or beyond its share.
+
+**Independent attack.** Bystanders were served. But the cell that made the stuck chains was held back for all its callers, again and again: [bug 75](bug-75-held-back-by-stuck-chains.md).

@@ -15,3 +15,6 @@ order. So even the flooded cell goes on serving its users. The tenant's limit on
 **Cost.** It changes what a block does. A message that has to queue is written to the state, even if it runs in the same block. While a cell's own callers
 keep it busy, another tenant gets 32 messages through for each time round its inbox. A flood still runs on the victim's gas, so with it the simulator's users wait
 520 ms in place of 160, and one that is spread over many cells takes each of them a turn.
+
+**Independent attack.** The test described for [bug 40](bug-40-stream-windows.md) found nothing. Messages that version 5 left in an inbox can only make a tenant's count of places too low, never negative (read, not run).
+But a flood that the called cell forwards still shuts its users out: [bug 76](bug-76-floods-through-a-forwarding-cell.md).

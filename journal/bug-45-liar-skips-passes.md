@@ -17,3 +17,8 @@ Its honest write carries a true pass. `a_batch_keeps_the_word_that_a_pass_was_ch
 
 **Cost.** The format of a batch has changed. Old ones can be read, and their bit means nothing. A call with a pass takes 112 bytes more, and each node that checks its
 batch checks two signatures in place of one. If a tenant takes guests, a liar can still exceed their rate, within `guest_nonce_bytes`.
+
+**Independent attack.** A batch's validity depends on its bytes alone, and admission checks the very pass that it puts in the batch, so no change of policy can make an honest batch forged (read, not run).
+But a call's id does not cover its pass. A liar could put a copy without it in the same block as an honest node's copy that was early or delayed. That node then told the client `BadPass` or `PassRequired`,
+which clients take to be lasting and gateways punish, although the call could still run. A block now reports neither for a call that it also has with a good pass.
+`a_liars_copy_without_the_pass_does_not_get_a_holders_call_reported_as_refused` fails without that.

@@ -15,3 +15,5 @@ has learnt to do. `a_key_that_is_no_users_cannot_hold_a_seat_in_a_shop_that_has_
 
 **Cost.** Every call of an on-sale carries a pass, so it takes 112 bytes more in its batch, and two checks of a signature wherever it took one. The driver signs a pass for
 each user before the sale. Figures from before this fix are without passes. What it does to waits and cores has not been measured.
+
+**Independent attack.** Read. It rests on [bug 45](bug-45-liar-skips-passes.md), whose page has the one finding.

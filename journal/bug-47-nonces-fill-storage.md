@@ -17,3 +17,5 @@ deploying. The lock-out now ends with the flood.
 `nor_for_as_long_as_the_stranger_goes_on` is expected to fail. To refuse the replay of any of N calls takes memory that grows with N, so no bounded store can take new keys
 at full speed for ever. Forgetting nonces, and starting unknown keys above the highest that was forgotten, was considered and not built: it makes calls expire, and strands
 every client that takes a missing nonce for 0, as `/v1` tells it to. A tenant that requires passes is not affected, and one that has been flooded can begin to.
+
+**Independent attack.** Read, and nothing new was found. No further fix was tried.

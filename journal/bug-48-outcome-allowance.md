@@ -18,3 +18,5 @@ can hold up to 780 MB of them, whoever's they are.
 with 16 or more such cells and the least allowance can be taken to the second limit. Two designs were considered and not built. Sharing the allowance by address fails behind a
 gateway, which nodes see as one address. Failing a large reply once it is known would give honest callers a certified refusal that they do not deserve. A call that states the
 largest reply it may get would end it, and needs a new field in `/v1`.
+
+**Independent attack.** Read. Small outcomes are bounded by the calls that fit in 90 s of blocks, and a mark frees exactly what it counted, also if version 5 wrote it. No further fix was tried.

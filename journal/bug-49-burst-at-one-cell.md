@@ -18,3 +18,6 @@ longer could, so its failpoint now turns that off at admission too. The test its
 **Cost.** It changes what a block does. A liar that spreads its calls over many cells gets a quarter more than its share. More calls are ordered only to be turned away.
 
 **Limits.** The callers of the cell that was hit still wait for its backlog, and timers wait behind one that is due for that cell. Ending that needs each call to state its gas.
+
+**Independent attack.** The reserve let a liar store early calls without limit. That is fixed: see [bug 14](bug-14-early-calls-use-up-shares.md). The changed control was tried from 16 more seeds, and found its strategy each time,
+within six of its ten generations.

@@ -12,3 +12,5 @@ in its 8 MiB, about 22,000.
 **Test.** `a_strangers_early_calls_do_not_take_all_places_for_calls_that_wait` fails without the fix and passes with it.
 
 **Cost.** None was seen. The table is still not shared by address, so on a subnet with 18 or more tenants that require no passes, one stranger could fill it for 20 s at a time.
+
+**Independent attack.** Read. A dropped call cannot also have been accepted, and a node that knows of an outcome reports no rejection. Nothing was found.

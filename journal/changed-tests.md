@@ -344,3 +344,15 @@ An independent reader checked these.
 - The checker's rule for delayed nodes: stricter. A quorum of sound nodes has its old limits, and one that needs delayed nodes had none.
 - The load of `weak-makers`, from 1,200 to 2,816 calls a second: as strict, by reading. The old load could not fill 20 blocks a second, and no limit has changed. The links carry about 1,650 such calls a
   second, so the blocks are full only if that slows the rounds.
+
+## Routing's fixes for bugs 14, 15 and 39 to 50
+
+An independent reader checked each.
+
+- `no_storm_loses_repeats_or_reorders_anything` had to change, since rule Q6 may turn away a call that is in order. But sending every call twice at the end could have hidden one that was lost in silence. Now only those are sent again that were turned away as `Overloaded` or `NonceEarly`. Seeds, faults and assertions are the original ones.
+- `the_search_finds_that_liars_can_congest_a_tenant`: its failpoint must turn U8 off at admission, or the harm that it looks for does not exist. With that, 16 of 16 other seeds found it, the slowest in the sixth of ten generations. So that no single seed decides, both controls of the search now need three of five searches to succeed, each with the old budget and limits.
+- `starving_*`: as strict. They demand the exact next count, and `Busy` or a rejection fails them.
+- `one_liar_cannot_fill_the_storage_of_a_tenant_that_requires_passes` and the tests that set the pass bit: the bit is gone, the liar uses both kinds of pass that a valid batch can carry, and the assertion is the same.
+- The wallet tests' village requires passes, as the real layout does, which a test on real nodes checks.
+- `rows_that_version_3_wrote_can_be_read` cuts the row at the same field as before.
+- `nor_is_a_rush_through_as_many_cells_as_the_quota_has_places` was expected to fail, and must now pass, for two more numbers of cells.
