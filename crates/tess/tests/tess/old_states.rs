@@ -127,7 +127,6 @@ impl Liar {
 
     async fn serve(&self, stream: TcpStream) -> Option<()> {
         let mut subnet = SUBNET;
-        #[expect(clippy::result_large_err, reason = "the library chooses the type")]
         let note_subnet = |request: &server::Request, response| {
             subnet = if request.uri().to_string().ends_with("subnet=1") { SECOND } else { SUBNET };
             Ok(response)
