@@ -8,6 +8,8 @@ pub struct Sources {
     pub(crate) count: usize,
     /// How many of them a request must be able to get past.
     pub(super) faults: usize,
+    /// How many must give the same rejection before it is believed.
+    pub(super) rejecters_min: usize,
     /// How many of them get new requests at any one time.
     pub(super) active: Active,
     /// Decides which are used first, and which of those a user is given. If pools chose alike, a request that its
@@ -26,8 +28,15 @@ pub(super) enum Active {
 
 impl Sources {
     pub fn all_replicas(subnet: &Subnet) -> Self {
-        let count = subnet.members.len();
-        Self { count, faults: subnet.faults(), active: Active::Fixed(count), seed: 0, are_gateways: false }
+        let (count, faults) = (subnet.members.len(), subnet.faults());
+        Self {
+            count,
+            faults,
+            rejecters_min: faults + 1,
+            active: Active::Fixed(count),
+            seed: 0,
+            are_gateways: false,
+        }
     }
 
     /// New requests go to f + 1 replicas at a time, which makes frames fewer and fuller. One of those is honest, and
@@ -45,12 +54,12 @@ impl Sources {
 
     /// Gateways that get past faulty replicas themselves, so one at a time is enough.
     pub fn gateways(count: usize, seed: u64) -> Self {
-        Self { count, faults: 0, active: Active::Fixed(1), seed, are_gateways: true }
+        Self { count, faults: 0, rejecters_min: 1, active: Active::Fixed(1), seed, are_gateways: true }
     }
 
-    /// Anyone's gateways. Of three or more, one may be dead or lying.
+    /// Anyone's gateways. Of three or more, one is expected to be dead or lying, and all but one may be.
     pub fn untrusted_gateways(count: usize, seed: u64) -> Self {
-        Self { faults: usize::from(count >= 3), ..Self::gateways(count, seed) }
+        Self { faults: usize::from(count >= 3), rejecters_min: count, ..Self::gateways(count, seed) }
     }
 
     /// How many must show their newest certificate before the newest of those is taken for the subnet's. An honest

@@ -3,8 +3,8 @@
 use tess_client::dispatch::Sources;
 use tess_client::{Client, Error};
 use tess_crypto::SecretKey;
-use tess_protocol::api::Rejection;
-use tess_protocol::{Nonce, Time, encode, keys};
+use tess_protocol::api::{Rejection, Request};
+use tess_protocol::{Nonce, Subnet, Time, encode, keys};
 
 use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, ms, user};
 
@@ -135,6 +135,9 @@ fn a_gateway_cannot_strand_a_clients_calls_by_naming_a_false_nonce() {
     let (mut model, alice) = (Model::with_sources(|_, seed| Sources::untrusted_gateways(2, seed)), user(1));
     model.make(0..2, Manner::Rejects(Rejection::NonceUsed { next: Nonce(1000) }));
     let first = model.call(&alice);
+    while model.sent.iter().filter(|(_, request)| matches!(request, Request::Call(_))).count() < 2 {
+        model.run(ms(1));
+    }
     model.run(ms(20));
 
     model.make(0..2, Manner::Honest);
@@ -157,6 +160,44 @@ fn a_client_behind_gateways_goes_on_from_the_nonce_that_is_certified() {
 
     model.make(0..2, Manner::Honest);
     model.run(ms(200));
+
+    assert_eq!(alice.next_nonce(CELL), Some(Nonce(7)));
+}
+
+#[test]
+fn bad_gateways_cannot_end_a_call_or_a_read_while_a_good_one_is_listed() {
+    let lists: [fn(&Subnet, u64) -> Sources; 3] = [
+        |_, seed| Sources::untrusted_gateways(2, seed),
+        |_, seed| Sources::untrusted_gateways(3, seed),
+        |_, seed| Sources::untrusted_gateways(6, seed),
+    ];
+    for (count, sources) in [2, 3, 6].into_iter().zip(lists) {
+        for lie in [Rejection::NonceUsed { next: Nonce(1) }, Rejection::Suspended, Rejection::ReadTooLarge] {
+            for good in 0..count {
+                let (mut model, alice) = (Model::with_sources(sources), user(1));
+                model.make((0..count).filter(|gateway| *gateway != good), Manner::Rejects(lie.clone()));
+                let (call, read) = (model.call(&alice), model.read(&alice));
+                model.run(ms(5000));
+
+                assert_eq!(call.answer().seq, 1);
+                read.answer();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_learns_its_nonce_although_a_gateway_that_is_down_cannot_confirm_the_rejection() {
+    let (mut model, alice) = (Model::with_sources(|_, seed| Sources::untrusted_gateways(3, seed)), user(1));
+    model.chain.state.put(&keys::nonce(CELL, &alice.public()), &encode(&Nonce(7)));
+    model.make([2], Manner::Dead);
+    model.run(ms(100));
+    model.make(0..2, Manner::Rejects(Rejection::NonceUsed { next: Nonce(7) }));
+    model.call(&alice);
+    model.run(ms(1000));
+
+    model.make(0..2, Manner::Honest);
+    model.run(ms(3000));
 
     assert_eq!(alice.next_nonce(CELL), Some(Nonce(7)));
 }
