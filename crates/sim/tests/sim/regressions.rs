@@ -454,3 +454,49 @@ fn a_brief_jump_beside_f_fast_clocks_drags_block_time_ahead_only_if_they_make_a_
     assert_eq!(lead_after(2..3), Duration::ZERO);
     assert!(lead_after(2..4) > 40 * SECOND);
 }
+
+/// The nodes with true clocks start beside f fast clocks and one that has jumped. The other nodes are heard a little later.
+#[test]
+fn clocks_that_are_heard_first_do_not_drag_block_time_ahead() {
+    for nodes in [4, 7, 13] {
+        let (n, f) = (usize::from(nodes), usize::from(nodes - 1) / 3);
+        let mut sim = subnet_of(nodes);
+        let cell = sim.install_probe(0, 1);
+        sim.power_off(0..n);
+        sim.skew(0..f, 60 * SECOND);
+        sim.jump_clock([f], 3600);
+
+        sim.start(0..n - f);
+        sim.run_for(SECOND * 9 / 10);
+        sim.start(n - f..n);
+        sim.run_for(10 * SECOND);
+
+        add(&mut sim, cell, 1);
+        assert!(sim.status(n - 1).unwrap().certificate.unwrap().header.time <= sim.now());
+    }
+}
+
+/// After a power cut, one node of four stays down and one is a minute behind the other two. It may be slow or they may
+/// be fast. No node can tell which, so the subnet does the same in both cases, and in the first it has to go on.
+#[test]
+fn a_bare_quorum_that_starts_with_two_opinions_of_the_time_follows_its_majority() {
+    let first_date_after = |outage: Duration, clocks_ahead: [i64; 3]| {
+        let mut sim = subnet_of(4);
+        sim.install_probe(0, 1);
+        sim.power_off(0..4);
+        sim.run_for(outage);
+        sim.skew([0], clocks_ahead[0] as u32 * SECOND);
+        sim.jump_clock([1], clocks_ahead[1]);
+        sim.jump_clock([2], clocks_ahead[2]);
+        let shown_by_majority = sim.now() + clocks_ahead[0] as u32 * SECOND;
+
+        sim.start(0..3);
+        sim.run_for(5 * SECOND);
+
+        let time = sim.status(2).unwrap().certificate.unwrap().header.time;
+        assert!((shown_by_majority..shown_by_majority + 5 * SECOND).contains(&time), "{}", sim.describe());
+        shown_by_majority
+    };
+
+    assert_eq!(first_date_after(180 * SECOND, [0, 0, -60]), first_date_after(120 * SECOND, [60, 60, 0]));
+}
