@@ -56,13 +56,14 @@ pub const WAY_BACK_STEPS_MAX: usize = 16;
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 /// A subnet that owes this one something is in trouble once its newest header that has come here is this old.
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// A cell's new calls are held back for this much running time after there was last room, and no longer.
+/// Other cells' answers keep a cell held back for this much running time after its tenant last had room, and no longer.
 pub const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
 /// Nor are they for this long after a quota has been filled towards a subnet in trouble.
 pub const DRAINING_TIME: Duration = Duration::from_secs(10);
 /// From this many of a tenant's calls in flight to one subnet, a cell is held back even before its first answer.
 pub const RUSH_CALLS: u64 = 1_024;
 /// Once a tenant's quota towards a sound subnet has been nearly used for this long, each cell has its share regardless.
+/// Nor is a cell held back for calls that have not moved for this long.
 pub const STUCK_AFTER: Duration = Duration::from_secs(3);
 
 /// Later steps may pass the storage quota by this much, plus this part of the quota.

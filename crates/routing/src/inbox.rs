@@ -33,9 +33,9 @@ pub struct CellRow {
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) has_large_outcome_until: Time,
     /// For each subnet that it has unanswered calls to, and can be held back for, the running time at which that became so, or
-    /// at which one of its calls last found room (rule Q6).
+    /// at which its calls there were last seen to move (rule Q6).
     #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) had_room_at: BTreeMap<SubnetId, Time>,
+    pub(crate) moved_at: BTreeMap<SubnetId, Time>,
     /// The other tenants that have messages waiting for it (rule I5).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) visitors: BTreeMap<TenantId, Visitor>,
@@ -94,7 +94,7 @@ impl Traffic {
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
             has_large_outcome_until: Time::default(),
-            had_room_at: BTreeMap::new(),
+            moved_at: BTreeMap::new(),
             visitors: BTreeMap::new(),
         };
         let slot = self.add_slot(id, row);
