@@ -15,8 +15,8 @@ and only the calls that need that subnet are told `busy`.
 A cell with no call in flight is not held back, since it may never make one, and holding back a whole tenant would be bug 41 again. So in a *rush*, which is while answers
 come and find the tenant's quota nearly used, a client's call that was accepted may overdraw that quota, as far as rule Q4 allows. Its cell is held back from then on.
 
-Two limits keep the hold from becoming a way to starve a cell. It ends 30 s after a call last found room, so a callee cannot keep it up by answering
-seldom or never ([bug 75](bug-75-held-back-by-stuck-chains.md)). And it is off for 10 s once a quota has been filled towards a subnet in trouble, since a slow subnet is heard from now and then.
+Two limits keep the hold from becoming a way to starve a cell. It ends when the calls in flight have not moved for 3 s, so calls that are never
+answered cannot keep it up ([bug 75](bug-75-held-back-by-stuck-chains.md)). And it is off for 10 s once a quota has been filled towards a subnet in trouble, since a slow subnet is heard from now and then.
 
 **Tests.** These fail without the hold and pass with it: `a_rush_on_one_cell_is_delayed_and_never_busy`,
 `nor_is_a_rush_that_fills_the_quota_before_the_first_answer`, and in the simulator
