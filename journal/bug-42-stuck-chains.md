@@ -22,3 +22,5 @@ counter, so no fix could have passed it. They now expect one more than the count
 3 s, or beyond its share.
 
 **Independent attack.** Bystanders were served. But the cell that made the stuck chains was held back for all its callers, again and again: [bug 75](bug-75-held-back-by-stuck-chains.md).
+With that fixed, the check from outside still saw 6 calls between healthy subnets told `busy`. The three that it lists came from one cell, which had sent 64 chains by way of the healthy subnet during the outage, against a quota of 20.
+That breaks promise P18, so this bug is only partly fixed: `starving_chains_leave_the_healthy_subnet_open_even_to_the_cell_that_made_them` is expected to fail.
