@@ -103,12 +103,22 @@ pub(crate) struct Nemesis {
 }
 
 impl Nemesis {
-    pub(crate) fn new(mut rng: Rng, sim: &mut Sim) -> Self {
-        let share = pick(&mut rng, &[0.15, 0.3, 0.5, 1.0]);
+    fn draw_kinds(rng: &mut Rng) -> Vec<Fault> {
+        let share = pick(rng, &[0.15, 0.3, 0.5, 1.0]);
         let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rng.f64() < share).collect();
-        kinds.push(pick(&mut rng, &FAULTS));
+        kinds.push(pick(rng, &FAULTS));
         // One kind stands for all the strategies there are, so it gets more seeds than the others.
         kinds.extend(rng.bool().then_some(Fault::Collude));
+        kinds
+    }
+
+    /// Whether the nemesis with this `rng` leads nodes down dead branches, and does nothing else.
+    pub(crate) fn has_only_dead_branches(mut rng: Rng) -> bool {
+        Self::draw_kinds(&mut rng).iter().all(|kind| *kind == Fault::DeadBranch)
+    }
+
+    pub(crate) fn new(mut rng: Rng, sim: &mut Sim) -> Self {
+        let kinds = Self::draw_kinds(&mut rng);
         if kinds.contains(&Fault::Collude) {
             sim.install_costly_cell(0);
         }
