@@ -43,6 +43,7 @@ struct Wanted {
     awaited: NodeSet,
     /// The sources that have been asked since all last were. The others go first.
     tried: NodeSet,
+    asked_at: Time,
     due: Time,
 }
 
@@ -62,7 +63,16 @@ impl<K: Ord + Clone> Fetcher<K> {
     /// brings its first try forward if that is still to come.
     pub fn want(&mut self, key: K, sources: NodeSet, first_try: FirstTry, start: Time) {
         let (awaited, tried) = (NodeSet::EMPTY, NodeSet::EMPTY);
-        let fresh = Wanted { sources, first_try, tries: 0, cut_short: 0, awaited, tried, due: start };
+        let fresh = Wanted {
+            sources,
+            first_try,
+            tries: 0,
+            cut_short: 0,
+            awaited,
+            tried,
+            asked_at: start,
+            due: start,
+        };
         let wanted = self.wanted.entry(key).or_insert(fresh);
         wanted.sources = sources;
         if wanted.tries == 0 && start < wanted.due {
@@ -102,6 +112,13 @@ impl<K: Ord + Clone> Fetcher<K> {
         }
     }
 
+    /// The network works, and is not busy with answers. So a question that has waited `long` was lost, and its wait ends.
+    pub fn presume_lost(&mut self, now: Time, long: Duration) {
+        for wanted in self.wanted.values_mut().filter(|it| it.tries > 0 && now.since(it.asked_at) >= long) {
+            wanted.due = wanted.due.min(now);
+        }
+    }
+
     /// The questions to send now. A peer that has let its `timeout` pass is recorded as having failed.
     ///
     /// If the timeout has fallen since a question was sent, so does the rest of its wait.
@@ -123,7 +140,7 @@ impl<K: Ord + Clone> Fetcher<K> {
                 wanted.awaited = wanted.choose(now, health, self.faults, self.turn);
                 wanted.awaited.iter().for_each(|peer| questions.entry(peer).or_default().push(key.clone()));
                 wanted.tried = wanted.tried.union(wanted.awaited);
-                (wanted.due, wanted.tries) = (Time::NEVER, wanted.tries + 1);
+                (wanted.asked_at, wanted.due, wanted.tries) = (now, Time::NEVER, wanted.tries + 1);
             }
             if wanted.tries > 0 {
                 let timeouts = (wanted.tries - wanted.cut_short).saturating_sub(self.faults_in_turn + 1);

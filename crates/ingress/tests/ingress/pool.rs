@@ -227,6 +227,28 @@ fn a_missing_batch_is_asked_of_the_maker_at_once_then_of_the_voters_until_a_riva
 }
 
 #[test]
+fn a_long_wait_for_a_batch_ends_with_the_next_block_unless_the_links_are_busy_with_answers() {
+    for is_busy in [false, true] {
+        let (mut pool, mut peers) = node();
+        let (lost, other) = (batch_of(0), signed(PEER, 1, &[call(1, 1, 0, 16_000)]));
+        let block = block_of(&[lost.id(), other.id()]);
+        assert!(pool.gather(START, &block, &peers).is_none());
+        let mut now = START;
+        while pool.deadline().since(now) < SECOND {
+            now = pool.deadline();
+            pool.fetches(now, &mut peers);
+        }
+        let now = now + SECOND * 3 / 4;
+        pool.served(now, PEER, Vec::from_iter(is_busy.then_some(other)), &peers);
+        assert!(pool.fetches(now, &mut peers).is_empty());
+
+        pool.finalized(now, &Block { height: block.height.next(), ..block_of(&[]) });
+
+        assert_eq!(pool.fetches(now, &mut peers).is_empty(), is_busy);
+    }
+}
+
+#[test]
 fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late() {
     let (mut pool, mut peers) = node();
     let batches = spread(&mut pool, LIAR, 0..2, 1);
