@@ -34,6 +34,7 @@ impl Replica {
             })
         {
             probe!("catch-up: consensus goes ahead of a download");
+            self.lacks_state_of = self.lacks_state_of.map(|_| block.height);
             self.jump(now, block, certificate);
             self.ledger.finalized(block.clone());
             self.retention.expect(certificate);
@@ -75,6 +76,7 @@ impl Replica {
             Origin::Snapshot => {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
+                self.lacks_state_of = None;
                 self.tallies.add("tess_snapshots_fetched_total", 1);
                 probe!("catch-up: a snapshot leaves a gap in the log", height > self.consensus.finalized());
                 probe!(
@@ -86,6 +88,7 @@ impl Replica {
             Origin::Damage(error) => {
                 probe!("recovery: damage to the state is found while running");
                 tracing::error!("{error}; answering nothing until then, and keeping its files");
+                self.lacks_state_of = self.lacks_state_of.max(Some(self.certifier.height()));
                 self.tallies.add("tess_states_distrusted_total", 1);
             }
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}

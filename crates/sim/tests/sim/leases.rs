@@ -1,7 +1,10 @@
 //! Rules J9 and J10. Downloads that take longer than a pin lasts, of states that change faster than they can be fetched.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use tess_consensus::Message;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, Height};
 use tess_replica::{PeerMessage, Rigging};
@@ -96,6 +99,50 @@ fn so_does_a_wiped_node_though_neither_it_nor_its_sources_have_the_memory_for_th
     let peak_bytes = churn.returns(true, |_| {});
 
     assert!(peak_bytes < 3 * memory_budget_bytes, "it took {} MiB", peak_bytes >> 20);
+}
+
+/// Node 3 follows the chain from the start of its download, and a power cut in the middle does not make it forget that
+/// it has no state. Once it has one, the subnet can do without another node.
+#[test]
+fn a_wiped_node_casts_no_vote_until_it_has_a_state() {
+    let mut churn = Churn::new(ROWS / 3, four_nodes());
+    churn.run_until(70 * SECOND, |_| false);
+    churn.sim.wipe([3]);
+    let votes = count_votes(&mut churn.sim, 3);
+    let has_state = |sim: &mut Sim| sim.metric(3, "tess_snapshots_fetched_total") > 0;
+    let follows_in_silence = |churn: &mut Churn| {
+        let height = churn.sim.status(0).unwrap().finalized.plus(5);
+        assert!(churn.run_until(10 * SECOND, |sim| sim.status(3).unwrap().finalized > height));
+        assert!(!has_state(&mut churn.sim), "the story needs a longer download");
+        assert_eq!(votes.get(), 0, "it has voted without a state");
+    };
+
+    follows_in_silence(&mut churn);
+    churn.sim.power_off([3]);
+    churn.sim.start([3]);
+    follows_in_silence(&mut churn);
+
+    assert!(churn.run_until(60 * SECOND, |sim| {
+        assert!(has_state(sim) || votes.get() == 0, "it has voted without a state");
+        sim.status(3).unwrap().phase == Phase::Serving
+    }));
+    churn.sim.kill([0]);
+    churn.sim.call::<()>(churn.cell, "write", &[0u32, 1, 4, 1, 0]);
+}
+
+/// Counts the node's votes and blocks from now on.
+fn count_votes(sim: &mut Sim, node: usize) -> Rc<Cell<usize>> {
+    let votes = Rc::new(Cell::new(0));
+    let counted = votes.clone();
+    sim.meddle(move |sending| {
+        let is_vote = match &sending.message {
+            PeerMessage::Consensus(Message::Vote(_)) => true,
+            PeerMessage::Consensus(Message::Proposal(it)) => usize::from(it.block.maker.0) == node,
+            _ => false,
+        };
+        counted.update(|votes| votes + usize::from(is_vote && sending.from == node));
+    });
+    votes
 }
 
 /// Node 6 is down, so three honest sources are left, where a node can usually count on four. Each newer pin has five.
