@@ -15,7 +15,7 @@ rules J1 and J2 already provide for.
   snapshot, or has executed up to the certified height that it lacked. A restart does not change that, since the log names that height. So a subnet that needs
   such a node still finalizes nothing until its download ends. In a subnet's first minute, while its peers have every block, a wiped node is like a new one, and
   votes once it has the chain, as it always did.
-- *An old disk.* The node cannot tell that from having been down, so it votes once it has caught up with the chain, before it has the newest state. A vote depends on the
+- *An old disk,* which includes one with a log but no checkpoint yet. The node cannot tell that from having been down, so it votes once it has caught up with the chain, before it has the newest state. A vote depends on the
   chain, and on what the node may have signed before. It has the first by a certificate, and rules S6 and S7 see to the second. Neither looks at the state, and they are
   unchanged. A node whose peers still had the old blocks has always voted during its download.
 - *Saved calls.* Such a vote is like any other: the block and all its batches are synced first (D1), so a block is on as many honest disks as before. No call is
