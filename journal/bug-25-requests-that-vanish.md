@@ -26,3 +26,7 @@ An early call that routing drops is rejected at once. A replica that drops its o
 
 **Cost.** A client may hear `Unavailable` after `Accepted`, if the last verdict takes over a minute. A replica keeps 32 bytes more for each outcome
 until it is certified. If a subnet's heights are over 6 s apart, subscriptions at gateways end between them.
+
+**Independent attack.** With 1.2 s added to every message of four real nodes, three gateways answered all of 87 reads and kept their subscriptions, and both clients were served. With 2 s, heights
+are 4 s apart: a gateway then takes the subnet for stalled part of the time, refused 17 and 8 of about 85 reads with `Unavailable`, and ended a subscription once or twice in 45 s. Every wait had its word,
+and the shipped clients got through by asking again. These runs found [bug 80](bug-80-distant-subscriptions.md) and [bug 81](bug-81-overloaded-when-slow.md).

@@ -32,3 +32,6 @@ expired state is not sent. Neither rule uses the machine's date. A machine whose
 race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_it` holds up the fetch instead.
 
 **Cost.** Where a fetch takes over 400 ms, late readers wait for a second one. There is still only one at a time for each selection.
+
+**Independent attack.** For gateways: their limits count from when a proof came, so they serve a slow subnet whose newest certificate is 7 s old (see
+[bug 25](bug-25-requests-that-vanish.md)). A TypeScript client with a trusted time gets such reads marked as stale. By reading, no way past the two rules was found.

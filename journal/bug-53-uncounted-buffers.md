@@ -20,3 +20,7 @@ growth of three times that. Without the fix the gateway grows by 256 MiB.
 **Cost.** With the default `buffers_mib`, a server keeps about 1,000 HTTP/2 connections open, or 2,700 of HTTP/1.1 that have each sent 24 KiB.
 Beyond that the oldest are dropped, and their clients must connect again. WebSockets, which the shipped clients use, are charged nothing
 between messages. What any connection takes by merely being open is bounded by their number, as before.
+
+**Independent attack.** The first case was run again at its full size, 18,000 connections against 256 MiB: the gateway went from 24 to 125 MiB. By reading, the budget is now cheap to
+keep full, since half a kilobyte of HTTP/2 is charged as 256 KiB. One address then evicts only itself. Five or more that keep dialling could also evict a subscriber whose queue
+stays above the average for longer than their own connections last. That was not tried.

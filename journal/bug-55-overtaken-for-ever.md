@@ -14,3 +14,5 @@ take an answer below the height that they asked for as a lie.
 which its user has passed" and `a_buyer_gets_past_a_gateway_that_forges_outcomes_calls_nonces_early_or_repeats_an_old_state`.
 
 **Cost.** A subscription leaves an honest replica too, if its user's own calls overtake every update for 2.5 s.
+
+**Independent attack.** By reading, no way for a liar to keep a subscription was found. Distance alone could silence one: [bug 80](bug-80-distant-subscriptions.md).

@@ -20,3 +20,5 @@ A cursor is not covered: its caller turns the pages, and decides when to start a
 
 **Cost.** A read that takes over 1 s in Rust, or 2 s in TypeScript, may fetch about twice the bytes, and a browser may use its other two free dials. In Rust a read
 that is honestly longer than the pool's timeout now fails, and needs a longer one.
+
+**Independent attack.** By reading only, and no way for a liar was found. A later page still has a fixed 2 s in Rust, so a client that is further than that from every source cannot finish a long read. It gets an error.

@@ -14,3 +14,5 @@ clients: "a call gets past a gateway that says that every nonce is early" and
 
 **Cost.** Under true overload a gateway sends a call that is turned away to five replicas of 13, where it sent it to two, and its sender hears three round
 trips later. An honest replica gets a strike for a call that really was early; its next answer halves that.
+
+**Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.

@@ -11,3 +11,5 @@ job has its deadline in the dispatcher, and the driver's buyers never stop waiti
 **Tests.** The two named "a wait ends when its signal fires, ...".
 
 **Cost.** None.
+
+**Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.

@@ -18,3 +18,9 @@ compares the gateways' CPU time, because on a fast machine the attack only took 
 used 16.4 s of CPU in 20 s, against 0.65 s.
 
 **Cost.** Two readings of the thread's CPU clock each time that a link is polled. A liar can still have a tenth of the thread, as its budget allows.
+
+**Independent attack.** The budgets added up. Every subnet may have four liars, and each had a tenth of the gateway's one thread. With 13 of them sending fragments to a real
+gateway, the median read on a healthy subnet went from 2 to 179 ms. Now the busy links of one pool share three tenths in equal parts, and the same run gives 14 ms.
+`the_liars_of_four_subnets_together_get_under_a_third_of_the_thread_and_cost_no_link_its_part` failed before. The cost is that a pool reads at most about 150 MB a second
+beyond what its requests pay for, and an honest link gets only its equal part while liars flood. The budget is still a share of the clock, not of the CPU that the gateway
+really gets: with eleven busy threads to a core one liar had most of that, and the test above failed. It passed with about four to a core.

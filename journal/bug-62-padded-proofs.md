@@ -16,3 +16,6 @@ has 4 KiB more. The replica is then shunned and the feed moves. A bound by size 
 
 **Cost.** A second pass, without hashing, over each witness of more than 4 KiB. A server that is written from docs/api.md must keep to the limits of a page. The
 TypeScript client accepts padding, which costs only its own link.
+
+**Independent attack.** The prover and `useful_bytes` were compared by reading, for ranges that overlap, are inverted or have a limit of zero, and for a page that fills in an early range. The
+prover counts at least what the verifier does, so it never stops later, and reads and updates are both proved with the verifier's own limits. No way to have an honest replica accused was found.

@@ -12,3 +12,5 @@ sources (rule T3).
 **Tests.** `four_replicas_cannot_teach_a_gateway_to_wait_for_them` and `nor_can_they_teach_a_pool_that_uses_one_replica`.
 
 **Cost.** An honest replica that takes over 250 ms, and over twice as long as another, is hedged and used less. A subnet that slows down gets frames at more replicas for 2 s.
+
+**Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.

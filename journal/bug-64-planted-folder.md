@@ -13,3 +13,5 @@ and be closed to everyone else.
 
 **Cost.** A `user.key` that was copied with a wider mode needs `chmod 600`, and `sudo tess` needs both flags. The folder is checked and then
 used by its path, so someone who may write to the working folder can still race the command that first creates it.
+
+**Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.

@@ -12,3 +12,5 @@ The hello stays, so that a mismatch can be named.
 a node of an older version whose hello has been rewritten.
 
 **Cost.** The handshake has changed, so nodes with and without this fix cannot link.
+
+**Independent attack.** By reading only, and nothing was found. The name is inside the handshake that both ends sign, and both refuse a link without it.

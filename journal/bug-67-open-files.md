@@ -14,3 +14,5 @@ proportion until they fit into the rest, and the node logs a warning if it had t
 
 **Cost.** Under a low limit there are fewer places for handshakes and for named gateways. The ports always get an eighth of the files, so a limit
 that is too low for a node's own links is still too low.
+
+**Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.

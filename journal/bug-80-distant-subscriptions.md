@@ -8,6 +8,6 @@ which is up to 1.6 s for a client that has made few reads. So it always left jus
 
 **Fix.** The wait goes on doubling, up to the 5 s that bound every other wait.
 
-**Test.** `a_subscription_gets_updates_from_replicas_that_are_two_seconds_away`, which got no update in 20 s.
+**Test.** `a_subscription_gets_updates_from_replicas_that_are_two_seconds_away`, which got no update in 20 s. On the real nodes both subscriptions now go on.
 
 **Cost.** After four silent sources in a row, a subscription waits 3.2 and then 5 s for each further one. A source that is over 5 s away still gives it nothing.

@@ -356,3 +356,19 @@ An independent reader checked each.
 - The wallet tests' village requires passes, as the real layout does, which a test on real nodes checks.
 - `rows_that_version_3_wrote_can_be_read` cuts the row at the same field as before.
 - `nor_is_a_rush_through_as_many_cells_as_the_quota_has_places` was expected to fail, and must now pass, for two more numbers of cells.
+
+## Clients, gateways and links (bugs 4 to 8, 10, 25 and 52 to 68)
+
+An independent reader compared each with its earlier text.
+
+- `unmetered::`, bugs 5 and 61: as strict. The longest wait may be the control's plus 5 s, which is about 0.1 s more, and the limit on CPU is new. A failed read is excused only if the control had one.
+- `hoards::requests_that_are_partly_read_...`: stricter, at three times the budget against eight. It also passes at its first size.
+- `a_gateway_serves_again_...`: stricter unless a new client itself takes over 5 s. The cut is as long.
+- `a_replica_that_pads_its_proofs_...`: stricter. The phase that went had no assertion.
+- The ceremony's plot and its two cheats: stricter. The old test of a second polynomial demanded that an honest member be blamed, and was wrong.
+- `a_folder_further_up_...`, `a_wait_expires`, "never shown as refused" and `sockets.rs`: they only gained assertions or cases.
+- `browsers.test.ts`, two tests: the old ones were wrong, since they demanded a verdict that nobody had certified. The checks of tickets and balance stay.
+- "a read is not older than the certified `Accepted` ...": as strict. It still demands a pending call, and then the same height.
+
+That reader changed one, which another has yet to check. `callPast` in the client's `liars.test.ts` keeps its 5 s, but no longer counts the time for which its thread was ready and had no core. On a quiet machine
+that is nothing. The two tests with large witnesses were run on the unfixed client, on a busy machine, and both still fail.

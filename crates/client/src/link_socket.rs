@@ -18,9 +18,9 @@ use tess_protocol::Time;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::link_budget::LinkBudget;
+use crate::link_budget::{LinkBudget, PoolBudget};
 
 /// The libraries take at most a few milliseconds over this much, whatever it holds.
 const RATION_BYTES: usize = 16 << 10;
@@ -37,7 +37,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a link within its budget. It outlives connections, so that a source gains nothing by having one closed.
 pub(crate) struct Meter {
     pub(crate) budget: Mutex<LinkBudget>,
-    epoch: Instant,
+    pool: Arc<PoolBudget>,
     /// How much the link's socket has read of its current ration.
     read_bytes: Arc<AtomicUsize>,
     turn_used: Mutex<Duration>,
@@ -50,13 +50,13 @@ pub(crate) struct RationedSocket {
 }
 
 impl Meter {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(pool: Arc<PoolBudget>) -> Self {
         let (read_bytes, turn_used) = Default::default();
-        Self { budget: Mutex::new(LinkBudget::new()), epoch: Instant::now(), read_bytes, turn_used }
+        Self { budget: Mutex::new(LinkBudget::new(pool.clone())), pool, read_bytes, turn_used }
     }
 
     pub(crate) fn now(&self) -> Time {
-        Time::default() + self.epoch.elapsed()
+        self.pool.now()
     }
 
     fn pause(&self) -> Duration {

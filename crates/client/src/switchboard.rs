@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::SourceState;
 use crate::dispatch::{Dispatcher, Job};
 use crate::link::{Event, Frame, Link};
+use crate::link_budget::PoolBudget;
 
 /// When this many frames wait to be verified, the links stop reading.
 const EVENTS_QUEUED_MAX: usize = 64;
@@ -33,6 +34,7 @@ struct Switchboard {
     /// Each is opened when it is first needed.
     links: Vec<Option<Link>>,
     events: mpsc::Sender<(NodeIndex, Event)>,
+    budget: Arc<PoolBudget>,
     linger: Duration,
     epoch: Instant,
     /// Until then requests gather, so that under load a frame carries many. After a lull the first leaves at once.
@@ -44,6 +46,7 @@ pub(crate) fn spawn(
     dispatcher: Dispatcher,
     urls: Vec<String>,
     states: Arc<[SourceState]>,
+    budget: Arc<PoolBudget>,
     linger: Duration,
 ) -> mpsc::UnboundedSender<Order> {
     let (sender, orders) = mpsc::unbounded_channel();
@@ -54,6 +57,7 @@ pub(crate) fn spawn(
         urls,
         states,
         events,
+        budget,
         linger,
         epoch: Instant::now(),
         lingers_until: Time::default(),
@@ -132,7 +136,8 @@ impl Switchboard {
     fn flush(&mut self, now: Time) {
         for (replica, requests) in self.dispatcher.outboxes() {
             let index = usize::from(replica.0);
-            let open = || Link::open(replica, self.urls[index].clone(), self.events.clone());
+            let open =
+                || Link::open(replica, self.urls[index].clone(), self.events.clone(), self.budget.clone());
             let link = self.links[index].get_or_insert_with(open);
             let mut rest = requests.as_slice();
             while !rest.is_empty() {
