@@ -64,7 +64,8 @@ impl Scene {
 
     fn prove(&mut self, height: u64, ranges: &[KeyRange], bytes: usize) -> Proof {
         let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
-        let is_enough = |_, _, shown| shown >= bytes;
+        let is_enough =
+            |range: usize, entries, shown| shown >= bytes || ranges[range].limit.is_reached(entries, shown);
         let witness = self.state.page(height, &bounds, READ_BYTES_MAX, PAGE_BYTES_MIN, &is_enough).unwrap();
         Proof { certificate: self.certificates[height as usize - 1], witness: witness.into() }
     }
