@@ -372,3 +372,5 @@ An independent reader compared each with its earlier text.
 
 That reader changed one, which another has yet to check. `callPast` in the client's `liars.test.ts` keeps its 5 s, but no longer counts the time for which its thread was ready and had no core. On a quiet machine
 that is nothing. The two tests with large witnesses were run on the unfixed client, on a busy machine, and both still fail.
+
+In `a_buyer_gets_past_a_gateway_that_drips_its_pages` the honest stand-ins ignored the limit of a page, which bug 62's rule rightly calls padding, so the test failed once both had landed. They now keep to it. No assertion changed.
