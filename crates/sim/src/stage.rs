@@ -8,7 +8,7 @@ use tess_client::dispatch::{Done, Job};
 use tess_client::{Client, Error, Reading, Receipt};
 use tess_crypto::{Hash, SecretKey};
 use tess_liar::CostlyCall;
-use tess_protocol::api::Status;
+use tess_protocol::api::{ReadAt, Status};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
 use tess_protocol::{CellId, Header, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
@@ -129,6 +129,12 @@ impl Sim {
     ) -> Ticket<Reading> {
         let (ticket, done) = Ticket::new();
         self.submit(subnet, Job::Read { client: Some(client.clone()), ranges, done });
+        ticket
+    }
+
+    pub fn begin_query(&mut self, subnet: SubnetId, at: ReadAt, ranges: Vec<KeyRange>) -> Ticket<Reading> {
+        let (ticket, done) = Ticket::new();
+        self.submit(subnet, Job::Query { client: None, at, ranges, done });
         ticket
     }
 
