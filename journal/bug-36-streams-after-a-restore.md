@@ -23,3 +23,13 @@ lost block's. If the subnet only took slices in the lost time, and sent none, no
 
 **Cost.** 18 bytes for each slice, 16 for each head, and one read for each acknowledgement. Slices and heads of version 5 are still read. There is a new command, and the operator's key can now drop messages. While streams
 are out of line, their subnets keep making blocks at the busy pace.
+
+**Independent attack.** Execution's `restores::` plays random stories in which makers bring any parcel that there ever was, and the operator any old head. Without a restore, and across an upgrade
+with version 5's heads and unacknowledged slices, no parcel was refused and no stream moved. After one restore, two, or one of each subnet, every message sent since ran once and in order, though a
+replayed slice of the lost time can call for a second `realign`. Each ran for 1,500 seeds, and CI plays 100. Messages queued in lanes were checked only by reading: they are not numbered yet. It found three holes, now closed.
+- The answer to a lost call bore a number that the subnet had given out again, and overwrote the outcome of the new call in that block, which ran and got none. The call's id must now match too.
+  Test: `the_answer_to_a_lost_call_does_not_take_the_place_of_a_new_calls_outcome`.
+- `realign` left a stream that it had skipped without a stamp. If the peer was restored before its next slice, its new messages were dropped in silence again. The stamp is now taken from the peer's head
+  when it has no further slice. Test: `a_subnet_that_was_realigned_notices_when_its_peer_is_restored_too`.
+- With both subnets restored, a head from the peer's lost time, which a liar could show, made messages run twice. `tess realign` now goes only by a state of the peer that is as recent, by certified time, as a
+  call of its own. That costs one more call and block for each peer. Test: `a_liar_cannot_make_realign_go_by_an_old_head`. A program that calls the manager itself must take the same care.

@@ -374,3 +374,9 @@ That reader changed one, which another has yet to check. `callPast` in the clien
 that is nothing. The two tests with large witnesses were run on the unfixed client, on a busy machine, and both still fail.
 
 In `a_buyer_gets_past_a_gateway_that_drips_its_pages` the honest stand-ins ignored the limit of a page, which bug 62's rule rightly calls padding, so the test failed once both had landed. They now keep to it. No assertion changed.
+
+## Streams after a restore, checked by an independent reader
+
+- `acknowledged_slices_are_freed_and_then_the_streams_fall_silent` demands the same three counts, and leaves open only the new stamps. As strict.
+- `spoil_second_slice` spoils the same bytes of the same messages, which now follow the stamps. As strict.
+- The fuzz target `slice` takes the stamps off as routing does, and input without them is decoded as before. As strict.

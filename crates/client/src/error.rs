@@ -70,6 +70,8 @@ pub enum Trouble {
     Silence,
     #[error("no replica sent all the pages in that time")]
     SlowPages,
+    #[error("subnet {0} shows no state from after this command began")]
+    OldState(SubnetId),
     #[error("replica {0} cannot be reached")]
     Unreachable(NodeId),
     #[error(

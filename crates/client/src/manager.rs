@@ -11,9 +11,11 @@ use tess_protocol::manager::{
     SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
 };
 use tess_protocol::{CellId, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
-use crate::{Client, ConnectionPool, Error, Page, Receipt};
+use crate::replica::RETRY_PAUSE;
+use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt, Trouble};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
@@ -58,9 +60,26 @@ impl Manager {
 
     /// For the operator's manager of a subnet that has been restored. Returns `None` if `peer` has never dealt with it.
     pub async fn realign(&self, peer: SubnetId) -> Result<Option<Receipt>, Error> {
-        let theirs = self.pool.manager(&self.client, peer, TenantId::OPERATOR);
-        let Some(head) = theirs.get(keys::stream_head(self.cell.subnet)).await? else { return Ok(None) };
-        self.call(REALIGN, &encode(&Realign { peer, head: head.into() })).await.map(Some)
+        let realign = async |head| self.call(REALIGN, &encode(&Realign { peer, head })).await;
+        // If the peer was restored too, a head from its lost time would make messages run twice. The head of streams that have
+        // carried nothing changes nothing, and that call's certificate tells a time that is later than any that was lost.
+        let since = realign(encode(&[0u64; 5])).await?.certificate.header.time;
+        let (began, head) = (Instant::now(), KeyRange::only(keys::stream_head(self.cell.subnet)));
+        loop {
+            self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
+            let Reading { certificate, mut pages, .. } =
+                self.pool.read(Some(&self.client), peer, vec![head.clone()]).await?;
+            if certificate.header.time >= since {
+                let Some((_, head)) = pages[0].entries.pop() else { return Ok(None) };
+                return realign(head.into()).await.map(Some);
+            } else if began.elapsed() >= self.pool.timeout() {
+                return Err(Error::ReadTimedOut {
+                    waited: began.elapsed(),
+                    trouble: Trouble::OldState(peer),
+                });
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// For the operator's manager alone.

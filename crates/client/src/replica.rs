@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::dispatch::{Job, Question, admits};
 use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
 
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a second gateway has to show its certificate, after the first.
 const SECOND_GATEWAY_WAIT: Duration = Duration::from_secs(2);
 

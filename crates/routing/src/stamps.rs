@@ -60,7 +60,9 @@ impl Traffic {
         }
         // The peer has freed these, so this subnet took them in the time that it has lost.
         if theirs.acknowledged > head.received {
-            (head.received, head.received_stamp) = (theirs.acknowledged, Time::default());
+            // If the peer has further slices, the first of them will soon give a stamp to go on from.
+            let stamp = if theirs.acknowledged == theirs.sent { theirs.sent_stamp } else { Time::default() };
+            (head.received, head.received_stamp) = (theirs.acknowledged, stamp);
         }
         if head != before {
             self.router.streams.insert(peer, head);

@@ -45,7 +45,7 @@ pub(crate) struct Net {
     /// These exchange no parcels with the others.
     pub(crate) cut_off: BTreeSet<u16>,
     nonces: BTreeMap<(Client, CellId), Nonce>,
-    outcomes: BTreeMap<CallId, Vec<Outcome>>,
+    pub(crate) outcomes: BTreeMap<CallId, Vec<Outcome>>,
     rejections: BTreeMap<CallId, Rejection>,
 }
 
@@ -172,7 +172,14 @@ impl Net {
         self.sign_call(client, cell, Nonce(nonce), "run", &script(ops))
     }
 
-    fn sign_call(&self, client: Client, cell: CellId, nonce: Nonce, method: &str, args: &[u8]) -> SignedCall {
+    pub(crate) fn sign_call(
+        &self,
+        client: Client,
+        cell: CellId,
+        nonce: Nonce,
+        method: &str,
+        args: &[u8],
+    ) -> SignedCall {
         Call { network: self.network.id, cell, nonce, method, args }.sign(&key(client)).unwrap()
     }
 
@@ -253,7 +260,7 @@ impl Net {
             let (ours, theirs) = (self.head(subnet, source), self.head(source, subnet));
             let has_news = theirs.sent > ours.received || theirs.received > ours.acknowledged;
             if has_news && !self.cut_off.contains(&source) && !self.cut_off.contains(&subnet) {
-                let parcel = self.parcel(source, subnet, ours.received);
+                let parcel = self.parcel(source, subnet, ours.received.max(theirs.acknowledged));
                 self.subnets[usize::from(subnet)].parcels.push(parcel);
             }
         }

@@ -20,7 +20,6 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let (pool, (operator, _turn)) = (&session.pool, session.operator(globals)?);
     operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
     let realign = async |peer| {
-        operator.see(peer, pool.newest_certificate(peer).await?.header.height);
         let Some(receipt) = pool.manager(&operator, subnet, TenantId::OPERATOR).realign(peer).await? else {
             return Ok(());
         };

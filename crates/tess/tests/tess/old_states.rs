@@ -220,6 +220,19 @@ async fn a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed(
     assert_eq!(site.json("deploy probe.wasm --name counter --all")["cells"], 2);
 }
 
+/// If both subnets were restored, an old head may be from the time that the peer has lost, and messages would run twice.
+#[tokio::test]
+async fn a_liar_cannot_make_realign_go_by_an_old_head() {
+    let site = Site::with_counter(tess_cluster::Options { subnets: 2, ..options() }).await;
+    let head = vec![KeyRange::only(keys::stream_head(SUBNET))];
+    let liar = Liar::keeping(&site, SECOND, Height::GENESIS, head).await;
+
+    let (code, said) = liar.run(&site, "realign 0 --timeout 5").await;
+
+    assert_ne!(code, 0, "{said}");
+    site.expect("realign 0", 0, "");
+}
+
 #[tokio::test]
 async fn a_read_of_a_state_that_is_old_by_the_machines_date_is_marked() {
     let site = Site::with_counter(options()).await;

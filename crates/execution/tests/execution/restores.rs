@@ -1,0 +1,231 @@
+//! Rule S8 against old parcels and old heads, with and without subnets that go back to a backup.
+
+use probe::Op::{Add, Forward, Note, Send};
+use tess_crypto::Hash;
+use tess_execution::Executor;
+use tess_protocol::manager::{REALIGN, Realign};
+use tess_protocol::{CellId, CertifiedSlice, SubnetId, TenantId, encode, keys};
+use tess_routing::{Stamps, StreamHead, layout};
+use tess_state::State;
+
+use crate::net::*;
+
+const SEEDS: u32 = 100;
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+fn backup(net: &mut Net, subnet: u16) -> Rows {
+    (0..u8::MAX).flat_map(|table| net.entries(subnet, vec![table])).collect()
+}
+
+fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
+    let mut executor = Executor::new(net.network.clone(), SubnetId(subnet), None);
+    let (host, mut state) = (&mut net.subnets[usize::from(subnet)], State::in_memory());
+    rows.iter().for_each(|(key, value)| state.put(key, value));
+    host.summary = executor.summary(&mut state);
+    state.commit(host.summary.block.height.0).unwrap();
+    (host.executor, host.state, host.twin) = (executor, state, None);
+    net.outcomes.clear();
+}
+
+/// Returns whether the streams moved.
+fn realign(net: &mut Net, subnet: u16, head: StreamHead) -> bool {
+    let (manager, operator) = (manager(subnet, TenantId::OPERATOR), key(OWNER).public());
+    let nonce = net.values(subnet, keys::nonce(manager, &operator).into())[0];
+    let args = encode(&Realign { peer: SubnetId(1 - subnet), head: encode(&head) });
+    let call = net.submit(&net.sign_call(OWNER, manager, nonce, REALIGN, &args));
+    net.block(subnet);
+    net.verdict(call) == replied(&true)
+}
+
+fn realign_now(net: &mut Net, subnet: u16) -> bool {
+    realign(net, subnet, net.head(1 - subnet, subnet))
+}
+
+/// Sends a note in a slice of its own. Each has its own client, since a restore takes nonces back.
+fn note(net: &mut Net, from: CellId, to: CellId, tag: u32) {
+    net.send(tag, from, &[Send(ask(to, &[Note(tag.into())], u64::MAX))]);
+    net.block(from.subnet.0);
+}
+
+fn notes(net: &mut Net, cell: CellId, from: u32) -> Vec<u32> {
+    net.tags(cell).into_iter().filter_map(|tag| tag.try_into().ok()).filter(|tag| *tag >= from).collect()
+}
+
+/// Rewrites the subnet's head and slices as version 5 had them.
+fn strip_stamps(net: &mut Net, subnet: u16) {
+    let (peer, mut rows) = (SubnetId(1 - subnet), backup(net, subnet));
+    for (key, value) in &mut rows {
+        if *key == keys::stream_head(peer) {
+            value.truncate(3 * size_of::<u64>());
+        } else if key.starts_with(&layout::slices(peer)) {
+            *value = Stamps::split(value).1.to_vec();
+        }
+    }
+    restore(net, subnet, &rows);
+}
+
+/// Notes go both ways, while makers bring any parcel that there ever was, and the operator any head.
+struct Story {
+    net: Net,
+    cells: [CellId; 2],
+    random: Hash,
+    /// By the subnet that they are for.
+    parcels: [Vec<CertifiedSlice>; 2],
+    heads: [Vec<StreamHead>; 2],
+    sent: [Vec<u32>; 2],
+    next_tag: u32,
+    /// Whether a parcel has been refused, or the operator has moved a stream.
+    is_disturbed: bool,
+}
+
+impl Story {
+    fn new(seed: u32) -> Self {
+        let mut net = Net::of(2);
+        let cells = net.probes([0, 1]);
+        net.cut_off.insert(0);
+        let (parcels, heads, sent) = Default::default();
+        let random = Hash::of(&seed.to_le_bytes());
+        Self { net, cells, random, parcels, heads, sent, next_tag: 0, is_disturbed: false }
+    }
+
+    fn below(&mut self, end: usize) -> usize {
+        self.random = Hash::of(&self.random.0);
+        usize::from(u16::from_le_bytes([self.random.0[0], self.random.0[1]])) % end
+    }
+
+    fn play(&mut self, steps: usize) {
+        for _ in 0..self.below(steps) {
+            let here = self.below(2);
+            let (subnet, peer) = (here as u16, 1 - here as u16);
+            let head = self.net.head(peer, subnet);
+            self.heads[here].push(head);
+            if head != StreamHead::default() {
+                let next = self.net.head(subnet, peer).received.max(head.acknowledged);
+                self.parcels[here].push(self.net.parcel(peer, subnet, next));
+            }
+            let (parcels, heads) = (self.parcels[here].len(), self.heads[here].len());
+            match self.below(8) {
+                0..3 => {
+                    note(&mut self.net, self.cells[here], self.cells[1 - here], self.next_tag);
+                    self.sent[1 - here].push(self.next_tag);
+                    self.next_tag += 1;
+                }
+                choice @ 3..7 if parcels > 0 => {
+                    let place = if choice < 5 { parcels - 1 } else { self.below(parcels) };
+                    self.net.subnets[here].parcels.push(self.parcels[here][place].clone());
+                    self.is_disturbed |= !self.net.block(subnet).out_of_line.is_empty();
+                }
+                _ => {
+                    let place = self.below(heads);
+                    self.is_disturbed |= realign(&mut self.net, subnet, self.heads[here][place]);
+                }
+            }
+        }
+    }
+
+    /// Every note that was sent from `first_tag` on must run once, in order.
+    fn end(mut self, first_tag: u32, seed: u32) {
+        self.net.cut_off.clear();
+        self.net.settle();
+        for (here, mut sent) in self.sent.into_iter().enumerate() {
+            sent.retain(|tag| *tag >= first_tag);
+            assert_eq!(notes(&mut self.net, self.cells[here], first_tag), sent, "seed {seed}");
+            let head = self.net.head(here as u16, 1 - here as u16);
+            assert_eq!(head.acknowledged, head.sent, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn nothing_stops_or_moves_the_streams_of_subnets_that_were_not_restored() {
+    for seed in 0..SEEDS {
+        let mut story = Story::new(seed);
+        story.play(30);
+        (0..2).for_each(|subnet| strip_stamps(&mut story.net, subnet));
+        (story.parcels, story.heads) = Default::default();
+        story.play(80);
+
+        assert!(!story.is_disturbed, "seed {seed}");
+        story.end(0, seed);
+    }
+}
+
+#[test]
+fn every_message_that_is_sent_after_a_restore_runs_once() {
+    for seed in 0..SEEDS {
+        let mut story = Story::new(seed);
+        story.play(20);
+        let saved = backup(&mut story.net, 0);
+        let mut first_tag = 0;
+        for _ in 0..=seed % 2 {
+            story.play(40);
+            restore(&mut story.net, 0, &saved);
+            first_tag = story.next_tag;
+        }
+        story.play(60);
+
+        realign_now(&mut story.net, 0);
+        story.end(first_tag, seed);
+    }
+}
+
+#[test]
+fn so_it_does_if_both_subnets_are_restored() {
+    for seed in 0..SEEDS {
+        let mut story = Story::new(seed);
+        let saved = [0, 1].map(|subnet| {
+            story.play(30);
+            backup(&mut story.net, subnet)
+        });
+        story.play(30);
+        (0..2).for_each(|subnet| restore(&mut story.net, subnet, &saved[usize::from(subnet)]));
+        let first_tag = story.next_tag;
+        // `tess realign` sees to it that no head is from the lost time.
+        story.heads = Default::default();
+        story.play(60);
+
+        (0..2).for_each(|subnet| _ = realign_now(&mut story.net, subnet));
+        story.end(first_tag, seed);
+    }
+}
+
+#[test]
+fn a_subnet_that_was_realigned_notices_when_its_peer_is_restored_too() {
+    let mut net = Net::of(2);
+    let [here, there] = net.probes([0, 1]);
+    let saved = [0, 1].map(|subnet| backup(&mut net, subnet));
+    note(&mut net, there, here, 0);
+    net.settle();
+    restore(&mut net, 0, &saved[0]);
+    assert!(realign_now(&mut net, 0));
+
+    restore(&mut net, 1, &saved[1]);
+    net.cut_off.insert(0);
+    (1..4).for_each(|tag| note(&mut net, there, here, tag));
+    net.cut_off.clear();
+    net.settle();
+    realign_now(&mut net, 1);
+    net.settle();
+
+    assert_eq!(notes(&mut net, here, 1), [1, 2, 3]);
+}
+
+#[test]
+fn the_answer_to_a_lost_call_does_not_take_the_place_of_a_new_calls_outcome() {
+    let mut net = Net::of(2);
+    let [here, first, second, there] = net.probes([0, 0, 0, 1]);
+    let saved = backup(&mut net, 0);
+    // The operator's call will have this one's number, and Bob's that of the next.
+    net.send(0, here, &[Add(1)]);
+    net.send(ALICE, first, &[Forward(ask(second, &[Forward(ask(there, &[], 0))], 0))]);
+    net.block(0);
+    net.block(1);
+    restore(&mut net, 0, &saved);
+    assert!(realign_now(&mut net, 0));
+
+    let call = net.send(BOB, here, &[Add(1)]);
+    net.settle();
+
+    assert_eq!((net.count(here), net.verdict(call)), (1, replied(&1u64)));
+}
