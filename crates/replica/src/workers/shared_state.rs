@@ -89,8 +89,11 @@ impl SharedState {
         self.0.worker_waits.store(false, Ordering::Relaxed);
         let result = work(&mut worker);
         // A version that is not in a checkpoint cannot be evicted, so a reader's must not push execution into a stall.
-        if is_block && worker.state.is_short_of_memory() {
-            worker.retained.pop_first();
+        if is_block
+            && worker.state.is_short_of_memory()
+            && let Some(&oldest) = worker.retained.iter().find(|height| worker.state.is_unsaved(height.0))
+        {
+            worker.retained.remove(&oldest);
         }
         drop(worker);
 

@@ -119,6 +119,14 @@ impl State {
         self.begin(Goal::Spill(roots)).map(Some)
     }
 
+    /// Whether the version is held, and has nodes that cannot be evicted.
+    pub fn is_unsaved(&self, version: Version) -> bool {
+        self.frozen_root(version)
+            .ok()
+            .flatten()
+            .is_some_and(|root| self.trie.nodes[root].status != Status::Saved)
+    }
+
     /// Whether old versions keep too much of the disk from being freed.
     pub fn is_short_of_disk(&self) -> bool {
         let segments = &self.trie.segments;
