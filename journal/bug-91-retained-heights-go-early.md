@@ -7,9 +7,10 @@ promised. No answer was wrong, but the reader had to start again.
 three quarters of the budget. Then the oldest was dropped, so that a reader could not stall execution.
 
 **Fix (rule K7).** After each checkpoint the retained versions are written out too, if over a quarter of the budget cannot be evicted, as those leased to peers already were. They are not if
-old versions take too much of the disk. The limit on memory is unchanged.
+old versions take too much of the disk. A height that is on disk is no longer dropped, since that frees nothing. The limit on memory is unchanged.
 
-**What is left.** A height still goes early if writes outrun the disk, so that a quarter of the budget fills while one checkpoint is written, or if the disk is short. Keeping it then means
+**What is left.** The first case still fails. On a very busy machine it lost three heights when they were written out but could still be dropped, and one with the whole fix.
+A height goes early if the memory fills before a checkpoint has passed it and it has been written, as when writes outrun the disk. Keeping it then means
 either more memory than the budget, or stopping execution until the disk has caught up. The second would let any stranger's reads slow every tenant's calls, which is worse than a read that
 must start again.
 
