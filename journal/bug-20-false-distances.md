@@ -32,3 +32,7 @@ shares chanced to come over 3 ms apart, and with the new timing they did not. It
 
 **Limits.** Each liar can pretend four times between two finalizations to have returned, and so put one node's backoff back to 500 ms. That
 matters only if an honest node needs more, and then it delays the next finalization by a bounded number of rounds, which may be hundreds.
+
+**Independent attack.** The attack under load was run with the distant node 300, 450, 700 and 1,000 ms away, with and without a liar pretending to return every second round. The
+longest pauses were 2.1, 2.5, 4.4 and 6.6 s, and the pretence added under 0.1 s. Liars that took turns to be absent, beside a node 2 s away, caused 10.8 s. All are within the
+5 s and twenty delays that a slow subnet is allowed. No attack was built that times the returns node by node, so the limit above stands untested.

@@ -34,3 +34,6 @@ certificate is ever under 5 s old. Liars that the quorum
 needs can make a subnet slow in this sense, by really being slow. A round whose first maker is late costs one more sync on a node or two.
 
 **Limits.** Lags are cut to ten minutes and syncs to 65 s. Other time limits, such as the 20 s for which a batch waits, do not follow the lag.
+
+**Independent attack.** By reading: while a quorum of honest nodes is heard, liars alone raise neither the age of a block nor the limit of H5, since an honest
+node's lag caps each. With one honest node away they can raise the limit of H5, by making rounds slow, and with one that is slow, the age of a block. Both are admitted above or in bug 23.

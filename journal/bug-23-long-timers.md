@@ -17,3 +17,8 @@ as f + 1 peers lag.
 **Limits.** With one honest node that really lags, four liars can raise the age of a block by that node's lag. An honest node that returns for
 the fifth time since the last finalization no longer puts the backoff back. Nor does anything if rounds failed for lost messages, with every
 node heard, while liars claimed to be slow. The next finalization can then wait for a long rank delay at each liar's turn.
+
+**Independent attack.** The second of those limits is a real breach of P7, and is **open**. Of four nodes, one crashes four times just after it starts, while a liar claims to be slow and keeps blocks from
+being finalized. When that node stays up, three honest nodes finalize nothing for over 60 s. `a_node_that_returns_at_its_fifth_try_clears_the_timers` is expected to fail. Three fixes were
+considered and none built. Refilling the allowance by time or by rounds, or not counting a false start, lets liars clear the backoff for ever beside a distant honest node, which is bug 20. Not backing off while the
+quickest quorum is slow passes this test, but two liars get round it by claiming different lags.

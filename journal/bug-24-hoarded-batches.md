@@ -15,3 +15,6 @@ Empty blocks keep the rounds going, and the next finalization makes room again.
 **Limits.** A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB
 for each of them. And empty blocks still add up, by under three a second, which is a few megabytes of log an hour. That cannot be bounded while
 a returning quorum must finalize within seconds: only another round can show that it has returned.
+
+**Independent attack.** The remainder is **open**: with one liar and one node down of four, the log grew by 206 KB in five minutes.
+`the_log_stops_growing_while_nothing_is_finalized` is expected to fail. The bound on batches was checked only by reading and by its own tests.

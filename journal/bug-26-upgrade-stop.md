@@ -25,3 +25,6 @@ so no client sees one. `upgrades::no_height_is_finalized_that_the_next_release_w
 - *Finalize nothing above the stop.* If the stop's own round is split, its block can be finalized only through a descendant, and no bound holds on how many it takes.
 - *Let the new release begin above them.* Nodes stop with different last heights, so it would have to skip a fixed, large number. The ledger, the state's
   versions and catching up all take heights to be consecutive.
+
+**Independent attack.** By reading only, no second certificate was found with a wiped, rewound or damaged disk, or a stop that is called off or moved. Rule S9 can sign a height again, after a rewind
+or if a new stop falls on a block that was dated ahead and signed already. But the header is the same unless execution differs too.

@@ -25,7 +25,19 @@ cannot all be had.
   while f others are down, and a subnet must now survive that. It trades a fork that no client can see for a lasting stall.
 - *Old votes to finalize expire.* That makes safety rest on clocks, delays every repair by the expiry, and finalizes nothing on a network that is slower than it.
 - *A third step,* in which a block is final only once a quorum says that it has seen a finalization. That escapes the argument, since a misled node is alone in saying so. It costs every call
-  one more message delay. And the certificate is that step already: it takes a quorum, each of which has seen the finalization.
+  one more message delay. The certificate is much like that step, but see below.
 
 So what is left of the bug is a node that executes a wrong block, serves nobody, and recovers from a snapshot. `but_it_gets_no_second_certificate` checks that in every state of the model,
 over one height. Against liars who keep changing without limit no step helps, since a key that was once taken can sign for ever. That needs new keys.
+
+**Independent attack.** The argument holds, with one assumption that it does not state: that C can still sign for that height when it turns. Keys that are
+erased as heights pass (forward-secure signatures) escape it. But a wiped node must get its keys back from somewhere that a liar on that machine cannot reach, so
+that needs a new scheme and an operator's act at every repair. It has not been tried.
+
+That no client could see the fork was **false**, and the model missed it by having one height. E votes to finalize the rival's chain, and does not see that succeed. C then shows it
+the finalization of B. E signs B's header, which with C's and D's shares is a certificate. E loses power before that is synced, and goes on to certify the other chain.
+`wipes::nor_does_it_get_one_from_a_node_that_has_yet_to_see_the_rival_finalized` did just that.
+
+Now a node ignores a quorum to finalize a block whose rival it knows to be notarized (F2). Within the fault assumption no such quorum exists, so this costs nothing. Beyond it, A was repaired only
+because a quorum voted to finalize the rival's chain. Each of those had synced that chain first, and f + 1 of them stay honest, which leaves no quorum for B's header. This rule is
+in consensus and not in the signer, so it rests on that argument and the story, and not on the model.
