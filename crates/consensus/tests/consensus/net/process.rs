@@ -1,5 +1,6 @@
 //! One node's process and disk, and a stand-in for the layers around consensus.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,9 @@ use tess_consensus::{
 };
 use tess_crypto::Hash;
 use tess_peers::Peers;
-use tess_protocol::{BatchId, Block, Height, Identity, Network, NodeIndex, NodeSet, Payload, Time};
+use tess_protocol::{
+    BatchId, Block, BlockHash, Height, Identity, Network, NodeIndex, NodeSet, Payload, Time,
+};
 use tess_signer::{Committee, Finalized, Proof, Signer};
 
 use super::{Lie, ms};
@@ -47,6 +50,8 @@ pub(crate) struct Process {
     /// It is never told of calls, but learns of those that it is asked to check.
     pub(crate) is_uninformed: bool,
     calls_known: usize,
+    /// How many blocks carry a payload in the chain up to each that it has logged.
+    payloads_up_to: BTreeMap<BlockHash, usize>,
     peers: Option<Peers>,
     pub(super) life: u32,
     pub(super) wakes_at: Time,
@@ -68,6 +73,7 @@ impl Process {
             clock_ahead: Duration::ZERO,
             is_uninformed: false,
             calls_known: 0,
+            payloads_up_to: BTreeMap::new(),
             peers: None,
             life: 0,
             wakes_at: Time::NEVER,
@@ -142,8 +148,9 @@ impl Process {
         let mut pool = Pool {
             known,
             arrivals,
+            payloads_up_to: &self.payloads_up_to,
             done: self.state.calls_done,
-            finalized: self.state.block.height,
+            finalized: &self.state.block,
             lie: self.lie,
             is_empty: self.has_lost_its_batches,
             has_room: self.has_room,
@@ -161,6 +168,12 @@ impl Process {
     }
 
     pub(super) fn log(&mut self, record: Record) {
+        if let Record::Adopted(chain) = &record {
+            for block in &chain.blocks {
+                let below = self.payloads_up_to.get(&block.parent).copied().unwrap_or(0);
+                self.payloads_up_to.insert(block.hash(), below + usize::from(!block.payload.is_empty()));
+            }
+        }
         self.disk.log.push(record);
     }
 
@@ -202,9 +215,10 @@ pub(super) const FORGED: BatchId = BatchId(Hash([0xff; 32]));
 struct Pool<'a> {
     known: usize,
     arrivals: &'a [Time],
+    payloads_up_to: &'a BTreeMap<BlockHash, usize>,
     done: usize,
     /// The last block that consensus has handed over.
-    finalized: Height,
+    finalized: &'a Block,
     lie: Option<Lie>,
     is_empty: bool,
     has_room: bool,
@@ -235,10 +249,16 @@ impl Payloads for Pool<'_> {
     }
 
     fn make(&mut self, _: Time, unfinalized: &[&Block]) -> Payload {
-        let follows = unfinalized.first().is_none_or(|block| block.height <= self.finalized.next());
+        let follows = unfinalized.first().is_none_or(|block| block.height <= self.finalized.height.next());
         // Only empty blocks are left out of a chain, and only below its last 64.
+        let up_to = |block: &Block| self.payloads_up_to.get(&block.hash());
+        let shows_all_payloads = || {
+            let logged = &unfinalized[..unfinalized.iter().rposition(|block| up_to(block).is_some())? + 1];
+            let shown = logged.iter().filter(|block| !block.payload.is_empty()).count();
+            Some(up_to(self.finalized).unwrap_or(&0) + shown >= *up_to(logged.last()?)?)
+        };
         assert!(
-            follows || unfinalized.len() >= 64,
+            follows || unfinalized.len() >= 64 && shows_all_payloads() == Some(true),
             "a maker that is not shown a block would repeat its batches"
         );
         if !self.has_work(unfinalized) || self.lie == Some(Lie::Mute) {
