@@ -380,3 +380,15 @@ In `a_buyer_gets_past_a_gateway_that_drips_its_pages` the honest stand-ins ignor
 - `acknowledged_slices_are_freed_and_then_the_streams_fall_silent` demands the same three counts, and leaves open only the new stamps. As strict.
 - `spoil_second_slice` spoils the same bytes of the same messages, which now follow the stamps. As strict.
 - The fuzz target `slice` takes the stamps off as routing does, and input without them is decoded as before. As strict.
+
+## Clocks, timers and upgrades
+
+An independent reader checked these, but for the last, which that reader wrote.
+
+- `if_all_do_they_stop_all_the_same_and_the_operator_can_move_the_stop`: right. The old test demanded bug 26, and the rest of it is unchanged.
+- `liars_shares_hold_up_no_certificate_and_are_seldom_checked`: as strict. Its four runs keep their limits, and the fifth makes sure of the premise that the first had by luck.
+- The consensus double's check that a maker is shown every block: it had been **loosened**, and let a chain through that lacked its older payloads. For long chains it now counts them, and fails if they are left out.
+- `long_tree`: stricter, since it runs in CI and with payloads.
+- `a_later_liar_cannot_use_what_a_repaired_node_signed`: the same search, as an expected failure. `but_it_gets_no_second_certificate` has one height, which is too few for its name ([bug 28](bug-28-later-liar.md)).
+- The simulator's bound on block time follows the median of the clocks that an honest node has heard, once that node has waited for the rest. The old bound contradicted bug 13's demand,
+  as [its page](bug-13-slow-clocks.md) shows.
