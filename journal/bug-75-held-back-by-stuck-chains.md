@@ -16,3 +16,9 @@ for 10 s, if calls are being refused.
 
 **Cost.** It changes what a block does. Stuck chains still delay their cell's other callers for 3 s, and for 3 s in every 13 while some of its calls are answered and others refused. A callee that gives
 no answer at all for 3 s counts as in trouble, so a rush on it can be told `busy` for the next 10 s. One that answers slowly but steadily still looks like a rush, and slows all callers of the cell to its pace.
+
+**Independent attack.** A held cell does make new calls: for its timers, and for other cells. One such call every 2 s to the healthy subnet kept the hold going for as long as the outage lasted, and 100 of 100 calls that
+needed no other subnet were turned away. Now each such call that finds no room cancels one answer, so only the answers beyond them count as movement.
+`nor_by_answers_to_its_timers_calls_or_those_that_it_makes_for_other_cells` failed without that and passes with it. It was not rerun on real processes.
+The cost: where those calls alone keep a quota nearly used for 3 s, the cell's clients are let in, and can be told `busy`; waiting would have made no room for them. A client's own chain that calls the healthy subnet without end
+still looks like a rush.

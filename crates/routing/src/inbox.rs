@@ -14,7 +14,7 @@ use tess_state::Foresight;
 use crate::arrivals::Queue;
 use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
-use crate::quotas::Unanswered;
+use crate::quotas::{Movement, Unanswered};
 use crate::visitors::Visitor;
 use crate::{Body, Message, Traffic};
 
@@ -32,10 +32,9 @@ pub struct CellRow {
     /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) has_large_outcome_until: Time,
-    /// For each subnet that it has unanswered calls to, and can be held back for, the running time at which that became so, or
-    /// at which its calls there were last seen to move (rule Q6).
+    /// For each subnet that it has unanswered calls to, and can be held back for, how those move (rule Q6).
     #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) moved_at: BTreeMap<SubnetId, Time>,
+    pub(crate) movements: BTreeMap<SubnetId, Movement>,
     /// The other tenants that have messages waiting for it (rule I5).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) visitors: BTreeMap<TenantId, Visitor>,
@@ -94,7 +93,7 @@ impl Traffic {
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
             has_large_outcome_until: Time::default(),
-            moved_at: BTreeMap::new(),
+            movements: BTreeMap::new(),
             visitors: BTreeMap::new(),
         };
         let slot = self.add_slot(id, row);
@@ -209,6 +208,7 @@ impl Traffic {
         self.cells[slot.0].messages_run += 1;
         self.row_mut(slot).summary.seq += 1;
         self.runs_client_call = matches!(message.body, Body::Client(_));
+        self.serves_own_client = message.way_back.client.is_some() && message.way_back.steps.is_empty();
         if let Body::Answer { from, .. } = &message.body {
             self.note_answer(slot, from.subnet);
         }
