@@ -22,3 +22,5 @@ node heard, while liars claimed to be slow. The next finalization can then wait 
 being finalized. When that node stays up, three honest nodes finalize nothing for over 60 s. `a_node_that_returns_at_its_fifth_try_clears_the_timers` is expected to fail. Three fixes were
 considered and none built. Refilling the allowance by time or by rounds, or not counting a false start, lets liars clear the backoff for ever beside a distant honest node, which is bug 20. Not backing off while the
 quickest quorum is slow passes this test, but two liars get round it by claiming different lags.
+
+`nor_can_they_backdate_one_by_claiming_to_be_slow` tries the backdated block after the liars have claimed for 20 s to be slow, and it gains them nothing.
