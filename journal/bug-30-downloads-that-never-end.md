@@ -32,3 +32,10 @@ a tenant rewrites everything, and so bring a source to its bound on the disk; no
 
 **A control had to follow.** With `--control sources-do-not-take-turns`, seed 95 now recovered after 15 s: the node stayed with its snapshot until the liars stopped offering it.
 So that control also turns leases and that preference off. It plays only the seeds whose liars answer "gone", one in forty, and must still find a failure among the first 2,000.
+
+**Independent attack.** J10's bound left out the batches that the node votes for, which it can neither let go nor prune from its log. A liar that signed headers
+but cast no vote made a returning node take all of them: ten times the bound in one download of 35 s. Such a node now votes only for empty blocks once they reach the bound,
+so it may hold twice that in all (`leases::the_batches_that_a_node_votes_for_during_a_download_are_bounded_too`). Two liars of seven also held and changed leases for 150 s, and fetched from
+them, while one source kept losing power. With budgets of 8 and 36 MiB a source kept within 3% of its budget, used a third more disk, and never doubted its state. With 8 MiB it wrote
+several checkpoints a second, and ended a lease once for want of slots for segments, which could also befall an honest one. Each turn to a newer snapshot has to fetch outlines again, so with the
+bound on batches lowered until that came every 5 s, even a state that hardly changed came at a quarter of the speed.

@@ -11,3 +11,5 @@ giving it bushy siblings, but the source now keeps the state until the download 
 **Test.** `deep_paths::a_node_catches_up_however_deep_the_key_that_keeps_changing`, in the simulator. The node serves after 2 s.
 
 **Cost.** An older node would take such an outline for false, so this is a change of the protocol.
+
+**Independent attack.** The reproducer fails on the old code. An outline of the new shape was read for what a liar can make of it: its branches are counted, and so are the donors' nodes that it makes the asker read. Nothing was found.

@@ -23,3 +23,7 @@ answers nothing until it has read its checkpoint through, fetched the difference
 
 **Limits.** What lies under an unreadable branch is fetched again, since only that branch says where it is. So nothing is kept if the root's record or the
 manifest is damaged, or a segment is missing at a start.
+
+**Independent attack.** The reproducer fails on the old code. The scrub and the salvage were read against a checkpoint that is replaced, reset or spilled under them, and nothing was found:
+every record that is kept or served is checked against a certified root. A node goes out of service when its scrub finds rot, even if the subnet needs it just then and nobody reads that record.
+It now also casts no vote until it is mended (bug 29).

@@ -11,3 +11,5 @@ answered, which takes at most one path and one outline more. A peer has one requ
 **Test.** The state's `serving::no_request_costs_its_source_many_more_reads_than_a_wiped_nodes_does`.
 
 **Cost.** Outlines of a cold state come up to ten times more slowly. A liar can still cause 15,000 reads a second, as a wiped node does, and can scatter them.
+
+**Independent attack.** By reading only. The limit of 600 reads is looked at between wants, so one response can pass it by one outline and the way to it, and the asker is charged for those too. Nothing was found.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use tess_consensus::Message;
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height};
+use tess_protocol::{CellId, Height, NodeSet, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Setup, Sim, Weather};
 
-use crate::stories::{SECOND, assert_reached};
+use crate::stories::{SECOND, assert_reached, comes_back};
 
 /// That is 56 MB, which is all rewritten every ten seconds, and takes twenty to fetch.
 const ROWS: u32 = 60_000;
@@ -143,6 +143,41 @@ fn count_votes(sim: &mut Sim, node: usize) -> Rc<Cell<usize>> {
         counted.update(|votes| votes + usize::from(is_vote && sending.from == node));
     });
     votes
+}
+
+/// Node 0 signs headers but casts no vote, so every block needs the vote of node 3, and its calls can be certified without it.
+#[test]
+fn the_batches_that_a_node_votes_for_during_a_download_are_bounded_too() {
+    let rigging = Rigging { kept_batch_bytes: Some(1 << 20), ..Rigging::default() };
+    let mut churn = Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() });
+    churn.run_until(35 * SECOND, |_| false);
+    churn.sim.kill([3]);
+    churn.run_until(40 * SECOND, |_| false);
+    let Churn { mut sim, cell, .. } = churn;
+    sim.let_client_give_up(false);
+    sim.start([3]);
+    sim.meddle(|sending| {
+        if let (0, PeerMessage::Consensus(Message::Vote(_) | Message::Proposal(_) | Message::Chain(_))) =
+            (sending.from, &sending.message)
+        {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    let (mut args, start) = ([0u32; 4_000], sim.now());
+    args[..4].copy_from_slice(&[0, 1, 4, 1]);
+
+    while sim.metric(3, "tess_snapshots_fetched_total") == 0 {
+        let client = sim.new_client();
+        let call = sim.sign(&client, cell, "write", &encode(&args));
+        sim.send_to(1, call);
+        sim.run_for(SECOND / 20);
+        let held = sim.metric(3, "tess_batches_held_bytes");
+        assert!(held < 3 << 20, "it holds {held} bytes of batches");
+        assert!(sim.now().since(start) < 90 * SECOND, "{}", sim.describe());
+    }
+
+    assert!(sim.now().since(start) > 15 * SECOND, "the story needs a longer download");
+    comes_back(&mut sim, 3, 20 * SECOND);
 }
 
 /// Node 6 is down, so three honest sources are left, where a node can usually count on four. Each newer pin has five.
