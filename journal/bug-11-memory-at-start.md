@@ -19,3 +19,6 @@ checkpoint taken away, so that at least 120 blocks are replayed on any machine.
 
 **Cost.** While memory is short, a certificate that comes over eight heights late finds its state gone. Reads then wait for a later one,
 and a pin of that height cannot be served. Eight versions can still be over the budget, if one block changes an eighth of it.
+
+**Independent attack.** The lone node's test fails on the old programs, with 898 MiB to start against 94 to run. Rule H7 was read for a version that it frees too early: a certificate
+for one is ignored, and pinned, leased and retained ones stay. Nothing was found.

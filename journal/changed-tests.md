@@ -392,3 +392,14 @@ An independent reader checked these, but for the last, which that reader wrote.
 - `a_later_liar_cannot_use_what_a_repaired_node_signed`: the same search, as an expected failure. `but_it_gets_no_second_certificate` has one height, which is too few for its name ([bug 28](bug-28-later-liar.md)).
 - The simulator's bound on block time follows the median of the clocks that an honest node has heard, once that node has waited for the rest. The old bound contradicted bug 13's demand,
   as [its page](bug-13-slow-clocks.md) shows.
+
+## Storage's fixes for bugs 1, 11 and 29 to 34
+
+An independent reader checked each, but for the last, which that reader wrote.
+
+- The `can_start` tests of `large_states`: the old ones passed or failed with the machine, and the new ones are stricter. They replay the whole log, and allow 128 MiB more than the node ran in, where they allowed 1,536 MiB in all. The lone node's fails on the old programs, with 898 MiB against 94.
+- The tenant of `large_states` is assured a whole block: as strict, since the writes and the deadline are the same, and rule G10 would otherwise refuse the load.
+- `a_liar_cannot_keep_a_node_from_a_snapshot_by_handing_it_old_batches_slowly` sends each batch once: as strict, and it still fails without the fix.
+- `juggling` lost only its printing, and gained three seeds.
+- The control `sources-do-not-take-turns` also turns off the new rules that would hide the old fault, and skips seeds. That can only make it harder to pass.
+- `voting_again_below_the_tip_after_a_snapshot_is_caught` looked among the first 2,000 seeds, of which a few showed the fault, so its time and its verdict were luck. It now plays at most 400 seeds of the same search, unchanged: those whose only fault is the dead branch. It demands the same finding.
