@@ -18,6 +18,6 @@ tables as they run, and every simulation compares each honest vote with that nod
 
 **Cost.** One more entry in two tables for each block that is checked. No format changes.
 
-**Independent attack.** On the old code the three reproducers of `lost_batches` and `unheld_batch` fail, with a vote whose batches are not in the log. The seeds that
-`juggling` first had pass there, so it is those three that show the bug. Every way in which the pool drops a batch was read against the vote: none lies between a block's check and its pin, since both
+**Independent attack.** On the old code the three reproducers of `lost_batches` and `unheld_batch` fail, with a vote whose batches are not in the log. So do
+`juggling`'s seeds 29, 91 and 96. Every way in which the pool drops a batch was read against the vote: none lies between a block's check and its pin, since both
 are in one poll. A vote during a download (J10) logs its batches like any other.
