@@ -13,7 +13,7 @@ admission as the calls in flight piled up, so the first sign was a full quota.
 headers that is under 2 s old has moved a stream. A subnet that is cut off or slow falls behind by that measure, so the hold ends, the quota fills,
 and only the calls that need that subnet are told `busy`. 
 A cell with no call in flight is not held back, since it may never make one, and holding back a whole tenant would be bug 41 again. So in a *rush*, which is while answers
-come and find the tenant's quota nearly used, a client's call that was accepted may overdraw that quota, as far as rule Q4 allows. Its cell is held back from then on.
+come and find the tenant's quota nearly used, a client's call that was accepted may overdraw that quota, by up to seven eighths of what rule Q4 allows. Its cell is held back from then on.
 
 Two limits keep the hold from becoming a way to starve a cell. It ends when the calls in flight have not moved for 3 s, so calls that are never
 answered cannot keep it up ([bug 75](bug-75-held-back-by-stuck-chains.md)). And it is off for 10 s once a quota has been filled towards a subnet in trouble, since a slow subnet is heard from now and then.
@@ -36,3 +36,6 @@ kept, in order, until that is known. That was not built.
 
 **Independent attack.** A rush through as many cells as the quota has places was still open, with 1,072 of 3,000 calls told `busy`. The overdraft above ends it:
 `nor_is_a_rush_through_as_many_cells_as_the_quota_has_places` failed without it, and now passes with 250, 400 and 800 cells. The hold had also made bug 75.
+
+A second attack found that the overdraft could reach Q4's bound. If the subnet then failed, the cell was told `busy` towards every other subnet until it came back. A rush now stops an eighth short of the bound, and calls beyond
+that are `busy`. `what_a_rush_overdraws_towards_a_subnet_that_then_fails_leaves_the_others_open` failed without that and passes with it. Later steps can still use up the rest, as Q4 says.
