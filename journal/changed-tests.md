@@ -403,3 +403,18 @@ An independent reader checked each, but for the last, which that reader wrote.
 - `juggling` lost only its printing, and gained three seeds.
 - The control `sources-do-not-take-turns` also turns off the new rules that would hide the old fault, and skips seeds. That can only make it harder to pass.
 - `voting_again_below_the_tip_after_a_snapshot_is_caught` looked among the first 2,000 seeds, of which a few showed the fault, so its time and its verdict were luck. It now plays at most 400 seeds of the same search, unchanged: those whose only fault is the dead branch. It demands the same finding.
+
+## The tests that those readers changed
+
+Another independent reader compared each with its earlier text.
+
+- The storm: as strict. Seeds, faults and assertions are the same, and only a call whose sender was told to is sent again.
+- The two controls of the search: as strict. Each of the three searches that must succeed has the old budget and all the old assertions.
+- `voting_again_below_the_tip_after_a_snapshot_is_caught`: it demands the same finding of the same trial. It no longer shows that the first 2,000 seeds would find the fault, which had been luck.
+- `nor_is_a_rush_through_as_many_cells_as_the_quota_has_places`: stricter. The expected failure that took its place shows another case.
+- `a_buyer_gets_past_a_gateway_that_drips_its_pages`: as strict. An honest gateway keeps to a page's limit, and the liar's pages are as small as before.
+- `a_gateway_cannot_strand_a_clients_calls_by_naming_a_false_nonce`: as strict. The old timing demanded bug 90, and the client is now told the false nonce twice.
+- `callPast`: the same on a quiet machine, and **looser** on a busy one, where it also takes off waits for a core that fell within one of the client's own timers. A client that is frozen by work still fails.
+- The simulator's bound on block time: **looser**, and rightly, since the old one contradicted bug 13. It is still capped by the (f + 1)th greatest lead. It is wider than it need be, since one honest node that has not heard
+  a peer widens it for the whole subnet.
+- All seventeen expected failures were run at least twice, and failed each time for the reason that they state. Those for bugs 29, 30, 47, 48, 68 and 76 were also run with the attacker or the fault taken away, and then did not fail.
