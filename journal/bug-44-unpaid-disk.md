@@ -23,3 +23,6 @@ exemption needs a record in the state of which cells were used lately, and a cac
 once the operator lowered `assured_gas` or the tenant passed 64 MiB, though it was within every limit when its chain began. Answers, and calls that follow them, now pay for the disk
 but are not stopped for it (`a_lower_assurance_fails_no_later_step_however_many_rows_it_touches`). So such a handler can still hold one block for seconds, as any could before, and
 its tenant is then passed over until it has paid. Lost money is worse than that. The full fix was not tried.
+
+**The search for cheap gas.** Its control for large values stopped finding them, because its tenant now paid for the disk, which hid the missing charge. That tenant is now
+assured a whole block, so it pays what it did before, and the least that any tenant can. The control itself is unchanged.

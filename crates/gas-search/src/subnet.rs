@@ -57,7 +57,9 @@ impl Subnet {
             (folder, Arc::new(disk))
         });
         let state = files.as_ref().map_or_else(State::in_memory, |(_, disk)| open(disk));
-        let tenant = Tenant { name: "hostile".into(), owner: owner.public(), quotas: Quotas::default() };
+        // Such a tenant pays least: nothing for the disk (rule G10), which would hide any other price that is too low.
+        let quotas = Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
+        let tenant = Tenant { name: "hostile".into(), owner: owner.public(), quotas };
         let (last, nonces, calls) = Default::default();
         let mut subnet =
             Self { network, owner, executor: None, state, files, last, nonces, calls, has_backlog: false };
