@@ -19,6 +19,6 @@ no answer at all for 3 s counts as in trouble, so a rush on it can be told `busy
 
 **Independent attack.** A held cell does make new calls: for its timers, and for other cells. One such call every 2 s to the healthy subnet kept the hold going for as long as the outage lasted, and 100 of 100 calls that
 needed no other subnet were turned away. Now each such call that finds no room cancels one answer, so only the answers beyond them count as movement.
-`nor_by_answers_to_its_timers_calls_or_those_that_it_makes_for_other_cells` failed without that and passes with it. It was not rerun on real processes.
+`nor_by_answers_to_its_timers_calls_or_those_that_it_makes_for_other_cells` failed without that and passes with it. On real processes the first case was as before: no call waited over 3.4 s, and 143 and 480 were told `busy` (bug 42), against 153 and 355.
 The cost: where those calls alone keep a quota nearly used for 3 s, the cell's clients are let in, and can be told `busy`; waiting would have made no room for them. A client's own chain that calls the healthy subnet without end
 still looks like a rush.

@@ -11,3 +11,5 @@ which is up to 1.6 s for a client that has made few reads. So it always left jus
 **Test.** `a_subscription_gets_updates_from_replicas_that_are_two_seconds_away`, which got no update in 20 s. On the real nodes both subscriptions now go on.
 
 **Cost.** After four silent sources in a row, a subscription waits 3.2 and then 5 s for each further one. A source that is over 5 s away still gives it nothing.
+
+**Independent attack.** By reading only. The wait is still bounded, and nothing was found.

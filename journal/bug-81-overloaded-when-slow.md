@@ -12,3 +12,5 @@ nothing at all ([bug 22](bug-22-slow-subnets.md)).
 On the real nodes the longest call then took 10.6 s.
 
 **Cost.** Where a round takes over 267 ms, a call that really finds no room hears so later. The queue's bounds in bytes and in calls are the same.
+
+**Independent attack.** By reading only. The longer wait leaves the queue's bounds on calls and bytes as they were, and nothing was found.

@@ -15,3 +15,5 @@ TypeScript, "two gateways that say NonceUsed cannot end a call whose outcome the
 
 **Cost.** While a listed gateway is down, a true rejection ends a request only at its timeout, or on the word of f + 1 replicas. The same goes for a TypeScript client with more than
 three gateways, which rule H4 keeps from dialling the fourth for 20 s. It then reports an unknown outcome without the reason.
+
+**Independent attack.** By reading only. The early read of the nonce is certified, and cannot let a call run that rests on an old state (bug 4), since that call keeps its old nonce.

@@ -18,3 +18,5 @@ must start again.
 `retained_heights_outlast_writes_that_outrun_the_checkpoints` is the same story on a slow disk, and is expected to fail.
 
 **Cost.** Under heavy writes, readers can make a replica write up to four more versions' changes a second, and the next checkpoint waits for that.
+
+**Independent attack.** By reading only. A height on disk now keeps removed files open for its whole two minutes, so under heavy writes a reader can use disk space, and can make a source end its peers' leases sooner (J9).

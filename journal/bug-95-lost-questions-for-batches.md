@@ -15,3 +15,5 @@ served batch rules out both, and every question that has waited two timeouts is 
 
 **Limit.** A node that a fault of the network has left eleven heights behind can still reach twelve within the round trip that its question takes.
 It then refuses calls for a moment, as H5 demands, and the search would report that.
+
+**Independent attack.** By reading only. Only a whole batch counts as an answer, so one that takes over two timeouts to arrive may be asked for again, of more peers, while it is on its way.

@@ -418,3 +418,4 @@ Another independent reader compared each with its earlier text.
 - The simulator's bound on block time: **looser**, and rightly, since the old one contradicted bug 13. It is still capped by the (f + 1)th greatest lead. It is wider than it need be, since one honest node that has not heard
   a peer widens it for the whole subnet.
 - All seventeen expected failures were run at least twice, and failed each time for the reason that they state. Those for bugs 29, 30, 47, 48, 68 and 76 were also run with the attacker or the fault taken away, and then did not fail.
+- The tenant of the search for cheap gas is assured a whole block: as strict. The controls and their factor are unchanged, and no tenant pays less.
