@@ -30,7 +30,7 @@ On thirteen real processes with 1.2 s on every message, all 450 calls were answe
 checker of an on-sale now counts a delayed node as connected, and allows 20 times the delay more.
 
 **Cost.** On a slow subnet a replica serves states that are over 5 s old; `tess_stale_after_microseconds` shows its limit. That is unavoidable if it is to serve at all: with syncs of 2 s, no
-certificate is ever under 5 s old. Liars that the quorum
+certificate is ever under 5 s old ([bug 94](bug-94-old-states-on-slow-subnets.md)). Liars that the quorum
 needs can make a subnet slow in this sense, by really being slow. A round whose first maker is late costs one more sync on a node or two.
 
 **Limits.** Lags are cut to ten minutes and syncs to 65 s. Other time limits, such as the 20 s for which a batch waits, do not follow the lag.

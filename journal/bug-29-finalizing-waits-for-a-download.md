@@ -24,6 +24,7 @@ rules J1 and J2 already provide for.
 
 **What is left.** The subnet finalizes empty blocks, but answers no call until the download ends, since a certificate needs n - f
 nodes to have the state. On four real processes with 124 MB rewritten, blocks were finalized again after 1.8 s, and calls answered after 11.8 s.
+A small state can be enough: after a power cut of real processes on a busy machine, the node that was needed switched snapshots twice and took 4.5 s for 24 MB, so no call was answered for over 5 s.
 Sources do not send faster meanwhile, which would shorten that but not end it; it was not tried.
 `leases::a_subnet_that_needs_a_returning_node_answers_within_5_s` is expected to fail.
 

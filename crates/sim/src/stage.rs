@@ -69,12 +69,13 @@ impl Sim {
         self.install(subnet, number, &PROBE)
     }
 
-    /// Creates a cell with which liars can fill the subnet's execution.
-    pub(crate) fn install_costly_cell(&mut self, subnet: u16) {
+    /// Creates a cell whose method `burn` lets liars or clients fill the subnet's execution.
+    pub fn install_costly_cell(&mut self, subnet: u16) -> CellId {
         let cell = self.install(subnet, 99, &wat::parse_str(COSTLY_CELL).expect("the text is a module"));
         // Routing goes by what a cell's messages have cost so far.
         self.call::<()>(cell, "burn", &());
         self.costly_calls.insert(cell.subnet, CostlyCall { cell, method: "burn" });
+        cell
     }
 
     pub fn install(&mut self, subnet: u16, number: u32, module: &[u8]) -> CellId {

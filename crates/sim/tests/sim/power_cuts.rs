@@ -154,3 +154,32 @@ fn liars_that_offer_snapshots_do_not_keep_nodes_from_executing_their_own_logs() 
         assert!(hindered < 1.5 * alone, "{lie:?}: {hindered:.1} s against {alone:.1} s");
     }
 }
+
+/// Bug 92. Rule J8 lets half a minute's work lie between checkpoints, and a restart does all of it again.
+#[test]
+#[should_panic(expected = "the nodes are still replaying their logs")]
+fn a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_costly_cell(0);
+    for _ in 0..250 {
+        for _ in 0..80 {
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "burn", &());
+        }
+        sim.run_for(SECOND / 10);
+    }
+    sim.call::<()>(cell, "burn", &());
+    let reached = sim.status(0).unwrap().executed;
+    sim.power_off(0..4);
+    sim.start(0..4);
+
+    let (client, start) = (sim.new_client(), sim.now());
+    let call = sim.begin_call(&client, cell, "burn", &());
+    let is_in_time = sim.run_until(5 * SECOND, |_| call.answer().is_some());
+    let replaying = (0..4).filter(|node| sim.status(*node).unwrap().executed < reached).count();
+    sim.wait(&call);
+
+    let waited = sim.now().since(start);
+    assert!(is_in_time || replaying > 1, "something else took {waited:?}");
+    assert!(is_in_time, "the nodes are still replaying their logs after 5 s, and answer after {waited:?}");
+}

@@ -106,6 +106,24 @@ fn nor_does_a_nodes_own_distance_from_a_quick_subnet() {
     assert_eq!(sim.metric(0, "tess_stale_after_microseconds") / 1_000_000, 5);
 }
 
+/// Bug 94. Here no certificate is ever under 5 s old, so a replica must serve older states or none.
+#[test]
+#[should_panic(expected = "a slow subnet serves old states")]
+fn a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old() {
+    let (mut sim, cell) = subnet(4);
+    sim.delay(0..4, 2 * SECOND);
+    sim.run_for(60 * SECOND);
+    add(&mut sim, cell, 1);
+    let mut youngest = Duration::MAX;
+
+    let age = oldest_served(&mut sim, 0, |sim| {
+        youngest = youngest.min(sim.now().since(sim.status(0).unwrap().certificate.unwrap().header.time));
+    });
+
+    assert!(youngest > AGE_MAX, "the subnet is not slow enough: a certificate took {youngest:?}");
+    assert!(age < AGE_MAX, "a slow subnet serves old states: {youngest:?} to {age:?}");
+}
+
 /// Nodes 0 to 3 say that their messages and their syncs take a minute.
 pub(crate) fn claim_to_be_slow(sim: &mut Sim, to: std::ops::Range<usize>) {
     let (now, stretch, ready_at) = (sim.now(), Default::default(), Height::GENESIS);
