@@ -14,8 +14,11 @@ use crate::neighbour::Neighbour;
 use crate::{Drill, Figures};
 
 const LINK_MBIT_S: u32 = 200;
-/// A tenth more than blocks can carry at the usual pace, which is 20 blocks a second of 128 such calls.
-const PADDED_CALLS_PER_S: f64 = 2_816.0;
+/// Admission takes about 16 MB a second (rule V3), and these links not twice that. So no load can fill blocks at the usual
+/// pace. This one is within what a subnet stretches to when it is short of CPU.
+const PACE_MS: u64 = 120;
+/// A tenth more than blocks can carry at that pace.
+const PADDED_CALLS_PER_S: f64 = 1_200.0;
 const RANK_DELAY_MS: u64 = 150;
 
 const PAUSE_S_MAX: f64 = 2.0;
@@ -89,6 +92,7 @@ fn sale(
     let rogue = Binary::Rogue.build()?;
     let (script, stage) = act.stage(trace, |options| {
         (options.binary, options.bandwidth_mbit_s, options.admin) = (rogue, Some(LINK_MBIT_S), true);
+        options.pace.busy_ms = Some(PACE_MS);
     })?;
     // With less, ingress would hold it to a part of each block.
     let neighbour =
