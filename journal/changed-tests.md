@@ -342,8 +342,7 @@ An independent reader checked these.
 - `prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum`: the old one was wrong, and the new one is as strict. It still demands a counted refusal, of a read that it now posts itself.
 - `fixtures::record` fails for a listed version, where it used to do nothing: stricter.
 - The checker's rule for delayed nodes: stricter. A quorum of sound nodes has its old limits, and one that needs delayed nodes had none.
-- The load of `weak-makers`, from 1,200 to 2,816 calls a second: as strict, by reading. The old load could not fill 20 blocks a second, and no limit has changed. The links carry about 1,650 such calls a
-  second, so the blocks are full only if that slows the rounds.
+- `weak-makers` now runs at 120 ms, the pace that its load was sized for. The old test was wrong and no limit has changed, but the blocks are 81% full, so [bug 69](bug-69-blocks-not-full.md) stays open.
 
 ## Routing's fixes for bugs 14, 15 and 39 to 50
 

@@ -15,7 +15,7 @@ use crate::{Drill, Figures};
 
 const LINK_MBIT_S: u32 = 200;
 /// Admission takes about 16 MB a second (rule V3), and these links not twice that. So no load can fill blocks at the usual
-/// pace. This one is within what a subnet stretches to when it is short of CPU.
+/// pace. This is the pace that the load was sized for, and within what a subnet stretches to when it is short of CPU.
 const PACE_MS: u64 = 120;
 /// A tenth more than blocks can carry at that pace.
 const PADDED_CALLS_PER_S: f64 = 1_200.0;
