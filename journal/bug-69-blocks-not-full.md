@@ -14,7 +14,7 @@
 
 The drill now uses the second, which is the load and the pace that it was written for. It still fails, and no longer covers the pace of 50 ms or the stretch.
 
-**What is left.** At 150 ms admission is not the limit. We think that rule A2 is, but have not traced it: a node may have 384 KiB unfinalized, and if a batch takes three rounds, thirteen nodes give a block
-1.7 MB. If so, either that bound must rise, or the drill's blocks must be filled by makers that do not keep to it.
+**What is left.** At 150 ms admission is not the limit. Rule A2 is one: a node may have 384 KiB unfinalized, so if a batch takes three rounds, thirteen nodes give a block
+1.7 MB. With 576 KiB the test below went from 81 to 86%, near the 89% that admission allows at 120 ms. So either that bound must rise, or the drill's blocks must be filled by makers that do not keep to it.
 
 **Test.** `full_blocks::honest_callers_can_fill_blocks_to_90_percent`, in the simulator, which is expected to fail.

@@ -228,3 +228,56 @@ It has [since been replaced](changed-tests.md#two-checks-of-the-simulator-and-on
   - A salt keeps one call's outcome from passing for another's. Only the race above pressed on that, and without a lying gateway.
 - The list's fault assumption is older than [SECURITY.md's](../SECURITY.md#the-fault-assumption). It does not say that a liar counts until its
   keys are replaced, and it promises only P1 and P2 when any number of nodes stop.
+
+## A fifth check, after the first fixes of the last review's bugs
+
+An independent reader ran every node as its own process, recorded all that clients sent and heard, verified every proof, and judged the record against
+the saved list of promises. There were 57 runs at c4a26e0, with 369,000 saved calls and 5,800 faults and repairs, on a busy machine (load average 20 to 220).
+Nineteen were repeated at f459399 or 66e6497.
+
+Thirteen runs are new. They have hostile modules, deep keys, quotas and suspensions amid chains that move money, floods of early calls and of requests for the
+status, session tickets, a large replay, blocks that cannot be certified, passes, backups, and both `tess` and the TypeScript client beside lying sources.
+On the unfixed code they catch bugs 2 to 6, 9, 11, 12 and 14 to 17. Bugs 1, 7, 10, 18 and 19 have no run from outside.
+
+**No run on the fixed code forked, lost a saved call, gave a wrong answer, lost money or had a node crash.** Of the 57, 43 passed and 12 broke a promise. In two the check
+was wrong: it wanted a retained height from a node whose disk it had damaged, and took a rightful `Stale` for a missing state. An on-sale under chaos and the
+trials `squeeze`, `rush` and `gift-chains` passed the project's own checker at f459399.
+
+| Still broken | What was seen | Cause |
+|---|---|---|
+| A subnet answers within 5 s of regaining its quorum (B9, P7) | 6 to 30 s while it needs a node that is downloading | bug 29. With a state of 24 MB the node also changed snapshots twice |
+| | 8 to 13 s after a power cut of all nodes, and 6 s in another run | bug 92; in the other, probably a lack of CPU |
+| A slow subnet starves no other (B15, P18) | 24 calls between healthy subnets were told `busy` | bug 42 |
+| A replica serves no state over 5 s old (X9) | older states, on subnets with slow disks or a slow network. None was older than 5.5 s and eight times the delay | bug 94, from the fix of bug 22 |
+| A retained height lasts 10 s (X11) | a few were refused early under heavy writes | bug 91 |
+| Bad gateways cannot keep a client from being served (X17) | one TypeScript call in about 300 had no verdict in 30 s, beside two bad gateways of three | bug 93 |
+
+The check found three more bugs, which were fixed, and no longer showed at f459399:
+
+- The fixes of bugs 39 and 42 together let a healthy subnet answer no call for 21 s while another was cut off.
+- After the fix of bug 4, `tess --via-gateways` failed when two gateways of three were silent.
+- Two lying gateways could end a call as unknown, though an honest one was listed.
+
+| Verdict | Promises |
+|---|---|
+| kept | B1 to B8, B10 to B12; P1 to P6, P8 to P17, P19 to P24, P26, P27; X1 to X8, X10, X12 to X15, X18, X22, X23, X25 to X28, X30 to X32, X34, X39 to X42, X44 |
+| kept in the part that was tried | B13, B14; P25; X16, X19, X20, X29, X33, X36 to X38, X43, X45 to X47, X49 to X51 |
+| not checked | X21, X24, X35, X48, X52 to X57; the speed targets |
+
+*Kept* means that these runs saw no breach; on slow subnets B8 was judged by the longer limit above. They did not attack the README's other known issues, which break some of these promises.
+
+### Again, with all of those fixes
+
+These ran on the code of protocol version 6, once each. The first three rows shared the machine.
+
+| Run | Result |
+|---|---|
+| 29 of the 57 outside runs | 27 passed. One had 48 calls between healthy subnets told `busy` (bug 42). In one, a gateway that had just been paused for 3 s refused a retained height, which was not traced |
+| the whole gauntlet, seed 60105 | all 28 trials kept |
+| 3,000 seeds from 51000000, and 2,000 unscripted from 52000000 | all passed. Each search left 13 of 79 probes unreached |
+| `drill slow-subnet`, alone | passed; holds elsewhere waited 290 ms |
+| `drill weak-makers`, alone, three times | **failed** on the fullness of its blocks ([bug 69](bug-69-blocks-not-full.md)) |
+| `onsale --subnets 4 --scale 0.25`, alone | no violation; holds 269 ms and buys 559 ms, on 21.1 cores |
+
+At 9ec18d6 that sale gave 230 and 503 ms on 17.1 cores, in one run on another day. So the fixes together cost about a quarter more CPU, probably most of it for
+checking every call's pass on every replica (bugs 45 and 46). The other drills have not been run in full since the fixes.
