@@ -13,4 +13,4 @@ certificate, so only a few blocks, of at most 2 s each, can age an outcome that 
 
 **Cost.** It changes what a block does. Outcomes and early calls are kept a little longer whenever blocks are empty, which liars can cause in their own turns.
 
-**Independent attack.** Read, with each other use of running time: early calls, the fading of gas, and rules Q6, Q7 and U6. Empty blocks only make those last longer. Nothing was found.
+**Independent attack.** Read, with each other use of running time: early calls, the fading of gas, and rule U6. Empty blocks only make those last longer. Nothing was found.

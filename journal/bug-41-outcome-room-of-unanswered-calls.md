@@ -13,4 +13,4 @@ calls was answered, even within its own subnet.
 let it have in flight, which is 750 MiB for each subnet at the default. It pays 64 gas for each of those bytes, and the cells that gave them take no
 more calls until they have been pruned.
 
-**Independent attack.** Read, and nothing was found in the allowance. Rule Q6 had opened another way to the same harm: [bug 75](bug-75-held-back-by-stuck-chains.md).
+**Independent attack.** Read, and nothing was found in the allowance. The first fix for bug 39 had opened another way to the same harm: [bug 75](bug-75-held-back-by-stuck-chains.md).

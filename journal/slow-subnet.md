@@ -7,8 +7,8 @@ accepted may be lost. The runs are in [docs/drills.md](../docs/drills.md).
 
 Each pair of subnets has a stream of its own, so nothing for a healthy subnet ever stands behind a message for a slow one. A lane sends at
 most 48 slices past the acknowledgement (rule L1), so the slow subnet is not buried when it returns. And a tenant's unanswered calls are
-counted towards each subnet: past the quota a new chain fails at once with `busy`, while later steps always go through. The options, and why
-nothing may wait for room, are in [quotas](quotas.md).
+counted towards each subnet: past the quota a new chain fails with `busy` once the subnet has been silent for 5 s, while later steps always go through. The options, and why
+no later step may wait for room, are in [quotas](quotas.md).
 
 ## The drill
 
@@ -19,8 +19,8 @@ its source has answered `busy`, and all three did. Until then no run on real pro
 
 In both runs so far the machine gave the nodes too little CPU before any fault began, so containment is unmeasured. Streams between *healthy* subnets
 then filled too, and the checker rightly reported refusals that no fault excused (P18), 200,000 in the first run. A quota cannot tell a subnet that is slow
-from one that is overloaded, and the rules allow `busy` only for the first. So the quota must cover the worst queue that overload can
-build, which is a reason to leave the default as large as it is.
+from one that is overloaded, and the rules allow `busy` only for the first. So `busy` now needs the evidence of the subnet's stream, and without that
+a call waits ([bug 39](bug-39-undeserved-busy.md)).
 
 The first run shows something else: short of CPU, subnets slowed to under two heights a second, and nodes went in and out of service as their
 certificates aged past five seconds (rule H5). Rule H4 never shrinks a block below 1 MiB of calls, which is thousands, whatever the lag.

@@ -210,7 +210,8 @@ impl Runner<'_> {
     /// Any ending but a reply undoes it: the code that a refusal's writes were meant for will never run.
     fn prepare(&mut self, slot: Slot, task: Task) -> Answer {
         let cell_existed = task.entry != Entry::Init;
-        let answer = match self.invoke(slot, task) {
+        let ending = self.invoke(slot, task);
+        let answer = match self.world().explain(ending) {
             Ending::Reply(reply) => Answer::Replied(reply),
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Forward(_) => Answer::Failed(invalid("`init` and `upgrade` may send, but not forward")),

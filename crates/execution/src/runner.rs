@@ -1,8 +1,9 @@
 //! Runs one message, and sees to its answer.
 
 use tess_crypto::Hash;
+use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, TenantId};
+use tess_protocol::{Caller, Failure, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
 
@@ -51,8 +52,15 @@ impl<'a> Runner<'a> {
         self.world.expect("no handler is running").traffic
     }
 
-    pub(crate) fn run(&mut self, slot: Slot, message: Message) {
+    pub(crate) fn run(&mut self, slot: Slot, mut message: Message) {
+        if let Some(call) = message.on_trial() {
+            match self.try_out(slot, &message, call) {
+                Ok(way_back) => message.way_back = way_back,
+                Err(why) => return self.traffic().turn_away(call, why),
+            }
+        }
         let Some(message) = self.traffic().hold(message) else { return };
+        let Some(message) = self.traffic().wait_behind(message) else { return };
         self.traffic().begin(slot, &message);
         let Message { to, body, way_back } = message;
         let gas_before = self.traffic().gas_used();
@@ -66,7 +74,7 @@ impl<'a> Runner<'a> {
         } else if to.is_manager() {
             self.manage(slot, &body, way_back);
         } else {
-            self.handle(slot, &body, way_back);
+            self.handle(slot, body, way_back);
         }
         let gas = self.traffic().gas_used() - gas_before;
         self.traffic().note_cost(slot, gas);
@@ -77,7 +85,26 @@ impl<'a> Runner<'a> {
         }
     }
 
-    fn handle(&mut self, slot: Slot, body: &Body, mut way_back: WayBack) {
+    /// Rule Q7. Runs a call that has not taken its nonce, undoes it, and accepts it unless it would have to wait for room.
+    fn try_out(&mut self, slot: Slot, message: &Message, call: &SignedCall) -> Result<WayBack, Rejection> {
+        let (traffic, tenant) = (self.traffic(), message.to.tenant);
+        let gas_before = traffic.gas_used();
+        traffic.charge(tenant, LOOKUP_GAS);
+        traffic.begin_trial(call)?;
+        traffic.begin(slot, message);
+        let (module, caller) = (traffic.row(slot).summary.module, Caller::Client(call.sender()));
+        let (entry, args) = (Entry::Call(call.method()), call.args());
+        let ending = self.invoke(slot, Task { module, entry, args, caller, limit: StorageLimit::Quota });
+        let world = self.world();
+        let must_wait = world.awaited_room(&ending, message.way_back.call_number()).is_some();
+        world.undo();
+        world.traffic.take_back(slot);
+        world.traffic.note_cost(slot, world.traffic.gas_used() - gas_before);
+        if must_wait { Err(Rejection::Overloaded) } else { world.traffic.pass_trial(slot, call) }
+    }
+
+    fn handle(&mut self, slot: Slot, owned_body: Body, mut way_back: WayBack) {
+        let body = &owned_body;
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
             Body::Call { from, method, args } => (Entry::Call(method), &args[..], Caller::Cell(*from)),
@@ -107,11 +134,21 @@ impl<'a> Runner<'a> {
         way_back.follows_an_answer = limit == StorageLimit::None;
         let ending = self.invoke_or_clean_up(slot, Task { module, entry, args, caller, limit });
 
+        let world = self.world();
+        if let Body::Client(_) = body
+            && let Some(need) = world.awaited_room(&ending, way_back.call_number())
+        {
+            world.undo();
+            world.traffic.take_back(slot);
+            let message = Message { to: world.traffic.id(slot), body: owned_body, way_back };
+            return world.traffic.wait(message, Some(need));
+        }
+
         let starts_a_chain = matches!(body, Body::Client(_) | Body::Timer { .. });
-        let ending = match ending {
+        let ending = match world.explain(ending) {
             // Rules Q2 and Q3.
             Ending::Forward(call) if starts_a_chain && !self.traffic().has_room(slot, call.to.subnet) => {
-                Ending::Failed(Failure::Busy)
+                Ending::Failed(self.traffic().want_of_room(slot, call.to.subnet))
             }
             Ending::Forward(_) if way_back.is_full() => Ending::Failed(Failure::OverQuota(format!(
                 "at most {WAY_BACK_STEPS_MAX} cells may wait for the answer to one call"
@@ -128,7 +165,7 @@ impl<'a> Runner<'a> {
         world.keep_logs();
         let answer = match ending {
             Ending::Forward(call) => {
-                world.traffic.occupy(slot, call.to.subnet);
+                world.traffic.occupy(slot, call.to.subnet, &way_back);
                 return world.traffic.call(slot, call.into(), way_back);
             }
             Ending::Reply(reply) => Answer::Replied(reply),

@@ -32,6 +32,11 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
             && let Some(message) = runner.traffic().take(slot)
         {
             runner.run(slot, message);
+            if runner.traffic().gas_used() < gas_max
+                && let Some((slot, message)) = runner.traffic().pass_room_on()
+            {
+                runner.run(slot, message);
+            }
         }
         scheduler.end_turn(runner.traffic(), slot);
     }

@@ -71,7 +71,7 @@ impl Backlogs {
 
 impl Router {
     pub fn has_backlog(&self) -> bool {
-        !self.backlogs.cells.is_empty() || self.released().next().is_some()
+        !self.backlogs.cells.is_empty() || self.released().next().is_some() || self.ledger.may_have_room
     }
 
     /// The first of these cells of the tenant that has a backlog.
@@ -123,8 +123,7 @@ impl Traffic {
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
         let refuses = |slot: &Slot| {
             let cell = self.id(*slot);
-            self.is_held_back(*slot)
-                || (!cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant))
+            !cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant)
         };
         (0..self.cells.len()).map(Slot).filter(refuses).map(|slot| self.id(slot)).collect()
     }

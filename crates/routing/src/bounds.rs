@@ -54,17 +54,23 @@ pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 pub const WAY_BACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
-/// A subnet that owes this one something is in trouble once its newest header that has come here is this old.
-pub const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// Other cells' answers keep a cell held back for this much running time after its tenant last had room, and no longer.
-pub const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
-/// Nor are they for this long after a quota has been filled towards a subnet in trouble.
-pub const DRAINING_TIME: Duration = Duration::from_secs(10);
-/// From this many of a tenant's calls in flight to one subnet, a cell is held back even before its first answer.
-pub const RUSH_CALLS: u64 = 1_024;
-/// Once a tenant's quota towards a sound subnet has been nearly used for this long, each cell has its share regardless.
-/// Nor is a cell held back for calls that have not moved for this long.
-pub const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// A subnet that owes this one something is in trouble once its newest header that has come here is this old. A subnet
+/// with a quorum is promised to make progress within as long.
+pub const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// One that owes nothing, and towards which calls wait for room, is sent an empty slice after this much silence.
+pub const PROBE_AFTER: Duration = Duration::from_secs(2);
+/// Clients' calls leave this part of a cell's quota of calls in flight to its timers and the sends of its later steps,
+pub const CELL_RESERVE_DIVISOR: u32 = 8;
+/// and this part of a tenant's to those, and to cells with little in flight.
+pub const TENANT_RESERVE_DIVISOR: u32 = 4;
+/// As many calls may wait for room as the quota allows in flight, within these bounds. Then new ones are tried first.
+pub const WAITING_CALLS_MIN: u64 = 64;
+pub const CELL_WAITING_CALLS_MAX: u64 = CELL_CONGESTED_MESSAGES;
+pub const TENANT_WAITING_CALLS_MAX: u64 = TENANT_CONGESTED_MESSAGES;
+/// For how many of a tenant's cells a block looks whether their calls still have to wait.
+pub const WAITING_CELLS_WOKEN_MAX: usize = 1_024;
+/// How often a subnet with nothing else to do makes a block for that.
+pub const WAITING_RECHECK: Duration = Duration::from_millis(250);
 
 /// Later steps may pass the storage quota by this much, plus this part of the quota.
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
+use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary};
 use tess_protocol::{CellId, SubnetId, TenantId, Time};
 use tess_state::Foresight;
@@ -14,7 +15,7 @@ use tess_state::Foresight;
 use crate::arrivals::Queue;
 use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
-use crate::quotas::{Movement, Unanswered};
+use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::{Body, Message, Traffic};
 
@@ -32,12 +33,15 @@ pub struct CellRow {
     /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) has_large_outcome_until: Time,
-    /// For each subnet that it has unanswered calls to, and can be held back for, how those move (rule Q6).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) movements: BTreeMap<SubnetId, Movement>,
+    /// Only version 6 used it.
+    #[borsh(deserialize_with = "crate::layout::retired_field")]
+    retired: BTreeMap<SubnetId, (Time, u32)>,
     /// The other tenants that have messages waiting for it (rule I5).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) visitors: BTreeMap<TenantId, Visitor>,
+    /// Its forwards in chains that other tenants began, which count against none of its quotas (rule Q1).
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) unanswered_for_others: Unanswered,
 }
 
 impl CellRow {
@@ -93,8 +97,9 @@ impl Traffic {
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
             has_large_outcome_until: Time::default(),
-            movements: BTreeMap::new(),
+            retired: BTreeMap::new(),
             visitors: BTreeMap::new(),
+            unanswered_for_others: Unanswered::default(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -183,7 +188,7 @@ impl Traffic {
 
     /// Takes the cell's next message, which must now be given to [`Traffic::hold`] or to [`Traffic::begin`].
     pub fn take(&mut self, slot: Slot) -> Option<Message> {
-        if let Some(message) = self.take_released(self.id(slot)) {
+        if let Some(message) = self.take_released(self.id(slot)).or_else(|| self.take_ready(slot)) {
             return Some(message);
         }
         let cell = &mut self.cells[slot.0];
@@ -207,11 +212,17 @@ impl Traffic {
     pub fn begin(&mut self, slot: Slot, message: &Message) {
         self.cells[slot.0].messages_run += 1;
         self.row_mut(slot).summary.seq += 1;
-        self.runs_client_call = matches!(message.body, Body::Client(_));
-        self.serves_own_client = message.way_back.client.is_some() && message.way_back.steps.is_empty();
+        self.runs_anothers_chain = message.way_back.is_anothers(message.to.tenant);
         if let Body::Answer { from, .. } = &message.body {
-            self.note_answer(slot, from.subnet);
+            self.vacate(slot, from.subnet, &message.way_back);
+            self.freed = Some((message.to.tenant, self.router.destination(from.subnet)));
         }
+    }
+
+    /// Takes back [`Traffic::begin`] for a client's call whose run has been undone, and is to leave no trace.
+    pub fn take_back(&mut self, slot: Slot) {
+        self.cells[slot.0].messages_run -= 1;
+        self.row_mut(slot).summary.seq -= 1;
     }
 
     /// Notes what the message cost in all, so that the cost of a backlog can be foreseen.
@@ -226,7 +237,7 @@ impl Traffic {
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
     pub fn end_turn(&mut self, slot: Slot) -> bool {
-        let has_released = self.released_kind(self.id(slot)).is_some();
+        let has_released = self.released_kind(self.id(slot)).is_some() || self.has_ready(slot);
         let cell = &mut self.cells[slot.0];
         cell.is_awake = cell.waiting() > 0 || has_released;
         if cell.is_awake {
@@ -255,6 +266,11 @@ impl Traffic {
         }
         let id = cell.id;
         while let Some(message) = self.arrivals.pop(&mut self.cells[slot.0].arrivals) {
+            if let Some(call) = message.on_trial() {
+                self.turned_away.push((call.id(), Rejection::Overloaded));
+                self.usage_mut(id.tenant).waiting -= 1;
+                continue;
+            }
             let row = &mut self.cells[slot.0].row;
             let bytes = self.state.write(&numbered(layout::inbox(id), row.back), &message);
             row.back += 1;

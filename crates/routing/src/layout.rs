@@ -23,6 +23,8 @@ const HELD: u8 = 9;
 const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
+const WAITING_PLACES: u8 = 24;
+const WAITING_CALLS: u8 = 25;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -75,6 +77,16 @@ pub(crate) fn visitor_queue(cell: CellId, sender: TenantId) -> Vec<u8> {
     key.extend(cell.number.to_be_bytes());
     key.extend(sender.0.to_be_bytes());
     key
+}
+
+/// Under it, [`numbered`] by their receipts, is what each call that waits for room waits for.
+pub(crate) fn waiting_places() -> Vec<u8> {
+    vec![PRIVATE, WAITING_PLACES]
+}
+
+/// The same for the calls themselves.
+pub(crate) fn waiting_calls() -> Vec<u8> {
+    vec![PRIVATE, WAITING_CALLS]
 }
 
 pub(crate) fn early_calls(tenant: TenantId) -> Vec<u8> {
@@ -188,4 +200,9 @@ pub(crate) fn added_field<T: BorshDeserialize + Default>(row: &mut impl Read) ->
         0 => Ok(T::default()),
         _ => T::deserialize_reader(&mut first.chain(row)),
     }
+}
+
+/// Skips an added field that is no longer used. It keeps its place, since later fields follow it.
+pub(crate) fn retired_field<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
+    added_field::<T>(row).map(|_| T::default())
 }

@@ -28,6 +28,7 @@ mod stamps;
 mod streams;
 mod traffic;
 mod visitors;
+mod waiting;
 
 pub use account::{Account, Usage};
 pub use certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
@@ -38,3 +39,4 @@ pub use router::Router;
 pub use stamps::Stamps;
 pub use streams::StreamHead;
 pub use traffic::{Routed, Traffic};
+pub use waiting::Need;

@@ -34,6 +34,12 @@ impl Message {
             .map(|(cell, handler, context)| (cell.tenant, (handler.len() + context.len()) as u64))
     }
 
+    /// Rule Q7. The call, if this is one that has not taken its nonce yet.
+    pub fn on_trial(&self) -> Option<&SignedCall> {
+        let Body::Client(call) = &self.body else { return None };
+        self.way_back.client.is_none().then_some(call)
+    }
+
     /// Asks for what running it will read.
     pub(crate) fn prefetch(&self) {
         let fetch =
@@ -127,6 +133,11 @@ impl WayBack {
     /// Whether nobody waits for an answer.
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.client.is_none()
+    }
+
+    /// How many calls were accepted before the client's. A call that is on trial comes after them all.
+    pub fn call_number(&self) -> u64 {
+        self.client.map_or(u64::MAX, |receipt| receipt.number)
     }
 
     /// Rule I4.

@@ -34,6 +34,13 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    /// Makes sure that the block adds a slice, if only an empty one.
+    pub(crate) fn begin_slice(&mut self) {
+        if self.slices.is_empty() {
+            self.slices.push(Default::default());
+        }
+    }
+
     /// `write` appends one message. Returns its size.
     pub(crate) fn push(&mut self, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) -> u64 {
         let (mut slice, mut lanes) = self.slices.pop().unwrap_or_default();

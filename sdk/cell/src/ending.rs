@@ -18,7 +18,8 @@ pub enum Stop<E> {
     CommitThenRefuse(E),
     /// Commits, and leaves the answer to a later handler. [`Call::forward`](crate::Call::forward) makes it.
     Forward(Forward),
-    /// Undoes this handler. The caller gets the platform's `busy`.
+    /// Undoes this handler. The caller gets the platform's `busy`, unless the handler has found no room towards a subnet
+    /// that is healthy. Then a client's call is run again when there is room, and any other fails as over quota.
     Busy,
 }
 

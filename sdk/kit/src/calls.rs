@@ -1,6 +1,7 @@
 //! Users' calls, and what comes of them.
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use tess_cell::Call;
@@ -8,6 +9,8 @@ use tess_protocol::api::Rejection;
 use tess_protocol::{CallId, Failure, Verdict, decode};
 
 use crate::{Net, User, address};
+
+const TIME_TO_FIND_TROUBLE: Duration = Duration::from_secs(10);
 
 /// A reply, or why there is none.
 pub type Outcome<R, E> = Result<R, No<E>>;
@@ -54,13 +57,17 @@ impl Net {
         pending
     }
 
-    /// Settles the net, and gives the call's outcome.
+    /// Settles the net, and gives the call's outcome. If it has none by then, the clock is moved on by 10 s, since a call
+    /// without room is told `Busy` only once its subnet has been silent for some time.
     #[track_caller]
     pub fn wait<R: BorshDeserialize, E: BorshDeserialize>(
         &mut self,
         pending: Pending<R, E>,
     ) -> Outcome<R, E> {
         self.settle();
+        if self.outcome(&pending).is_none() {
+            self.advance(TIME_TO_FIND_TROUBLE);
+        }
         self.outcome(&pending).expect("the call has no outcome; does it need a subnet that is cut off?")
     }
 

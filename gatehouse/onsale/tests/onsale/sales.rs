@@ -97,7 +97,7 @@ fn buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy() {
         {"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1A"]}
         {"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1B"]}
         {"at_us": 2000000, "user": 0, "op": "buy", "section": 0, "seats": ["1C"]}
-        {"at_us": 4000000, "fault": "start", "subnet": 1, "nodes": [0]}"#;
+        {"at_us": 11000000, "fault": "start", "subnet": 1, "nodes": [0]}"#;
     let room_for_one =
         |shop: &Shop| shop.change_quotas(Quotas { cell_calls_in_flight: 1, ..shop.quotas() }).unwrap();
     let (_, entries) = play_after(room_for_one, trace(VILLAGE, lines));

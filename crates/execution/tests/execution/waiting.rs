@@ -1,0 +1,262 @@
+//! A client's call that finds no room waits or keeps its nonce, unless the subnet that it needs is in trouble.
+
+use probe::Op::{self, *};
+use tess_protocol::api::Rejection;
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::manager::{Quotas, SUSPEND, Suspend};
+use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode};
+use tess_routing::bounds::WAITING_CALLS_MIN;
+
+use crate::net::*;
+use crate::quotas::{BUSY, buy, net_with_room};
+
+/// A chain that goes through a healthy subnet to one that is cut off.
+fn through(healthy: CellId, slow: CellId) -> [Op; 2] {
+    [Add(1), Forward(ask(healthy, &buy(slow), 0))]
+}
+
+/// Each call of these cells has added one to its count, and each answer has left a record.
+fn in_flight(net: &mut Net, cells: &[CellId]) -> u64 {
+    cells.iter().map(|cell| net.count(*cell) - net.records(*cell).len() as u64).sum()
+}
+
+fn last(net: &Net, call: CallId) -> Option<Verdict> {
+    net.outcomes(call).last().map(|outcome| outcome.verdict.clone())
+}
+
+#[test]
+fn a_rush_does_not_overdraw_the_tenants_quota() {
+    let mut net = net_with_room(2, 1_000, 40);
+    let [wallet, other_wallet, section] = net.probes([0, 0, 1]);
+    (0..40).for_each(|user| _ = net.send(user, wallet, &buy(section)));
+    net.round();
+    (100..300).for_each(|user| _ = net.send(user, other_wallet, &buy(section)));
+
+    for _ in 0..10 {
+        net.round();
+        let calls = in_flight(&mut net, &[wallet, other_wallet]);
+        assert!(calls <= 40, "{calls} calls are in flight");
+    }
+}
+
+#[test]
+fn nor_do_the_cells_beside_one_whose_chains_are_stuck() {
+    let mut net = net_with_room(3, 100, 12);
+    let [first, second, third, healthy, slow] = net.probes([0, 0, 0, 1, 2]);
+    net.cut_off.insert(2);
+
+    for cell in [first, second, third] {
+        (0..20).for_each(|user| _ = net.send(user, cell, &through(healthy, slow)));
+        net.wait(15);
+    }
+
+    let calls = in_flight(&mut net, &[first, second, third]);
+    assert!(calls <= 12, "{calls} calls are in flight");
+}
+
+#[test]
+fn a_call_that_waits_leaves_no_trace_and_only_its_own_client_waits_behind_it() {
+    let mut net = net_with_room(3, 1, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    net.run(wallet, &through(healthy, slow));
+    let before = net.summary_of(wallet).unwrap().seq;
+
+    let first = net.send(BOB, wallet, &[Note(1), Send(ask(healthy, &[], 9))]);
+    let second = net.send(BOB, wallet, &[Note(2)]);
+    net.send(7, wallet, &[Note(3)]);
+    net.wait(20);
+    assert_eq!([first, second].map(|call| net.verdict(call)), [Verdict::Accepted, Verdict::Accepted]);
+    assert_eq!((net.tags(wallet), net.summary_of(wallet).unwrap().seq), (vec![3], before + 1));
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!(net.tags(wallet), [3, 0, 1, 2, 9]);
+    assert_eq!(net.summary_of(wallet).unwrap().seq, before + 5);
+}
+
+#[test]
+fn once_many_wait_only_the_calls_that_need_that_room_are_turned_away_and_they_keep_their_nonces() {
+    let mut net = net_with_room(4, 2, 100);
+    let [wallet, healthy, slow, other] = net.probes([0, 1, 2, 3]);
+    net.cut_off.insert(2);
+    let users = 0..WAITING_CALLS_MIN as u32 + 2;
+    let waiting = Vec::from_iter(users.map(|user| net.send(user, wallet, &through(healthy, slow))));
+    net.wait(10);
+
+    let local = net.send(ALICE, wallet, &[Reply(vec![1])]);
+    let elsewhere = net.send(ALICE, wallet, &buy(other));
+    let needy = net.sign(ALICE, wallet, 2, &buy(healthy));
+    net.submit(&needy);
+    let behind = net.send(5, wallet, &[]);
+    let executed = net.block(0);
+    net.settle();
+    assert_eq!([local, elsewhere].map(|call| net.verdict(call)), [Verdict::Replied(vec![1]), replied(&1u64)]);
+    for call in [needy.id(), behind] {
+        assert_eq!((last(&net, call), net.rejection(call)), (None, Some(Rejection::Overloaded)));
+    }
+    // It came as an early call, so it could have been in any earlier block.
+    assert_eq!(executed.dropped, [(needy.id(), Rejection::Overloaded)]);
+
+    net.cut_off.clear();
+    net.settle();
+    net.submit(&needy);
+    net.settle();
+    assert!(
+        waiting.iter().chain([&needy.id()]).all(|call| matches!(net.verdict(*call), Verdict::Replied(_)))
+    );
+}
+
+#[test]
+fn a_call_on_trial_runs_once_however_many_copies_come_and_not_at_all_without_gas() {
+    let mut net = net_with_room(3, 1, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    (0..100).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
+    net.settle();
+    let (call, gas) = (net.sign(ALICE, wallet, 0, &[Add(10)]), std::mem::take(&mut net.gas));
+
+    net.submit(&call);
+    net.block(0);
+    assert_eq!((last(&net, call.id()), net.rejection(call.id())), (None, Some(Rejection::Overloaded)));
+
+    net.gas = gas;
+    (0..3).for_each(|_| _ = net.submit(&call));
+    net.settle();
+    assert_eq!((net.verdict(call.id()), net.count(wallet)), (replied(&11u64), 11));
+}
+
+#[test]
+fn a_subnet_that_fails_after_it_has_acknowledged_everything_is_found_in_trouble() {
+    let mut net = net_with_room(3, 1, 100);
+    let [wallet, failing, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    net.run(wallet, &through(failing, slow));
+    assert_eq!(net.head(0, 1).acknowledged, net.head(0, 1).sent);
+    net.cut_off.insert(1);
+
+    let call = net.send(BOB, wallet, &buy(failing));
+    net.wait(10);
+
+    assert_eq!(net.verdict(call), BUSY);
+}
+
+/// The hot cell has calls in flight and waiting all the time, and the reserve of so small a quota is empty.
+#[test]
+fn freed_room_goes_round_the_cells_that_wait_for_it() {
+    let mut net = net_with_room(2, 100, 2);
+    let [hot, quiet, section] = net.probes([0, 0, 1]);
+    (0..50).for_each(|user| _ = net.send(user, hot, &buy(section)));
+    net.round();
+
+    let call = net.send(ALICE, quiet, &buy(section));
+    (0..4).for_each(|_| net.round());
+
+    assert!(matches!(net.verdict(call), Verdict::Replied(_)));
+}
+
+#[test]
+fn a_call_that_needs_several_places_is_not_overtaken_for_ever_and_one_that_needs_too_many_fails() {
+    let mut net = net_with_room(2, 3, 100);
+    let [wallet, section] = net.probes([0, 1]);
+    let sends = |count| vec![Send(ask(section, &[], 0)); count];
+    (0..3).for_each(|user| _ = net.send(user, wallet, &buy(section)));
+
+    let [large, too_large] =
+        [(ALICE, 3), (BOB, 4)].map(|(user, count)| net.send(user, wallet, &sends(count)));
+    for user in 10..20 {
+        net.send(user, wallet, &buy(section));
+        net.round();
+    }
+
+    assert_eq!(net.verdict(large), replied(&()));
+    assert!(matches!(net.verdict(too_large), Verdict::Failed(Failure::OverQuota(_))));
+}
+
+#[test]
+fn a_step_that_cannot_wait_is_not_busy_for_a_healthy_subnet_either() {
+    let mut net = net_with_room(3, 1, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    net.run(wallet, &through(healthy, slow));
+
+    let verdict = net.run(wallet, &[Forward(ask(wallet, &[], 0).then(&[Send(ask(healthy, &[], 0))]))]);
+
+    assert!(matches!(verdict, Verdict::Failed(Failure::OverQuota(_))), "{verdict:?}");
+}
+
+#[test]
+fn a_suspension_ends_the_calls_that_wait() {
+    let mut net = net_with_room(3, 1, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    let calls = [(); 3].map(|()| net.send(BOB, wallet, &through(healthy, slow)));
+    net.settle();
+
+    net.manage(manager(0, TenantId::OPERATOR), SUSPEND, &encode(&Suspend { id: SHOP, grace_gas: 0 }));
+    net.settle();
+
+    assert!(calls[1..].iter().all(|call| matches!(net.verdict(*call), Verdict::Failed(Failure::Invalid(_)))));
+}
+
+/// Bug 75. Beside the stuck chains, a client's own chain calls the healthy subnet again and again.
+#[test]
+fn a_clients_long_chain_does_not_hold_its_cell_back() {
+    for (for_a_cell, for_the_tenant) in [(8, 100), (100, 8)] {
+        let mut net = net_with_room(3, for_a_cell, for_the_tenant);
+        let [first, healthy, slow] = net.probes([0, 1, 2]);
+        net.cut_off.insert(2);
+        let long = (0..20).fold(Vec::new(), |then, _| vec![Forward(ask(healthy, &[], 0).then(&then))]);
+        let chain = net.send(ALICE, first, &long);
+        (0..6).for_each(|_| _ = net.send(BOB, first, &through(healthy, slow)));
+
+        for user in 0..18 {
+            let local = net.send(user, first, &[]);
+            net.wait(1);
+            assert_eq!(last(&net, local), Some(replied(&())), "after {user} s");
+        }
+        assert_eq!(net.verdict(chain), Verdict::Accepted);
+    }
+}
+
+/// Bug 76. The rival's chains stay in flight, since the subnet that they need is cut off.
+#[test]
+fn chains_that_another_tenant_began_take_none_of_the_room_of_a_cell_that_forwards_them() {
+    let mut net = net_with_room(2, 4, 4);
+    net.admit(RIVAL, Quotas { calls_in_flight: 50, ..Quotas::default() });
+    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    net.cut_off.insert(1);
+    let flood = [Flood(ask(wallet, &buy(section), 0), 100)];
+    let room = [Flood(ask(section, &[], 0), 100)];
+
+    assert_eq!(net.run(rival, &flood), replied(&50u32));
+    assert_eq!(net.run(rival, &flood), replied(&0u32), "they count against the rival");
+    assert_eq!(net.run(wallet, &room), replied(&4u32));
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!(net.run(wallet, &room), replied(&4u32));
+}
+
+#[test]
+fn nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting() {
+    let mut net = net_with_room(2, 16, 100);
+    net.admit(RIVAL, Quotas::default());
+    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let flood = [Flood(ask(wallet, &[Flood(ask(section, &[], 0), 16)], 0), 4)];
+    // One answer comes in each block, and one of the rival's calls is there to take its place.
+    net.gas = 1;
+    net.send(BOB, rival, &flood);
+    (0..4).for_each(|_| net.round());
+
+    let call = net.send(ALICE, wallet, &buy(section));
+    for _ in 0..60 {
+        net.send(BOB, rival, &flood);
+        net.gas = BLOCK_GAS_MAX;
+        net.block(0);
+        net.gas = 1;
+        net.block(1);
+    }
+
+    assert!(matches!(last(&net, call), Some(Verdict::Replied(_))), "{:?}", last(&net, call));
+}
