@@ -84,6 +84,13 @@ impl Strategy {
         ..Self::HONEST
     };
 
+    /// Does nothing wrong but to ignore the limits on its own batches (rules V3 and A2), so that blocks are full.
+    pub const BRIM: Self = Self {
+        spread: Spread::Waiting(Audience::All, 8),
+        contents: Contents { calls: Calls::Large, count: 3 },
+        ..Self::HONEST
+    };
+
     /// Fills execution, with calls that have not been through admission.
     pub const FILL: Self = Self {
         spread: Spread::To(Audience::All),

@@ -7,6 +7,7 @@ use probe::Op;
 use tess_cluster::{Binary, Fault, Lie};
 use tess_protocol::limits::{ARGS_BYTES_MAX, BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
 use tess_protocol::manager::Quotas;
+use tess_protocol::{NodeIndex, NodeSet, SubnetId};
 
 use crate::flood::{Flood, Load};
 use crate::gauges::{FINALIZED, Gauges, NOTARIZED, Series, Span};
@@ -14,11 +15,10 @@ use crate::neighbour::Neighbour;
 use crate::{Drill, Figures};
 
 const LINK_MBIT_S: u32 = 200;
-/// Admission takes about 16 MB a second (rule V3), and these links not twice that. So no load can fill blocks at the usual
-/// pace. This is the pace that the load was sized for, and within what a subnet stretches to when it is short of CPU.
-const PACE_MS: u64 = 120;
-/// A tenth more than blocks can carry at that pace.
+/// More than admission lets in.
 const PADDED_CALLS_PER_S: f64 = 1_200.0;
+/// Full blocks at this pace take three quarters of each sound node's link.
+const FULL_PACE_MS: u64 = 150;
 const RANK_DELAY_MS: u64 = 150;
 
 const PAUSE_S_MAX: f64 = 2.0;
@@ -30,6 +30,16 @@ const FULL_PERCENT_MIN: f64 = 90.0;
 const SENT: &str = "tess_peer_sent_bytes_total";
 const CARRIED: &str = "tess_finalized_bytes_total";
 
+/// Admission keeps honest nodes' blocks from being full (rules V3 and A2), and at the usual pace these links could not carry
+/// full ones. So the faults are played twice.
+#[derive(Clone, Copy, PartialEq)]
+enum Blocks {
+    /// At the usual pace, with as many bytes as admission lets in.
+    Usual,
+    /// At [`FULL_PACE_MS`], and the sound nodes also seal batches of their own, past admission.
+    Full,
+}
+
 struct Weakness {
     name: &'static str,
     during: Span,
@@ -38,6 +48,15 @@ struct Weakness {
 }
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
+    let mut figures = drill.figures();
+    for (name, blocks) in [("usual-blocks", Blocks::Usual), ("full-blocks", Blocks::Full)] {
+        figures.include(name, compare(&drill.act(name), blocks)?);
+    }
+    Ok(figures)
+}
+
+/// Plays one sale without faults, and then the same with them.
+fn compare(drill: &Drill, blocks: Blocks) -> Result<Figures> {
     let unit_s = drill.pick(5.0, 0.5);
     let weakness = |name, from: f64, fault, repair| {
         let during = from * unit_s..(from + 3.0) * unit_s;
@@ -51,15 +70,15 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let whole = unit_s..16.0 * unit_s;
 
     let mut figures = drill.figures();
-    let calm = sale(drill, "without-faults", &whole, &[], &mut figures)?;
-    let struck = sale(drill, "with-faults", &whole, &weaknesses, &mut figures)?;
+    let calm = sale(drill, "without-faults", blocks, &whole, &[], &mut figures)?;
+    let struck = sale(drill, "with-faults", blocks, &whole, &weaknesses, &mut figures)?;
 
     let block_bytes = |series: &Series| series.gain(&whole, CARRIED) / series.gain(&whole, FINALIZED);
     let full_percent = 100.0 * calm.worst(block_bytes) / BLOCK_BYTES_MAX as f64;
-    figures
-        .add("without faults, blocks were full to", full_percent, "%")
-        .in_full()
-        .at_least(FULL_PERCENT_MIN);
+    let fullness = figures.add("without faults, blocks were full to", full_percent, "%");
+    if blocks == Blocks::Full {
+        fullness.in_full().at_least(FULL_PERCENT_MIN);
+    }
     figures.add("without faults, bytes sent for each finalized", traffic(&calm, &whole), "");
 
     let spans = weaknesses.iter().map(|weakness| (weakness.name, &weakness.during));
@@ -76,9 +95,14 @@ fn weak_nodes(drill: &Drill) -> u8 {
     drill.standard(1, 0).world().faults_tolerated() as u8
 }
 
+fn sound_nodes(drill: &Drill) -> NodeSet {
+    (weak_nodes(drill)..drill.standard(1, 0).world().nodes as u8).map(NodeIndex).collect()
+}
+
 fn sale(
     drill: &Drill,
     name: &str,
+    blocks: Blocks,
     whole: &Span,
     weaknesses: &[Weakness],
     figures: &mut Figures,
@@ -92,7 +116,9 @@ fn sale(
     let rogue = Binary::Rogue.build()?;
     let (script, stage) = act.stage(trace, |options| {
         (options.binary, options.bandwidth_mbit_s, options.admin) = (rogue, Some(LINK_MBIT_S), true);
-        options.pace.busy_ms = Some(PACE_MS);
+        if blocks == Blocks::Full {
+            options.pace.busy_ms = Some(FULL_PACE_MS);
+        }
     })?;
     // With less, ingress would hold it to a part of each block.
     let neighbour =
@@ -104,7 +130,11 @@ fn sale(
     let mut gauges = Gauges::default();
     stage.play(&script, &act.sale_options(), |clock| {
         let pouring = neighbour.runtime.spawn(flood.pour(neighbour.pool.verifier().clone(), clock));
+        // The record is not told of this, so the checker demands of these nodes all that it does of honest ones.
+        let stuffers = if blocks == Blocks::Full { sound_nodes(drill) } else { NodeSet::EMPTY };
+        stage.cluster.apply(SubnetId(0), stuffers, Fault::Lie { how: Lie::Brim })?;
         gauges = Gauges::sample(&stage.cluster, clock, whole.end, Duration::from_millis(50));
+        stage.cluster.apply(SubnetId(0), stuffers, Fault::Heal)?;
         neighbour.runtime.block_on(pouring)?.map(drop)
     })?;
 

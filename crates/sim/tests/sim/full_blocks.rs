@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use probe::Op;
+use tess_liar::Strategy;
 use tess_protocol::encode;
 use tess_protocol::limits::{ARGS_BYTES_MAX, BLOCK_BYTES_MAX};
 use tess_replica::Timing;
@@ -12,14 +13,14 @@ use crate::stories::{SECOND, metric};
 
 /// Bug 69.
 #[test]
-#[should_panic(expected = "blocks are not full")]
-fn honest_callers_can_fill_blocks_to_90_percent() {
-    let timing = Timing { busy_pace: Duration::from_millis(120), ..Timing::default() };
+fn the_load_of_the_drill_fills_blocks_to_90_percent() {
+    let timing = Timing { busy_pace: Duration::from_millis(150), ..Timing::default() };
     let mut setup = Setup { nodes: 13, timing, real_signatures: false, ..Setup::default() };
     setup.weather.link_mbit_s = 200;
     let mut sim = Sim::new(setup);
     let cell = sim.install_probe(0, 1);
     let args = encode(&vec![Op::Reply(vec![0; ARGS_BYTES_MAX - 64]), Op::Add(1)]);
+    sim.collude(&Vec::from_iter(4..13), Strategy::BRIM);
     // Returns the bytes and the heights that have been finalized so far.
     let mut flood = |seconds: usize| {
         for node in (0..13).cycle().take(1_200 * seconds) {
