@@ -16,11 +16,18 @@ the test passed without the fix.
 
 **Cost.** A probe every 2 s on an idle link. A replica that does not read for 4 s while its buffers are full loses the connection.
 
-**The other clients.** The TypeScript client and the driver's buyers cannot or do not set these options. They hedge an overdue request to a new
-connection, as often as rule C4 of [the client policy](../docs/client-policy.md) allows, which is every 30 s, jittered, once a cut has lasted. After a cut of 60 s
-from all gateways, 16 TypeScript clients read again after 0 to 27 s, and half of them within 6 s. That is unchanged: a browser cannot tell a cut from a gateway's
-queue of handshakes, and the gaps are what lets gateways recover from a storm. The buyers were not measured.
+## The TypeScript client and the driver's buyers
 
-**Independent attack.** Nothing was found in the Rust pool. What is left of the TypeScript client was not fixed, since more dials are what rule C4 is there to prevent. It
-is worse than measured above if the replicas cannot be reached either, as every other dial then goes to one: against connections that stayed dead, one client
-read again only after 117 s in all. Its test is "expected to fail: a client reads again within 5 s of the end of a silent partition".
+**Cause.** A page cannot set those options. These clients hedged an overdue request to a new connection only as often as rule C4 of [the client policy](../docs/client-policy.md) allows, which is every 30 s once a cut has
+lasted, and every other dial went to a replica. With three gateways, all of which had a dead connection, they dialled none of them again. After a cut of 60 s, 16 TypeScript clients read again after 0 to 27 s. One that could not reach
+the replicas took 117 s in all.
+
+**Fix** (rules C8 and C9). A client pings a connection that is silent, and replaces one that does not answer or does not open, every 2 to 3 s. So a dial is made within 3.5 s of the end of a cut, and every
+waiting request goes to the connection that opens. The ping is what keeps this from being a storm: a gateway that is alive but has no answer, as in a stall, answers it and is not dialled again. The connection that has been
+silent for longest is spared for 20 s, so that a slow link or a long queue of handshakes still gets its turn. A cut that is too short for the ping leaves TCP a back-off that is as short.
+
+**Tests.** "a client reads again within 5 s of the end of a silent partition", which was an expected failure, and four cases of "has all its requests answered within 5 s of the end of a cut ...", in `liars.test.ts`. For the
+buyers it is `a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition`. The make-believe gateways now answer pings.
+
+**Cost.** A gateway that is paused, or whose handshakes wait for over 3 s, is dialled by each waiting client every 2.5 s. It skips the handshakes of those who have left. A waiting client pings each silent gateway every 4 s.
+If two gateways of three lie and stay alive while the third's connection dies, that one is replaced only after 20 s.

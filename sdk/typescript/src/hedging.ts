@@ -12,6 +12,8 @@ import type { Answer, Rejection } from "./wire.ts";
 /** Rules H2 to H4. */
 const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000, duringStall: 5000 };
 const REPEATED_FROM_ROUND = 3;
+/** Rule C9. How often a request that is still unanswered looks for another source. */
+const SEARCH_EVERY_MS = 500;
 /** Rule T4. How long other pages can put off a page's hedge. */
 const BUSY_MS_MAX = 4000;
 /** Rule T1. How long proofs that are being verified can put off a hedge. */
@@ -59,6 +61,7 @@ export abstract class HedgedRequest<T> implements Waiter {
   #beganMs = performance.now();
   #timer?: ReturnType<typeof setTimeout>;
   #dueMs = 0;
+  #searchTimer?: ReturnType<typeof setInterval>;
   /** The proofs that are being verified. */
   readonly #verifying = new Set<Promise<void>>();
   #resolve!: (value: T) => void;
@@ -99,10 +102,15 @@ export abstract class HedgedRequest<T> implements Waiter {
     this.#reject(error);
   }
 
-  onChange(failure?: { source: Source; error: Error }): void {
-    if (!this.#isConnecting || this.isEnded) return;
-    if (failure) this.report(failure.source, "unreachable", failure.error.message);
-    this.#sendToPrimary();
+  onChange(source: Source, error?: Error): void {
+    if (this.isEnded) return;
+    if (this.#isConnecting) {
+      if (error) this.report(source, "unreachable", error.message);
+      this.#sendToPrimary();
+    } else if (!error && this.#round >= 1 && this.#transport.isOpen(source)) {
+      // Rule C9. Another request may have made the dial.
+      this.onRecovery(source, source.subnet ?? this.subnet);
+    }
   }
 
   /** Rule H4. */
@@ -208,12 +216,32 @@ export abstract class HedgedRequest<T> implements Waiter {
     return this.#steps + 2 - this.#transport.sources.width(this.subnet);
   }
 
+  /** How many of the sources with an open connection have rejected it. */
+  get #rejections(): number {
+    const open = this.#transport.open(this.subnet);
+    return open.filter((source) => this.#tried.has(source) && !this.#attempts.has(source)).length;
+  }
+
+  /** The request is overdue, or has no connection. */
+  #wait(): void {
+    this.#transport.wait(this);
+    this.#searchTimer ??= setInterval(() => this.#search(), SEARCH_EVERY_MS);
+  }
+
+  /** Rule C9. While it has no connection, one gateway is as good as another. */
+  #search(): void {
+    if (!this.#isConnecting && this.#round < 1) return;
+    const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
+    const source = this.#transport.search(this.subnet, hasTried, this.waitedMs, this.#rejections);
+    if (source && !this.#isConnecting) this.sendTo(source);
+  }
+
   /** Rule C5. Without an open connection, the request waits for the first to open. */
   #sendToPrimary(): void {
     const [primary] = this.#transport.open(this.subnet);
     [this.#steps, this.#isConnecting] = [0, !primary];
     if (!primary) {
-      this.#transport.wait(this);
+      this.#wait();
       return this.#expect(this.#transport.race(this.subnet, this.waitedMs));
     }
     this.#expect(this.#transport.limits.silenceMs(this.awaited));
@@ -265,9 +293,8 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (open.length === 0) return this.#sendToPrimary();
     const isTrusted = [...this.#tried.keys()].some((source) => transport.isProven(source, this.awaited));
     const isFirst = this.#steps++ === 0;
-    const rejected = open.filter((source) => this.#tried.has(source) && !this.#attempts.has(source));
-    const rejections = round >= 1 || (isTrusted && !isFirst) ? rejected.length : undefined;
-    transport.wait(this);
+    const rejections = round >= 1 || (isTrusted && !isFirst) ? this.#rejections : undefined;
+    this.#wait();
     const next = transport.next(this.subnet, this.#tried, this.waitedMs, rejections);
     if (next) this.sendTo(next);
 
@@ -282,9 +309,11 @@ export abstract class HedgedRequest<T> implements Waiter {
     this.#expect(jittered(Math.min(ROUND_MS.max, ROUND_MS.first * 2 ** Math.max(0, round))));
     if (round < 1) return;
     const rejecters = open.filter((source) => transport.isOpen(source) && !this.#attempts.has(source));
+    const silent = open.filter((source) => transport.isOpen(source) && this.#attempts.has(source));
+    // The same attempts are repeated, so that a slow answer to a first copy still counts.
+    if (round >= REPEATED_FROM_ROUND)
+      for (const source of silent) transport.send(this.#attempts.get(source)!);
     if (rejecters.length > 0) this.sendTo(rejecters[round % rejecters.length]);
-    // The same attempt is repeated, so that a slow answer to its first copy still counts.
-    else if (round >= REPEATED_FROM_ROUND) transport.send(this.#attempts.get(open[0])!);
   }
 
   /** The request is overdue after `ms`, and after the proofs that have arrived by then are judged or have had their time. */
@@ -309,7 +338,8 @@ export abstract class HedgedRequest<T> implements Waiter {
     [this.#steps, this.#isConnecting] = [0, false];
     this.#transport.stopWaiting(this);
     clearTimeout(this.#timer);
-    this.#timer = undefined;
+    clearInterval(this.#searchTimer);
+    [this.#timer, this.#searchTimer] = [undefined, undefined];
   }
 
   #end(): void {

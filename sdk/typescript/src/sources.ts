@@ -31,6 +31,11 @@ export class Sources {
     return this.gateways.length < GATEWAYS_ASKED;
   }
 
+  /** Rules C6 and C7. Whether the source is one that is used every day, and not a last resort. */
+  isOrdinary(source: Source): boolean {
+    return this.isSmall || isGateway(source);
+  }
+
   /** How many sources a request goes to before it backs off. */
   width(subnet: number): number {
     return Math.max(GATEWAYS_ASKED, this.isSmall ? 2 * this.faults(subnet) + 1 : 0);

@@ -2,11 +2,11 @@
 
 import { toHex } from "./bytes.ts";
 import { Connection } from "./connection.ts";
-import { DialBudget } from "./dials.ts";
+import { DialBudget, jittered } from "./dials.ts";
 import type { Invalid } from "./errors.ts";
 import type { Awaited, Limits } from "./limits.ts";
 import { isGateway, type Source, type Sources } from "./sources.ts";
-import type { Answer, Response } from "./wire.ts";
+import { encodeQuery, type Answer, type Response } from "./wire.ts";
 
 /** Between a client's second and third dial, and between a request's second and third copy. */
 export const STAGGER_MS = 80;
@@ -16,6 +16,13 @@ const SPARE_KEPT_MS = 10_000;
 const FAILURES_BEFORE_REPLICAS = 3;
 const REPLICAS_AFTER_MS = 20_000;
 const REPLICAS_AFTER_STALL_MS = 120_000;
+/** Rule C8. */
+const PING_AFTER_MS = { neverHeard: 1000, heard: 4000 };
+const [PONG_MS, OPENING_MS] = [1500, 3000];
+const NO_SUBNET = 0xffff;
+/** Rule C9. */
+const SEARCH_GAP_MS = { fixed: 1500, jittered: 1000 };
+const LONGEST_WAIT_KEPT_MS = 20_000;
 
 /** One request at one source. */
 export interface Attempt {
@@ -32,8 +39,8 @@ export interface Attempt {
 
 /** A request that is overdue or has no connection. */
 export interface Waiter {
-  /** A connection has opened, or else it has failed. */
-  onChange(failure?: { source: Source; error: Error }): void;
+  /** The source's connection has opened, or else it has failed with `error`. */
+  onChange(source: Source, error?: Error): void;
   /** A source that had reported this subnet as stalled has answered well. */
   onRecovery(source: Source, subnet: number): void;
 }
@@ -42,6 +49,11 @@ export interface Waiter {
 interface Link {
   connection: Connection;
   dialedMs: number;
+  /** When it was dialled, opened or last spoke, or was given a request while it had none. */
+  quietSinceMs: number;
+  hasSpoken: boolean;
+  /** When it was pinged, if it has said nothing since. */
+  pingedMs?: number;
   attempts: Map<Attempt["key"], Attempt>;
   /** The kinds of request that it has answered well. */
   proven: Set<Awaited>;
@@ -58,6 +70,8 @@ export class Transport {
   readonly #waiting = new Set<Waiter>();
   #budget: DialBudget;
   #lastDialed?: Source;
+  /** Rule C9. When a search may next dial. */
+  #searchFromMs = 0;
   /** Connections to gateways that have failed since one last answered. */
   #failures = 0;
   #lastTag = 0;
@@ -106,7 +120,7 @@ export class Transport {
       return Math.max(dueMs, this.#budget.waitMs(opening.length > 0));
     };
     const source = untilNextMs() <= 0 && this.#toDial(subnet, new Map(), waitedMs);
-    if (source) this.#dial(source, subnet);
+    if (source) this.#spendDial(source, subnet);
     return untilNextMs() > 0 ? untilNextMs() : this.limits.silenceMs("connect");
   }
 
@@ -125,13 +139,43 @@ export class Transport {
     const isToldToWait = rejections !== undefined && (rejections >= 2 || this.isStalled(subnet));
     if (isToldToWait && !this.sources.isSmall && waitedMs < REPLICAS_AFTER_MS) return undefined;
     const source = this.#budget.waitMs(true) === 0 ? this.#toDial(subnet, tried, waitedMs) : undefined;
-    if (source) this.#dial(source, subnet);
+    if (source) this.#spendDial(source, subnet);
+    return source;
+  }
+
+  /**
+   * Rules C8 and C9. Pings the connections that are silent, and returns where a request that is still unanswered should go
+   * next. It dials that source if need be, whatever rule C4 says. `rejections` is as for `next`.
+   */
+  search(
+    subnet: number,
+    hasTried: (source: Source) => boolean,
+    waitedMs: number,
+    rejections: number,
+  ): Source | undefined {
+    this.#pingSilent(subnet);
+    const ordinary = this.sources.of(subnet).filter((source) => this.sources.isOrdinary(source));
+    const linked = ordinary.filter((source) => this.isLinked(source));
+    const waiting = linked.find((source) => !hasTried(source));
+    if (waiting) return waiting;
+
+    const [dead, hasRoom] = [this.#dead(linked), linked.length < this.sources.width(subnet)];
+    const isToldToWait = !dead && !hasRoom && (rejections >= 2 || this.isStalled(subnet));
+    if (isToldToWait && waitedMs < REPLICAS_AFTER_MS) return undefined;
+    if (performance.now() < this.#searchFromMs) return undefined;
+    const unlinked = ordinary.filter((source) => !this.isLinked(source));
+    const source = unlinked.find((it) => !hasTried(it) || hasRoom || dead) ?? dead;
+    if (!source) return undefined;
+    if (dead && (source === dead || !hasRoom)) this.#close(dead);
+    this.#dial(source, subnet);
     return source;
   }
 
   /** Sends the attempt now, or as soon as its source's connection is open. It waits there until it is removed. */
   send(attempt: Attempt): void {
-    const { connection, attempts } = this.#links.get(attempt.source)!;
+    const link = this.#links.get(attempt.source)!;
+    const { connection, attempts } = link;
+    if (connection.isOpen && attempts.size === 0) link.quietSinceMs = performance.now();
     attempts.set(attempt.key, attempt);
     if (!connection.isOpen) return;
     connection.send(attempt.bytes);
@@ -158,7 +202,7 @@ export class Transport {
     // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
     const [gateway] = this.sources.gateways;
     if (gateway && this.#budget.isRested && ![...this.#links.keys()].some(isGateway))
-      this.#dial(gateway, subnet);
+      this.#spendDial(gateway, subnet);
   }
 
   /** Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it. */
@@ -215,17 +259,54 @@ export class Transport {
     return (isSmall && unlinked.find((source) => !tried.has(source))) || unlinked[0];
   }
 
-  /** Rule C3. The newest connection makes room, so that the client keeps its place in the queue of the oldest. */
-  #dial(source: Source, subnet: number): void {
-    const [primary] = this.open(subnet);
-    const newest = [...this.#links.keys()].findLast((linked) => linked !== primary);
-    const isFull = this.#links.size >= this.sources.connectionsMax;
+  /** Rule C8. Any source refuses a read of a subnet that does not exist at once, and no attempt waits for that answer. */
+  #pingSilent(subnet: number): void {
+    for (const link of this.#linked(subnet).map((source) => this.#links.get(source)!)) {
+      if (!link.connection.isOpen || link.attempts.size === 0 || link.pingedMs !== undefined) continue;
+      const limitMs = link.hasSpoken ? PING_AFTER_MS.heard : PING_AFTER_MS.neverHeard;
+      if (performance.now() - link.quietSinceMs < limitMs) continue;
+      link.pingedMs = performance.now();
+      link.connection.send(encodeQuery(this.newTag(), NO_SUBNET, "Newest", 0, []));
+    }
+  }
+
+  /**
+   * Rules C8 and C9. The one of these whose connection should be given up. Of those that seem dead, the one that has been
+   * silent for longest is spared for a while, or a source that is only slow would never get to answer.
+   */
+  #dead(sources: Source[]): Source | undefined {
+    const [nowMs, linkOf] = [performance.now(), (source: Source) => this.#links.get(source)!];
+    const seemsDead = ({ connection, dialedMs, pingedMs = Infinity }: Link) =>
+      nowMs >=
+      (connection.isOpen ? pingedMs + PONG_MS : dialedMs + OPENING_MS) + this.limits.silenceMs("connect");
+    const [longest, second] = sources
+      .filter((source) => seemsDead(linkOf(source)))
+      .sort((a, b) => linkOf(a).quietSinceMs - linkOf(b).quietSinceMs);
+    return longest && nowMs - linkOf(longest).quietSinceMs >= LONGEST_WAIT_KEPT_MS ? longest : second;
+  }
+
+  /** Rule C4. */
+  #spendDial(source: Source, subnet: number): void {
     this.#budget.spend();
     this.#lastDialed = source;
+    this.#dial(source, subnet);
+  }
+
+  /** Rule C3. A dead connection makes room, or else the newest, so that the client keeps its place in the queue of the oldest. */
+  #dial(source: Source, subnet: number): void {
+    const [primary] = this.open(subnet);
+    const isOrdinary = this.sources.isOrdinary(source);
+    const alike = [...this.#links.keys()].filter((it) => this.sources.isOrdinary(it) === isOrdinary);
+    const surplus =
+      alike.length >= this.sources.connectionsMax &&
+      (this.#dead(alike) ?? alike.findLast((linked) => linked !== primary));
+    if (isOrdinary)
+      this.#searchFromMs = performance.now() + SEARCH_GAP_MS.fixed + jittered(SEARCH_GAP_MS.jittered);
     const attempts: Link["attempts"] = new Map();
     const connection = new Connection(source.url, {
       onOpen: (handshakesMs) => this.#onOpen(source, subnet, handshakesMs),
       onResponse: (response) => {
+        [link.quietSinceMs, link.hasSpoken, link.pingedMs] = [performance.now(), true, undefined];
         for (const [key, answer] of answersIn(response, attempts)) attempts.get(key)?.onAnswer(answer);
       },
       onFailure: (error) => {
@@ -234,17 +315,27 @@ export class Transport {
       },
     });
     const dialedMs = performance.now();
-    this.#links.set(source, { connection, dialedMs, attempts, proven: new Set(), stalled: new Set() });
-    if (isFull) this.#close(newest!);
+    const link: Link = {
+      connection,
+      dialedMs,
+      quietSinceMs: dialedMs,
+      hasSpoken: false,
+      attempts,
+      proven: new Set(),
+      stalled: new Set(),
+    };
+    this.#links.set(source, link);
+    if (surplus) this.#close(surplus);
   }
 
   /** Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent. */
   #onOpen(source: Source, subnet: number, handshakesMs: number): void {
     this.limits.noteHandshakes(handshakesMs);
+    this.#links.get(source)!.quietSinceMs = performance.now();
     for (const attempt of this.#links.get(source)!.attempts.values()) this.send(attempt);
     const losers = this.open(subnet).length === 1 ? this.#linked(subnet).filter((it) => it !== source) : [];
     for (const loser of losers) this.#close(loser);
-    for (const waiter of [...this.#waiting]) waiter.onChange();
+    for (const waiter of [...this.#waiting]) waiter.onChange(source);
     this.#closeIdleSoon();
   }
 
@@ -257,7 +348,7 @@ export class Transport {
     this.#links.delete(source);
     this.sources.demote(source);
     queueMicrotask(() => {
-      if (error) for (const waiter of [...this.#waiting]) waiter.onChange({ source, error });
+      if (error) for (const waiter of [...this.#waiting]) waiter.onChange(source, error);
       for (const attempt of lost) attempt.onLoss(error);
     });
   }

@@ -3,10 +3,11 @@
 
 use std::time::{Duration, Instant};
 
-use tess_protocol::SubnetId;
+use tess_protocol::api::{Query, ReadAt, Request};
+use tess_protocol::{Height, SubnetId};
 
 use super::buyer::{Action, Context};
-use super::dials::DialBudget;
+use super::dials::{DialBudget, jittered};
 use super::limits::Awaited;
 use super::sources::{Source, Sources};
 
@@ -18,6 +19,16 @@ const SPARE_KEPT_FOR: Duration = Duration::from_secs(10);
 const FAILURES_BEFORE_REPLICAS: usize = 3;
 const REPLICAS_AFTER: Duration = Duration::from_secs(20);
 const REPLICAS_AFTER_STALL: Duration = Duration::from_secs(120);
+/// Rule C8.
+const PING_NEVER_HEARD_AFTER: Duration = Duration::from_secs(1);
+const PING_AFTER: Duration = Duration::from_secs(4);
+const PONG_WITHIN: Duration = Duration::from_millis(1500);
+const OPEN_WITHIN: Duration = Duration::from_secs(3);
+const NO_SUBNET: SubnetId = SubnetId(u16::MAX);
+/// Rule C9.
+const SEARCH_GAP_FIXED: Duration = Duration::from_millis(1500);
+const SEARCH_GAP_JITTERED: Duration = Duration::from_secs(1);
+const LONGEST_WAIT_KEPT_FOR: Duration = Duration::from_secs(20);
 
 /// The connections of one buyer, which all its requests share.
 pub(super) struct Links {
@@ -26,6 +37,10 @@ pub(super) struct Links {
     links: Vec<Link>,
     budget: DialBudget,
     last_dialed: Option<Source>,
+    /// Rule C9. When a search may next dial.
+    search_from: Instant,
+    /// Rule T1's limit for a connection to open, which covers the distance.
+    slack: Duration,
     /// Connections to gateways that have failed since one last answered.
     failures: usize,
 }
@@ -35,6 +50,11 @@ struct Link {
     source: Source,
     dialed: Instant,
     is_open: bool,
+    /// When it was dialled, opened or last spoke, or was given a request while it had none.
+    quiet_since: Instant,
+    has_spoken: bool,
+    /// When it was pinged, if it has said nothing since.
+    pinged: Option<Instant>,
     /// The kinds of request that it has answered well.
     proven: [bool; Awaited::KINDS],
     /// The subnets of which its last word was that they are unavailable, or an old proof.
@@ -44,9 +64,9 @@ struct Link {
 }
 
 impl Links {
-    pub(super) fn new(gateways: usize, now: Instant) -> Self {
+    pub(super) fn new(gateways: usize, slack: Duration, now: Instant) -> Self {
         let (sources, budget) = (Sources::shuffled(gateways), DialBudget::new(now));
-        Self { sources, links: Vec::new(), budget, last_dialed: None, failures: 0 }
+        Self { sources, links: Vec::new(), budget, last_dialed: None, search_from: now, slack, failures: 0 }
     }
 
     /// The sources that have a connection, oldest first.
@@ -117,20 +137,94 @@ impl Links {
         untried.or_else(|| may_dial.then(|| self.dial_next(cx, subnet, waited))?)
     }
 
-    /// Dials whatever the rules say.
+    /// Rule C8. Pings the silent connections on which a request waits. Any source refuses a read of a subnet that does not
+    /// exist at once, and no request has this tag.
+    pub(super) fn ping_silent(&mut self, cx: &mut Context, is_used: impl Fn(Source) -> bool) {
+        for link in self.links.iter_mut().filter(|it| it.is_open && it.pinged.is_none() && is_used(it.source))
+        {
+            let limit = if link.has_spoken { PING_AFTER } else { PING_NEVER_HEARD_AFTER };
+            if cx.now >= link.quiet_since + limit {
+                link.pinged = Some(cx.now);
+                let at = ReadAt::Newest { min: Height::GENESIS };
+                let ping = Request::Query(0, Query { subnet: NO_SUBNET, at, ranges: Vec::new() });
+                cx.actions.push(Action::Send(link.source, ping));
+            }
+        }
+    }
+
+    /// Rule C9. Where a request that is still unanswered should go next. That gateway is dialled if need be, whatever rule
+    /// C4 says.
+    pub(super) fn search(
+        &mut self,
+        cx: &mut Context,
+        subnet: SubnetId,
+        has_tried: impl Fn(Source) -> bool,
+        waited: Duration,
+        rejections: usize,
+    ) -> Option<Source> {
+        let linked = || self.all().filter(|source| source.is_gateway());
+        if let Some(waiting) = linked().find(|source| !has_tried(*source)) {
+            return Some(waiting);
+        }
+        let (dead, has_room) = (self.dead(cx.now, true), linked().count() < LINKS_MAX);
+        let is_told_to_wait = dead.is_none() && !has_room && (rejections >= 2 || self.is_stalled(subnet));
+        if cx.now < self.search_from || (is_told_to_wait && waited < REPLICAS_AFTER) {
+            return None;
+        }
+        let mut unlinked = self.sources.gateways().iter().copied().filter(|it| !self.has(*it));
+        let source = unlinked.find(|it| !has_tried(*it) || has_room || dead.is_some()).or(dead)?;
+        match dead {
+            Some(dead) if dead == source => self.close(cx, dead),
+            _ => self.make_room(cx, subnet, source),
+        }
+        self.connect(cx, source);
+        Some(source)
+    }
+
+    /// Dials whatever the rules say, and counts it under rule C4.
     pub(super) fn dial(&mut self, cx: &mut Context, source: Source) {
         self.budget.spend(cx.now);
         self.last_dialed = Some(source);
-        let (is_open, proven, stalled, spare_until) = Default::default();
-        self.links.push(Link { source, dialed: cx.now, is_open, proven, stalled, spare_until });
+        self.connect(cx, source);
+    }
+
+    fn connect(&mut self, cx: &mut Context, source: Source) {
+        if source.is_gateway() {
+            self.search_from = cx.now + SEARCH_GAP_FIXED + jittered(SEARCH_GAP_JITTERED);
+        }
+        let (is_open, has_spoken, pinged, proven, stalled, spare_until) = Default::default();
+        let (dialed, quiet_since) = (cx.now, cx.now);
+        self.links.push(Link {
+            source,
+            dialed,
+            is_open,
+            quiet_since,
+            has_spoken,
+            pinged,
+            proven,
+            stalled,
+            spare_until,
+        });
         cx.actions.push(Action::Connect(source));
     }
 
     /// Returns how long its handshakes took.
     pub(super) fn note_open(&mut self, now: Instant, source: Source) -> Option<Duration> {
         let link = self.get_mut(source)?;
-        link.is_open = true;
+        (link.is_open, link.quiet_since) = (true, now);
         Some(now - link.dialed)
+    }
+
+    /// Rule C8. The source has said something, true or not.
+    pub(super) fn note_response(&mut self, now: Instant, source: Source) {
+        if let Some(link) = self.get_mut(source) {
+            (link.quiet_since, link.has_spoken, link.pinged) = (now, true, None);
+        }
+    }
+
+    /// Rule C8. A connection that had no request is given one, so its silence until now says nothing.
+    pub(super) fn note_first_request(&mut self, now: Instant, source: Source) {
+        self.get_mut(source).into_iter().filter(|link| link.is_open).for_each(|link| link.quiet_since = now);
     }
 
     /// Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
@@ -160,7 +254,6 @@ impl Links {
             self.failures = 0;
         } else if self.budget.is_rested(cx.now) && !self.all().any(Source::is_gateway) {
             // Rule C6. A buyer that has fallen back on a replica goes on looking for a gateway.
-            self.make_room(cx, subnet);
             self.dial(cx, self.sources.gateways()[0]);
         }
     }
@@ -238,18 +331,37 @@ impl Links {
         } else {
             self.sources.gateways().iter().copied().find(|it| !self.has(*it))?
         };
-        self.make_room(cx, subnet);
+        self.make_room(cx, subnet, source);
         self.dial(cx, source);
         Some(source)
     }
 
-    /// Rule C3. The newest connection goes, so that the buyer keeps its place in the queue of the oldest.
-    fn make_room(&mut self, cx: &mut Context, subnet: SubnetId) {
-        if self.links.len() >= LINKS_MAX {
+    /// Rule C3. A dead connection goes, or else the newest, so that the buyer keeps its place in the queue of the oldest.
+    fn make_room(&mut self, cx: &mut Context, subnet: SubnetId, newcomer: Source) {
+        let alike = || self.all().filter(|source| source.is_gateway() == newcomer.is_gateway());
+        if alike().count() >= LINKS_MAX {
             let primary = self.open(cx.now, subnet).first().copied();
-            let newest = self.all().rfind(|source| Some(*source) != primary);
-            self.close(cx, newest.expect("only one is the primary"));
+            let newest = alike().rfind(|source| Some(*source) != primary);
+            let surplus = self.dead(cx.now, newcomer.is_gateway()).or(newest);
+            self.close(cx, surplus.expect("only one is the primary"));
         }
+    }
+
+    /// Rules C8 and C9. The gateway, or else the replica, whose connection should be given up. Of those that seem dead, the one
+    /// that has been silent for longest is spared for a while, or a source that is only slow would never get to answer.
+    fn dead(&self, now: Instant, is_gateway: bool) -> Option<Source> {
+        let seems_dead = |link: &&Link| {
+            let due = if link.is_open {
+                link.pinged.map(|at| at + PONG_WITHIN)
+            } else {
+                Some(link.dialed + OPEN_WITHIN)
+            };
+            link.source.is_gateway() == is_gateway && due.is_some_and(|due| now >= due + self.slack)
+        };
+        let mut dead: Vec<_> = self.links.iter().filter(seems_dead).collect();
+        dead.sort_by_key(|link| link.quiet_since);
+        let is_spared = now < dead.first()?.quiet_since + LONGEST_WAIT_KEPT_FOR;
+        Some(dead.get(usize::from(is_spared))?.source)
     }
 
     pub(super) fn is_stalled(&self, subnet: SubnetId) -> bool {

@@ -11,6 +11,7 @@ use crate::buyers::sources::Source;
 
 impl Buyer {
     pub(in crate::buyers) fn receive(&mut self, cx: &mut Context, from: Source, response: Response) {
+        self.links.note_response(cx.now, from);
         let judged = match response {
             Response::Outcomes(proof) => self.outcomes(cx, from, &proof),
             Response::Read(tag, Ok(proof)) => {

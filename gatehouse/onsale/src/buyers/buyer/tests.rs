@@ -26,6 +26,7 @@ enum Lie {
     /// It sends each page just in time.
     Drips,
     SaysEarly,
+    Swallows,
 }
 
 /// A subnet in whose state a call has been accepted at height 1, and answered at height 2.
@@ -74,6 +75,10 @@ impl Scene {
     fn answer(&mut self, request: api::Request, lie: Option<Lie>) -> (Duration, Vec<Response>) {
         let outcome = [KeyRange::only(keys::outcome_chunk(Height(2), 0))];
         let responses = match (request, lie) {
+            (api::Request::Query(tag, Query { subnet, .. }), _) if subnet != CELL.subnet => {
+                vec![Response::Read(tag, Err(Rejection::WrongSubnet(CELL.subnet)))]
+            }
+            (_, Some(Lie::Swallows)) => Vec::new(),
             (api::Request::Call(call), Some(Lie::SaysEarly)) => {
                 vec![Response::NotAccepted(call.id(), Rejection::NonceEarly { next: Nonce(0) })]
             }
@@ -160,4 +165,104 @@ fn a_buyer_gets_past_a_gateway_that_forges_outcomes_calls_nonces_early_or_repeat
 fn a_buyer_gets_past_a_gateway_that_drips_its_pages() {
     let wait = read_past(Lie::Drips, &[Keys::Prefix(&[])]);
     assert!(wait < Duration::from_secs(6), "{wait:?}");
+}
+
+/// A buyer whose gateways answer at once or never. The replicas never do.
+struct Visit {
+    scene: Scene,
+    buyer: Buyer,
+    now: Instant,
+    /// By gateway.
+    lies: Vec<Option<Lie>>,
+    /// A connection that a cut has caught stays dead, as it does for long under TCP's back-off.
+    is_cut: bool,
+    alive: Vec<Source>,
+    dials: usize,
+}
+
+impl Visit {
+    fn new(seed: u64, gateways: usize) -> Self {
+        fastrand::seed(seed);
+        let (scene, now) = (Scene::new(), Instant::now());
+        let buyer = Buyer::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
+        Self { scene, buyer, now, lies: vec![None; gateways], is_cut: false, alive: Vec::new(), dials: 0 }
+    }
+
+    /// Makes that many more calls, and returns whether all have been answered within `time`.
+    fn call(&mut self, count: usize, time: Duration) -> bool {
+        let verifier = Verifier::new(self.scene.verifier.network().clone()).unwrap();
+        let (until, behaviour) = (self.now + time, Behaviour { checks_freshness: false, redials: false });
+        let mut cx = Context { now: self.now, verifier: &verifier, behaviour, actions: &mut Vec::new() };
+        for _ in 0..count {
+            let kind = Kind::Call { call: self.scene.call.clone(), is_accepted: false, done: Box::new(drop) };
+            self.buyer.submit(&mut cx, CELL, kind, false);
+        }
+        while (!self.buyer.requests.is_empty() || !cx.actions.is_empty()) && cx.now < until {
+            cx.now += STEP;
+            self.buyer.tick(&mut cx);
+            self.buyer.close_idle(&mut cx);
+            while !cx.actions.is_empty() {
+                self.perform(cx.actions.remove(0), &mut cx);
+                self.buyer.close_idle(&mut cx);
+            }
+        }
+        self.now = cx.now;
+        self.buyer.requests.is_empty()
+    }
+
+    fn perform(&mut self, action: Action, cx: &mut Context) {
+        match action {
+            Action::Connect(source) if source.is_gateway() => {
+                self.dials += 1;
+                if !self.is_cut {
+                    self.alive.push(source);
+                    self.buyer.opened(cx, source);
+                }
+            }
+            Action::Send(source @ Source::Gateway(index), request) if self.alive.contains(&source) => {
+                let (_, responses) = self.scene.answer(request, self.lies[usize::from(index)]);
+                responses.into_iter().for_each(|response| self.buyer.receive(cx, source, response));
+            }
+            Action::Close(source) => self.alive.retain(|other| *other != source),
+            _ => {}
+        }
+    }
+}
+
+/// Bug 60.
+#[test]
+fn a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition() {
+    for (seed, cut_s) in (0..).zip([5, 8, 13, 21, 22, 30, 45, 60, 130].repeat(8)) {
+        let mut visit = Visit::new(seed, [3, 4, 6, 18][seed as usize % 4]);
+        assert!(seed % 8 < 4 || visit.call(1, STEP));
+        (visit.is_cut, visit.alive) = (true, Vec::new());
+        assert!(!visit.call(2, Duration::from_secs(cut_s)));
+        visit.is_cut = false;
+
+        assert!(visit.call(0, Duration::from_secs(5)), "seed {seed}, after a cut of {cut_s} s");
+    }
+}
+
+/// Bug 93. The good gateway is another for each call, so the buyer soon has no dial left under rule C4.
+#[test]
+fn a_buyer_always_reaches_the_good_gateway_of_three_within_10_s() {
+    for seed in 0..20 {
+        let mut visit = Visit::new(seed, 3);
+        for call in 0..8 {
+            visit.lies.fill_with(|| Some(if fastrand::bool() { Lie::Swallows } else { Lie::SaysEarly }));
+            visit.lies[fastrand::usize(..3)] = None;
+
+            assert!(visit.call(1, Duration::from_secs(10)), "seed {seed}, call {call}");
+        }
+    }
+}
+
+#[test]
+fn a_buyer_whose_gateways_are_alive_but_have_no_answer_dials_each_of_them_once() {
+    let mut visit = Visit::new(0, 3);
+    visit.lies.fill(Some(Lie::Swallows));
+
+    assert!(!visit.call(1, Duration::from_secs(120)));
+
+    assert_eq!(visit.dials, 3);
 }
