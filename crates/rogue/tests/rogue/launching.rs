@@ -62,6 +62,25 @@ fn a_node_stops_cleanly_on_sigterm() {
     assert!(child.wait().unwrap().success());
 }
 
+/// Bug 99. The two signals are delivered in this order, and the first would be fatal.
+#[test]
+fn a_node_without_a_certificate_outlives_sighup() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::create(&dir, &Options { nodes: 1, ..options() }).unwrap();
+    let mut command = Command::new(options().binary);
+    command.args(["node", "--config"]).arg(folder.config_file(node(0))).stderr(Stdio::null());
+    let mut child = command.spawn().unwrap();
+    let api = &folder.network().member(node(0)).unwrap().addresses.api;
+    eventually(|| std::net::TcpStream::connect(api).is_ok());
+
+    for signal in [Signal::HUP, Signal::TERM] {
+        kill_process(Pid::from_child(&child), signal).unwrap();
+    }
+
+    assert!(child.wait().unwrap().success());
+}
+
 #[test]
 fn two_hosts_each_start_their_own_nodes_and_follow_one_schedule() {
     let dir = tempfile::tempdir().unwrap();

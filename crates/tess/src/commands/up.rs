@@ -9,7 +9,7 @@ use tess_client::Client;
 use tess_cluster::{Cluster, Folder, Gateway, Options};
 use tess_protocol::TenantId;
 use tess_protocol::manager::{Quotas, Tenant};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::Globals;
@@ -42,6 +42,9 @@ pub(crate) struct Args {
 pub(crate) struct LocalNetwork {
     gateways: Vec<Gateway>,
     cluster: Cluster,
+    /// These are caught from before the user is told that Ctrl-C stops the network.
+    interrupt: Signal,
+    terminate: Signal,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -97,6 +100,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
     let gateways = Gateway::start_listed(&env::current_exe()?, cluster.folder(), READY_TIMEOUT)?;
 
     admit_user(&cluster, &Session::open(globals).await?).await?;
+    let (interrupt, terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let network = cluster.network();
     let (subnets, nodes) = (network.subnets.len(), network.nodes().count());
     output.result(
@@ -108,7 +112,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
         .gateways
         .iter()
         .for_each(|address| output.remark(format!("A gateway serves all subnets at {address}.")));
-    Ok(LocalNetwork { gateways, cluster })
+    Ok(LocalNetwork { gateways, cluster, interrupt, terminate })
 }
 
 async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
@@ -130,8 +134,7 @@ async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
 
 /// Reports processes that die, until the user asks to stop. Were this process killed instead, they would die with it.
 pub(crate) async fn supervise(network: LocalNetwork, output: Output) -> Result<Exit> {
-    let LocalNetwork { mut gateways, cluster } = network;
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let LocalNetwork { mut gateways, cluster, mut interrupt, mut terminate } = network;
     let mut reported = Vec::new();
     loop {
         tokio::select! {
