@@ -10,11 +10,16 @@ reader's long read failed with `HeightNotRetained` after its first 10 s.
 **Fix** (`crates/replica/src/proofs/retained.rs`). A height remembers the origins that renew it. When over 16 are renewed, one goes from the class,
 named or not, that has over half. It is the height whose least greedy reader holds most, so reading another's height does not endanger it. Among equals the newest goes.
 
-**Test.** `one_address_cannot_hold_all_the_heights_that_are_renewed`.
+A replica sees a gateway as one origin. So that rule still let a stranger who read through a real gateway cost a reader at another address its height, after 11 s. The gateway cannot ration heights itself: one page
+at 9 s keeps a height until 19 s, so it would have to refuse ordinary pages from a shared address, and a stranger would get a ration at each gateway. Instead it sends each later page as `QueryFor`, a new request that
+carries a 16-bit digest of the reader's address. A reader's greed is then the sum of two counts: the heights that its origin holds for readers no greedier than it, and those that its digest holds through any
+origin. Anyone can name any digest at a replica, but invented readers all count against their origin. A gateway passes on another's digest only from an address that its operator has reserved.
 
-**Cost, and what is left.** Up to 128 origins are remembered for each height. A replica sees a gateway as one origin, so a stranger who reads through a gateway can
-still use up that gateway's part, and its other users must then finish a read in 10 s or ask elsewhere. A limit at the gateway was considered and not built:
-every page renews its height, so a limit that stopped the stranger would also fail ordinary reads from a shared address.
+**Tests.** `one_address_cannot_hold_all_the_heights_that_are_renewed`; `nor_can_it_through_gateways_or_by_inventing_readers`; and, on real processes,
+`one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed`, which was an expected failure.
+
+**Cost, and what is left.** The socket has a ninth kind of request, so replicas must be upgraded before their gateways. Clients need not know it. Up to 512 readers are remembered for each height, and replicas learn 16 bits about
+their addresses. An origin that invents readers can get up to twice its share. Sixteen addresses can still take all 16 heights of their class, and so can someone who names a victim's digest while reading through eight gateways or more.
 
 ## The stale mark
 
@@ -28,6 +33,4 @@ the subnet's time, so it also marks a state that is 10 s old by the machine's da
 
 **Cost.** On a machine whose date is over 10 s ahead, every read comes with the warning. The exit code is still 0.
 
-**Independent attack.** What is left was shown through a real gateway: a stranger there cost a reader at another address its height after 11 s. It was not fixed. One page
-at 9 s keeps a height until 19 s, so the gateway would have to ration ordinary pages, or the protocol would have to name the reader. Its test, which is expected to fail, is
-`one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed`. The stale mark came and went as it should on real nodes with 1.2 and 2 s added to every message.
+**Independent attack.** The stale mark came and went as it should on real nodes with 1.2 and 2 s added to every message.

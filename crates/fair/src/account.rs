@@ -42,6 +42,12 @@ impl Origin {
         };
         Self { address, is_named }
     }
+
+    /// The name under which a gateway tells replicas of this reader. It is the same at every gateway, and too short to give the
+    /// address away.
+    pub fn digest(self) -> u16 {
+        (self.address.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
+    }
 }
 
 /// One client's connection. It carries its origin, so that the account follows the work through every queue.

@@ -80,8 +80,8 @@ struct Admitted {
 enum Kind {
     /// A read of the newest state that is at least at this height.
     Shared(Purpose, Height),
-    /// A page of a retained height.
-    Page(ReadAt),
+    /// A page of a retained height, and the digest of its reader's address.
+    Page(ReadAt, u16),
     Ask(Question),
 }
 
@@ -245,8 +245,10 @@ impl State {
                 session,
                 tag,
                 Query { subnet, at: ReadAt::Newest { min: height_min }, ranges },
+                None,
             ),
-            Request::Query(tag, query) => self.admit_query(session, tag, query),
+            Request::Query(tag, query) => self.admit_query(session, tag, query, None),
+            Request::QueryFor(tag, query, reader) => self.admit_query(session, tag, query, Some(reader)),
             Request::Certificate(tag, height) => {
                 let newest = Kind::Shared(Purpose::NewestCertificate, Height::GENESIS);
                 let kind = height.map_or(newest, |_| Kind::Ask(Question::Certificate(height)));
@@ -301,10 +303,16 @@ impl State {
         session: SessionId,
         tag: Tag,
         Query { subnet, at, ranges }: Query,
+        reader: Option<u16>,
     ) -> Option<Response> {
+        // Only a gateway that the operator has named may speak for others.
+        let reader = reader.filter(|_| session.origin.is_named).unwrap_or(session.origin.digest());
         self.clients.counters.reads += 1;
-        let kind =
-            if let ReadAt::Newest { min } = at { Kind::Shared(Purpose::Read, min) } else { Kind::Page(at) };
+        let kind = if let ReadAt::Newest { min } = at {
+            Kind::Shared(Purpose::Read, min)
+        } else {
+            Kind::Page(at, reader)
+        };
         self.enqueue(session, tag, Selection { subnet, ranges }, kind)
             .err()
             .map(|why| Response::Read(tag, Err(why)))
@@ -470,7 +478,7 @@ impl State {
                     &mut self.clients.counters,
                 );
             }
-            Kind::Page(at) => self.upstream.query(number, tag, selection, at),
+            Kind::Page(at, reader) => self.upstream.query(number, tag, selection, at, reader),
             Kind::Ask(question) => self.upstream.ask(number, tag, subnet, question),
         }
         self.unshared.insert(number, (session, subnet, window.occupy(session.origin, bytes_min), permit));
@@ -480,7 +488,7 @@ impl State {
     fn give_up(&mut self, session: SessionId, tag: Tag, kind: &Kind) {
         let why = Rejection::Unavailable;
         let refusal = match kind {
-            Kind::Shared(Purpose::Read, _) | Kind::Page(_) => Response::Read(tag, Err(why)),
+            Kind::Shared(Purpose::Read, _) | Kind::Page(..) => Response::Read(tag, Err(why)),
             Kind::Shared(Purpose::FirstUpdate, _) => {
                 self.subscriptions.unsubscribe((session, tag));
                 Response::Update(tag, Err(why))

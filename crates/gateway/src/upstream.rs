@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tess_client::dispatch::{Job, Question, Subscriber};
+use tess_client::dispatch::{Done, Job, Question, Subscriber};
 use tess_client::{CancelToken, ConnectionPool, Error, Options, Reading, Receipt, SourceState, Verifier};
 use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
@@ -114,9 +114,9 @@ impl Upstream {
 
     /// Reads the newest state for whoever waits for this selection.
     pub(crate) fn fetch(&self, selection: Arc<Selection>, min: Height) {
-        self.read(selection.subnet, ReadAt::Newest { min }, selection.ranges.clone(), |proof| {
-            Event::Fetched(selection, proof)
-        });
+        let (subnet, ranges) = (selection.subnet, selection.ranges.clone());
+        let done = self.report(|proof| Event::Fetched(selection, proof));
+        self.reads.order(subnet, Job::Query { client: None, at: ReadAt::Newest { min }, ranges, done });
     }
 
     /// Reads nothing, so as to learn the subnet's newest height.
@@ -124,8 +124,15 @@ impl Upstream {
         self.reads.read_then(None, subnet, Vec::new(), drop);
     }
 
-    /// Reads a page of a retained height.
-    pub(crate) fn query(&self, number: u64, tag: Tag, Selection { subnet, ranges }: Selection, at: ReadAt) {
+    /// Reads a page of a retained height, for the reader whose address has this digest.
+    pub(crate) fn query(
+        &self,
+        number: u64,
+        tag: Tag,
+        Selection { subnet, ranges }: Selection,
+        at: ReadAt,
+        reader: u16,
+    ) {
         // As for any read, no source is asked for a height that the gateway has not seen.
         let (at, seen) = match at {
             ReadAt::Retained { min } => (ReadAt::Retained { min: min.min(self.newest(subnet)) }, min),
@@ -135,9 +142,14 @@ impl Upstream {
             at if at < seen => Err(Rejection::Stale { at, seen }),
             _ => Ok(proof),
         };
-        self.read(subnet, at, ranges, move |proof| {
+        let done = self.report(move |proof| {
             Event::Answered(number, Some(Response::Read(tag, proof.and_then(new_enough))))
         });
+        let job = match at {
+            ReadAt::Exactly(height) => Job::RelayPage { reader, height, ranges, done },
+            at => Job::Query { client: None, at, ranges, done },
+        };
+        self.reads.order(subnet, job);
     }
 
     /// Puts a question to any one source, whose answer is passed on as its word.
@@ -166,16 +178,13 @@ impl Upstream {
         self.reads.order(subnet, Job::Subscribe(subscriber));
     }
 
-    fn read(
+    /// The callback of a read, which reports the event that is made of its result.
+    fn report(
         &self,
-        subnet: SubnetId,
-        at: ReadAt,
-        ranges: Vec<KeyRange>,
-        report: impl FnOnce(Result<Proof, Rejection>) -> Event + Send + 'static,
-    ) {
+        event: impl FnOnce(Result<Proof, Rejection>) -> Event + Send + 'static,
+    ) -> Done<Reading> {
         let events = self.events.clone();
-        self.reads
-            .query_then(None, subnet, at, ranges, move |reading| _ = events.send(report(proof_of(reading))));
+        Box::new(move |reading| _ = events.send(event(proof_of(reading))))
     }
 }
 

@@ -73,6 +73,7 @@ impl Corrupt {
     pub(crate) fn request(&mut self, connection: ConnectionId, request: &Request) {
         if let Request::Read(tag, Read { ranges, .. })
         | Request::Query(tag, Query { ranges, .. })
+        | Request::QueryFor(tag, Query { ranges, .. }, _)
         | Request::Subscribe(tag, Subscription { ranges, .. }) = request
         {
             self.reads.insert((connection, *tag), encode(ranges));

@@ -29,6 +29,8 @@ pub enum Request {
     Subscribe(Tag, Subscription),
     /// Ends a subscription. It has no answer, and updates that are already on their way still arrive.
     Unsubscribe(Tag),
+    /// A query that a gateway passes on, with a digest of its reader's address. Renewed heights are shared by that (rule K7).
+    QueryFor(Tag, Query, u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -74,7 +74,9 @@ impl Screened {
             Request::CallWithPass(call, pass) if pass.len() > PASS_BYTES_MAX => {
                 Response::NotAccepted(call.id(), too_large)
             }
-            Request::Read(tag, api::Read { ranges, .. }) | Request::Query(tag, api::Query { ranges, .. })
+            Request::Read(tag, api::Read { ranges, .. })
+            | Request::Query(tag, api::Query { ranges, .. })
+            | Request::QueryFor(tag, api::Query { ranges, .. }, _)
                 if api::is_too_large(ranges) =>
             {
                 Response::Read(*tag, Err(too_large))

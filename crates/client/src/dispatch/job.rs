@@ -31,6 +31,8 @@ pub enum Job {
     Read { client: Option<Client>, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// The same with a choice of height. [`ReadAt::Exactly`] is asked of a source that answered from that height.
     Query { client: Option<Client>, at: ReadAt, ranges: Vec<KeyRange>, done: Done<Reading> },
+    /// Reads a later page for a gateway's client, whose address has the digest `reader`. A source's silence does not end it.
+    RelayPage { reader: u16, height: Height, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Reads a first page, starting with the source whose turn it is. Turns that follow each other go to different ones.
     Retain { client: Client, turn: usize, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Keeps a subscription at some source that works, until it is cancelled.
@@ -46,9 +48,10 @@ impl Job {
         match self {
             Self::Call { done, .. } | Self::Resend { done, .. } => done(Err(error)),
             Self::Relay { mut listener, .. } => listener(Err(error)),
-            Self::Read { done, .. } | Self::Query { done, .. } | Self::Retain { done, .. } => {
-                done(Err(error))
-            }
+            Self::Read { done, .. }
+            | Self::Query { done, .. }
+            | Self::RelayPage { done, .. }
+            | Self::Retain { done, .. } => done(Err(error)),
             Self::Subscribe(mut subscriber) => (subscriber.listener)(Err(error)),
             Self::Ask { done, .. } => done(Err(error)),
             Self::SendOnce(_) => {}
@@ -78,6 +81,8 @@ pub(super) enum Work {
         ranges: Vec<KeyRange>,
         /// Every source that was asked was asked for at least this height.
         at: ReadAt,
+        /// Set for [`Job::RelayPage`].
+        reader: Option<u16>,
         done: Done<Reading>,
     },
     Subscribe {
@@ -261,6 +266,9 @@ impl Work {
                 Some(pass) => Request::CallWithPass(call.clone(), pass),
                 None => Request::Call(call.clone()),
             },
+            Self::Read { ranges, at, reader: Some(reader), .. } => {
+                Request::QueryFor(tag, Query { subnet, at: *at, ranges: ranges.clone() }, *reader)
+            }
             Self::Read { client, ranges, at, .. } => read(at_least(*at, seen(client)), ranges),
             Self::Subscribe { subscriber: Subscriber { client, ranges, interval, .. }, progress } => {
                 let (height_min, ranges) = (progress.height.max(seen(client)), ranges.clone());

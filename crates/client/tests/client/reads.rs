@@ -1,4 +1,5 @@
 use tess_client::{Error, Invalid, Trouble};
+use tess_protocol::api::Rejection;
 
 use crate::model::{ALL, Manner, Model, SUBNET, ms, user};
 
@@ -57,4 +58,26 @@ fn when_no_proof_holds_nothing_is_read_and_the_error_says_why() {
         read.error(),
         Error::ReadTimedOut { trouble: Trouble::Invalid(_, Invalid::Signature), .. }
     ));
+}
+
+/// Bug 98. To a gateway that wakes from a pause, every replica seems as slow as this.
+#[test]
+fn a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must_wait() {
+    let page_from = |manner: &dyn Fn(tess_protocol::Height) -> Manner| {
+        let mut model = Model::new();
+        model.timeout = ms(5000);
+        let (retainer, height) = model.retain();
+        model.make(retainer..retainer + 1, manner(height));
+        let page = model.relay_page(height);
+        model.run(ms(5001));
+        page
+    };
+
+    page_from(&|_| Manner::Far).answer();
+    assert!(matches!(page_from(&|_| Manner::Paused).error(), Error::ReadTimedOut { .. }));
+    let busy = page_from(&|_| Manner::Rejects(Rejection::Overloaded));
+    assert_eq!(busy.error().rejection(), Some(&Rejection::Overloaded));
+    let gone = page_from(&|height| Manner::Rejects(Rejection::HeightNotRetained(height)));
+    assert!(matches!(gone.error(), Error::HeightExpired(_)));
+    assert!(matches!(page_from(&|_| Manner::Dead).error(), Error::HeightExpired(_)));
 }

@@ -45,6 +45,8 @@ pub(super) enum Place {
 pub(super) struct PendingRead {
     pub(super) tag: Tag,
     pub(super) at: ReadAt,
+    /// The digest of its reader's address.
+    pub(super) reader: u16,
     pub(super) ranges: Vec<KeyRange>,
 }
 

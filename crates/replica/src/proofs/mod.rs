@@ -89,6 +89,10 @@ pub enum Room {
 pub fn needs_proof(request: &Request) -> bool {
     matches!(
         request,
-        Request::Read(..) | Request::Query(..) | Request::Subscribe(..) | Request::Unsubscribe(_)
+        Request::Read(..)
+            | Request::Query(..)
+            | Request::QueryFor(..)
+            | Request::Subscribe(..)
+            | Request::Unsubscribe(_)
     )
 }

@@ -14,10 +14,19 @@ const SHARING_TIME: Duration = Duration::from_millis(250);
 
 /// However long it is read, a height is not kept for longer, because it keeps old nodes of the trie in memory.
 const LIFETIME_MAX: Duration = Duration::from_secs(120);
-/// How many heights may outlive their first lifetime. They are shared by origin.
+/// How many heights may outlive their first lifetime. They are shared by origin, and then by reader.
 const RENEWED_MAX: usize = 16;
-/// How many readers of one height are remembered, in each class of origins.
-const READERS_MAX: usize = 64;
+/// How many readers of one height are remembered: in each class of origins, and of one origin.
+const READERS_MAX: usize = 256;
+const ORIGIN_READERS_MAX: usize = 4;
+
+/// Who reads a page. Anyone can name any digest, so it only divides its origin's share.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Reader {
+    pub(super) origin: Origin,
+    /// Of the origin's own address, unless that is a gateway which has named its client.
+    pub(super) digest: u16,
+}
 
 /// The retained heights, oldest first.
 #[derive(Default)]
@@ -28,7 +37,7 @@ struct Retained {
     since: Time,
     until: Time,
     /// Who has renewed it, and until when.
-    readers: BTreeMap<Origin, Time>,
+    readers: BTreeMap<Reader, Time>,
 }
 
 impl Retained {
@@ -67,13 +76,17 @@ impl RetainedHeights {
     }
 
     /// The certificate of a retained height, which is then kept for another lifetime.
-    pub(super) fn renew(&mut self, now: Time, height: Height, reader: Origin) -> Option<Certificate> {
+    pub(super) fn renew(&mut self, now: Time, height: Height, reader: Reader) -> Option<Certificate> {
         let retained = self.0.iter_mut().find(|it| it.certificate.header.height == height)?;
         retained.until =
             (now + RETAINED_HEIGHT_LIFETIME).clamp(retained.until, retained.since + LIFETIME_MAX);
         retained.readers.retain(|_, until| now < *until);
-        let others = retained.readers.keys().filter(|it| it.is_named == reader.is_named && **it != reader);
-        if others.count() < READERS_MAX {
+        let others = retained
+            .readers
+            .keys()
+            .filter(|it| it.origin.is_named == reader.origin.is_named && **it != reader);
+        let neighbours = others.clone().filter(|it| it.origin == reader.origin);
+        if others.count() < READERS_MAX && neighbours.count() < ORIGIN_READERS_MAX {
             retained.readers.insert(reader, retained.until);
         }
         Some(retained.certificate)
@@ -98,8 +111,8 @@ impl RetainedHeights {
 
     /// While too many heights are renewed, the place of the one that must go.
     ///
-    /// It is of the class that has over half of them. A height counts for the reader that has fewest, so nobody can have another's
-    /// height dropped by reading it too. Among equals the newest goes, since its readers have least to lose.
+    /// It is of the class that has over half of them. A height counts for the reader with the least [`usage`], so nobody can have
+    /// another's height dropped by reading it too. Among equals the newest goes, since its readers have least to lose.
     fn surplus(&self, now: Time) -> Option<usize> {
         let renewed = || self.0.iter().take_while(|retained| retained.is_renewed(now));
         renewed().nth(RENEWED_MAX)?;
@@ -109,11 +122,34 @@ impl RetainedHeights {
             )
         };
         let readers = Vec::from_iter(renewed().map(readers));
-        let mut held = BTreeMap::<Origin, usize>::new();
-        readers.iter().flatten().for_each(|reader| *held.entry(*reader).or_default() += 1);
-        let is_named = |place: usize| readers[place].iter().any(|reader| reader.is_named);
+        let usage = usage(&readers);
+        let is_named = |place: usize| readers[place].iter().any(|reader| reader.origin.is_named);
         let are_most_named = (0..readers.len()).filter(|place| is_named(*place)).count() > RENEWED_MAX / 2;
         let places = (0..readers.len()).filter(|place| is_named(*place) == are_most_named);
-        places.max_by_key(|place| readers[*place].iter().map(|reader| held[reader]).min())
+        places.max_by_key(|place| readers[*place].iter().map(|reader| usage[reader]).min())
     }
+}
+
+/// How much each reader of these heights is held to use. It is the sum of two counts of heights.
+///
+/// - Those that its origin has for readers who have no more than it has. So an origin gains little by inventing readers, and a
+///   gateway's modest users do not answer for its greedy ones.
+/// - Those that its digest has through any origin, so that an address gains little by using many gateways.
+fn usage(readers: &[Vec<Reader>]) -> BTreeMap<Reader, u32> {
+    // Sets of heights, with a bit for each place. Heights come due four a second, so there are seldom many over `RENEWED_MAX`.
+    let (mut of_reader, mut of_digest) = (BTreeMap::<Reader, u128>::new(), BTreeMap::<u16, u128>::new());
+    for (place, readers) in readers.iter().enumerate() {
+        for reader in readers {
+            *of_reader.entry(*reader).or_default() |= 1 << place.min(127);
+            *of_digest.entry(reader.digest).or_default() |= 1 << place.min(127);
+        }
+    }
+    let usage_of = |(&reader, own): (&Reader, &u128)| {
+        let neighbours =
+            of_reader.range(Reader { digest: 0, ..reader }..=Reader { digest: u16::MAX, ..reader });
+        let modest = neighbours.map(|(_, heights)| heights).filter(|it| it.count_ones() <= own.count_ones());
+        let of_origin = modest.fold(0, |all, heights| all | heights);
+        (reader, of_origin.count_ones() + of_digest[&reader.digest].count_ones())
+    };
+    of_reader.iter().map(usage_of).collect()
 }

@@ -14,7 +14,7 @@ use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
 use super::backlog::{Backlog, PendingRead, Place, height_min};
 use super::metrics::{Counts, ProofMetrics};
 use super::prover::Prover;
-use super::retained::RetainedHeights;
+use super::retained::{Reader, RetainedHeights};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
@@ -226,9 +226,12 @@ impl ProofServer {
         match request {
             Request::Read(tag, api::Read { height_min, ranges }) => {
                 let query = Query { subnet: self.subnet, at: ReadAt::Newest { min: height_min }, ranges };
-                self.on_query(now, connection, tag, query);
+                self.on_query(now, connection, tag, query, connection.origin.digest());
             }
-            Request::Query(tag, query) => self.on_query(now, connection, tag, query),
+            Request::Query(tag, query) => {
+                self.on_query(now, connection, tag, query, connection.origin.digest())
+            }
+            Request::QueryFor(tag, query, reader) => self.on_query(now, connection, tag, query, reader),
             Request::Subscribe(tag, asked) => {
                 let is_full = self.update(connection, |backlog| {
                     backlog.subscriptions.remove(tag);
@@ -254,13 +257,14 @@ impl ProofServer {
         connection: ConnectionId,
         tag: Tag,
         Query { subnet, at, ranges }: Query,
+        reader: u16,
     ) {
         self.counts.reads += 1;
         if let Err(why) = self.check(now, subnet, height_min(at), &ranges) {
             return self.refuse(connection, Response::Read(tag, Err(why)));
         }
         let until = (height_min(at) > self.certified()).then_some(now + HEIGHT_TIMEOUT);
-        self.update(connection, |backlog| backlog.push_read(PendingRead { tag, at, ranges }, until));
+        self.update(connection, |backlog| backlog.push_read(PendingRead { tag, at, reader, ranges }, until));
     }
 
     fn check(&self, now: Time, subnet: SubnetId, seen: Height, ranges: &[KeyRange]) -> Result<(), Rejection> {
@@ -362,7 +366,7 @@ impl ProofServer {
                 let found = Some(newest).filter(|it| it.header.height == height).or(self.retained.renew(
                     now,
                     height,
-                    connection.origin,
+                    Reader { origin: connection.origin, digest: read.reader },
                 ));
                 found.filter(|it| prover.turn.holds(it)).ok_or(Rejection::HeightNotRetained(height))
             }

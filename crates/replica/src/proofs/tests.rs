@@ -440,6 +440,49 @@ fn one_address_cannot_hold_all_the_heights_that_are_renewed() {
 }
 
 #[test]
+fn nor_can_it_through_gateways_or_by_inventing_readers() {
+    let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
+    let (gateway, home) = (from(99, true), from(0, false));
+    // The ways in which the stranger renews the height with this number: a connection, and the reader that is named on it.
+    let strangers: [&dyn Fn(u16) -> Vec<(ConnectionId, u16)>; 5] = [
+        &|_| vec![(gateway, 1)],
+        &|number| vec![(from(100 + u64::from(number), true), 1)],
+        &|number| vec![(gateway, 1), (home, 100 + number)],
+        &|number| vec![(gateway, 1), (from(100, true), 100 + number)],
+        &|_| vec![(gateway, 1), (from(100, true), 2)],
+    ];
+    for (case, stranger) in strangers.into_iter().enumerate() {
+        let (mut it, mut heights) = (Fixture::new(), Vec::new());
+        let is_served = |it: &mut Fixture, (connection, reader), at| {
+            it.ask(connection, Request::QueryFor(0, Query { subnet: SUBNET, at, ranges: vec![x()] }, reader));
+            it.results(0).pop().unwrap().is_ok()
+        };
+        for number in 0..19 {
+            let at = it.height;
+            assert!(is_served(&mut it, (gateway, 1), ReadAt::Retained { min: at }));
+            heights.push(at);
+            it.set_x(&number.to_string());
+            it.run(250);
+        }
+
+        for second in 0..30 {
+            it.run(1000);
+            it.set_x("busy");
+            for (number, height) in (0..).zip(&heights) {
+                stranger(number)
+                    .into_iter()
+                    .for_each(|way| _ = is_served(&mut it, way, ReadAt::Exactly(*height)));
+            }
+            for (reader, height) in (2..).zip(&heights[16..]) {
+                let is_served = is_served(&mut it, (gateway, reader), ReadAt::Exactly(*height));
+                assert!(is_served, "in case {case} a read failed after {second} s");
+            }
+        }
+        it.state.with_state(&mut |state| assert!(state.versions().count() <= 18));
+    }
+}
+
+#[test]
 fn each_range_stops_at_its_own_limit() {
     let mut it = Fixture::new();
     let limited = |start: &[u8], entries, bytes| KeyRange {

@@ -52,9 +52,8 @@ impl Reader {
     }
 }
 
-/// The open part of bug 68.
+/// Bug 68.
 #[tokio::test]
-#[should_panic(expected = "a stranger has cost another reader its height")]
 async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed() {
     let site = Site::new(tess_cluster::Options { nodes: 1, gateways: 1, ..options() }).await;
     let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();
