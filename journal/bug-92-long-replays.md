@@ -1,20 +1,20 @@
-# Bug 92: a busy subnet replays its logs for over 5 s after a power cut (open)
+# Bug 92: a busy subnet replayed its logs for over 5 s after a power cut
 
 **How it showed.** A tenant filled the blocks of four real processes with small writes, and all four were killed and restarted. They replayed about 120 blocks, and answered
 the first call after 8 to 13 s, on a busy machine. P7 allows 5 s. Nothing was lost, and no answer was wrong.
 
-**Cause.** A node executes again every block since its checkpoint, and a certificate needs n - f nodes that have done so. Rule J8 bounds that by the clock and by memory, and not by work: a turn comes every
-30 s. Its 12 billion gas only stop a node from passing a turn, and never bring one forward. So a subnet that spends more than about a sixth of its time executing can have over 5 s to
-replay. Turns are spread out, which hardly helps, since the quorum needs some of the nodes whose checkpoints are oldest.
+**Cause.** A node executes again every block since its checkpoint, and a certificate needs n - f nodes that have done so. Rule J8 bounded that by the clock and by memory, and not by work: a turn came every
+30 s. So a subnet that spent more than about a sixth of its time executing could have over 5 s to replay.
 
-**Tried.** One more condition in the state worker: write a checkpoint out of turn once the blocks since the last one cost over 2 billion gas to replay. With it the
-story below is answered within 5 s. It was run on nothing else, and is not in the code, because its price is unmeasured and probably high:
+**Fix (rules J8 and H6).** A checkpoint is due once the blocks after the last one cost 1.5 billion gas to replay, which is ten full blocks. That alone is no bound, since the blocks that run while it is
+written must be replayed too. So if the next falls due meanwhile, execution waits, as it does for memory, and the rest is written in parts of 8 MiB. A restart then replays at most 3 billion gas,
+and the few blocks that were on their way to execution. This replaces the 12 billion gas at which a node would not pass its turn.
 
-- The launch's busiest subnet would write a checkpoint every 5 s instead of every 30. A checkpoint of scattered writes is not much smaller for coming
-  sooner ([checkpoints](checkpoints.md)), and sales in which all nodes wrote them again and again missed the target ([growth](growth.md)).
-- It is no bound where checkpoints are slow. The blocks that run while one is written must be replayed too, so a true bound has to hold execution back, as H6 does for memory.
+**Tests.** In the simulator, which charges a nanosecond for each unit of gas, four nodes take 800 costly calls a second for 25 s and lose power. They used to answer after 10.4 s:
+`power_cuts::a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut`. `so_it_does_when_checkpoints_are_slow` needs execution to wait.
 
-**What is left.** Try that condition on the first case, and measure an on-sale and the drills with it.
+**Cost.** The launch's busiest subnet writes a checkpoint about every 4 s instead of every 30, and a checkpoint of scattered writes is not much smaller for coming
+sooner ([checkpoints](checkpoints.md), [growth](growth.md)). A subnet executes no more than 1.5 billion gas in the time that a quorum takes to write one, so slow disks now slow a busy subnet.
 
-**Test.** In the simulator, which charges a nanosecond for each unit of gas, four nodes take 800 costly calls a second for 25 s and lose power. They answer after 10.4 s.
-`power_cuts::a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut` is expected to fail. Its calls write next to nothing, so it shows the replay but not what checkpoints cost.
+**Limits.** The bound is in gas, so it is 5 s only on a machine that executes a unit in about a nanosecond. A node that loses power again before its first checkpoint after a
+restart has up to 1.5 billion more to replay the next time.

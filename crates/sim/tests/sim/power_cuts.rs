@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tess_client::Receipt;
 use tess_protocol::api::Phase;
@@ -155,12 +156,22 @@ fn liars_that_offer_snapshots_do_not_keep_nodes_from_executing_their_own_logs() 
     }
 }
 
-/// Bug 92. Rule J8 lets half a minute's work lie between checkpoints, and a restart does all of it again.
+/// Bug 92. A restart does all the work since the last checkpoint again.
 #[test]
-#[should_panic(expected = "the nodes are still replaying their logs")]
 fn a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut() {
+    answers_after_costly_blocks(Duration::ZERO);
+}
+
+/// Each checkpoint takes longer than it takes the next to fall due.
+#[test]
+fn so_it_does_when_checkpoints_are_slow() {
+    answers_after_costly_blocks(13 * SECOND);
+}
+
+fn answers_after_costly_blocks(checkpoint_delay: Duration) {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     let cell = sim.install_costly_cell(0);
+    sim.slow(0..4, Lane::Checkpoint, checkpoint_delay);
     for _ in 0..250 {
         for _ in 0..80 {
             let client = sim.new_client();

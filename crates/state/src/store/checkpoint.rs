@@ -189,6 +189,11 @@ impl State {
         self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
     }
 
+    /// While this is set, checkpoints are written in the largest parts.
+    pub fn hurry_checkpoints(&mut self, is_hurried: bool) {
+        self.store.iter_mut().for_each(|store| store.is_hurried = is_hurried);
+    }
+
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         if store.writing { Err(Error::Checkpointing) } else { Ok(store) }
@@ -205,10 +210,16 @@ impl State {
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
         let mut next_number = self.idle_store()?.manifest.next_segment_number;
+        let usual = (self.trie.nodes.budget_bytes / 64).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
+        let bytes_max = match (self.idle_store()?.is_hurried, self.trie.nodes.is_pressed()) {
+            (true, _) => HURRY * PART_BYTES_MAX,
+            (false, true) => HURRY * usual,
+            (false, false) => usual,
+        };
         let (slot, records) = self.attempt(|trie, _| {
             let (slot, segment) = trie.segments.for_appending(&mut next_number);
             let offset = segment.bytes;
-            let records = job.encode_part(trie, slot, offset)?;
+            let records = job.encode_part(trie, slot, offset, bytes_max)?;
             if let Some(segment) = &mut trie.segments.slots[slot] {
                 segment.bytes += records.len() as u64;
             }
@@ -225,9 +236,13 @@ impl State {
 
 impl Job {
     /// Encodes nodes for `offset` of the segment in `slot`, children first.
-    fn encode_part(&mut self, trie: &mut Trie, slot: usize, offset: u64) -> Result<Vec<u8>, Error> {
-        let usual = (trie.nodes.budget_bytes / 64).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
-        let bytes_max = if trie.nodes.is_pressed() { HURRY * usual } else { usual };
+    fn encode_part(
+        &mut self,
+        trie: &mut Trie,
+        slot: usize,
+        offset: u64,
+        bytes_max: usize,
+    ) -> Result<Vec<u8>, Error> {
         let mut records = Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096));
         while records.len() < bytes_max {
             let id = match self.pending.pop() {

@@ -46,6 +46,8 @@ pub(crate) struct Store {
     job: Option<Job>,
     /// A part is out with the writer. It outlasts its job if the state is reset meanwhile.
     writing: bool,
+    /// Execution is waiting for the writer, so a long pause for a part delays nothing.
+    is_hurried: bool,
     damage_at_open: Vec<String>,
     /// The files of a checkpoint that could not be opened. The next saved version removes them.
     unusable_files: Vec<String>,
@@ -62,6 +64,7 @@ impl Store {
             unsaved_bytes_before: 0,
             job: None,
             writing: false,
+            is_hurried: false,
             damage_at_open: Vec::new(),
             unusable_files: Vec::new(),
         }
