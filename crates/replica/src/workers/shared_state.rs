@@ -88,13 +88,6 @@ impl SharedState {
         let mut worker = lock(&self.0.worker);
         self.0.worker_waits.store(false, Ordering::Relaxed);
         let result = work(&mut worker);
-        // A version that is not in a checkpoint cannot be evicted, so a reader's must not push execution into a stall.
-        if is_block
-            && worker.state.is_short_of_memory()
-            && let Some(&oldest) = worker.retained.iter().find(|height| worker.state.is_unsaved(height.0))
-        {
-            worker.retained.remove(&oldest);
-        }
         drop(worker);
 
         let mut prover = lock(&self.0.prover);
@@ -153,7 +146,7 @@ impl StateTurn<'_> {
         held.max_by_key(|certificate| certificate.header.height)
     }
 
-    /// Keeps the worker from freeing this version, unless memory runs short.
+    /// Keeps the worker from freeing this version.
     pub(crate) fn retain(&mut self, height: Height) {
         self.worker.retained.insert(height);
     }
