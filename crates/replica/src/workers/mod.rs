@@ -4,6 +4,7 @@ mod checkpoint;
 mod log;
 mod scrubber;
 mod shared_state;
+mod spool;
 mod state;
 mod verifier;
 

@@ -225,29 +225,79 @@ fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
     assert!(!offers_of(&mut churn.sim).contains(&pin), "a lease that is not renewed lapses");
 }
 
-/// The heights that node 0 offers node 3.
+/// One peer leases a state, and then all the others lease later ones, until the source has no room for more.
+#[test]
+fn later_leases_cannot_end_that_of_the_peer_whose_turn_it_is() {
+    let mut churn = Churn::new(20_000, Setup { nodes: 7, memory_budget_bytes: 16 << 20, ..four_nodes() });
+    let honest = (churn.sim.now().0 / 3_600_000_000 % 7).max(1) as usize;
+    let mut leases = Vec::new();
+
+    for peer in [honest].into_iter().chain((1..7).filter(|peer| *peer != honest)) {
+        leases.push((peer, *offers_to(&mut churn.sim, peer).last().unwrap()));
+        churn.run_until(12 * SECOND, |sim| {
+            leases.iter().for_each(|(peer, pin)| sim.inject(*peer, 0, &PeerMessage::KeepSnapshot(*pin)));
+            false
+        });
+    }
+
+    assert_reached(&["catch-up: a lease costs too much, and ends"]);
+    assert!(offers_to(&mut churn.sim, honest).contains(&leases[0].1), "the first lease has ended");
+}
+
 fn offers_of(sim: &mut Sim) -> Vec<Height> {
+    offers_to(sim, 3)
+}
+
+/// The heights that node 0 offers `peer`.
+fn offers_to(sim: &mut Sim, peer: usize) -> Vec<Height> {
     let heights = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
     let seen = heights.clone();
     sim.meddle(move |sending| {
         if let (0, PeerMessage::Snapshots(offers)) = (sending.from, &sending.message)
-            && sending.to.iter().any(|node| node.0 == 3)
+            && sending.to.iter().any(|node| usize::from(node.0) == peer)
         {
             seen.replace(offers.iter().map(|offer| offer.header.height).collect());
         }
     });
-    sim.inject(3, 0, &PeerMessage::FetchSnapshots);
+    sim.inject(peer, 0, &PeerMessage::FetchSnapshots);
     sim.run_for(SECOND / 10);
     heights.take()
 }
 
-/// What is left of bug 30. The bound is lowered so far that the calls of a few seconds pass it.
+/// Bug 30. The bound is lowered so far that the calls of a few seconds pass it.
 #[test]
-#[should_panic(expected = "the node is still catching up")]
 fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     let rigging = Rigging { kept_batch_bytes: Some(4 << 10), ..Rigging::default() };
     Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() })
         .returns(false, |_| {});
+    assert_reached(&["catch-up: a block's batches are read back from the disk"]);
+}
+
+/// A wiped node fetches 85 MB, and meanwhile the subnet takes 320 KB of calls a second.
+#[test]
+fn the_batches_of_a_long_download_wait_on_the_disk() {
+    let mut churn = Churn::new(ROWS * 3 / 2, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    churn.run_until(70 * SECOND, |_| false);
+    churn.sim.wipe([3]);
+    let (mut args, cell, start) = ([0u32; 4_000], churn.cell, churn.sim.now());
+    args[..4].copy_from_slice(&[0, 1, 4, 1]);
+
+    let serves = churn.run_until(90 * SECOND, |sim| {
+        for _ in 0..4 {
+            let client = sim.new_client();
+            let call = sim.sign(&client, cell, "write", &encode(&args));
+            sim.send_to(1, call);
+        }
+        // No node needs a batch in memory for more than 20 s, and one sweep.
+        let held = sim.metric(3, "tess_batches_held_bytes");
+        let has_state = sim.metric(3, "tess_snapshots_fetched_total") > 0;
+        assert!(has_state || held < 23 * 330_000, "it holds {held} bytes of batches");
+        sim.status(3).unwrap().phase == Phase::Serving
+    });
+
+    assert!(serves, "{}", churn.sim.describe());
+    assert!(churn.sim.now().since(start) > 30 * SECOND, "the story needs a longer download");
+    assert_eq!(churn.sim.metric(3, "tess_snapshots_fetched_total"), 1);
 }
 
 /// What is left of bug 29. A certificate needs the returning node's share, and so its state.

@@ -135,6 +135,12 @@ impl State {
             || segments.slots.iter().filter(|slot| slot.is_none()).count() < FREE_SLOTS_MIN
     }
 
+    /// Whether old versions keep a new file from being begun, so that the last one grows and cannot be cleaned.
+    pub fn is_out_of_slots(&self) -> bool {
+        let segments = &self.trie.segments;
+        segments.slots.iter().all(Option::is_some) && segments.retired().next().is_some()
+    }
+
     /// Closes the removed files that no version reads, where their ages alone would keep them. It looks at every node in memory.
     pub fn close_unused_segments(&mut self) {
         if self.trie.segments.retired().next().is_some() {
