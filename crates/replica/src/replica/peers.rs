@@ -26,8 +26,14 @@ impl Replica {
 
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
         let out = &mut self.out;
+        // Rule J12. A piece that this node waits for costs only what it has asked for, and it needs no budget.
+        let is_urgent =
+            matches!(&message, PeerMessage::Piece(piece) if self.catch_up.awaits_urgently(from, piece));
         // A backup asks for snapshot pieces in the node's own name.
-        if from != self.me.index && !self.budgets.admit(now, from, &message, out.take_answered(from)) {
+        if from != self.me.index
+            && !is_urgent
+            && !self.budgets.admit(now, from, &message, out.take_answered(from))
+        {
             return self.tallies.add("tess_peer_messages_over_budget_total", 1);
         }
         match message {
@@ -54,8 +60,12 @@ impl Replica {
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, blocks),
             PeerMessage::FetchSnapshots => {
-                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from)))
+                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from)));
+                if from != self.me.index && self.snapshot_server.is_stalled(now) {
+                    out.tell(from, PeerMessage::Stalled);
+                }
             }
+            PeerMessage::Stalled => self.catch_up.receive_stalled(now, from),
             PeerMessage::Snapshots(offers) => {
                 self.retention
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
@@ -67,10 +77,10 @@ impl Replica {
                 if from == self.me.index {
                     self.retention.lease(now, from, Height(request.version));
                 }
-                self.snapshot_server.receive(from, request)
+                self.snapshot_server.receive(now, from, request)
             }
             PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
-            PeerMessage::Piece(piece) => self.catch_up.receive_piece(from, piece, out),
+            PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),
             PeerMessage::Stream(_) => {}
         }
     }

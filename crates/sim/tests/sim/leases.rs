@@ -43,7 +43,11 @@ struct Churn {
 
 impl Churn {
     fn new(rows: u32, setup: Setup) -> Self {
-        let weather = Weather { link_mbit_s: 24, ..Weather::default() };
+        Self::with_links_of(24, rows, setup)
+    }
+
+    fn with_links_of(link_mbit_s: u32, rows: u32, setup: Setup) -> Self {
+        let weather = Weather { link_mbit_s, ..Weather::default() };
         let mut sim = Sim::new(Setup { real_signatures: false, weather, ..setup });
         let cell = sim.install(0, 1, &wat::parse_str(CELL).unwrap());
         (0..rows).step_by(2_000).for_each(|first| sim.call::<()>(cell, "write", &[first, 2_000, 900, 0, 0]));
@@ -300,11 +304,22 @@ fn the_batches_of_a_long_download_wait_on_the_disk() {
     assert_eq!(churn.sim.metric(3, "tess_snapshots_fetched_total"), 1);
 }
 
-/// What is left of bug 29. A certificate needs the returning node's share, and so its state.
+/// What is left of bug 29. A certificate needs the returning node's share, and so its state, which takes its link 19 s to carry.
 #[test]
 #[should_panic(expected = "no call is answered until the download ends")]
 fn a_subnet_that_needs_a_returning_node_answers_within_5_s() {
-    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    answers_as_one_node_returns_and_another_crashes(24, ROWS);
+}
+
+/// Rule J12. At the usual rate these 112 MB would take over 9 s.
+#[test]
+fn so_it_does_if_the_links_can_carry_what_that_node_has_missed() {
+    answers_as_one_node_returns_and_another_crashes(1_000, 2 * ROWS);
+}
+
+fn answers_as_one_node_returns_and_another_crashes(link_mbit_s: u32, rows: u32) {
+    let mut churn =
+        Churn::with_links_of(link_mbit_s, rows, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
     churn.sim.kill([3]);
     churn.run_until(40 * SECOND, |_| false);
     let Churn { mut sim, cell, .. } = churn;
