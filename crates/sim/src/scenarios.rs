@@ -7,11 +7,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use tess_liar::{Snapshots, Strategy, Streams};
 
-use crate::nemesis::{Nemesis, faults, members};
+use crate::nemesis::{Nemesis, faults};
 use crate::setup::pick;
 use crate::strategies::SNAPSHOTS;
 use crate::workload::Workload;
-use crate::{Lane, Sim};
+use crate::{Lane, Setup, Sim};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -29,17 +29,26 @@ pub(crate) struct Scenario<'a> {
 impl<'a> Scenario<'a> {
     /// Whether the trial with this `rng` keeps a node down among liars that say they no longer hold their snapshots.
     pub(crate) fn has_gone_snapshots(mut rng: Rng, sim: &Sim) -> bool {
-        let (mut nodes, _, kind) = Self::draw(&mut rng, sim);
+        let (mut nodes, _, kind) = Self::draw(&mut rng, &sim.setup);
         (2..4).contains(&kind) && matches!(draw_liars(&mut rng, &mut nodes).snapshots, Snapshots::Gone)
     }
 
-    fn draw(rng: &mut Rng, sim: &Sim) -> (Vec<usize>, bool, u8) {
-        (members(sim, rng.u16(..sim.setup.subnets)).collect(), rng.bool(), rng.u8(0..16))
+    /// Whether besides those liars are the first nodes, and at least two, and nothing else fails meanwhile.
+    pub(crate) fn has_gone_snapshots_first(mut rng: Rng, setup: &Setup) -> bool {
+        let (mut nodes, has_other_faults, kind) = Self::draw(&mut rng, setup);
+        let is_gone = matches!(draw_liars(&mut rng, &mut nodes).snapshots, Snapshots::Gone);
+        (2..4).contains(&kind) && is_gone && nodes.is_sorted() && nodes.len() >= 7 && !has_other_faults
+    }
+
+    fn draw(rng: &mut Rng, setup: &Setup) -> (Vec<usize>, bool, u8) {
+        let size = usize::from(setup.nodes);
+        let first = usize::from(rng.u16(..setup.subnets)) * size;
+        ((first..first + size).collect(), rng.bool(), rng.u8(0..16))
     }
 
     /// Does nothing in most trials. No node may have been tainted yet.
     pub(crate) fn play(mut rng: Rng, sim: &'a mut Sim, workload: &'a mut Workload, nemesis: &'a mut Nemesis) {
-        let (nodes, has_other_faults, kind) = Self::draw(&mut rng, sim);
+        let (nodes, has_other_faults, kind) = Self::draw(&mut rng, &sim.setup);
         let mut scenario = Self { sim, workload, nemesis, rng, has_other_faults, nodes };
         match kind {
             _ if faults(scenario.sim) == 0 => {}

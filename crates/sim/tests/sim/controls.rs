@@ -2,7 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use tess_sim::{Contest, Control, Evolution, Failpoint, Strategy, describe, has_only_dead_branches, search};
+use tess_sim::{
+    Contest, Control, Evolution, Failpoint, Strategy, describe, has_gone_snapshots_first,
+    has_only_dead_branches, search,
+};
 
 use crate::seeds::cores;
 use crate::stories::SECOND;
@@ -58,9 +61,12 @@ fn leaving_blocks_unserved_in_the_log_is_caught() {
     assert_caught(Control::LogNotServed, "progress:");
 }
 
+/// The first 2,000 seeds have fifty that are played out, of which about four show this. These are fifty seeds of the same
+/// search, played as it would play them, but about one in five shows it.
 #[test]
 fn letting_the_same_sources_take_every_request_for_a_snapshot_is_caught() {
-    assert_caught(Control::SourcesDoNotTakeTurns, "progress:");
+    let seeds = (0..20_000_000).filter(|seed| has_gone_snapshots_first(*seed)).take(50);
+    assert_caught_among(seeds, Control::SourcesDoNotTakeTurns, "progress:");
 }
 
 /// Starting from random strategies, the search must find one that keeps calls out, and that needs the fix to be gone.
