@@ -7,14 +7,14 @@ the first call after 8 to 13 s, on a busy machine. P7 allows 5 s. Nothing was lo
 30 s. So a subnet that spent more than about a sixth of its time executing could have over 5 s to replay.
 
 **Fix (rules J8 and H6).** A checkpoint is due once the blocks after the last one cost 1.5 billion gas to replay, which is ten full blocks. That alone is no bound, since the blocks that run while it is
-written must be replayed too. So if the next falls due meanwhile, execution waits, as it does for memory, and the rest is written in parts of 8 MiB. A restart then replays at most 3 billion gas,
-and the few blocks that were on their way to execution. This replaces the 12 billion gas at which a node would not pass its turn.
+written must be replayed too. So if the next falls due meanwhile, execution is slowed to a full block a second, and the rest is written in parts of 8 MiB. A restart then replays 3 billion gas,
+and what ran slowly. Stopping execution was tried first: with slow disks the subnet then answered nothing for as long as a checkpoint took, which breaks P7 too. This replaces the 12 billion gas at which a node would not pass its turn.
 
 **Tests.** In the simulator, which charges a nanosecond for each unit of gas, four nodes take 800 costly calls a second for 25 s and lose power. They used to answer after 10.4 s:
-`power_cuts::a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut`. `so_it_does_when_checkpoints_are_slow` needs execution to wait.
+`power_cuts::a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut`. In `the_replay_is_as_short_when_checkpoints_are_slow` each takes 8 s, and the subnet must neither stop nor replay for long.
 
 **Cost.** The launch's busiest subnet writes a checkpoint about every 4 s instead of every 30, and a checkpoint of scattered writes is not much smaller for coming
-sooner ([checkpoints](checkpoints.md), [growth](growth.md)). A subnet executes no more than 1.5 billion gas in the time that a quorum takes to write one, so slow disks now slow a busy subnet.
+sooner ([checkpoints](checkpoints.md), [growth](growth.md)). A subnet executes little more than 1.5 billion gas in the time that a quorum takes to write one, so slow disks now slow a busy subnet.
 
-**Limits.** The bound is in gas, so it is 5 s only on a machine that executes a unit in about a nanosecond. A node that loses power again before its first checkpoint after a
+**Limits.** The bound is in gas, so it is 5 s only on a machine that executes a unit in about a nanosecond, and writes a checkpoint in about eight seconds. A node that loses power again before its first checkpoint after a
 restart has up to 1.5 billion more to replay the next time.

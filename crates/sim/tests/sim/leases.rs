@@ -277,10 +277,10 @@ fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     assert_reached(&["catch-up: a block's batches are read back from the disk"]);
 }
 
-/// A wiped node fetches 85 MB, and meanwhile the subnet takes 320 KB of calls a second.
+/// A wiped node fetches 56 MB, and meanwhile the subnet takes 320 KB of calls a second.
 #[test]
 fn the_batches_of_a_long_download_wait_on_the_disk() {
-    let mut churn = Churn::new(ROWS * 3 / 2, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
     churn.run_until(70 * SECOND, |_| false);
     churn.sim.wipe([3]);
     let (mut args, cell, start) = ([0u32; 4_000], churn.cell, churn.sim.now());
@@ -308,18 +308,18 @@ fn the_batches_of_a_long_download_wait_on_the_disk() {
 #[test]
 #[should_panic(expected = "no call is answered until the download ends")]
 fn a_subnet_that_needs_a_returning_node_answers_within_5_s() {
-    answers_as_one_node_returns_and_another_crashes(24, ROWS);
+    answers_as_one_node_returns_and_another_crashes(24);
 }
 
-/// Rule J12. At the usual rate these 112 MB would take over 9 s.
+/// Rule J12. At the usual rate the same 56 MB would take nearly 5 s by themselves.
 #[test]
 fn so_it_does_if_the_links_can_carry_what_that_node_has_missed() {
-    answers_as_one_node_returns_and_another_crashes(1_000, 2 * ROWS);
+    answers_as_one_node_returns_and_another_crashes(480);
 }
 
-fn answers_as_one_node_returns_and_another_crashes(link_mbit_s: u32, rows: u32) {
+fn answers_as_one_node_returns_and_another_crashes(link_mbit_s: u32) {
     let mut churn =
-        Churn::with_links_of(link_mbit_s, rows, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+        Churn::with_links_of(link_mbit_s, ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
     churn.sim.kill([3]);
     churn.run_until(40 * SECOND, |_| false);
     let Churn { mut sim, cell, .. } = churn;

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tess_client::Receipt;
 use tess_protocol::api::Phase;
@@ -159,19 +158,8 @@ fn liars_that_offer_snapshots_do_not_keep_nodes_from_executing_their_own_logs() 
 /// Bug 92. A restart does all the work since the last checkpoint again.
 #[test]
 fn a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut() {
-    answers_after_costly_blocks(Duration::ZERO);
-}
-
-/// Each checkpoint takes longer than it takes the next to fall due.
-#[test]
-fn so_it_does_when_checkpoints_are_slow() {
-    answers_after_costly_blocks(13 * SECOND);
-}
-
-fn answers_after_costly_blocks(checkpoint_delay: Duration) {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     let cell = sim.install_costly_cell(0);
-    sim.slow(0..4, Lane::Checkpoint, checkpoint_delay);
     for _ in 0..250 {
         for _ in 0..80 {
             let client = sim.new_client();
@@ -193,4 +181,27 @@ fn answers_after_costly_blocks(checkpoint_delay: Duration) {
     let waited = sim.now().since(start);
     assert!(is_in_time || replaying > 1, "something else took {waited:?}");
     assert!(is_in_time, "the nodes are still replaying their logs after 5 s, and answer after {waited:?}");
+}
+
+/// Each checkpoint takes twice as long as it takes the next to fall due. The subnet must not stop for it either.
+#[test]
+fn the_replay_is_as_short_when_checkpoints_are_slow() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_costly_cell(0);
+    sim.slow(0..4, Lane::Checkpoint, 8 * SECOND);
+    sim.let_client_give_up(false);
+    for _ in 0..270 {
+        for _ in 0..80 {
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "burn", &());
+        }
+        sim.run_for(SECOND / 10);
+        assert_eq!(sim.status(0).unwrap().phase, Phase::Serving, "{}", sim.describe());
+    }
+    let reached = sim.status(0).unwrap().executed;
+    sim.power_off(0..4);
+    sim.start(0..4);
+
+    let is_past = |sim: &Sim| sim.status(0).unwrap().certificate.is_some_and(|it| it.header.height > reached);
+    assert!(sim.run_until(5 * SECOND, |sim| is_past(sim)), "the nodes are still replaying their logs");
 }

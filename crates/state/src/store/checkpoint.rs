@@ -219,6 +219,7 @@ impl State {
         let usual = (self.trie.nodes.budget_bytes / 64).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
         let bytes_max = match (self.idle_store()?.is_hurried, self.trie.nodes.is_pressed()) {
             (true, _) => HURRY * PART_BYTES_MAX,
+            (false, true) if matches!(job.goal, Goal::Spill(_)) => HURRY * PART_BYTES_MAX,
             (false, true) => HURRY * usual,
             (false, false) => usual,
         };
