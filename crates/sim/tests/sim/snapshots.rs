@@ -114,7 +114,11 @@ fn catch_up(sim: &mut Sim, cell: CellId, is_wiped: bool) -> (f64, usize) {
     } else {
         sim.start([12])
     }
-    let start = sim.now();
+    let (start, client) = (sim.now(), sim.new_client());
+    assert!(sim.run_until(30 * SECOND, |sim| metric(sim, 12, "tess_snapshots_fetched_total") > 0));
+    // It needs a new certificate, and an idle subnet would add anything up to its pace for that.
+    let call = sim.sign(&client, cell, "add", &encode(&1u64));
+    sim.send_to(4, call);
     comes_back(sim, 12, 30 * SECOND);
     (sim.now().since(start).as_secs_f64(), sent.get())
 }
@@ -132,9 +136,10 @@ fn however_liars_serve_a_snapshot_they_add_little_time_and_nothing_is_fetched_tw
 
             let (hindered, bytes) = catch_up(&mut sim, cell, is_wiped);
 
-            let figures = format!("{snapshots:?}: {hindered:.1} s against {seconds:.1} s, and {bytes} bytes");
+            let figures = format!("{snapshots:?}: {hindered:.2} s against {seconds:.2} s, and {bytes} bytes");
             println!("{figures}");
-            assert!(hindered < 2.0 * seconds && bytes < bytes_max, "{figures}");
+            // Liars can add a few timeouts to any download, however small.
+            assert!(hindered < 2.0 * seconds.max(0.75) && bytes < bytes_max, "{figures}");
             assert!(sim.disk_bytes(12) < 2 * sim.disk_bytes(11), "{figures}");
         }
     }
