@@ -18,8 +18,9 @@ const USUAL_LAG_MAX: Duration = Duration::from_millis(250);
 const LASTING_STEP_MAX: Duration = Duration::from_secs(2);
 /// Claims are cut to this, which keeps the arithmetic in range.
 const LAG_MAX: Duration = Duration::from_secs(600);
-/// How often each peer's return may clear the backoff between two finalizations. Liars can only pretend so often.
-const RETURNS_MAX: u8 = 4;
+/// Any two nodes' quickest quorums share an honest node. So news of a round, and then a block, can pass through that
+/// node within this many lags of the quickest quorum.
+const RELAYED_LAGS: u32 = 4;
 
 /// Measures every node's lag, and keeps the backoff.
 pub(crate) struct Lags {
@@ -44,8 +45,6 @@ struct Node {
     /// Its lag, as far as that has lasted. Heartbeats that have queued up during a pause or a partition show long round
     /// trips, but they arrive all at once, and this rises only with the time between them.
     lasting: Duration,
-    /// How often its return has cleared the backoff since the last finalization.
-    returns: u8,
 }
 
 impl Node {
@@ -78,8 +77,7 @@ impl Lags {
     pub(crate) fn heard(&mut self, now: Time, from: NodeIndex, sync: Duration, round_trip: Option<Duration>) {
         let index = usize::from(from.0);
         if !self.nodes[index].is_heard(now, self.absent_after) {
-            self.nodes[index] = Node { returns: self.nodes[index].returns, ..Node::default() };
-            self.returned(from);
+            self.nodes[index] = Node::default();
         }
         let node = &mut self.nodes[index];
         let waited = node.heard_at.replace(now).map_or(Duration::ZERO, |at| now.since(at));
@@ -136,25 +134,19 @@ impl Lags {
         self.of_slowest * 5 / 2
     }
 
+    /// The backoff, as far as any node could need it and the quickest quorum can bear it. Whatever has lengthened it, a
+    /// quick quorum therefore never waits long for a maker, and nothing has to put it back.
     pub(crate) fn backoff(&self) -> Duration {
-        self.backoff
+        let bearable = RANK_DELAY_MAX.max(RELAYED_LAGS * self.of_quorum.unwrap_or_default());
+        self.backoff.min(self.delay_for_all()).min(bearable)
     }
 
-    /// Lengthens the backoff after a round that liars alone do not explain, up to what any node could need.
+    /// Lengthens the backoff after a round that liars alone do not explain.
     pub(crate) fn back_off(&mut self) {
-        self.backoff = (self.backoff * 5 / 4).min(self.delay_for_all()).max(RANK_DELAY_MAX);
+        self.backoff = (self.backoff() * 5 / 4).max(RANK_DELAY_MAX);
     }
 
     pub(crate) fn finalized(&mut self) {
         self.backoff = self.backoff * 7 / 8;
-        self.nodes.iter_mut().for_each(|node| node.returns = 0);
-    }
-
-    /// A peer is back, and its absence may be all that made the rounds fail.
-    pub(crate) fn returned(&mut self, peer: NodeIndex) {
-        let returns = &mut self.nodes[usize::from(peer.0)].returns;
-        if self.backoff > RANK_DELAY_MAX && *returns < RETURNS_MAX {
-            (self.backoff, *returns) = (RANK_DELAY_MAX, *returns + 1);
-        }
     }
 }
