@@ -106,6 +106,35 @@ fn nor_does_a_nodes_own_distance_from_a_quick_subnet() {
     assert_eq!(sim.metric(0, "tess_stale_after_microseconds") / 1_000_000, 5);
 }
 
+/// Each certificate comes in under 5 s, but passes that age before the next comes, or would if the subnet stopped.
+#[test]
+fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state() {
+    for (delay_ms, sync_ms) in [(600, 0), (900, 0), (1050, 0), (0, 1100), (0, 1300)] {
+        let (mut sim, cell) = subnet(4);
+        sim.delay(0..4, delay_ms * MS);
+        sim.slow(0..4, Lane::Log, sync_ms * MS);
+        sim.run_for(60 * SECOND);
+        add(&mut sim, cell, 1);
+        assert_eq!(sim.read::<u64>(cell, b"count"), Some(2));
+
+        for _ in 0..300 {
+            sim.run_for(100 * MS);
+            let limit = sim.metric(0, "tess_stale_after_microseconds");
+            assert_eq!(limit, 5_000_000, "with messages of {delay_ms} ms and syncs of {sync_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn one_that_cannot_still_answers_reads() {
+    let (mut sim, cell) = subnet(4);
+    sim.delay(0..4, 2 * SECOND);
+    sim.run_for(60 * SECOND);
+    add(&mut sim, cell, 1);
+
+    assert_eq!(sim.read::<u64>(cell, b"count"), Some(2));
+}
+
 /// Bug 94. Here no certificate is ever under 5 s old, so a replica must serve older states or none.
 #[test]
 #[should_panic(expected = "a slow subnet serves old states")]
