@@ -16,7 +16,8 @@ that it hears, and each use takes the lag that liars cannot turn against it.
 | Use | Lag | Liars can | Why that is harmless |
 |---|---|---|---|
 | the least rank delay | of the quickest quorum | lower it | rounds then fail, and the backoff takes over |
-| the most that the backoff gives | of the slowest node | raise it | the backoff grows only while rounds fail |
+| the most that the backoff gives | four times that | lower it | that still suits f + 1 honest makers |
+| the timeout of an uncontested round | of the slowest node | raise it | an honest quorum ends such a round without a timeout |
 | the age of a block | of the (f + 1)-th slowest | lower it | it then refuses only the blocks of a minority |
 
 The backoff follows the number of unfinalized rounds, which all nodes see alike, and no longer the rivals that one node has seen. While rounds
@@ -30,9 +31,7 @@ shares chanced to come over 3 ms apart, and with the new timing they did not. It
 
 **Cost.** Heartbeats are two bytes longer, so the peer protocol changes. With over f + 2 rounds unfinalized, a maker that fails costs 500 ms.
 
-**Limits.** Each liar can pretend four times between two finalizations to have returned, and so put one node's backoff back to 500 ms. That
-matters only if an honest node needs more, and then it delays the next finalization by a bounded number of rounds, which may be hundreds.
+**Limits.** Beside liars who claim to be near, a distant maker's round is not finalized, and the next must make up for it.
 
-**Independent attack.** The attack under load was run with the distant node 300, 450, 700 and 1,000 ms away, with and without a liar pretending to return every second round. The
-longest pauses were 2.1, 2.5, 4.4 and 6.6 s, and the pretence added under 0.1 s. Liars that took turns to be absent, beside a node 2 s away, caused 10.8 s. All are within the
-5 s and twenty delays that a slow subnet is allowed. No attack was built that times the returns node by node, so the limit above stands untested.
+**Independent attack.** In its first form the backoff rose to suit the slowest node, and a peer's return put it back. That held against the attack under load with the distant node up to a second away,
+but liars could leave it long. [Bug 23](bug-23-long-timers.md) tells what replaced it.

@@ -29,7 +29,7 @@ throughout while the other f lie (in any way but floods) or are down.
 On thirteen real processes with 1.2 s on every message, all 450 calls were answered, after 11 s at the median; before, none of the 425 in that span was. The
 checker of an on-sale now counts a delayed node as connected, and allows 20 times the delay more.
 
-**Cost.** On a slow subnet a replica serves states that are over 5 s old; `tess_stale_after_microseconds` shows its limit. That is unavoidable if it is to serve at all: with syncs of 2 s, no
+**Cost.** On a subnet whose certificates are all over 4.5 s old when they come, a replica serves states that are over 5 s old; `tess_stale_after_microseconds` shows its limit. That is unavoidable if it is to serve at all: with syncs of 2 s, no
 certificate is ever under 5 s old ([bug 94](bug-94-old-states-on-slow-subnets.md)). Liars that the quorum
 needs can make a subnet slow in this sense, by really being slow. A round whose first maker is late costs one more sync on a node or two.
 

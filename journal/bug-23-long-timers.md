@@ -5,22 +5,25 @@ to 17 s to finalize. A liar's block that was dated 7 s back was accepted.
 
 **Cause.** Every such round counted as split, so the rank delay grew to its cap of 7.6 s. Rule N4 let a block be as old as the rank delay.
 
-**Fix.** Rule T4 ([bug 20](bug-20-false-distances.md) has the design). The backoff never gives more than the slowest node's lag calls for, or 500 ms.
-Liars can claim to be that node, so a peer's return puts the backoff back. The age of a block follows no timer: it is 1 s, and as much more
-as f + 1 peers lag.
+**A fix that failed.** The backoff followed the slowest node's lag, and a peer's return put it back, four times at most. A node that crashed four times at its start
+used up its returns, and three honest nodes of four then finalized nothing for over 60 s. Lost messages did the same with no return at all. No rule for resetting can work: a liar can
+pretend whatever resets it, and the end of a fault need not show. Nor can long and short rounds take turns, since the fault may end as a long one begins.
 
-**Tests.** In the simulator: `liars_cannot_leave_long_timers_behind_them` (now 1.2 s), `nor_can_they_use_those_to_backdate_a_block`, and the new
-`nor_can_they_by_claiming_to_be_slow`, which guards what the new rule adds and passes on the old one too.
+**Fix.** Rule T4 ([bug 20](bug-20-false-distances.md) has the design), with no reset. One timer had served two waits, which are now apart.
 
-**Cost.** None beyond bug 20's.
+- *The wait for a maker* is never above 500 ms or four lags of the quickest quorum. Liars cannot raise that while an honest quorum is heard. It is too short for a distant
+  maker beside liars who claim to be near, but it suits f + 1 honest makers, and one of those is enough.
+- *The wait for votes* follows the slowest node, but only in an uncontested round (N6). An honest quorum ends such a round by itself, so it never sits that wait out.
+- While rounds fail, each node passes on the notarization that ends a round (C1). Liars could otherwise start one node's round so early that it made a rival block.
 
-**Limits.** With one honest node that really lags, four liars can raise the age of a block by that node's lag. An honest node that returns for
-the fifth time since the last finalization no longer puts the backoff back. Nor does anything if rounds failed for lost messages, with every
-node heard, while liars claimed to be slow. The next finalization can then wait for a long rank delay at each liar's turn.
+The age of a block follows no timer: it is 1 s, and as much more as f + 1 peers lag.
 
-**Independent attack.** The second of those limits is a real breach of P7, and is **open**. Of four nodes, one crashes four times just after it starts, while a liar claims to be slow and keeps blocks from
-being finalized. When that node stays up, three honest nodes finalize nothing for over 60 s. `a_node_that_returns_at_its_fifth_try_clears_the_timers` is expected to fail. Three fixes were
-considered and none built. Refilling the allowance by time or by rounds, or not counting a false start, lets liars clear the backoff for ever beside a distant honest node, which is bug 20. Not backing off while the
-quickest quorum is slow passes this test, but two liars get round it by claiming different lags.
+**Tests.** In the simulator: `liars_cannot_leave_long_timers_behind_them`, `a_node_that_returns_at_its_fifth_try_clears_the_timers`,
+`lost_messages_leave_no_long_timers_beside_a_liar_that_claims_to_be_slow`, and the three of `after_outages::` that begin with `nor_can_they`. In `false_distances::`, the tests with a node one, two and five seconds
+away show that bug 20 has not come back.
 
-`nor_can_they_backdate_one_by_claiming_to_be_slow` tries the backdated block after the liars have claimed for 20 s to be slow, and it gains them nothing.
+**Cost.** With over f + 2 rounds unfinalized, each node sends each peer one more message a round. Beside liars who claim to be near, a distant maker's round is not finalized.
+
+**Limits.** With one honest node that really lags, four liars can raise the age of a block by that node's lag, and no further. That node cannot tell a backdated block from one that
+took so long to reach it, and its vote with theirs draws in the rest (N5). It must not refuse such blocks, or a subnet whose nodes are all that slow would stop. By keeping silent the same liars
+can make every block that old before it is final.

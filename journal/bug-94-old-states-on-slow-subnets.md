@@ -5,7 +5,7 @@ None was older than 5.5 s and eight times the delay and the sync. No read went b
 
 **Cause.** The fix of [bug 22](bug-22-slow-subnets.md) lets the limit follow the subnet's lag. Before it, such a subnet kept the limit, and answered next to nothing.
 
-**Why no fix is possible.** A state's age counts from its block's time, which the maker sets before anyone has seen the block. The block must then be sent, synced, notarized, finalized and executed,
+**Why the slowest subnets cannot be fixed.** A state's age counts from its block's time, which the maker sets before anyone has seen the block. The block must then be sent, synced, notarized, finalized and executed,
 and the shares of its header gathered. If that takes over 5 s, every certificate is over 5 s old when it first exists. A replica with a fixed limit of 5 s then never serves, and no call or read is
 answered, though all nodes are connected. But a subnet must go on while more than two thirds of it are connected (P7), however slowly. So one of the two promises has to give.
 
@@ -14,8 +14,11 @@ Counting from when the certificate came would only rename the age: the state is 
 **Which gives.** The age, since the old bug was worse. A client sees the age in the certificate, and the TypeScript client marks such a state as stale (F4), whereas no client can work around a subnet that
 answers nothing. A read still never goes below a height that its client has seen.
 
-**What is left.** The argument covers only subnets whose certificates, with the gap until the next, take over 5 s. The limit is a multiple of the measured lag, with slack, so it also rises on subnets that are a little quicker
-than that. `tess_stale_after_microseconds` shows it.
+**Fix, for every other subnet.** The limit used to rise with the lag alone, also where certificates came in time. Now reads keep to 5 s unless, for 10 s, every certificate has been over 4.5 s old when it came (H5).
+The half second is for a client to get its read in. Calls still go by the longer limit, since their answers do not depend on the age of the state that admits them.
+`staleness::a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state` and `one_that_cannot_still_answers_reads` show both sides.
+
+**Cost.** Where a certificate passes the age of 5 s before the next comes, reads are refused in between, and subscriptions are ended. On a subnet that turns slower still, they are refused for 10 s and a round.
 
 **Test.** `staleness::a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old`, in the simulator, is expected to fail. It delays every node by 2 s, and first checks that a call is answered and that no
 certificate is under 5 s old. The states served are 8 to 12 s old. The other tests of `staleness::` hold a quick subnet to 5 s.
