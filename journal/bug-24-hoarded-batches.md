@@ -3,18 +3,28 @@
 **How it showed.** Two nodes were down, and four liars voted only for empty blocks. At each of their turns they made a full block, which every
 honest node voted for and which lost. After 20 minutes each node held 199 MiB, and a restart freed nothing.
 
-**Cause.** Rule M3 bounds the payloads of one chain. But a vote pins and logs its batches even if its block loses.
+With that mended, empty blocks still added 2.5 MB an hour, since rounds went on.
 
-**Fix.** A node has no room (M4) while its log holds over 64 MiB of batches above the finalized height. The count is rebuilt from the log at a start.
-Empty blocks keep the rounds going, and the next finalization makes room again.
+**Cause.** Rule M3 bounds the payloads of one chain. But a vote pins and logs its batches even if its block loses. And each round left a block, a notarization and some marks, none of which
+could go before a block was final.
 
-**Tests.** `hoarding::` in the simulator: 65 MiB after 20 minutes. `nor_by_nodes_that_keep_restarting` is new.
+**Fix, for batches.** A node has no room (M4) while its log holds over 64 MiB of batches above the finalized height. The count is rebuilt from the log at a start.
 
-**Cost.** None while blocks are being finalized.
+**Why the rounds cannot pause.** A node that has started needs three new rounds before it may vote to finalize (S7), and must get them within 5 s however often it has crashed before (P7). A liar
+can say that it has started as often as it likes. So heights must grow, and only the space that they take can be saved.
 
-**Limits.** A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB
-for each of them. And empty blocks still add up, by under three a second, which is a few megabytes of log an hour. That cannot be bounded while
-a returning quorum must finalize within seconds: only another round can show that it has returned.
+**Fix, for blocks.** Rule N8. After 320 unfinalized rounds, nodes vote only for skip blocks. These follow from their parents, so the tree, the log and the messages leave them out (`gaps.rs`),
+and whoever needs them builds them again. The newest mark and notarization go to a second log of 8 KiB segments, which is pruned as it is written. The signer's rules are as they were,
+and each vote still waits for its mark and for the notarization that it rests on. No record of the main log rests on a transient one.
 
-**Independent attack.** The remainder is **open**: with one liar and one node down of four, the log grew by 206 KB in five minutes.
-`the_log_stops_growing_while_nothing_is_finalized` is expected to fail. The bound on batches was checked only by reading and by its own tests.
+Makers still take turns, to choose among notarized parents. If every node took the lowest hash, liars could keep two branches alive by showing one late, and no round would be finalized.
+
+**Tests.** In the simulator: `hoarding::` (65 MiB after 20 minutes), `the_log_stops_growing_while_nothing_is_finalized`, and in `unfinalized::` two hours of an outage, and outages
+with power cuts, wipes, old disks, rival branches and a finalization that is not certified. `a_gap_in_a_chain_is_filled_only_with_skip_blocks_and_only_if_it_is_short` tries false gaps.
+
+**Cost.** None while blocks are being finalized. The log has a new kind of record and files named `transient-*`, and a chain may have gaps, so both formats change. After an outage the first final block is
+a skip block, so new calls wait one more round.
+
+**Limits.** One notarization stays for each 8,192 heights, which is under 2 KB an hour. Without those, a peer could name a gap of any length, which takes a hash for each height to refute.
+When the outage ends, every block is built and executed after all, which takes about 200 bytes each for a while, and the time that [bug 21](bug-21-long-chains.md) gives.
+A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB for each of them.

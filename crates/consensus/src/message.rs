@@ -19,7 +19,8 @@ pub enum Message {
     Heartbeat(Heartbeat),
 }
 
-/// Consecutive blocks, oldest first, and a quorum for the last. The hashes carry its word back to the others.
+/// Consecutive blocks, oldest first, and a quorum for the last. The hashes carry its word back to the others. Skip
+/// blocks between the first and the last may be [left out](crate::fill_gaps).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     pub blocks: Vec<Block>,

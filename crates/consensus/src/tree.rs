@@ -1,12 +1,13 @@
 //! The notarized blocks that descend from the newest finalized one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::{iter, mem};
 
 use tess_protocol::{Block, BlockHash, Height};
 use tess_signer::Notarized;
 
-use crate::Quorum;
+use crate::{Chain, Quorum, gaps};
 
 /// A block's height and hash.
 pub(crate) type Place = (Height, BlockHash);
@@ -21,11 +22,15 @@ const RECENT_BLOCKS: usize = 64;
 pub(crate) const UNMARKED_BLOCKS_MAX: usize = 16;
 
 pub(crate) struct Tree {
-    /// Each block's parent is here too, except the root's.
+    /// Each block's parent is here too, except the root's and those of `above_gaps`.
     blocks: BTreeMap<Place, Entry>,
     root: Place,
     /// The first block to have been seen at the greatest height.
     tip: Place,
+    /// Rule N8. The skip blocks that are let go once they are no longer recent.
+    transient: BTreeSet<Place>,
+    /// The blocks whose parents have been let go.
+    above_gaps: BTreeSet<Place>,
 }
 
 struct Entry {
@@ -35,13 +40,18 @@ struct Entry {
     notarization: Option<Quorum>,
     /// The nearest ancestor with a payload, which may be final by now.
     payload_below: Option<Place>,
+    /// The nearest ancestor that is not transient. All blocks between are skip blocks.
+    base: Place,
 }
 
 impl Tree {
     pub(crate) fn new(root: Block, proof: Notarized) -> Self {
         let place = (root.height, root.hash());
+        let entry = Entry { block: root, proof, notarization: None, payload_below: None, base: place };
         Self {
-            blocks: [(place, Entry { block: root, proof, notarization: None, payload_below: None })].into(),
+            blocks: [(place, entry)].into(),
+            transient: BTreeSet::new(),
+            above_gaps: BTreeSet::new(),
             root: place,
             tip: place,
         }
@@ -81,7 +91,7 @@ impl Tree {
         self.blocks.get(&place)?.notarization.as_ref()
     }
 
-    /// The chain from just above the root up to `place`.
+    /// The chain from just above the root up to `place`, which must have no gaps.
     pub(crate) fn unfinalized(&self, place: Place) -> Vec<&Block> {
         let ancestors = iter::successors(self.get(place), |block| self.get(parent_of(block)));
         let mut chain: Vec<_> = ancestors.take_while(|block| block.height > self.root.0).collect();
@@ -92,23 +102,28 @@ impl Tree {
     /// The same without its older empty blocks, so that a poll costs no more in a long outage.
     pub(crate) fn abridged(&self, place: Place) -> Vec<&Block> {
         let (mut chain, mut next) = (Vec::new(), Some(place));
-        while let Some(entry) = next.filter(|it| it.0 > self.root.0).and_then(|it| self.blocks.get(&it)) {
+        while let Some(place) = next.filter(|it| it.0 > self.root.0)
+            && let Some(entry) = self.blocks.get(&place)
+        {
             chain.push(&entry.block);
-            next =
-                if chain.len() < RECENT_BLOCKS { Some(parent_of(&entry.block)) } else { entry.payload_below };
+            let is_recent = chain.len() < RECENT_BLOCKS && !self.above_gaps.contains(&place);
+            next = if is_recent { Some(parent_of(&entry.block)) } else { entry.payload_below };
         }
         chain.reverse();
         chain
     }
 
     /// The chain up to `place`, from just above the highest of the `known` blocks on it, or else the root. Each block
-    /// comes with its notarization, if it has one.
+    /// comes with its notarization, if it has one. A chain that would begin with a gap begins with the block below it.
     pub(crate) fn way_to(&self, place: Place, known: &[Place]) -> Vec<(&Block, Option<&Quorum>)> {
         let (mut way, mut next) = (Vec::new(), place);
         while let Some(entry) = self.blocks.get(&next).filter(|_| next != self.root && !known.contains(&next))
         {
             way.push((&entry.block, entry.notarization.as_ref()));
-            next = parent_of(&entry.block);
+            next = Some(parent_of(&entry.block)).filter(|it| self.contains(*it)).unwrap_or(entry.base);
+        }
+        if way.last().is_some_and(|(first, _)| parent_of(first) != next) {
+            way.extend(self.get(next).map(|base| (base, None)));
         }
         way.reverse();
         way
@@ -121,15 +136,62 @@ impl Tree {
         way.into_iter().filter_map(|(_, quorum)| quorum.filter(|_| is_long)).cloned().collect()
     }
 
-    /// Adds a block whose parent is here.
-    pub(crate) fn insert(&mut self, block: Block, proof: Notarized) {
-        let place = (block.height, block.hash());
+    /// The nearest block at or below `place` that is not transient.
+    pub(crate) fn base_of(&self, place: Place) -> Place {
+        if self.transient.contains(&place) { self.blocks[&place].base } else { place }
+    }
+
+    /// Adds a block whose parent is here. Only a skip block may be transient.
+    pub(crate) fn insert(&mut self, block: Block, proof: Notarized, is_transient: bool) {
+        let (place, base) = ((block.height, block.hash()), self.base_of(parent_of(&block)));
+        if self.contains(place) {
+            return;
+        }
         let payload_below = self.blocks.get(&parent_of(&block)).and_then(|parent| {
             if parent.block.payload.is_empty() { parent.payload_below } else { Some(parent_of(&block)) }
         });
-        self.blocks.entry(place).or_insert(Entry { block, proof, notarization: None, payload_below });
+        self.blocks.insert(place, Entry { block, proof, notarization: None, payload_below, base });
+        self.transient.extend(is_transient.then_some(place));
         if place.0 > self.tip.0 {
             self.tip = place;
+        }
+    }
+
+    /// Lets go of the transient blocks that are no longer recent.
+    pub(crate) fn thin(&mut self) {
+        let recent = self.tip.0.minus(RECENT_BLOCKS as u64);
+        while let Some(place) = self.transient.first().copied().filter(|place| place.0 < recent) {
+            self.transient.remove(&place);
+            self.above_gaps.remove(&place);
+            self.blocks.remove(&place);
+            let children = self.at(place.0.next()).filter(|(_, child)| child.parent == place.1);
+            let children: Vec<_> = children.map(|(child, _)| child).collect();
+            self.above_gaps.extend(children);
+        }
+    }
+
+    /// The blocks above those gaps that lack any of these heights.
+    fn gaps_at(&self, heights: &RangeInclusive<Height>) -> Vec<Place> {
+        let spans = |top: &&Place| self.blocks[*top].base.0 < *heights.end() && top.0 > *heights.start();
+        self.above_gaps.iter().filter(spans).copied().collect()
+    }
+
+    /// How many blocks [`refill`](Self::refill) would build.
+    pub(crate) fn missing(&self, heights: &RangeInclusive<Height>) -> u64 {
+        self.gaps_at(heights).iter().map(|top| top.0.above(self.blocks[top].base.0)).sum()
+    }
+
+    /// Fills the gaps that lack any of these heights, until the tree is next [thinned](Self::thin).
+    pub(crate) fn refill(&mut self, heights: &RangeInclusive<Height>) {
+        for top in self.gaps_at(heights) {
+            self.above_gaps.remove(&top);
+            let Entry { block, proof, base, .. } = &self.blocks[&top];
+            let blocks: Vec<_> = gaps::skip_blocks(&self.blocks[base].block, top.0).collect();
+            let proofs =
+                proof.of_parent(block).and_then(|it| Chain::prove_each(&blocks, it, Notarized::of_parent));
+            for (block, proof) in blocks.into_iter().zip(proofs.expect("a gap had only skip blocks")) {
+                self.insert(block, proof, true);
+            }
         }
     }
 
@@ -141,10 +203,16 @@ impl Tree {
 
     /// Makes `root` the root, keeping only what descends from it.
     pub(crate) fn reroot(&mut self, root: Block, proof: Notarized) {
+        self.refill(&(root.height..=root.height));
         let old = mem::replace(self, Self::new(root, proof));
-        for (place, entry) in old.blocks {
-            if place.0 > self.root.0 && self.contains(parent_of(&entry.block)) {
+        for (place, mut entry) in old.blocks {
+            let is_above_gap = old.above_gaps.contains(&place);
+            let below = if is_above_gap { entry.base } else { parent_of(&entry.block) };
+            if place.0 > self.root.0 && self.contains(below) {
+                entry.base = self.base_of(below);
                 self.blocks.insert(place, entry);
+                self.transient.extend(old.transient.get(&place));
+                self.above_gaps.extend(is_above_gap.then_some(place));
                 self.tip = place;
             }
         }

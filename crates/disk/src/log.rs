@@ -15,9 +15,12 @@ pub const RECORD_BYTES_MAX: usize = 4 << 20;
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 const NAME_PREFIX: &str = "log-";
+const TRANSIENT_SEGMENT_BYTES: u64 = 8 << 10;
+const TRANSIENT_NAME_PREFIX: &str = "transient-";
 
 pub struct Log {
     disk: Arc<dyn Disk>,
+    prefix: &'static str,
     segment_bytes: u64,
     /// For each segment, the greatest height of its records.
     heights: BTreeMap<u64, u64>,
@@ -53,11 +56,26 @@ pub enum OpenError {
 impl Log {
     /// Reads the log, or starts an empty one, and cuts off any write that a power cut tore.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), OpenError> {
-        let mut segments: Vec<u64> = disk.list()?.iter().filter_map(|name| segment_named(name)).collect();
+        Self::open_named(disk, NAME_PREFIX, SEGMENT_BYTES)
+    }
+
+    /// The same for a second log with small segments, for records that are pruned soon after they are written.
+    pub fn open_transient(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), OpenError> {
+        Self::open_named(disk, TRANSIENT_NAME_PREFIX, TRANSIENT_SEGMENT_BYTES)
+    }
+
+    fn open_named(
+        disk: Arc<dyn Disk>,
+        prefix: &'static str,
+        segment_bytes: u64,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let mut segments: Vec<u64> =
+            disk.list()?.iter().filter_map(|name| segment_named(prefix, name)).collect();
         segments.sort_unstable();
         let mut log = Self {
             disk,
-            segment_bytes: SEGMENT_BYTES,
+            prefix,
+            segment_bytes,
             heights: BTreeMap::new(),
             pending: Encoder::at(0, 0),
             file: None,
@@ -79,14 +97,16 @@ impl Log {
 
     /// Whether the disk holds a log, in whatever format.
     pub fn exists(disk: &dyn Disk) -> io::Result<bool> {
-        Ok(disk.list()?.iter().any(|name| segment_named(name).is_some()))
+        Ok(disk.list()?.iter().any(|name| segment_named(NAME_PREFIX, name).is_some()))
     }
 
-    /// Removes the whole log, unread. It must not be open.
+    /// Removes both logs, unread. They must not be open.
     pub fn remove(disk: &dyn Disk) -> io::Result<()> {
         disk.list()?
             .iter()
-            .filter(|name| segment_named(name).is_some())
+            .filter(|name| {
+                segment_named(NAME_PREFIX, name).or(segment_named(TRANSIENT_NAME_PREFIX, name)).is_some()
+            })
             .try_for_each(|name| disk.remove(name))
     }
 
@@ -126,7 +146,7 @@ impl Log {
             closed.filter(|&(_, &height)| height < below).map(|(&segment, _)| segment).collect();
         for segment in spent {
             probe!("pruning: a segment of the log is removed");
-            self.disk.remove(&name_of(segment))?;
+            self.disk.remove(&name_of(self.prefix, segment))?;
             self.heights.remove(&segment);
         }
         Ok(())
@@ -135,7 +155,7 @@ impl Log {
     fn commit(&mut self) -> io::Result<()> {
         let file = match self.file.take() {
             Some(file) => file,
-            None => self.disk.open(&name_of(self.pending.segment))?,
+            None => self.disk.open(&name_of(self.prefix, self.pending.segment))?,
         };
         let full = self.pending.end() >= self.segment_bytes;
         if full {
@@ -168,7 +188,7 @@ impl Log {
 
     /// Returns whether all that the segment had synced is still there.
     fn recover(&mut self, segment: u64, is_last: bool, records: &mut Vec<Bytes>) -> Result<bool, OpenError> {
-        let name = name_of(segment);
+        let name = name_of(self.prefix, segment);
         let file = self.disk.open(&name)?;
         if is_last {
             file.settle()?;
@@ -228,13 +248,13 @@ impl Log {
     }
 }
 
-fn name_of(segment: u64) -> String {
-    format!("{NAME_PREFIX}{segment:012}")
+fn name_of(prefix: &str, segment: u64) -> String {
+    format!("{prefix}{segment:012}")
 }
 
-fn segment_named(name: &str) -> Option<u64> {
-    let segment = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
-    (name == name_of(segment)).then_some(segment)
+fn segment_named(prefix: &str, name: &str) -> Option<u64> {
+    let segment = name.strip_prefix(prefix)?.parse().ok()?;
+    (name == name_of(prefix, segment)).then_some(segment)
 }
 
 fn read_all(file: &dyn File) -> io::Result<Bytes> {

@@ -16,11 +16,12 @@ impl Consensus {
     pub(super) fn replay(&mut self, records: Vec<Record>) {
         for record in records {
             match record {
-                Record::Adopted(chain) => self.adopt_from_log(chain),
+                Record::Adopted(chain) => self.adopt_from_log(chain, false),
+                Record::Outage(_, Some(chain)) => self.adopt_from_log(chain, true),
                 Record::Made(height) => self.rounds.entry(height).or_default().has_made = true,
                 Record::Equivocation(proof) => _ = self.convict(*proof),
                 Record::StopHeader(header) => self.signer.restore_stop_header(header),
-                Record::Mark(_) => {}
+                Record::Mark(_) | Record::Outage(_, None) => {}
             }
         }
         self.close_old_rounds();
@@ -28,10 +29,15 @@ impl Consensus {
 
     /// Peers hold every notarization that the mark rests on, except perhaps the last. So if a hole in the log lies below
     /// that one, it is kept until they have filled the hole.
-    fn adopt_from_log(&mut self, chain: Chain) {
+    fn adopt_from_log(&mut self, chain: Chain, is_transient: bool) {
         let height = chain.quorum.ballot.height;
+        if height <= self.finalized() {
+            return;
+        }
+        let chain = self.without_gaps(chain);
         if let Some(chain) = self.unknown_part(chain.clone()) {
-            self.check(&chain).into_iter().for_each(|proof| self.adopt(chain.clone(), proof));
+            self.check(&chain).into_iter().for_each(|proof| self.adopt(chain.clone(), proof, is_transient));
+            self.tree.thin();
         } else if height > self.notarized() && height.next() >= self.signer.mark().round {
             self.unjoined.push(chain);
         }
@@ -45,11 +51,12 @@ impl Consensus {
     /// Rule S6. A report counts once this node has reached its round, so a liar's boast only silences the liar.
     pub(super) fn start_signer(&mut self) {
         for chain in std::mem::take(&mut self.unjoined) {
-            if self.unknown_part(chain.clone()).is_some() {
+            if let Some(chain) = self.unknown_part(chain.clone()) {
                 probe!("consensus: a notarization above a hole in the log joins the chain");
-                self.outbox.log(Record::Adopted(chain.clone()));
+                self.check(&chain).into_iter().for_each(|proof| self.log_and_adopt(chain.clone(), proof));
+            } else if chain.quorum.ballot.height > self.notarized() {
+                self.unjoined.push(chain);
             }
-            self.adopt_from_log(chain);
         }
         if self.signer.try_start(self.round()) {
             probe!(

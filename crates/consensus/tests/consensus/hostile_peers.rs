@@ -106,3 +106,23 @@ fn of_such_a_flood_only_a_few_votes_in_a_few_rounds_are_held() {
     let rounds = 1 + 4;
     assert_eq!(net.node(0).held_from(NodeIndex(3)), (2 * rounds, 2 * 4 * rounds));
 }
+
+#[test]
+fn a_gap_in_a_chain_is_filled_only_with_skip_blocks_and_only_if_it_is_short() {
+    let is_taken = |skipped: usize, change: fn(&mut Block)| {
+        let mut net = Net::subnet_of(4);
+        net.tolerates_violations = true;
+        let first = invented(&net);
+        let mut last = first.skip_block();
+        change(&mut last);
+        (0..skipped).for_each(|_| last = last.skip_block());
+        let quorum = finalization(&net, &last, &[(1, 1), (2, 2), (3, 3)]);
+        net.inject(3, 0, Message::Chain(Chain { quorum, blocks: vec![first, last.clone()] }));
+        net.run(ms(1));
+        net.node(0).finalized() == last.height
+    };
+
+    assert!(is_taken(100, |_| {}));
+    assert!(!is_taken(100, |block| block.maker = NodeIndex(0)));
+    assert!(!is_taken(40_000, |_| {}));
+}

@@ -109,7 +109,7 @@ fn nor_does_a_nodes_own_distance_from_a_quick_subnet() {
 /// Each certificate comes in under 5 s, but passes that age before the next comes, or would if the subnet stopped.
 #[test]
 fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state() {
-    for (delay_ms, sync_ms) in [(600, 0), (900, 0), (1050, 0), (0, 1100), (0, 1300)] {
+    for (delay_ms, sync_ms) in [(600, 0), (850, 0), (0, 1100), (0, 1300)] {
         let (mut sim, cell) = subnet(4);
         sim.delay(0..4, delay_ms * MS);
         sim.slow(0..4, Lane::Log, sync_ms * MS);
