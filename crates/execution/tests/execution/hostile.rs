@@ -13,15 +13,15 @@ use crate::net::*;
 const CALLS: u64 = 240;
 const CLIENTS: u64 = 3;
 
-struct Dice(u64, u64);
+pub(crate) struct Dice(pub(crate) u64, pub(crate) u64);
 
 impl Dice {
-    fn below(&mut self, bound: usize) -> usize {
+    pub(crate) fn below(&mut self, bound: usize) -> usize {
         self.1 += 1;
         usize::from_le_bytes(*Hash::of(&encode(&(self.0, self.1))).0.first_chunk().unwrap()) % bound
     }
 
-    fn pick<T: Clone>(&mut self, among: &[T]) -> T {
+    pub(crate) fn pick<T: Clone>(&mut self, among: &[T]) -> T {
         among[self.below(among.len())].clone()
     }
 }

@@ -7,6 +7,7 @@ use tess_protocol::manager::{Quotas, SUSPEND, Suspend};
 use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode};
 use tess_routing::bounds::WAITING_CALLS_MIN;
 
+use crate::hostile::Dice;
 use crate::net::*;
 use crate::quotas::{BUSY, buy, net_with_room};
 
@@ -259,4 +260,90 @@ fn nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting() {
     }
 
     assert!(matches!(last(&net, call), Some(Verdict::Replied(_))), "{:?}", last(&net, call));
+}
+
+/// Bug 72. All that one cell sends to another keeps its order, so the shop's user is behind all that the rival has asked for.
+#[test]
+#[should_panic(expected = "the shop's user still waits")]
+fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell() {
+    let mut net = Net::of(2);
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let buy = [Forward(ask(section, &[Burn(3_000_000)], 0))];
+    for _ in 0..30 {
+        net.send(BOB, rival, &[Flood(ask(wallet, &buy, 0), 125)]);
+        net.round();
+    }
+
+    let call = net.send(ALICE, wallet, &buy);
+    (0..25).for_each(|_| net.round());
+
+    assert!(net.verdict(call) != Verdict::Accepted, "after 5 s the shop's user still waits");
+}
+
+/// Calls come shuffled and repeated, far faster than tiny quotas let them through, while subnet 2 is cut off for a long time.
+fn crowd(seed: u64) {
+    const CLIENTS: usize = 30;
+    let (mut net, mut dice) = (net_with_room(3, 2, 4), Dice(seed, 0));
+    let cells = net.probes([0, 0, 1, 2]);
+    let (mut calls, mut nonces) = (Vec::new(), [[0; 2]; CLIENTS]);
+    for tag in 0..400 {
+        let (client, from, to, next) =
+            (dice.below(CLIENTS), dice.below(2), dice.pick(&cells), dice.pick(&cells));
+        let direct = ask(to, &[], u64::MAX);
+        let scripts = [
+            vec![],
+            vec![Forward(direct.clone())],
+            vec![Send(direct.clone())],
+            vec![Send(direct.clone()), Forward(direct.clone())],
+            vec![Forward(ask(to, &[Forward(ask(next, &[], u64::MAX))], u64::MAX))],
+            vec![Forward(direct.then(&[Forward(ask(next, &[], u64::MAX))]))],
+        ];
+        let script = [vec![Note(tag)], dice.pick(&scripts)].concat();
+        calls.push((net.sign(client as u32, cells[from], nonces[client][from], &script), to.subnet.0 == 2));
+        nonces[client][from] += 1;
+    }
+
+    let (mut turned_away, mut rounds) = (0, 0..600);
+    while calls.iter().any(|(call, _)| last(&net, call.id()).is_none_or(|it| it == Verdict::Accepted)) {
+        let round = rounds.next().expect("calls wait for ever");
+        net.cut_off = (5..45).contains(&round).then_some(2).into_iter().collect();
+        net.gas = dice.pick(&[0, 1, 300_000, BLOCK_GAS_MAX, BLOCK_GAS_MAX]);
+        let unsent =
+            Vec::from_iter(calls.iter().filter(|(call, _)| last(&net, call.id()).is_none()).take(40));
+        (0..unsent.len()).for_each(|_| _ = net.submit(&dice.pick(&unsent).0));
+        turned_away += net.block(0).turned_away.iter().filter(|it| it.1 == Rejection::Overloaded).count();
+        net.gas = BLOCK_GAS_MAX;
+        [1, 2].into_iter().for_each(|subnet| _ = net.block(subnet));
+    }
+    net.settle();
+
+    assert!(turned_away > 0, "seed {seed}: no call was on trial");
+    for (call, needs_the_slow_subnet) in &calls {
+        let verdict = net.verdict(call.id());
+        assert!(
+            verdict == replied(&()) || (verdict == BUSY && *needs_the_slow_subnet),
+            "seed {seed}: {verdict:?}"
+        );
+    }
+    for cell in &cells[..2] {
+        let noted = net.tags(*cell);
+        for sender in (0..CLIENTS).map(|client| key(client as u32).public()) {
+            let is_theirs = |tag: &u64| {
+                calls
+                    .get(*tag as usize)
+                    .is_some_and(|(call, _)| (call.sender(), call.cell()) == (sender, *cell))
+            };
+            let served =
+                (0..400).filter(is_theirs).filter(|tag| net.verdict(calls[*tag as usize].0.id()) != BUSY);
+            assert!(noted.iter().copied().filter(is_theirs).eq(served), "seed {seed}: not once and in order");
+        }
+    }
+    assert_eq!(net.subnets[0].summary.next_timer, None, "seed {seed}: something still waits");
+}
+
+#[test]
+fn calls_that_wait_or_are_on_trial_run_once_and_in_order_and_are_busy_only_for_a_subnet_that_is_cut_off() {
+    crate::stories::seeds().for_each(crowd);
 }
