@@ -5,7 +5,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::{Caller, Failure, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
-use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
+use tess_routing::{Answer, Body, Message, Need, Slot, Traffic, WayBack};
 
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
@@ -59,8 +59,8 @@ impl<'a> Runner<'a> {
                 Err(why) => return self.traffic().turn_away(call, why),
             }
         }
-        let Some(message) = self.traffic().hold(message) else { return };
         let Some(message) = self.traffic().wait_behind(message) else { return };
+        let Some(message) = self.traffic().hold(message) else { return };
         self.traffic().begin(slot, &message);
         let Message { to, body, way_back } = message;
         let gas_before = self.traffic().gas_used();
@@ -96,7 +96,7 @@ impl<'a> Runner<'a> {
         let (entry, args) = (Entry::Call(call.method()), call.args());
         let ending = self.invoke(slot, Task { module, entry, args, caller, limit: StorageLimit::Quota });
         let world = self.world();
-        let must_wait = world.awaited_room(&ending, message.way_back.call_number()).is_some();
+        let must_wait = world.awaited_room(&ending).is_some();
         world.undo();
         world.traffic.take_back(slot);
         world.traffic.note_cost(slot, world.traffic.gas_used() - gas_before);
@@ -135,9 +135,17 @@ impl<'a> Runner<'a> {
         let ending = self.invoke_or_clean_up(slot, Task { module, entry, args, caller, limit });
 
         let world = self.world();
-        if let Body::Client(_) = body
-            && let Some(need) = world.awaited_room(&ending, way_back.call_number())
-        {
+        let tenant = world.traffic.id(slot).tenant;
+        let awaited = match (body, &ending, way_back.origin_other_than(tenant)) {
+            (Body::Client(_), ..) => world.awaited_room(&ending),
+            // Rule Q10.
+            (Body::Call { from, .. }, Ending::Forward(call), origin @ Some(_)) if from.tenant != tenant => {
+                let need = Need { subnet: call.to.subnet, calls: 1, origin };
+                world.traffic.must_wait(slot, need, 0).then_some(need)
+            }
+            _ => None,
+        };
+        if let Some(need) = awaited {
             world.undo();
             world.traffic.take_back(slot);
             let message = Message { to: world.traffic.id(slot), body: owned_body, way_back };

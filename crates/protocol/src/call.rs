@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Who sent a message to a cell. The platform has verified it either way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Caller {
     Client(PublicKey),
     Cell(CellId),

@@ -57,11 +57,13 @@ impl Backlogs {
         if row.stored() == 0 && !self.cells.contains_key(&cell) {
             return;
         }
-        let gas = row.stored() * row.message_gas.get();
+        // Rule Q10. Those are paced where they come in. If they counted, another tenant could keep the cell's clients out.
+        let own = row.stored().saturating_sub(row.waiting_for_others.into());
+        let gas = own * row.message_gas.get();
         let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
         let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
         *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
-        if row.stored() >= CELL_CONGESTED_MESSAGES || gas >= CELL_CONGESTED_GAS {
+        if own >= CELL_CONGESTED_MESSAGES || gas >= CELL_CONGESTED_GAS {
             self.congested.insert(cell);
         } else {
             self.congested.remove(&cell);

@@ -50,6 +50,9 @@ pub const LIGHT_GAS: u64 = BLOCK_GAS_MAX / 32;
 pub const VISITOR_MESSAGES: u64 = LIGHT_MESSAGES / 2;
 pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 
+/// A tenant forwards as many of another's calls at once as were answered in this time, and [`VISITOR_MESSAGES`] more.
+pub const PACING_PERIOD: Duration = Duration::from_secs(1);
+
 /// How many cells of one chain may be waiting for an answer.
 pub const WAY_BACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.

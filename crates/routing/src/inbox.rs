@@ -17,6 +17,7 @@ use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
+use crate::waiting::Source;
 use crate::{Body, Message, Traffic};
 
 /// The value under [`keys::cell`].
@@ -42,6 +43,9 @@ pub struct CellRow {
     /// Its forwards in chains that other tenants began, which count against none of its quotas (rule Q1).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) unanswered_for_others: Unanswered,
+    /// How many of the messages in its inbox its own tenant has forwarded in such chains (rule Q10).
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) waiting_for_others: u32,
 }
 
 impl CellRow {
@@ -74,6 +78,12 @@ impl OpenCell {
     }
 }
 
+/// Whether it is a call from the cell's own tenant, in a chain that another began.
+fn is_forwarded_for_another(Message { to, body, way_back }: &Message) -> bool {
+    matches!(body, Body::Call { from, .. } if from.tenant == to.tenant)
+        && way_back.origin_other_than(to.tenant).is_some()
+}
+
 impl Traffic {
     /// `None` if this subnet has no such cell.
     pub fn open_cell(&mut self, id: CellId) -> Option<Slot> {
@@ -100,6 +110,7 @@ impl Traffic {
             retired: BTreeMap::new(),
             visitors: BTreeMap::new(),
             unanswered_for_others: Unanswered::default(),
+            waiting_for_others: 0,
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -168,6 +179,7 @@ impl Traffic {
     pub(crate) fn enqueue(&mut self, slot: Slot, message: Message) {
         self.usage_mut(message.to.tenant).waiting += 1;
         let cell = &mut self.cells[slot.0];
+        cell.row.waiting_for_others += u32::from(is_forwarded_for_another(&message));
         self.arrivals.push(&mut cell.arrivals, message);
         cell.is_changed = true;
         self.wake(slot);
@@ -188,9 +200,11 @@ impl Traffic {
 
     /// Takes the cell's next message, which must now be given to [`Traffic::hold`] or to [`Traffic::begin`].
     pub fn take(&mut self, slot: Slot) -> Option<Message> {
+        self.source = Source::Held;
         if let Some(message) = self.take_released(self.id(slot)).or_else(|| self.take_ready(slot)) {
             return Some(message);
         }
+        self.source = Source::Inbox;
         let cell = &mut self.cells[slot.0];
         let message: Message = if cell.row.stored() == 0 {
             self.arrivals.pop(&mut cell.arrivals)?
@@ -201,6 +215,9 @@ impl Traffic {
             self.state.delete(&key);
             message
         };
+        // Version 6 did not count them.
+        cell.row.waiting_for_others =
+            cell.row.waiting_for_others.saturating_sub(is_forwarded_for_another(&message).into());
         cell.is_changed = true;
         let usage = self.usage_mut(message.to.tenant);
         usage.waiting = usage.waiting.saturating_sub(1);
@@ -212,14 +229,15 @@ impl Traffic {
     pub fn begin(&mut self, slot: Slot, message: &Message) {
         self.cells[slot.0].messages_run += 1;
         self.row_mut(slot).summary.seq += 1;
-        self.runs_anothers_chain = message.way_back.is_anothers(message.to.tenant);
+        let origin = message.way_back.origin_other_than(message.to.tenant);
+        self.runs_anothers_chain = origin.is_some();
         if let Body::Answer { from, .. } = &message.body {
             self.vacate(slot, from.subnet, &message.way_back);
-            self.freed = Some((message.to.tenant, self.router.destination(from.subnet)));
+            self.freed = Some((message.to.tenant, (self.router.destination(from.subnet), origin)));
         }
     }
 
-    /// Takes back [`Traffic::begin`] for a client's call whose run has been undone, and is to leave no trace.
+    /// Takes back [`Traffic::begin`] for a call whose run has been undone, and is to leave no trace.
     pub fn take_back(&mut self, slot: Slot) {
         self.cells[slot.0].messages_run -= 1;
         self.row_mut(slot).summary.seq -= 1;

@@ -79,7 +79,7 @@ pub(crate) fn visitor_queue(cell: CellId, sender: TenantId) -> Vec<u8> {
     key
 }
 
-/// Under it, [`numbered`] by their receipts, is what each call that waits for room waits for.
+/// Under it, [`numbered`] by ticket, is what each call that waits for room waits for.
 pub(crate) fn waiting_places() -> Vec<u8> {
     vec![PRIVATE, WAITING_PLACES]
 }

@@ -135,11 +135,6 @@ impl WayBack {
         self.steps.is_empty() && self.client.is_none()
     }
 
-    /// How many calls were accepted before the client's. A call that is on trial comes after them all.
-    pub fn call_number(&self) -> u64 {
-        self.client.map_or(u64::MAX, |receipt| receipt.number)
-    }
-
     /// Rule I4.
     pub fn is_full(&self) -> bool {
         self.steps.len() >= WAY_BACK_STEPS_MAX

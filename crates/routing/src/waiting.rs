@@ -1,14 +1,12 @@
-//! Clients' calls that wait for room (rule Q6).
+//! Calls that wait: a client's for room (rule Q6), and another tenant's for its turn to be forwarded (rule Q10).
 //!
-//! Such a call has been run and undone. It holds no room, so no chain can be waiting for it. Its client's later calls to
-//! the cell wait behind it, and all other messages go past.
+//! Such a call has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_crypto::PublicKey;
-use tess_protocol::{CellId, SubnetId, TenantId, Time};
+use tess_protocol::{Caller, CellId, SubnetId, TenantId, Time};
 use tess_state::State;
 
 use crate::bounds::{
@@ -23,25 +21,33 @@ use crate::{Body, Message, Router, Slot, Traffic};
 pub struct Need {
     pub subnet: SubnetId,
     pub calls: u32,
+    /// The tenant that began the chain, if the call is not a client's.
+    pub origin: Option<TenantId>,
 }
 
-/// One row, under the number of the call's receipt. The call itself is in another, so that the index loads quickly.
+/// One row, under the call's number, which is a ticket. The call itself is in another, so that the index loads quickly.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Place {
     cell: CellId,
-    client: PublicKey,
-    /// `None` if it has not run yet, because it came behind another of its client's.
+    sender: Caller,
+    /// `None` if it has not run yet, because it came behind another of its sender's.
     need: Option<Need>,
 }
 
 impl Place {
     fn line(&self) -> Line {
-        self.need.map(|need| need.subnet)
+        self.need.map(|need| (need.subnet, need.origin))
+    }
+
+    fn clients_calls(&self) -> u64 {
+        matches!(self.sender, Caller::Client(_)).into()
     }
 }
 
-/// The subnet towards which calls wait for room. Those in the line `None` wait only for gas.
-pub(crate) type Line = Option<SubnetId>;
+/// The subnet and the origin of a [`Need`].
+pub(crate) type Room = (SubnetId, Option<TenantId>);
+/// Those in the line `None` wait only for gas.
+pub(crate) type Line = Option<Room>;
 
 /// An index of the calls that wait.
 #[derive(Default)]
@@ -49,19 +55,21 @@ pub(crate) struct Waiting {
     cells: BTreeMap<CellId, WaitingCell>,
     /// Each cell that has calls in a line.
     turns: BTreeSet<(TenantId, Line, CellId)>,
-    counts: BTreeMap<TenantId, u64>,
+    /// How many of each tenant's are from clients.
+    clients_calls: BTreeMap<TenantId, u64>,
 }
 
 #[derive(Default)]
 struct WaitingCell {
-    calls: BTreeMap<(PublicKey, u64), Place>,
-    /// Each client's first call, in order of acceptance. No line is empty.
+    clients_calls: u64,
+    calls: BTreeMap<(Caller, u64), Place>,
+    /// Each sender's first call, by number. No line is empty.
     lines: BTreeMap<Line, BTreeMap<u64, Place>>,
 }
 
 impl WaitingCell {
-    fn first_of(&self, client: PublicKey) -> Option<(u64, Place)> {
-        let first = self.calls.range((client, 0)..=(client, u64::MAX)).next();
+    fn first_of(&self, sender: Caller) -> Option<(u64, Place)> {
+        let first = self.calls.range((sender, 0)..=(sender, u64::MAX)).next();
         first.map(|((_, number), place)| (*number, *place))
     }
 }
@@ -74,19 +82,25 @@ impl Waiting {
     }
 
     fn insert(&mut self, number: u64, place: Place) {
-        self.change(place, |cell| _ = cell.calls.insert((place.client, number), place));
-        *self.counts.entry(place.cell.tenant).or_default() += 1;
+        self.change(place, |cell| {
+            cell.calls.insert((place.sender, number), place);
+            cell.clients_calls += place.clients_calls();
+        });
+        *self.clients_calls.entry(place.cell.tenant).or_default() += place.clients_calls();
     }
 
     fn remove(&mut self, number: u64, place: Place) {
-        self.change(place, |cell| _ = cell.calls.remove(&(place.client, number)));
-        *self.counts.entry(place.cell.tenant).or_default() -= 1;
+        self.change(place, |cell| {
+            cell.calls.remove(&(place.sender, number));
+            cell.clients_calls -= place.clients_calls();
+        });
+        *self.clients_calls.entry(place.cell.tenant).or_default() -= place.clients_calls();
     }
 
-    /// Changes the calls of that place's client, and keeps the first of them in its line.
-    fn change(&mut self, Place { cell: id, client, .. }: Place, change: impl FnOnce(&mut WaitingCell)) {
+    /// Changes the calls of that place's sender, and keeps the first of them in its line.
+    fn change(&mut self, Place { cell: id, sender, .. }: Place, change: impl FnOnce(&mut WaitingCell)) {
         let cell = self.cells.entry(id).or_default();
-        if let Some((number, first)) = cell.first_of(client) {
+        if let Some((number, first)) = cell.first_of(sender) {
             let line = cell.lines.entry(first.line()).or_default();
             line.remove(&number);
             if line.is_empty() {
@@ -95,7 +109,7 @@ impl Waiting {
             }
         }
         change(cell);
-        if let Some((number, first)) = cell.first_of(client) {
+        if let Some((number, first)) = cell.first_of(sender) {
             cell.lines.entry(first.line()).or_default().insert(number, first);
             self.turns.insert((id.tenant, first.line(), id));
         }
@@ -104,15 +118,15 @@ impl Waiting {
         }
     }
 
-    /// Whether one of the cell's calls that was accepted before that number waits for room towards the subnet.
-    pub(crate) fn has_earlier(&self, cell: CellId, subnet: SubnetId, number: u64) -> bool {
-        let line = self.cells.get(&cell).and_then(|cell| cell.lines.get(&Some(subnet)));
+    /// Whether one of the cell's calls with a lower number waits for that room.
+    pub(crate) fn has_earlier(&self, cell: CellId, room: Room, number: u64) -> bool {
+        let line = self.cells.get(&cell).and_then(|cell| cell.lines.get(&Some(room)));
         line.and_then(BTreeMap::first_key_value).is_some_and(|(first, _)| *first < number)
     }
 
-    /// Whether a call of that client's to the cell waits, which was accepted before that number.
-    pub(crate) fn is_behind(&self, cell: CellId, client: PublicKey, number: u64) -> bool {
-        self.cells.get(&cell).and_then(|cell| cell.first_of(client)).is_some_and(|(first, _)| first < number)
+    /// Whether a message of that sender's to the cell waits.
+    pub(crate) fn is_behind(&self, cell: CellId, sender: Caller) -> bool {
+        self.cells.get(&cell).is_some_and(|cell| cell.first_of(sender).is_some())
     }
 
     /// Each tenant's lines, once.
@@ -141,20 +155,34 @@ impl Router {
     }
 }
 
-/// The client of a call that has taken its nonce, and how many calls were accepted before it.
-fn client_and_number(message: &Message) -> Option<(PublicKey, u64)> {
-    let Body::Client(call) = &message.body else { return None };
-    Some((call.sender(), message.way_back.client?.number))
+/// `None` for a message from the cell's own tenant, which never waits.
+fn sender(message: &Message) -> Option<Caller> {
+    match &message.body {
+        Body::Client(call) => Some(Caller::Client(call.sender())),
+        Body::Call { from, .. } | Body::Answer { from, .. } => {
+            (from.tenant != message.to.tenant).then_some(Caller::Cell(*from))
+        }
+        Body::Timer { .. } => None,
+    }
+}
+
+/// Where the message that was last taken came from.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Inbox,
+    /// With its number, which it keeps if it must wait again.
+    Waiting(u64),
+    Held,
 }
 
 impl Traffic {
     /// Rule Q7. Whether so many calls wait that a new one to this cell is accepted only if it need not.
     pub(crate) fn has_many_waiting(&self, cell: CellId) -> bool {
         let waiting = &self.router.waiting;
-        let Some(of_tenant) = waiting.counts.get(&cell.tenant).filter(|_| !cell.is_manager()) else {
+        let Some(of_tenant) = waiting.clients_calls.get(&cell.tenant).filter(|_| !cell.is_manager()) else {
             return false;
         };
-        let of_cell = waiting.cells.get(&cell).map_or(0, |cell| cell.calls.len() as u64);
+        let of_cell = waiting.cells.get(&cell).map_or(0, |cell| cell.clients_calls);
         let bound = |quota: u32, most| u64::from(quota).clamp(WAITING_CALLS_MIN, most);
         self.router.account(cell.tenant).map(|account| account.terms.quotas).is_some_and(|quotas| {
             of_cell >= bound(quotas.cell_calls_in_flight, CELL_WAITING_CALLS_MAX)
@@ -162,21 +190,37 @@ impl Traffic {
         })
     }
 
-    /// Keeps a client's call that has just been taken, if an earlier one of its client's waits. Otherwise gives it back.
+    /// Keeps a message that has just left the inbox, if an earlier one of its sender's waits. Otherwise gives it back.
     pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
-        let is_behind = |(client, number)| self.router.waiting.is_behind(message.to, client, number);
-        if self.router.waiting.cells.is_empty() || !client_and_number(&message).is_some_and(is_behind) {
+        let waiting = &self.router.waiting;
+        let may_be_behind = matches!(self.source, Source::Inbox) && !waiting.cells.is_empty();
+        if !may_be_behind || !sender(&message).is_some_and(|sender| waiting.is_behind(message.to, sender)) {
             return Some(message);
         }
         self.wait(message, None);
         None
     }
 
-    /// Keeps a client's call until there is that room. It must not have been counted in its cell's `seq`.
+    /// Whether the call that is running must wait for that room, rather than take it or fail. `counted` of those calls
+    /// have been given to [`Traffic::occupy`] already.
+    pub fn must_wait(&self, slot: Slot, need: Need, counted: u32) -> bool {
+        let number = if let Source::Waiting(number) = self.source { number } else { u64::MAX };
+        self.lacks(slot, need, counted, number)
+    }
+
+    fn lacks(&self, slot: Slot, need: Need, counted: u32, number: u64) -> bool {
+        match need.origin {
+            None => self.waits_for_room(slot, need, counted, number),
+            Some(origin) => self.is_paced(slot, origin, self.router.destination(need.subnet), number),
+        }
+    }
+
+    /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
     pub fn wait(&mut self, message: Message, need: Option<Need>) {
-        let (client, number) = client_and_number(&message).expect("only an accepted call waits");
+        let sender = sender(&message).expect("a tenant's own messages do not wait");
+        let number = if let Source::Waiting(number) = self.source { number } else { self.ticket() };
         let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
-        let place = Place { cell: message.to, client, need };
+        let place = Place { cell: message.to, sender, need };
         let bytes = self.state.write(&numbered(layout::waiting_places(), number), &place)
             + self.state.write(&numbered(layout::waiting_calls(), number), &message);
         self.charge_row(message.to.tenant, bytes);
@@ -188,7 +232,7 @@ impl Traffic {
         let lines = self.router.waiting.cells.get(&self.id(slot))?.lines.values();
         let firsts = lines.filter_map(BTreeMap::first_key_value).map(|(number, place)| (*number, *place));
         let is_ready = |(number, place): &(u64, Place)| {
-            place.need.is_none_or(|need| !self.must_wait(slot, need, 0, *number))
+            place.need.is_none_or(|need| !self.lacks(slot, need, 0, *number))
         };
         firsts.filter(is_ready).min_by_key(|(number, _)| *number)
     }
@@ -200,6 +244,7 @@ impl Traffic {
     pub(crate) fn take_ready(&mut self, slot: Slot) -> Option<Message> {
         let (number, place) = self.first_ready(slot)?;
         self.router.waiting.remove(number, place);
+        self.source = Source::Waiting(number);
         let key = numbered(layout::waiting_calls(), number);
         let message = self.state.read(&key);
         self.state.delete(&key);
@@ -211,12 +256,13 @@ impl Traffic {
     /// Offers the room that the last message freed to the next cell in turn. Otherwise a cell that has calls in flight
     /// would take back each place that it frees, and one that has none could wait for ever.
     pub fn pass_room_on(&mut self) -> Option<(Slot, Message)> {
-        let (tenant, subnet) = self.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
-        let cell = self.router.turns(tenant, Some(subnet)).next()?;
-        self.router.ledger.last_turns.insert((tenant, Some(subnet)), cell.number);
-        let slot = self.open_cell(cell)?;
+        let (tenant, room) = self.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
+        let cell = self.router.turns(tenant, Some(room)).next()?;
+        self.router.ledger.last_turns.insert((tenant, Some(room)), cell.number);
+        // What was held for the cell comes first (rule Q8).
+        let slot = self.open_cell(cell).filter(|_| self.released_kind(cell).is_none())?;
         let message = self.take_ready(slot)?;
-        // Its client's next call may be behind it.
+        // Its sender's next call may be behind it.
         self.wake(slot);
         Some((slot, message))
     }
@@ -229,10 +275,16 @@ impl Traffic {
         let mut lines_of_tenant = BTreeMap::<_, usize>::new();
         lines.iter().for_each(|(tenant, _)| *lines_of_tenant.entry(*tenant).or_default() += 1);
         for (tenant, line) in lines {
-            line.into_iter().for_each(|subnet| self.probe(subnet));
+            line.into_iter().for_each(|(subnet, _)| self.probe(subnet));
             let most = WAITING_CELLS_WOKEN_MAX.div_ceil(lines_of_tenant[&tenant]);
             let cells = Vec::from_iter(self.router.turns(tenant, line).take(most));
-            if let Some(last) = cells.get(most - 1) {
+            let mut last = cells.get(most - 1);
+            // Rule Q10. These calls hold room, so they must not depend on an answer. One goes on in each block.
+            if let (Some((subnet, Some(origin))), Some(first)) = (line, cells.first()) {
+                self.free_turns.insert((*first, origin, subnet));
+                last = Some(first);
+            }
+            if let Some(last) = last {
                 self.router.ledger.last_turns.insert((tenant, line), last.number);
             }
             for cell in cells {

@@ -25,6 +25,14 @@ fn last(net: &Net, call: CallId) -> Option<Verdict> {
     net.outcomes(call).last().map(|outcome| outcome.verdict.clone())
 }
 
+/// Subnet 1 runs only one message.
+fn round_with_one_answer(net: &mut Net) {
+    net.block(0);
+    net.gas = 1;
+    net.block(1);
+    net.gas = BLOCK_GAS_MAX;
+}
+
 #[test]
 fn a_rush_does_not_overdraw_the_tenants_quota() {
     let mut net = net_with_room(2, 1_000, 40);
@@ -165,9 +173,9 @@ fn a_call_that_needs_several_places_is_not_overtaken_for_ever_and_one_that_needs
 
     let [large, too_large] =
         [(ALICE, 3), (BOB, 4)].map(|(user, count)| net.send(user, wallet, &sends(count)));
-    for user in 10..20 {
+    for user in 10..30 {
         net.send(user, wallet, &buy(section));
-        net.round();
+        round_with_one_answer(&mut net);
     }
 
     assert_eq!(net.verdict(large), replied(&()));
@@ -246,40 +254,84 @@ fn nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting() {
     let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
     let flood = [Flood(ask(wallet, &[Flood(ask(section, &[], 0), 16)], 0), 4)];
     // One answer comes in each block, and one of the rival's calls is there to take its place.
-    net.gas = 1;
-    net.send(BOB, rival, &flood);
-    (0..4).for_each(|_| net.round());
+    let round = |net: &mut Net| {
+        net.send(BOB, rival, &flood);
+        round_with_one_answer(net);
+    };
+    (0..4).for_each(|_| round(&mut net));
 
     let call = net.send(ALICE, wallet, &buy(section));
-    for _ in 0..60 {
-        net.send(BOB, rival, &flood);
-        net.gas = BLOCK_GAS_MAX;
-        net.block(0);
-        net.gas = 1;
-        net.block(1);
-    }
+    (0..30).for_each(|_| round(&mut net));
 
     assert!(matches!(last(&net, call), Some(Verdict::Replied(_))), "{:?}", last(&net, call));
 }
 
-/// Bug 72. All that one cell sends to another keeps its order, so the shop's user is behind all that the rival has asked for.
+/// Bug 72. All that one cell sends to another keeps its order, so the shop's user is behind all that has been forwarded for the rival.
 #[test]
-#[should_panic(expected = "the shop's user still waits")]
 fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell() {
     let mut net = Net::of(2);
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     net.admit(RIVAL, Quotas::default());
-    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let ([section], rival) = (net.probes([1]), net.probe(0, RIVAL, 1));
+    let wallets = Vec::from_iter((1..=60).map(|number| net.probe(0, SHOP, number)));
     let buy = [Forward(ask(section, &[Burn(3_000_000)], 0))];
-    for _ in 0..30 {
-        net.send(BOB, rival, &[Flood(ask(wallet, &buy, 0), 125)]);
+    let round = |net: &mut Net| {
+        for wallets in wallets.chunks(20) {
+            net.send(BOB, rival, &Vec::from_iter(wallets.iter().map(|it| Flood(ask(*it, &buy, 0), 2))));
+        }
         net.round();
+    };
+    (0..30).for_each(|_| round(&mut net));
+
+    let calls = [net.send(ALICE, wallets[0], &buy), net.send(ALICE, section, &[])];
+    for _ in 0..10 {
+        round(&mut net);
+        assert_eq!(net.subnets[1].summary.congested, [], "the section's own callers are refused");
     }
 
-    let call = net.send(ALICE, wallet, &buy);
-    (0..25).for_each(|_| net.round());
+    assert_eq!(calls.map(|call| net.verdict(call)), [replied(&()), replied(&())], "after 2 s");
+    assert!(net.summary_of(section).unwrap().seq > 1_500, "the rival has not had what nobody else wanted");
+}
 
-    assert!(net.verdict(call) != Verdict::Accepted, "after 5 s the shop's user still waits");
+/// Each tenant's chains take all the places at the other's cell, and then need one more there.
+#[test]
+fn tenants_whose_paced_calls_go_round_in_a_circle_do_not_deadlock() {
+    let mut net = Net::of(2);
+    net.admit(RIVAL, Quotas::default());
+    let (ours, theirs) = (net.probe(0, SHOP, 1), net.probe(1, RIVAL, 1));
+    for [from, to] in [[ours, theirs], [theirs, ours]] {
+        let onwards =
+            [from, to, from].iter().fold(vec![Add(1)], |ops, cell| vec![Forward(ask(*cell, &ops, 0))]);
+        net.send(BOB, from, &[Flood(ask(to, &onwards, 0), 100)]);
+    }
+
+    net.settle();
+
+    assert_eq!([ours, theirs].map(|cell| net.count(cell)), [100, 100]);
+}
+
+/// The rival's cell sends calls that are forwarded, calls that are not, and an answer, while the first must wait.
+#[test]
+fn what_comes_behind_a_paced_call_keeps_its_order_and_other_cells_go_past() {
+    let mut net = Net::of(2);
+    net.admit(RIVAL, Quotas::default());
+    let [wallet, section] = net.probes([0, 1]);
+    let [rival, other] = [1, 2].map(|number| net.probe(0, RIVAL, number));
+    let forwarded = |tag| Send(ask(wallet, &[Note(tag), Forward(ask(section, &[], u64::MAX))], 0));
+    let script =
+        (0..80).map(|tag| if tag % 4 == 3 { Send(ask(wallet, &[Note(tag)], 0)) } else { forwarded(tag) });
+    net.send(BOB, rival, &Vec::from_iter(script));
+    net.block(0);
+    net.send(ALICE, wallet, &[Send(ask(rival, &[], 80))]);
+    net.send(ALICE, other, &[Send(ask(wallet, &[Note(1_000)], 0))]);
+    net.block(0);
+    assert!(net.tags(wallet).contains(&1_000) && !net.tags(wallet).contains(&79));
+
+    net.settle();
+
+    assert!(net.tags(wallet).into_iter().filter(|tag| *tag < 1_000).eq(0..=80), "{:?}", net.tags(wallet));
+    let records = net.records(wallet).len() as u64;
+    assert_eq!(net.summary_of(wallet).unwrap().seq, records + 1, "a run that was undone has counted");
 }
 
 /// Calls come shuffled and repeated, far faster than tiny quotas let them through, while subnet 2 is cut off for a long time.
