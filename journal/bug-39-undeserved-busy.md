@@ -31,7 +31,7 @@ turns and the probe. The simulator has `a_rush_on_one_cell_from_three_subnets_is
 | `new_chains_stop_before_the_storage_overdraft_runs_out` | `Busy` with no fault | `OverQuota`, and that no chain is cut short |
 | `no_storm_loses_repeats_or_reorders_anything` | that no call in order is turned away at its end | the same checks, after those that were told to have been sent again |
 
-**Cost.** It changes what a block does, and adds two tables and three fields to the state. A call that waits is run twice, and so is each call on trial. Calls that are turned away now take
+**Cost.** It changes what a block does, and adds two tables and some fields to the state. A call that waits is run twice, and so is each call on trial. Calls that are turned away now take
 room in blocks, where admission used to refuse them. In the first 5 s of an outage a call without room waits, where it was told `busy` at once, and its client's later calls to that cell wait with it.
 A subnet that is slow, but under 5 s behind, causes delays and no `busy`. A call waits without end if its tenant's own endless chains keep the quota full. Calls of different clients to one cell can overtake each other.
 The test kit's `wait` moves the clock on by 10 s if the call has no outcome.
