@@ -103,6 +103,9 @@ impl Scheduler {
         self.list_woken(traffic, None);
         loop {
             let Reverse((_, tenant)) = self.ready.pop()?;
+            if traffic.is_in_debt(tenant) {
+                continue;
+            }
             let line = self.lines.get_mut(&tenant)?;
             // Rule G3. What routing charged it must not by itself cost a tenant its turn.
             // One whose messages are only being refused is not held back, since others may be waiting for that.

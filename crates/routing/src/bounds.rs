@@ -96,6 +96,8 @@ pub const ROW_OVERHEAD_BYTES: u64 = 16;
 pub const ASSURED_GAS_PERIOD: Duration = Duration::from_millis(125);
 /// About how far back a tenant's use of gas is remembered, in those periods.
 pub const GAS_MEMORY_PERIODS: u32 = 8;
+/// A debt is paid at the tenant's `assured_gas` for each period, but at least at this, so that every debt ends.
+pub const REPAYMENT_GAS_MIN: u64 = BLOCK_GAS_MAX / 4;
 
 /// Looking at a call: its cell and its nonce.
 pub const LOOKUP_GAS: u64 = 1_000;

@@ -251,6 +251,13 @@ impl Traffic {
         let usage = self.usage_mut(self.id(slot).tenant);
         usage.message_gas.note(gas);
         usage.peak_gas = usage.peak_gas.max(gas);
+        let running = self.router.ledger.running;
+        self.account(self.id(slot).tenant).note_debt(gas, running);
+    }
+
+    /// Rule G11. Whether the tenant's cells must wait until it has paid for an earlier message.
+    pub fn is_in_debt(&self, tenant: TenantId) -> bool {
+        self.router.account(tenant).is_some_and(|it| self.router.ledger.running < it.usage.in_debt_until)
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
