@@ -30,8 +30,8 @@ trial `squeeze`.
 nothing runs without grace and that the chain finishes, once, after the resumption. `stories` restores the default quotas, as well as resuming
 the tenants, before it demands an answer to every call: a chain of a tenant that has spent its overdraft now waits.
 
-**Cost.** A held call stays `Accepted` for as long as the suspension lasts, and a chain of another tenant that passes through it waits too, and keeps
-its room. Suspension no longer ends an endless chain: it goes on when the tenant is resumed, unless its cell has been upgraded. Held messages take
+**Cost.** A held call stays `Accepted` until its turn comes ([bug 70](bug-70-chains-held-by-a-suspension.md)), and a chain of another tenant that passes through it waits too, and keeps
+its room. Suspension no longer ends an endless chain, but only slows it. Held messages take
 room in the state, which the quotas of calls in flight bound. There is a new table, a new field at the end of the row of usage, and the new bit in
 streams. Old rows and old slices read as before.
 
@@ -50,5 +50,5 @@ while a twin is restarted or given a snapshot. In 400 seeds nothing was lost, re
 stories of Gatehouse, with suspensions, quotas, cuts and upgrades of wallets, money and seats added up.
 
 By reading: held messages count against no storage quota, and at the default quotas they can take about 1.6 GB for each subnet that sends them. A tenant that has spent its overdraft
-can leave that state only by clients' calls that delete, or by a higher quota, since it can deploy nothing and even an answer that would free room is held. What a suspension costs other
+can leave that state quickly only by clients' calls that delete, or by a higher quota, since it can deploy nothing and even an answer that would free room is held. What a suspension costs other
 tenants is [bug 70](bug-70-chains-held-by-a-suspension.md).

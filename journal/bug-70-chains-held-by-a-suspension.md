@@ -1,20 +1,26 @@
-# Bug 70: a suspension holds other tenants' chains (open)
+# Bug 70: a suspension held other tenants' chains
 
-**How it showed.** One tenant calls another, which forwards the call and is then suspended past its grace. The caller gets no answer while the suspension lasts, and its call keeps
-its room. The same is true of the suspended tenant's own clients, and of a tenant that has spent its overdraft. The promise was that each call in flight still gets its one answer.
+This is fixed for every chain that ends.
 
-**Cause.** It is the price of [bug 3](bug-03-chains-cut-short.md). Such a step used to fail, which answered the caller and lost what the earlier steps had taken. Now it is held.
+**How it showed.** One tenant called another, which forwarded the call and was then suspended past its grace. The caller got no answer while the suspension lasted, and its call kept
+its room. The same was true of the suspended tenant's own clients, and of a tenant that had spent its overdraft. The promise is that each call in flight still gets its one answer.
 
-**Why it is not fixed.** The callee has committed a first step, and only its own code can say whether the call then succeeds or is undone. A suspension forbids running that code.
+**Cause.** The fix of [bug 3](bug-03-chains-cut-short.md). Such a step used to fail, which answered the caller and lost what the earlier steps had taken. The fix held it instead, until the operator acted.
 
-| Considered | Why not |
-|---|---|
-| Fail the held step if another tenant waits for it | the callee keeps half of a deal, which is bug 3 |
-| Tell the caller that it failed, and hold the rest of the chain | the caller undoes its part, and the callee may complete the deal once it is resumed |
-| Let such chains run without grace | a tenant could then never be stopped, since an endless chain needs only one call from an accomplice |
+**Fix.** The callee has committed a first step, and only its own code can say whether the call then succeeds or is undone. So that code goes on running, slowly (rule Q9 of docs/routing.md).
+Every 5 s, a tenant with held steps gets a new grace of 100,000,000, or 1 KiB more of overdraft. The state asks for a block at that time, so an idle subnet does it too.
+The tenant still starts nothing: it takes no calls, its timers wait, and its sends find no room.
 
-So every answer that could be given is wrong for some callee, and we chose the delay. Honest chains end within the default grace, and the operator can give more without resuming the
-tenant, by suspending it again. A hostile callee could always keep a call for ever. What is new is that a suspension no longer frees its callers.
+**Tests.** In `suspension`: `another_tenants_chain_is_answered_while_a_suspension_lasts`, `a_suspended_tenants_own_calls_are_answered_on_an_idle_subnet` and
+`nor_does_a_spent_overdraft_hold_a_suspended_tenants_chains_for_ever`. `an_endless_chain_of_a_suspended_tenant_gets_under_a_50th_of_the_gas` bounds the price.
 
-**Tests.** `suspension::another_tenants_chain_is_answered_while_a_suspension_lasts` is expected to fail.
-`another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace` shows the way out.
+**Changed test.** `another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace` waited 100 s before it gave the grace, by when the chain now has ended. It waits 2 s, and checks that the call is still held.
+
+**Cost.** It changes what a block does, and the row of usage has a new field. A suspension without grace stops a tenant's code for 5 s, and not for good. An endless chain keeps a 60th of the subnet's
+gas, and can take its tenant past its quota by 6 GB a year. Answers are slow: a full quota of ordinary calls takes about a minute, and a step that stores 60 KB past the overdraft holds the next for five.
+
+**What is left.** A chain that never ends is not answered, suspended or not. Before bug 3 was fixed, a suspension ended it. `a_suspension_frees_the_caller_of_an_endless_chain` is expected to fail.
+
+No rule can end it without bringing bug 3 back. Suppose that a rule answers the caller after N steps. Take a cell that does the same for N + 1 steps, and then completes its deal or refunds it. Up to step N
+the two cannot be told apart by running them, so the rule answers that caller too. If it also stops the chain, the cell keeps half of a deal. If it does not, the caller has been told an ending that the cell then contradicts.
+Refusing the chain's further calls with a failure that its own code handles is no way out. An endless chain just asks again, as the one in the test does, and an honest one loses the call with which it undoes a step. We chose the wait over the loss.

@@ -83,7 +83,9 @@ impl Runner<'_> {
             return Err(invalid("the operator cannot be suspended"));
         }
         let answer = self.control(id, |controls| controls.is_suspended = true)?;
-        self.traffic().usage_mut(id).grace_gas = grace_gas;
+        let now = self.traffic().time();
+        let usage = self.traffic().usage_mut(id);
+        (usage.grace_gas, usage.renewed_at) = (grace_gas, now);
         Ok(answer)
     }
 

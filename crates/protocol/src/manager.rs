@@ -98,7 +98,7 @@ pub struct Realign {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Suspend {
     pub id: TenantId,
-    /// The gas that it may still use to finish the calls that it has begun. Those left after that wait until it is resumed.
+    /// The gas that it may still use to finish the calls that it has begun. Those left after that go on only slowly until it is resumed.
     pub grace_gas: u64,
 }
 

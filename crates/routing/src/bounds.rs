@@ -78,6 +78,11 @@ pub const WAITING_RECHECK: Duration = Duration::from_millis(250);
 /// Later steps may pass the storage quota by this much, plus this part of the quota.
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;
 pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
+/// While a tenant's later steps are held, it is given more this often: so much grace, which is a 60th of what a subnet
+/// runs in that time, or so much storage, which is 6 GB a year.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+pub const RENEWED_GRACE_GAS: u64 = 100_000_000;
+pub const RENEWED_STORAGE_BYTES: u64 = KIB;
 /// How many of a tenant's cells a block wakes for each kind of message that is no longer held.
 pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
 

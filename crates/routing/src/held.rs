@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{CellId, TenantId};
+use tess_protocol::{CellId, TenantId, Time};
 use tess_state::State;
 
-use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
+use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS, RENEWAL_INTERVAL};
 use crate::layout::{self, Rows, numbered};
 use crate::{Account, Body, Message, Router, Slot, Traffic};
 
@@ -72,6 +72,15 @@ impl Router {
         self.held.0.iter().copied().filter(|(tenant, kind)| self.is_released(*tenant, *kind))
     }
 
+    /// Rule Q9. The tenants whose held steps may not run, with the block time at which each is next given more.
+    pub fn renewals(&self) -> impl Iterator<Item = (TenantId, Time)> {
+        let tenants = self.held.0.iter().filter(|(_, kind)| *kind == Kind::Step);
+        tenants.filter_map(|(tenant, kind)| {
+            let account = self.account(*tenant).filter(|account| !kind.may_run(account))?;
+            Some((*tenant, account.usage.renewed_at + RENEWAL_INTERVAL))
+        })
+    }
+
     fn is_released(&self, tenant: TenantId, kind: Kind) -> bool {
         self.held.0.contains(&(tenant, kind)) && self.account(tenant).is_some_and(|it| kind.may_run(it))
     }
@@ -100,6 +109,10 @@ impl Traffic {
 
     /// Gives a turn to cells whose held messages may run again. Any other cell that gets a turn takes its own first.
     pub fn wake_held(&mut self) {
+        let now = self.time();
+        for (tenant, _) in Vec::from_iter(self.router.renewals().filter(|(_, at)| *at <= now)) {
+            self.account(tenant).renew(now);
+        }
         for (tenant, kind) in Vec::from_iter(self.router.released()) {
             let prefix = kind.of_tenant(tenant);
             let KeyRange { mut start, end, .. } = KeyRange::under(prefix.clone());

@@ -2,9 +2,11 @@
 
 use probe::Op::*;
 use probe::{Event, script};
+use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
-use tess_protocol::manager::{DEPLOY, Quotas, RESUME, SUSPEND, Suspend};
-use tess_protocol::{CallId, Failure, TenantId, Verdict, encode};
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend};
+use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode};
 
 use crate::net::*;
 
@@ -94,21 +96,22 @@ fn calls_that_are_refused_use_none_of_the_grace() {
 }
 
 /// The rival calls the shop, which has forwarded that call when it is suspended without grace.
-fn suspend_amid_another_tenants_chain(net: &mut Net) -> CallId {
+fn suspend_amid_another_tenants_chain(net: &mut Net, seconds: u64) -> CallId {
     net.admit(RIVAL, Quotas::default());
     let ([near, far], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
     let inner = [Forward(ask(far, &[Add(1)], 0))];
     let call = net.send(ALICE, rival, &[Forward(ask(near, &inner, 0).then(&[Add(7)]))]);
     net.block(0);
     suspend(net, 0, SHOP, 0);
-    net.wait(100);
+    net.wait(seconds);
     call
 }
 
 #[test]
 fn another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace() {
     let mut net = Net::of(2);
-    let call = suspend_amid_another_tenants_chain(&mut net);
+    let call = suspend_amid_another_tenants_chain(&mut net, 2);
+    assert_eq!(net.verdict(call), Verdict::Accepted);
 
     suspend(&mut net, 0, SHOP, Suspend::GRACE_GAS);
     net.settle();
@@ -116,14 +119,108 @@ fn another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_gra
     assert_eq!(net.verdict(call), replied(&7u64));
 }
 
-/// A known issue. Only the suspended tenant's code could say how the call ends, and any other answer might be wrong.
+/// Rule Q9. Only the suspended tenant's code can say how the call ends, so that code goes on running.
 #[test]
-#[should_panic(expected = "waits for the suspended tenant")]
 fn another_tenants_chain_is_answered_while_a_suspension_lasts() {
     let mut net = Net::of(2);
-    let call = suspend_amid_another_tenants_chain(&mut net);
+    let call = suspend_amid_another_tenants_chain(&mut net, 100);
 
     assert_eq!(net.verdict(call), replied(&7u64), "the rival waits for the suspended tenant");
+}
+
+/// Rule Q9. Blocks come only when the state asks for them, as on a subnet that has nothing else to do.
+#[test]
+fn a_suspended_tenants_own_calls_are_answered_on_an_idle_subnet() {
+    let mut net = Net::of(2);
+    let [near, far] = net.probes([0, 1]);
+    let buy = [Add(1), Forward(ask(far, &[Add(1)], 0).then(&[Burn(15_000_000), Add(10)]))];
+    let calls = Vec::from_iter((0..20).map(|client| net.send(client, near, &buy)));
+    net.block(0);
+    net.cut_off.insert(1);
+    [0, 1].into_iter().for_each(|subnet| _ = suspend(&mut net, subnet, SHOP, 0));
+    net.cut_off.clear();
+    net.settle();
+
+    while let Some(at) = net.subnets.iter().filter_map(|host| host.summary.next_timer).min() {
+        net.now = net.now.max(at);
+        net.settle();
+    }
+
+    assert!(calls.iter().all(|call| matches!(net.verdict(*call), Verdict::Replied(_))));
+    assert_eq!([near, far].map(|cell| net.count(cell)), [220, 20]);
+}
+
+/// The rival calls a cell of the shop's that forwards to itself, whatever the answer, for ever. The shop is then suspended.
+fn suspend_amid_an_endless_chain(net: &mut Net) -> CallId {
+    let cell = CellId { number: 1, ..manager(0, SHOP) };
+    let forward = encode(&(3u8, cell, "none", [0u8; 0].to_vec(), "again", [0u8; 0].to_vec()));
+    let text: String = forward.iter().map(|byte| format!("\\{byte:02x}")).collect();
+    let wasm = wat::parse_str(format!(
+        r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024)) (data (i32.const 0) "{text}")
+            (func (export "call:run") (export "answer:again") (result i64) (local $turns i32)
+                (loop
+                    (drop (memory.grow (i32.const -1)))
+                    (br_if 0 (i32.ne (i32.const 200) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
+                (i64.const {})))"#,
+        forward.len()
+    ))
+    .unwrap();
+    net.manage(manager(0, SHOP), DEPLOY, &wasm);
+    let create = Create { number: 1, name: None, module: Hash::of(&wasm), args: Vec::new() };
+    assert_eq!(net.manage(manager(0, SHOP), CREATE, &encode(&create)), replied(&()));
+    net.admit(RIVAL, Quotas::default());
+    let rival = net.probe(0, RIVAL, 1);
+    let call = net.send(ALICE, rival, &[Forward(ask(cell, &[], 0))]);
+    (0..3).for_each(|_| _ = net.block(0));
+    assert!(net.block(0).gas_used >= BLOCK_GAS_MAX);
+    suspend(net, 0, SHOP, 0);
+    call
+}
+
+#[test]
+fn an_endless_chain_of_a_suspended_tenant_gets_under_a_50th_of_the_gas() {
+    let mut net = Net::of(1);
+    suspend_amid_an_endless_chain(&mut net);
+
+    let gas: u64 = (0..600).map(|_| net.block(0).gas_used).sum();
+
+    assert!(gas < 600 * BLOCK_GAS_MAX / 50, "{gas}");
+}
+
+/// Bug 70, as far as it is open. Nothing tells this chain from a long one, which must not be cut short.
+#[test]
+#[should_panic(expected = "waits for a chain that never ends")]
+fn a_suspension_frees_the_caller_of_an_endless_chain() {
+    let mut net = Net::of(1);
+    let call = suspend_amid_an_endless_chain(&mut net);
+
+    net.wait(100);
+
+    assert_ne!(net.verdict(call), Verdict::Accepted, "the rival waits for a chain that never ends");
+}
+
+/// Rule Q9. The tenant can make no room, since it takes no calls, and each answer stores a kilobyte.
+#[test]
+fn nor_does_a_spent_overdraft_hold_a_suspended_tenants_chains_for_ever() {
+    let mut net = Net::of(2);
+    let [near, far] = net.probes([0, 1]);
+    net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
+    let buy = [Forward(ask(far, &[], 0).then(&[Fill { values: 1, bytes: 1_000 }]))];
+    let mut calls = Vec::new();
+    for _ in 0..20 {
+        calls.extend((0..100).map(|_| net.send(ALICE, near, &buy)));
+        net.block(0);
+    }
+    net.settle();
+    suspend(&mut net, 0, SHOP, 0);
+    let held = |net: &Net| calls.iter().filter(|call| net.verdict(**call) == Verdict::Accepted).count();
+    let held_at_first = held(&net);
+
+    net.wait(60);
+    assert!((5..=13).contains(&(held_at_first - held(&net))), "{} of {held_at_first} are left", held(&net));
+    net.wait(6 * held_at_first as u64);
+
+    assert!(calls.iter().all(|call| net.verdict(*call) == replied(&())));
 }
 
 /// Rule I1, whenever the grace ends or is renewed, and however little gas the blocks have.
