@@ -5,24 +5,22 @@ for a unit of gas at 20 µs a read, against the 3 ns that docs/cells.md allows.
 
 **Cause.** Gas paid for a read from memory. What a replica has in memory is its own affair, so the price cannot follow that.
 
-**Fix.** The price follows what is in the state (rule G10 of docs/routing.md). A tenant that stores over 64 MiB pays for four reads of the disk at each
-message, read and write, and for one more at each level past 24. A tenant that is assured a whole block is exempt, as Gatehouse is.
+**Fix.** The price follows a model of the memory that is in the state (rule G10 of docs/routing.md). Each tenant has a share of 256 MiB, and at most 64 MiB. For a tenant that stores more, the state lists
+the nodes of the trie that it has fetched or written last, up to its share, by names of 8 bytes. An access pays for one read of the disk for each node between its key and the nearest listed one.
+The list is first in, first out, so using a listed row writes nothing. Each tenant has its own, so that none can raise another's price by reading.
 
-The price does not count towards the message's own gas. If it did, a lower assurance or another user's write could make an answer handler run out of gas, which
-is [bug 3](bug-03-chains-cut-short.md) again. It has its own limit, of a thousand ordinary accesses, so that a first call or a timer cannot hold a block for seconds.
+The price is no part of a message's own gas, and cannot fail it. A tenant that runs up more than a block's gas in one message waits afterwards ([bug 77](bug-77-limit-on-the-disk.md)).
 
-**Tests.** `unpaid::gas_pays_for_reads_from_the_disk`, which counts reads and so does not depend on the machine, and `the_price_of_the_disk_has_a_limit_of_its_own`.
+| Tried first | Why it was replaced |
+|---|---|
+| A flat price of four reads for every access by a tenant of over 64 MiB | a block would have held a few hundred of Gatehouse's calls, so tenants that were assured a whole block had to be exempt. Many tenants of under 64 MiB paid nothing either |
+| A limit of a thousand such accesses for a message | it failed later steps, which is [bug 3](bug-03-chains-cut-short.md), and then first calls and timers, which is bug 77 |
 
-**Cost.** Such a tenant's reads cost 70 times as much, so a block makes about 1,900 of them, and a first call or a timer that makes over a thousand is out of gas.
+**Tests.** In `unpaid`: `gas_pays_for_reads_from_the_disk` and `..._by_a_tenant_that_is_assured_a_whole_block`, which count reads and so do not depend on the machine;
+`gas_pays_for_the_disk_once_small_tenants_together_outgrow_the_memory`; and `a_large_tenant_pays_nothing_for_rows_that_it_has_used_lately`, in which a twin reads the list anew before each block.
 
-**What is left.** The exempt tenant is trusted, and so is the operator's count: eight busy tenants of 64 MiB fill the default budget. SECURITY.md says so, and
-`gas_pays_for_reads_from_the_disk_by_a_tenant_that_is_assured_a_whole_block` is expected to fail. At this price a block would hold a few hundred of Gatehouse's calls, so ending the
-exemption needs a record in the state of which cells were used lately, and a cache that follows it. That has not been tried.
+**Cost.** It changes what a block does, and the state has a new table, of at most 8 MB. Each access by a large tenant hashes a short key and looks it up. Gatehouse now pays too, 20,000 to 80,000 gas
+when it first reaches a row, so blocks hold fewer of its calls while its rows are cold.
 
-**Independent attack.** The limit of a thousand accesses brought [bug 3](bug-03-chains-cut-short.md) back. An answer handler that made more, or a few very deep ones, ran out of gas
-once the operator lowered `assured_gas` or the tenant passed 64 MiB, though it was within every limit when its chain began. Answers, and calls that follow them, now pay for the disk
-but are not stopped for it (`a_lower_assurance_fails_no_later_step_however_many_rows_it_touches`). So such a handler can still hold one block for seconds, as any could before, and
-its tenant is then passed over until it has paid. Lost money is worse than that. The full fix was not tried.
-
-**The search for cheap gas.** Its control for large values stopped finding them, because its tenant now paid for the disk, which hid the missing charge. That tenant is now
-assured a whole block, so it pays what it did before, and the least that any tenant can. The control itself is unchanged.
+**Limits.** The nodes' caches do not follow the list, but evict by their own clock. A node that has just started, or whose memory has been taken by clients' reads, fetches each tenant's share once more
+without being paid. Reads of nonces are not charged, since a liar could replay calls at a tenant's expense. The 6,000 calls of a block bound them.

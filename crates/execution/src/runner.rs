@@ -3,13 +3,13 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, SignedCall, TenantId};
+use tess_protocol::{Caller, Failure, SignedCall, TenantId, keys};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Need, Slot, Traffic, WayBack};
 
 use crate::resident::ResidentModules;
-use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
-use crate::world::{StorageLimit, World};
+use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox};
+use crate::world::{StorageLimit, World, pay_for_disk};
 use crate::{logs, suspension};
 
 /// Runs the messages of one block.
@@ -64,9 +64,11 @@ impl<'a> Runner<'a> {
         self.traffic().begin(slot, &message);
         let Message { to, body, way_back } = message;
         let gas_before = self.traffic().gas_used();
-        // Rule G10. The cell's own row had to be read.
-        let disk_gas = if self.traffic().account(to.tenant).pays_for_disk() { gas::of_disk(0) } else { 0 };
-        self.traffic().charge(to.tenant, LOOKUP_GAS + disk_gas);
+        self.traffic().charge(to.tenant, LOOKUP_GAS);
+        // The cell's own row had to be read.
+        if self.traffic().pays_for_disk(to.tenant) {
+            pay_for_disk(self.traffic(), to.tenant, &keys::cell(to));
+        }
         let refusal = suspension::refusal(self.traffic(), slot, &body);
         let is_refused = refusal.is_some();
         if let Some(failure) = refusal {

@@ -91,8 +91,10 @@ pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 * MIB;
 /// A reply of up to this size does not count towards that. The calls that fit in blocks bound what such outcomes take.
 pub const SMALL_REPLY_BYTES: usize = 128;
 
-/// So much of each tenant's storage is taken to be in memory.
-pub const WARM_STORAGE_BYTES: u64 = 64 * MIB;
+/// So much of all tenants' storage is taken to be in memory, which is half of a node's default budget.
+pub const WARM_BYTES: u64 = 256 * MIB;
+/// The most of that for one tenant.
+pub const TENANT_WARM_BYTES_MAX: u64 = 64 * MIB;
 
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;

@@ -25,6 +25,7 @@ const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
+const WARM_NODES: u8 = 32;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -87,6 +88,11 @@ pub(crate) fn waiting_places() -> Vec<u8> {
 /// The same for the calls themselves.
 pub(crate) fn waiting_calls() -> Vec<u8> {
     vec![PRIVATE, WAITING_CALLS]
+}
+
+/// Under it, [`numbered`] by tickets, are lists of the names of nodes.
+pub(crate) fn warm_nodes(tenant: TenantId) -> Vec<u8> {
+    of_tenant(WARM_NODES, tenant)
 }
 
 pub(crate) fn early_calls(tenant: TenantId) -> Vec<u8> {

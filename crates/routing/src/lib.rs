@@ -30,6 +30,7 @@ mod streams;
 mod traffic;
 mod visitors;
 mod waiting;
+mod warm;
 
 pub use account::{Account, Usage};
 pub use certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
@@ -41,3 +42,4 @@ pub use stamps::Stamps;
 pub use streams::StreamHead;
 pub use traffic::{Routed, Traffic};
 pub use waiting::Need;
+pub use warm::Fetch;
