@@ -41,6 +41,11 @@ pub const BLOCK_GAS_MAX: u64 = 150_000_000;
 /// How far ahead of a cell's next nonce a call may arrive and still wait for its turn.
 pub const NONCES_AHEAD_MAX: u64 = 256;
 
+/// Once keys without a pass have filled their part of a tenant's storage, it takes one more this often. That is 2 GB a year.
+pub const NEW_KEY_INTERVAL: Duration = Duration::from_secs(1);
+/// What is not used of that is saved up for this long.
+pub const NEW_KEYS_SAVED_FOR: Duration = Duration::from_secs(3_600);
+
 /// An outcome chunk is closed once it passes this size, so a reply carries little that is not its own.
 pub const OUTCOME_CHUNK_BYTES: usize = KIB;
 /// Counted only while the subnet makes blocks, so that an outage does not eat into it.

@@ -20,11 +20,6 @@ pub const TENANT_EARLY_BYTES_MAX: u64 = 8 * MIB;
 /// What an early call is taken to weigh beyond its own bytes: its row and its place in the index.
 pub const EARLY_OVERHEAD_BYTES: u64 = 256;
 
-/// Once keys without a pass have filled their part of a tenant's storage, it takes one more this often. That is 2 GB a year.
-pub const NEW_KEY_INTERVAL: Duration = Duration::from_secs(1);
-/// What is not used of that is saved up for this long.
-pub const NEW_KEYS_SAVED_FOR: Duration = Duration::from_secs(3_600);
-
 /// With this many messages waiting, a cell or a tenant takes no more calls from clients.
 pub const CELL_INBOX_MAX: u64 = 16_384;
 pub const TENANT_INBOX_MAX: u64 = 65_536;
@@ -88,6 +83,8 @@ pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
 
 /// A tenant's outcomes may take as much as its storage quota, and at least this, which lets 1,024 calls be under way.
 pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 * MIB;
+/// Gas keeps the outcomes of 90 s below this, so a larger allowance never runs short.
+pub const AMPLE_OUTCOME_BYTES: u64 = 8_192 * MIB;
 /// A reply of up to this size does not count towards that. The calls that fit in blocks bound what such outcomes take.
 pub const SMALL_REPLY_BYTES: usize = 128;
 

@@ -37,6 +37,7 @@ pub use certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
 pub use inbox::{CellRow, Slot};
 pub use message::{Answer, Body, Message, Name, Request, WayBack};
 pub use outcomes::outcomes_in;
+pub use passes::Trickles;
 pub use router::Router;
 pub use stamps::Stamps;
 pub use streams::StreamHead;

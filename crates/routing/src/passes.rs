@@ -1,13 +1,49 @@
 //! A tenant's pass policy, and the caps on the nonces of callers without a pass. A pass's signature is checked with its batch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tess_protocol::api::Rejection;
-use tess_protocol::{PassPolicy, SignedCall, TenantId, keys};
+use tess_protocol::limits::{NEW_KEY_INTERVAL, NEW_KEYS_SAVED_FOR};
+use tess_protocol::{NodeIndex, PassPolicy, SignedCall, TenantId, Time, keys};
+use tess_state::State;
 
-use crate::bounds::{NEW_KEY_INTERVAL, NEW_KEYS_SAVED_FOR};
 use crate::layout::{self, Rows};
 use crate::{Account, Traffic};
+
+/// What one nonce counts for in its tenant's storage.
+pub(crate) const NONCE_ROW_BYTES: u64 = 64;
+
+/// A node that put a call in a batch, and how many nodes its subnet has.
+#[derive(Clone, Copy)]
+pub(crate) struct Author {
+    pub(crate) index: NodeIndex,
+    pub(crate) nodes: u32,
+}
+
+/// Rule U6. How far each author has used its part of a tenant's trickle of new keys. If the trickle were common to all,
+/// a lying node could take every place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trickles {
+    from: Time,
+    used_until: BTreeMap<NodeIndex, Time>,
+}
+
+impl Trickles {
+    /// `None` while the tenant has room for keys without a pass. Keys are free and nonces stay for ever, so without that
+    /// cap strangers could leave the owner no room for a module.
+    pub fn read(state: &mut State, tenant: TenantId, Account { terms, usage, .. }: &Account) -> Option<Self> {
+        let is_past_cap = usage.passless_nonce_bytes + NONCE_ROW_BYTES > terms.quotas.storage_bytes / 2;
+        is_past_cap.then(|| Self {
+            from: usage.trickle_from,
+            used_until: state.read(&layout::trickles(tenant)).unwrap_or_default(),
+        })
+    }
+
+    /// In block time.
+    pub fn used_until(&self, author: NodeIndex) -> Time {
+        self.used_until.get(&author).map_or(self.from, |until| self.from.max(*until))
+    }
+}
 
 impl Traffic {
     /// The nonces that guests already have stay counted, because they stay in the state.
@@ -49,32 +85,41 @@ impl Traffic {
 
     /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count
     /// as the tenant's storage. An error changes nothing.
-    pub(crate) fn reserve_guest_nonce(&mut self, call: &SignedCall, bytes: u64) -> Result<u64, Rejection> {
-        let tenant = call.cell().tenant;
+    pub(crate) fn reserve_guest_nonce(
+        &mut self,
+        call: &SignedCall,
+        author: Author,
+    ) -> Result<u64, Rejection> {
+        let (tenant, now) = (call.cell().tenant, self.time());
         let Some(account) = self.router.account(tenant).filter(|it| self.is_guest(it, call)) else {
-            return Ok(bytes);
+            return Ok(NONCE_ROW_BYTES);
         };
-        // Keys are free and nonces stay for ever, so strangers could otherwise leave the owner no room for a module.
-        let is_past_cap = account.usage.passless_nonce_bytes + bytes > account.terms.quotas.storage_bytes / 2;
-        // Nor can a nonce be forgotten, so without a trickle past the cap, one flood would keep newcomers out for ever.
-        let now = self.router.ledger.running;
-        let trickled_until = account.usage.trickled_until.max(now - NEW_KEYS_SAVED_FOR) + NEW_KEY_INTERVAL;
-        if is_past_cap && trickled_until > now {
-            return Err(Rejection::TenantFull);
+        // A nonce cannot be forgotten, so without a trickle past the cap, one flood would keep newcomers out for ever.
+        let mut trickles = Trickles::read(&mut self.state, tenant, account);
+        if let Some(trickles) = &mut trickles {
+            let until = trickles.used_until(author.index).max(now - NEW_KEYS_SAVED_FOR)
+                + NEW_KEY_INTERVAL * author.nodes;
+            if until > now {
+                return Err(Rejection::TenantFull);
+            }
+            trickles.used_until.insert(author.index, until);
         }
         if let Some(policy) = account.pass_policy {
             let key = layout::guest_nonce_bytes(tenant);
-            let used = self.state.read::<u64>(&key).unwrap_or(0) + bytes;
+            let used = self.state.read::<u64>(&key).unwrap_or(0) + NONCE_ROW_BYTES;
             if used > policy.guest_nonce_bytes {
                 return Err(no_room_for_guest(call));
             }
             self.state.write(&key, &used);
         }
+        if let Some(trickles) = trickles {
+            self.state.write(&layout::trickles(tenant), &trickles.used_until);
+            return Ok(0);
+        }
         let usage = self.usage_mut(tenant);
-        let counted = if is_past_cap { 0 } else { bytes };
-        usage.passless_nonce_bytes += counted;
-        usage.trickled_until = if is_past_cap { trickled_until } else { now };
-        Ok(counted)
+        usage.passless_nonce_bytes += NONCE_ROW_BYTES;
+        usage.trickle_from = now;
+        Ok(NONCE_ROW_BYTES)
     }
 }
 

@@ -9,6 +9,8 @@
 //! connection that it came by, and that connection's origin.
 
 mod check;
+mod new_keys;
+mod outcome_shares;
 mod overload;
 mod queue;
 mod unverified;
@@ -19,13 +21,16 @@ use std::time::Duration;
 
 use check::Unverified;
 pub use check::{CheckedCalls, SignatureCheck};
+use new_keys::NewKeys;
+pub use outcome_shares::CallProgress;
+use outcome_shares::OutcomeShares;
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
-use tess_fair::ConnectionId;
+use tess_fair::{ConnectionId, Origin};
 use tess_peers::RateLimiter;
 use tess_protocol::api::Rejection;
 use tess_protocol::{
-    CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
+    CallId, IssuedPass, Nonce, OutcomeRoom, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
 };
 use unverified::UnverifiedCalls;
 
@@ -48,6 +53,10 @@ pub struct TenantTerms {
     pub is_suspended: bool,
     /// Whether only its owner may call it.
     pub is_private: bool,
+    /// Present if its allowance for outcomes can run short.
+    pub outcome_room: Option<OutcomeRoom>,
+    /// If it takes only a trickle of new keys, the block time up to which this node has used its part of that.
+    pub trickle_used_until: Option<Time>,
 }
 
 /// A call that admission has given up, and the connection that must be told.
@@ -73,6 +82,8 @@ pub struct Admission {
     guests: BTreeMap<TenantId, RateLimiter>,
     unverified: UnverifiedCalls,
     queue: Queue,
+    new_keys: NewKeys,
+    outcome_shares: OutcomeShares,
     refusals: Vec<Refusal>,
     nodes: usize,
     /// The time of the last block executed, and when it was executed by this node's own clock.
@@ -87,6 +98,8 @@ impl Admission {
             guests: BTreeMap::new(),
             unverified: UnverifiedCalls::new(),
             queue: Queue::new(nodes, seed),
+            new_keys: NewKeys::new(nodes),
+            outcome_shares: OutcomeShares::new(nodes),
             refusals: Vec::new(),
             nodes,
             block_time: Default::default(),
@@ -103,6 +116,8 @@ impl Admission {
         });
         self.guests = guests.collect();
         self.queue.set_weights(tenants.iter().map(|(id, terms)| (*id, terms.weight)));
+        self.new_keys.follow(tenants.iter().filter_map(|(id, terms)| Some((*id, terms.trickle_used_until?))));
+        self.outcome_shares.follow(tenants.iter().filter_map(|(id, terms)| Some((*id, terms.outcome_room?))));
         (self.tenants, self.block_time) = (tenants, (block_time, now));
     }
 
@@ -146,14 +161,49 @@ impl Admission {
             Some(pass) => call.with_pass(pass),
             None => call,
         };
+        if !self.is_within_shares(now, &call, from.origin) {
+            return Err(Rejection::Overloaded);
+        }
         self.unverified.push(Unverified { call, standing, from, since: now }, &mut self.refusals);
         Ok(())
     }
 
+    /// Rules V6 and V7. Whether the address may have more of what is short in the state of the call's tenant.
+    fn is_within_shares(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+        let (cell, time) = (call.cell(), self.block_time(now));
+        cell.is_manager()
+            || (self.outcome_shares.allows(now, call, origin)
+                && (!self.is_guests_first(call) || self.new_keys.allows(time, cell.tenant, origin)))
+    }
+
+    /// Counts a call against its address. Returns false, and counts nothing, if that has had its share.
+    fn take_shares(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+        let is_within_shares = self.is_within_shares(now, call, origin);
+        if is_within_shares && !call.cell().is_manager() {
+            self.outcome_shares.take(now, call, origin);
+            if self.is_guests_first(call) {
+                self.new_keys.take(self.block_time(now), call.cell().tenant, origin);
+            }
+        }
+        is_within_shares
+    }
+
+    /// Whether the call would need a place for the nonce of a caller without a pass (rule U6).
+    fn is_guests_first(&self, call: &SignedCall) -> bool {
+        call.nonce() == Nonce(0)
+            && call.pass().is_none()
+            && self.tenants.get(&call.cell().tenant).is_some_and(|terms| call.sender() != terms.owner)
+    }
+
+    /// About the time that a block would bear now.
+    fn block_time(&self, now: Time) -> Time {
+        let (block_time, executed_at) = self.block_time;
+        block_time + now.since(executed_at)
+    }
+
     /// Passes are judged by block time, so that all nodes agree on them whatever their own clocks say.
     fn claimed_pass(&self, now: Time, policy: PassPolicy, bytes: &[u8]) -> Result<IssuedPass, Rejection> {
-        let (block_time, executed_at) = self.block_time;
-        let time = block_time + now.since(executed_at);
+        let time = self.block_time(now);
         let pass = decode::<Pass>(bytes).ok().filter(|pass| pass.is_valid_at(time));
         pass.map(|pass| IssuedPass { pass, issuer: policy.issuer }).ok_or(Rejection::BadPass)
     }
@@ -211,7 +261,21 @@ impl Admission {
     /// The calls for the next batch. It stops at the call that reaches `bytes_max`, which may
     /// therefore pass it, so that a large call neither starves nor blocks others. The calls always fit in a batch.
     pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken {
-        self.queue.take(now, bytes_max, is_executed)
+        let mut taken = self.queue.take(now, bytes_max, is_executed);
+        taken.calls.retain(|&(ref call, connection)| {
+            let is_taken = self.take_shares(now, call, connection.origin);
+            if !is_taken {
+                self.refusals.push(Refusal { connection, call: call.id(), why: Rejection::Overloaded });
+            }
+            is_taken
+        });
+        taken
+    }
+
+    /// Takes what a block has done with its calls, whichever node's they were.
+    pub fn note_progress(&mut self, now: Time, calls: impl Iterator<Item = (CallId, CallProgress)>) {
+        self.outcome_shares.expire(now);
+        calls.for_each(|(call, progress)| self.outcome_shares.note(now, call, progress));
     }
 
     /// Counts the calls of a peer's valid batch against their senders.

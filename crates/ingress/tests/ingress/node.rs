@@ -63,6 +63,8 @@ impl Node {
             pass_policy: None,
             is_suspended: false,
             is_private: false,
+            outcome_room: None,
+            trickle_used_until: None,
         }; 3];
         terms[0].is_private = true;
         adjust(&mut terms[1]);

@@ -1,0 +1,193 @@
+//! Rule V7. Shares each tenant's allowance for large outcomes between addresses.
+//!
+//! An outcome keeps its room for 90 s, so it is too late to share once the allowance is full. Instead an address may hold
+//! only as much as is still free. One that wants it all gets half, and the rest is there for whoever holds less.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tess_crypto::PublicKey;
+use tess_fair::Origin;
+use tess_protocol::limits::{ARGS_BYTES_MAX, OUTCOME_LIFETIME};
+use tess_protocol::{CallId, CellId, Nonce, OutcomeRoom, SignedCall, TenantId, Time};
+
+/// Until a call has run, it may turn out to have the largest reply.
+const CALL_BYTES: u64 = ARGS_BYTES_MAX as u64;
+/// Longer than an early call waits in the state. A call that has had no outcome by then was lost.
+const SENT_LIFETIME: Duration = Duration::from_secs(25);
+/// A call that has been accepted for longer than this may be waiting for a subnet that is cut off.
+const ACCEPTED_LIFETIME: Duration = Duration::from_secs(2);
+/// For an address that holds no large outcome, one part in this many counts as free. It may want only small replies.
+const FREE_PART_MIN: u64 = 8;
+/// An address may pass its share by so many calls that come before those under way, which may be early and waiting for them.
+const GAP_CALLS: u64 = 8;
+
+/// Whom a call counts against. A named gateway's users are counted cell by cell, so that those of one cannot shut out the rest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Holder {
+    tenant: TenantId,
+    origin: Origin,
+    cell: Option<CellId>,
+}
+
+/// A client's calls to a cell, and one's place among them.
+type Turn = (CellId, PublicKey, Nonce);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// It has gone into a batch, and has no outcome yet.
+    Sent(Turn),
+    Accepted,
+    /// It counts only as far as the tenant has messages in its inboxes. Otherwise one slow subnet could stop every call.
+    Delayed,
+    /// It has a large outcome of so many bytes.
+    Held(u64),
+}
+
+#[derive(Default, PartialEq)]
+struct Holding {
+    /// The calls that are sent or accepted.
+    under_way: u64,
+    sent: BTreeSet<(Turn, CallId)>,
+    delayed: u64,
+    held_bytes: u64,
+}
+
+/// Follows the calls that this node has taken, from their batch until their outcomes are pruned.
+pub(super) struct OutcomeShares {
+    nodes: u64,
+    /// Only the tenants whose allowances can run short.
+    rooms: BTreeMap<TenantId, OutcomeRoom>,
+    calls: BTreeMap<CallId, (Holder, Stage, Time)>,
+    expiries: BTreeSet<(Time, CallId)>,
+    holdings: BTreeMap<Holder, Holding>,
+    /// The calls under way of all the addresses that are not named.
+    under_way: BTreeMap<TenantId, u64>,
+}
+
+impl Holder {
+    fn of(call: &SignedCall, origin: Origin) -> Self {
+        Self { tenant: call.cell().tenant, origin, cell: origin.is_named.then_some(call.cell()) }
+    }
+}
+
+impl Holding {
+    /// Whether the call's client has calls to the same cell that have no outcome, all with higher nonces.
+    fn awaits(&self, call: &SignedCall) -> bool {
+        let (cell, client) = (call.cell(), call.sender());
+        let first = self.sent.range(((cell, client, Nonce(0)), CallId(Default::default()))..).next();
+        first.is_some_and(|((to, from, nonce), _)| (*to, *from) == (cell, client) && call.nonce() < *nonce)
+    }
+}
+
+impl OutcomeShares {
+    pub(super) fn new(nodes: usize) -> Self {
+        let (rooms, calls, expiries, holdings, under_way) = Default::default();
+        Self { nodes: nodes as u64, rooms, calls, expiries, holdings, under_way }
+    }
+
+    pub(super) fn follow(&mut self, rooms: impl Iterator<Item = (TenantId, OutcomeRoom)>) {
+        self.rooms = rooms.collect();
+    }
+
+    /// The address may be doing the same at every node, so each node shares out only its own part of what is free.
+    pub(super) fn allows(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+        self.expire(now);
+        let holder = Holder::of(call, origin);
+        let (Some(room), Some(holding)) = (self.rooms.get(&holder.tenant), self.holdings.get(&holder)) else {
+            return true;
+        };
+        let free = room.allowance.saturating_sub(room.used_bytes);
+        let free = match holding.held_bytes {
+            // A stranger behind the gateway could otherwise use up its share with calls that have small replies.
+            0 if origin.is_named => return true,
+            0 => free.max(room.allowance / FREE_PART_MIN),
+            _ => free,
+        };
+        let all = if origin.is_named { holding.under_way } else { self.under_way[&holder.tenant] };
+        let calls = holding.under_way + holding.delayed.min(room.waiting) + all;
+        let calls = calls.saturating_sub(if holding.awaits(call) { 2 * GAP_CALLS } else { 0 });
+        holding.held_bytes + calls * CALL_BYTES < free / self.nodes
+    }
+
+    pub(super) fn take(&mut self, now: Time, call: &SignedCall, origin: Origin) {
+        let holder = Holder::of(call, origin);
+        if self.rooms.contains_key(&holder.tenant) && !self.calls.contains_key(&call.id()) {
+            let stage = Stage::Sent((call.cell(), call.sender(), call.nonce()));
+            self.insert(call.id(), holder, stage, now + SENT_LIFETIME);
+        }
+    }
+
+    /// Takes news of a call, which may be another node's.
+    pub(super) fn note(&mut self, now: Time, call: CallId, progress: CallProgress) {
+        let Some((_, stage, _)) = self.calls.get(&call) else { return };
+        let next = match (stage, progress) {
+            (Stage::Sent(_), CallProgress::Accepted) => Some((Stage::Accepted, ACCEPTED_LIFETIME)),
+            (Stage::Sent(_), CallProgress::TurnedAway) => None,
+            // A second copy of a call is turned away, though the first has been accepted.
+            (_, CallProgress::Accepted | CallProgress::TurnedAway) | (Stage::Held(_), _) => return,
+            (_, CallProgress::Ended { counted_bytes: 0 }) => None,
+            (_, CallProgress::Ended { counted_bytes }) => {
+                Some((Stage::Held(counted_bytes), OUTCOME_LIFETIME))
+            }
+        };
+        if let (Some((holder, _)), Some((stage, lifetime))) = (self.remove(call), next) {
+            self.insert(call, holder, stage, now + lifetime);
+        }
+    }
+
+    pub(super) fn expire(&mut self, now: Time) {
+        while let Some(&(_, call)) = self.expiries.first().filter(|(until, _)| *until <= now) {
+            if let Some((holder, Stage::Accepted)) = self.remove(call) {
+                self.insert(call, holder, Stage::Delayed, now + OUTCOME_LIFETIME);
+            }
+        }
+    }
+
+    fn insert(&mut self, call: CallId, holder: Holder, stage: Stage, until: Time) {
+        self.calls.insert(call, (holder, stage, until));
+        self.expiries.insert((until, call));
+        self.count(call, holder, stage, 1);
+    }
+
+    fn remove(&mut self, call: CallId) -> Option<(Holder, Stage)> {
+        let (holder, stage, until) = self.calls.remove(&call)?;
+        self.expiries.remove(&(until, call));
+        self.count(call, holder, stage, -1);
+        Some((holder, stage))
+    }
+
+    /// Adds a call to the sums (1), or takes it out (-1).
+    fn count(&mut self, call: CallId, holder: Holder, stage: Stage, sign: i64) {
+        let add = |sum: &mut u64, amount: u64| *sum = sum.saturating_add_signed(sign * amount as i64);
+        let (holding, all) =
+            (self.holdings.entry(holder).or_default(), self.under_way.entry(holder.tenant).or_default());
+        match stage {
+            Stage::Sent(_) | Stage::Accepted => {
+                add(&mut holding.under_way, 1);
+                add(all, (!holder.origin.is_named).into());
+            }
+            Stage::Delayed => add(&mut holding.delayed, 1),
+            Stage::Held(bytes) => add(&mut holding.held_bytes, bytes),
+        }
+        match stage {
+            Stage::Sent(turn) if sign > 0 => _ = holding.sent.insert((turn, call)),
+            Stage::Sent(turn) => _ = holding.sent.remove(&(turn, call)),
+            _ => {}
+        }
+        if *holding == Holding::default() {
+            self.holdings.remove(&holder);
+        }
+    }
+}
+
+/// What a block has done with a call.
+#[derive(Clone, Copy, Debug)]
+pub enum CallProgress {
+    TurnedAway,
+    Accepted,
+    /// It has its last verdict, of which so much counts against its tenant's allowance.
+    Ended {
+        counted_bytes: u64,
+    },
+}
