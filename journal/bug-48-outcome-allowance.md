@@ -1,22 +1,22 @@
 # Bug 48: one address kept a tenant's allowance for outcomes full
 
-This is partly fixed.
-
 **How it showed.** A stranger asked one cell for 16 KB replies, 400 times a second, against an allowance of 16 MiB. Of 2,000 honest calls to another cell, 194 got through in 300 s.
 
-**Cause.** The allowance was the whole tenant's, and when it was full every call was turned away (rule O4).
+**Cause.** The allowance was the whole tenant's, it went to whoever came first, and when it was full every call was turned away (rule O4).
 
-**Fix.** Replies of up to 128 bytes no longer count, since the calls that fit in blocks bound them. Past the allowance, a lightly loaded cell that has no large outcome in
-the state still takes calls (rule U8), until twice the allowance is used. So the stranger stops only the cells that give large replies. None of Gatehouse's does.
+**Fix.** Admission shares the allowance between addresses (rule V7 of docs/replica.md). An outcome keeps its room for 90 s, so that must begin before the room is short: an address may hold only as much as is still free, and each
+call that is under way counts as the largest reply. One address so gets half at most. Nodes see a gateway as one address, so each gateway applies the same rule to its own clients. For that it reads the tenants' quotas every 5 s.
 
-**Test.** `one_address_cannot_keep_a_tenants_outcome_allowance_full` fails without the fix. With it all 2,000 are answered, within 220 ms.
+Lying nodes skip admission, so the state has a defence of its own. Replies of up to 128 bytes do not count, since the calls that fit in blocks bound them. Past the allowance, a lightly loaded cell that has no large outcome in
+the state still takes calls (rule U8), until twice the allowance is used. None of Gatehouse's cells gives large replies.
+
+**Tests.** In the simulator: `one_address_cannot_keep_a_tenants_outcome_allowance_full`, `nor_the_users_of_a_cell_that_gives_large_replies_out`, and `nor_does_a_burst_of_calls_for_large_replies`, in which
+the users want large replies too and the stranger also uses early calls. `a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share` guards against a client's early calls keeping out the one that they wait for.
+On real processes: `one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes`.
 
 **Cost.** It changes what a block does. A tenant's large outcomes may take twice its allowance, and its small ones are charged to nobody: a subnet that runs 50,000 calls a second
-can hold up to 780 MB of them, whoever's they are.
+can hold up to 780 MB of them. An address cannot use what the others leave. With the least allowance and 13 nodes it may have 40 calls under way at a node and 16 at a gateway, and get
+about 75 and 32 of the largest replies in 90 s. Those figures grow with the storage quota, and from 8 GiB nothing is counted.
 
-**What is left.** The users of the very cell that gives the large replies are still shut out: `nor_the_users_of_a_cell_that_gives_large_replies_out` is expected to fail. And a tenant
-with 16 or more such cells and the least allowance can be taken to the second limit. Two designs were considered and not built. Sharing the allowance by address fails behind a
-gateway, which nodes see as one address. Failing a large reply once it is known would give honest callers a certified refusal that they do not deserve. A call that states the
-largest reply it may get would end it, and needs a new field in `/v1`.
-
-**Independent attack.** Read. Small outcomes are bounded by the calls that fit in 90 s of blocks, and a mark frees exactly what it counted, also if version 5 wrote it. No further fix was tried.
+**Limits.** A lying node, many addresses, or a gateway's reserved address can still fill the allowance, which stops the cells that give large replies. So can one address whose calls take over 2 s to come back from another
+subnet with large replies, since a call that waits that long must not count ([bug 41](bug-41-outcome-room-of-unanswered-calls.md)).

@@ -104,7 +104,7 @@ impl Gateway {
             },
             upstream,
             budget: Budget::new(subnets, limits.requests_a_subnet, limits.requests_a_connection),
-            calls: Calls::new(),
+            calls: Calls::new(subnets),
             reads: Reads::default(),
             subscriptions: Subscriptions::new(limits),
             admitted: Vec::new(),
@@ -430,8 +430,10 @@ impl State {
 
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
-            Event::Outcome(outcome) => self.calls.push_outcome(outcome),
-            Event::CallEnded(session, call, rejection) => {
+            Event::Outcome(outcome) => self.calls.push_outcome(now, outcome),
+            Event::Tenants(subnet, pages) => self.calls.shares(subnet).follow(&pages),
+            Event::CallEnded(session, subnet, call, rejection) => {
+                self.calls.shares(subnet).ended(now, call, session.origin, &rejection);
                 self.calls.end(now, &mut self.clients, session, call, rejection)
             }
             Event::Fetched(selection, result) => {
@@ -506,6 +508,9 @@ impl State {
         self.windows.iter_mut().for_each(Window::sweep);
         self.subscriptions.sweep(now, &self.clients);
         for (subnet, progress) in self.upstream.network().subnet_ids().zip(&mut self.progress) {
+            if let Some(ranges) = self.calls.shares(subnet).sweep(now) {
+                self.upstream.read_tenants(subnet, ranges);
+            }
             match self.upstream.newest(subnet) {
                 newest if newest > progress.0 => *progress = (newest, Some(now), 0),
                 _ => {

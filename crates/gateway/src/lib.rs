@@ -18,6 +18,7 @@ mod metrics;
 mod pacer;
 mod process;
 mod reads;
+mod shares;
 mod subscriptions;
 mod upstream;
 mod window;

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tess_client::dispatch::{Done, Job, Question, Subscriber};
-use tess_client::{CancelToken, ConnectionPool, Error, Options, Reading, Receipt, SourceState, Verifier};
+use tess_client::{
+    CancelToken, ConnectionPool, Error, Options, Page, Reading, Receipt, SourceState, Verifier,
+};
 use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CallId, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
@@ -31,7 +33,9 @@ pub(crate) struct Selection {
 pub(crate) enum Event {
     Outcome(Outcome),
     /// A call has ended without a last verdict. If its time ran out, the rejection is `Unavailable`.
-    CallEnded(SessionId, CallId, Rejection),
+    CallEnded(SessionId, SubnetId, CallId, Rejection),
+    /// The answer to [`Upstream::read_tenants`].
+    Tenants(SubnetId, Vec<Page>),
     /// The answer to [`Upstream::fetch`].
     Fetched(Arc<Selection>, Result<Proof, Rejection>),
     /// A feed's new state, or its end.
@@ -45,6 +49,8 @@ pub(crate) struct Outcome {
     pub(crate) session: SessionId,
     pub(crate) call: CallId,
     pub(crate) is_last: bool,
+    /// See [`Verdict::chosen_bytes`].
+    pub(crate) reply_bytes: usize,
     /// It may show many other chunks.
     pub(crate) proof: Proof,
     pub(crate) chunk_key: Vec<u8>,
@@ -103,10 +109,11 @@ impl Upstream {
                     session,
                     call: id,
                     is_last: receipt.verdict != Verdict::Accepted,
+                    reply_bytes: receipt.verdict.chosen_bytes(),
                     proof: proof.clone(),
                     chunk_key: keys::outcome_chunk(receipt.height, receipt.chunk),
                 }),
-                Err(error) => Event::CallEnded(session, id, rejection_for(&error)),
+                Err(error) => Event::CallEnded(session, subnet, id, rejection_for(&error)),
             });
         };
         self.calls.order(subnet, Job::Relay { call, pass, cancel, listener: Box::new(listener) });
@@ -122,6 +129,16 @@ impl Upstream {
     /// Reads nothing, so as to learn the subnet's newest height.
     pub(crate) fn probe(&self, subnet: SubnetId) {
         self.reads.read_then(None, subnet, Vec::new(), drop);
+    }
+
+    /// Reads rows for the gateway's own use. A failure is not reported, since they are soon read again.
+    pub(crate) fn read_tenants(&self, subnet: SubnetId, ranges: Vec<KeyRange>) {
+        let events = self.events.clone();
+        self.reads.read_then(None, subnet, ranges, move |reading| {
+            if let Ok(Reading { pages, .. }) = reading {
+                _ = events.send(Event::Tenants(subnet, pages));
+            }
+        });
     }
 
     /// Reads a page of a retained height, for the reader whose address has this digest.

@@ -94,12 +94,3 @@ pub struct TenantLoad {
     pub calls: u64,
     pub call_bytes: u64,
 }
-
-/// One tenant's allowance for large outcomes, and what it uses of that (rule O4).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct OutcomeRoom {
-    pub allowance: u64,
-    pub used_bytes: u64,
-    /// How many messages are in the tenant's inboxes.
-    pub waiting: u64,
-}

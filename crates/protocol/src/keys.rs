@@ -99,6 +99,15 @@ pub fn tenants() -> Vec<u8> {
     vec![TENANTS, 0]
 }
 
+/// Present while the tenant takes only a trickle of new keys (rule U6). It says how far each node has used its part.
+pub fn trickle(tenant: TenantId) -> Vec<u8> {
+    [&trickles()[..], &tenant.0.to_be_bytes()].concat()
+}
+
+pub fn trickles() -> Vec<u8> {
+    vec![TENANTS, 5]
+}
+
 /// A module's WebAssembly.
 pub fn module(tenant: TenantId, module: &Hash) -> Vec<u8> {
     [&[TENANTS, 1][..], &tenant.0.to_be_bytes(), &module.0].concat()
@@ -120,7 +129,11 @@ pub fn controls_of_tenants() -> Vec<u8> {
 
 /// The tenant's [`crate::PassPolicy`], if it has one.
 pub fn pass_policy(tenant: TenantId) -> Vec<u8> {
-    [&[TENANTS, 3][..], &tenant.0.to_be_bytes()].concat()
+    [&pass_policies()[..], &tenant.0.to_be_bytes()].concat()
+}
+
+pub fn pass_policies() -> Vec<u8> {
+    vec![TENANTS, 3]
 }
 
 #[inline]

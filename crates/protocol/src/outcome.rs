@@ -1,5 +1,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::{AMPLE_OUTCOME_BYTES, OUTCOME_QUOTA_BYTES_MIN};
+use crate::manager::Quotas;
 use crate::{CallId, Time};
 
 /// Some of one height's outcomes: the value under [`crate::keys::outcome_chunk`].
@@ -27,6 +29,37 @@ pub enum Verdict {
     /// The cell said no, in its own terms.
     Refused(Vec<u8>),
     Failed(Failure),
+}
+
+impl Verdict {
+    /// How much of it is the cell's own choice. A panic's text is, like a reply.
+    pub fn chosen_bytes(&self) -> usize {
+        match self {
+            Self::Replied(bytes) | Self::Refused(bytes) => bytes.len(),
+            Self::Failed(Failure::Trapped(text)) => text.len(),
+            Self::Failed(_) | Self::Accepted => 0,
+        }
+    }
+}
+
+/// One tenant's allowance for large outcomes, and what it uses of that (rule O4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutcomeRoom {
+    pub allowance: u64,
+    pub used_bytes: u64,
+    /// How many messages are in the tenant's inboxes.
+    pub waiting: u64,
+}
+
+impl OutcomeRoom {
+    pub fn unused(quotas: &Quotas) -> Self {
+        Self { allowance: quotas.storage_bytes.max(OUTCOME_QUOTA_BYTES_MIN), used_bytes: 0, waiting: 0 }
+    }
+
+    /// `None` if the allowance cannot run short.
+    pub fn if_scarce(self) -> Option<Self> {
+        (self.allowance < AMPLE_OUTCOME_BYTES).then_some(self)
+    }
 }
 
 /// Why the platform undid a message.

@@ -81,13 +81,6 @@ pub const RENEWED_STORAGE_BYTES: u64 = KIB;
 /// How many of a tenant's cells a block wakes for each kind of message that is no longer held.
 pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
 
-/// A tenant's outcomes may take as much as its storage quota, and at least this, which lets 1,024 calls be under way.
-pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 * MIB;
-/// Gas keeps the outcomes of 90 s below this, so a larger allowance never runs short.
-pub const AMPLE_OUTCOME_BYTES: u64 = 8_192 * MIB;
-/// A reply of up to this size does not count towards that. The calls that fit in blocks bound what such outcomes take.
-pub const SMALL_REPLY_BYTES: usize = 128;
-
 /// So much of all tenants' storage is taken to be in memory, which is half of a node's default budget.
 pub const WARM_BYTES: u64 = 256 * MIB;
 /// The most of that for one tenant.

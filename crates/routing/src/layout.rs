@@ -26,7 +26,6 @@ const VISITOR_QUEUES: u8 = 17;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const WARM_NODES: u8 = 32;
-const TRICKLES: u8 = 33;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -39,11 +38,6 @@ pub(crate) fn usage(tenant: TenantId) -> Vec<u8> {
 /// How much the nonces of the tenant's callers without a pass take, as a `u64`.
 pub(crate) fn guest_nonce_bytes(tenant: TenantId) -> Vec<u8> {
     of_tenant(GUEST_NONCE_BYTES, tenant)
-}
-
-/// For each author, the block time up to which it has used its part of the tenant's trickle of new keys.
-pub(crate) fn trickles(tenant: TenantId) -> Vec<u8> {
-    of_tenant(TRICKLES, tenant)
 }
 
 pub(crate) fn outcome_marks() -> Vec<u8> {

@@ -35,7 +35,7 @@ impl Trickles {
         let is_past_cap = usage.passless_nonce_bytes + NONCE_ROW_BYTES > terms.quotas.storage_bytes / 2;
         is_past_cap.then(|| Self {
             from: usage.trickle_from,
-            used_until: state.read(&layout::trickles(tenant)).unwrap_or_default(),
+            used_until: state.read(&keys::trickle(tenant)).unwrap_or_default(),
         })
     }
 
@@ -113,9 +113,11 @@ impl Traffic {
             self.state.write(&key, &used);
         }
         if let Some(trickles) = trickles {
-            self.state.write(&layout::trickles(tenant), &trickles.used_until);
+            self.state.write(&keys::trickle(tenant), &trickles.used_until);
             return Ok(0);
         }
+        // The row tells gateways that the tenant is short of room, so it must go once the quota has been raised.
+        self.state.delete(&keys::trickle(tenant));
         let usage = self.usage_mut(tenant);
         usage.passless_nonce_bytes += NONCE_ROW_BYTES;
         usage.trickle_from = now;

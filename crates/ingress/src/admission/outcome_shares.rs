@@ -21,6 +21,8 @@ const ACCEPTED_LIFETIME: Duration = Duration::from_secs(2);
 const FREE_PART_MIN: u64 = 8;
 /// An address may pass its share by so many calls that come before those under way, which may be early and waiting for them.
 const GAP_CALLS: u64 = 8;
+/// A gateway knows neither what is free nor how many gateways there are. This leaves half if one address uses sixteen.
+const GATEWAY_PARTS: u64 = 32;
 
 /// Whom a call counts against. A named gateway's users are counted cell by cell, so that those of one cannot shut out the rest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,9 +55,12 @@ struct Holding {
     held_bytes: u64,
 }
 
-/// Follows the calls that this node has taken, from their batch until their outcomes are pruned.
-pub(super) struct OutcomeShares {
-    nodes: u64,
+/// Follows the calls that a node or a gateway has taken, until their outcomes are pruned.
+pub struct OutcomeShares {
+    /// An address may be doing the same at every node or gateway, so each shares out one part in so many.
+    parts: u64,
+    /// Whether the calls under way of all addresses count against each. At a gateway, that is left to the nodes.
+    is_node: bool,
     /// Only the tenants whose allowances can run short.
     rooms: BTreeMap<TenantId, OutcomeRoom>,
     calls: BTreeMap<CallId, (Holder, Stage, Time)>,
@@ -83,15 +88,19 @@ impl Holding {
 impl OutcomeShares {
     pub(super) fn new(nodes: usize) -> Self {
         let (rooms, calls, expiries, holdings, under_way) = Default::default();
-        Self { nodes: nodes as u64, rooms, calls, expiries, holdings, under_way }
+        Self { parts: nodes as u64, is_node: true, rooms, calls, expiries, holdings, under_way }
     }
 
-    pub(super) fn follow(&mut self, rooms: impl Iterator<Item = (TenantId, OutcomeRoom)>) {
+    pub fn of_gateway() -> Self {
+        Self { parts: GATEWAY_PARTS, is_node: false, ..Self::new(0) }
+    }
+
+    pub fn follow(&mut self, rooms: impl Iterator<Item = (TenantId, OutcomeRoom)>) {
         self.rooms = rooms.collect();
     }
 
-    /// The address may be doing the same at every node, so each node shares out only its own part of what is free.
-    pub(super) fn allows(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+    /// Whether the address has room for the call.
+    pub fn allows(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
         self.expire(now);
         let holder = Holder::of(call, origin);
         let (Some(room), Some(holding)) = (self.rooms.get(&holder.tenant), self.holdings.get(&holder)) else {
@@ -104,13 +113,14 @@ impl OutcomeShares {
             0 => free.max(room.allowance / FREE_PART_MIN),
             _ => free,
         };
-        let all = if origin.is_named { holding.under_way } else { self.under_way[&holder.tenant] };
+        let all =
+            if self.is_node && !origin.is_named { self.under_way[&holder.tenant] } else { holding.under_way };
         let calls = holding.under_way + holding.delayed.min(room.waiting) + all;
         let calls = calls.saturating_sub(if holding.awaits(call) { 2 * GAP_CALLS } else { 0 });
-        holding.held_bytes + calls * CALL_BYTES < free / self.nodes
+        holding.held_bytes + calls * CALL_BYTES < free / self.parts
     }
 
-    pub(super) fn take(&mut self, now: Time, call: &SignedCall, origin: Origin) {
+    pub fn take(&mut self, now: Time, call: &SignedCall, origin: Origin) {
         let holder = Holder::of(call, origin);
         if self.rooms.contains_key(&holder.tenant) && !self.calls.contains_key(&call.id()) {
             let stage = Stage::Sent((call.cell(), call.sender(), call.nonce()));
@@ -119,7 +129,7 @@ impl OutcomeShares {
     }
 
     /// Takes news of a call, which may be another node's.
-    pub(super) fn note(&mut self, now: Time, call: CallId, progress: CallProgress) {
+    pub fn note(&mut self, now: Time, call: CallId, progress: CallProgress) {
         let Some((_, stage, _)) = self.calls.get(&call) else { return };
         let next = match (stage, progress) {
             (Stage::Sent(_), CallProgress::Accepted) => Some((Stage::Accepted, ACCEPTED_LIFETIME)),
@@ -136,7 +146,7 @@ impl OutcomeShares {
         }
     }
 
-    pub(super) fn expire(&mut self, now: Time) {
+    pub fn expire(&mut self, now: Time) {
         while let Some(&(_, call)) = self.expiries.first().filter(|(until, _)| *until <= now) {
             if let Some((holder, Stage::Accepted)) = self.remove(call) {
                 self.insert(call, holder, Stage::Delayed, now + OUTCOME_LIFETIME);

@@ -1,18 +1,19 @@
 //! `tess gateway` processes in front of a subnet.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::{SinkExt, StreamExt};
 use probe::{Op, script};
-use tess_client::{ConnectionPool, Keys, Options, Upstream};
+use tess_client::{Client, ConnectionPool, Keys, Options, Upstream};
 use tess_cluster::{Fault, Gateway, GatewayConfig, private_host};
 use tess_protocol::api::{Query, ReadAt, Rejection, Request, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::*;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_tungstenite::tungstenite::{Error, Message};
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, client_async, connect_async};
 
 use crate::net::*;
 
@@ -144,6 +145,82 @@ async fn a_false_pass_keeps_using_its_addresses_room_and_a_missing_one_is_report
         socket.send(&[Request::Call(call.clone())]).await;
         assert_eq!(socket.receive(1).await, refused(why));
     }
+}
+
+/// Four nodes, whose tenant may store so much, and a gateway that they name.
+async fn small_tenant(storage_bytes: usize) -> (Net, Front) {
+    let named_gateways = vec![[127, 0, 0, 1].into()];
+    let net = Net::of_any_size(tess_cluster::Options {
+        nodes: 4,
+        named_gateways,
+        ..tess_cluster::Options::new(TESS)
+    })
+    .await;
+    let operator = Client::new(net.cluster.folder().operator().unwrap());
+    let quotas = manager::Quotas { storage_bytes: storage_bytes as u64, ..Default::default() };
+    let tenant = manager::Tenant { name: "small".into(), owner: key(u32::MAX).public(), quotas };
+    net.pool.manager(&operator, SUBNET, TenantId::OPERATOR).admit(net.counter.tenant, tenant).await.unwrap();
+    let front = Front::start(&net, |_| {});
+    (net, front)
+}
+
+/// Sends a script through the gateway from ever new keys, from an address of its own. `seen` is set once one is refused
+/// after 2,000 have been sent. It never returns.
+async fn flood(net: &Net, front: &Front, ops: &[Op], seen: &Cell<bool>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 9], 0).into()).unwrap();
+    let stream = MaybeTlsStream::Plain(socket.connect(front.address.parse().unwrap()).await.unwrap());
+    let mut socket =
+        Socket(client_async(format!("ws://{}/v1/socket", front.address), stream).await.unwrap().0);
+    for first in (1_000..).step_by(200) {
+        let sign = |number| user(number).sign(net.id(), net.counter, "run", &script(ops)).unwrap();
+        socket.send(&Vec::from_iter((first..first + 200).map(sign).map(Request::Call))).await;
+        while let Ok(responses) = tokio::time::timeout(Duration::from_millis(200), socket.receive(1)).await {
+            let is_refused = responses.iter().any(|it| matches!(it, Response::NotAccepted(..)));
+            seen.set(seen.get() || (is_refused && first >= 3_000));
+        }
+    }
+}
+
+/// Has `users` call through the gateway, one after another, once the flood has been going on for a while.
+async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], users: u32) {
+    let seen = Cell::new(false);
+    let serve = async {
+        eventually("the flood to be refused", async || seen.get().then_some(())).await;
+        // The gateway reads what the tenants are short of every 5 s.
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        for client in (0..users).map(user) {
+            let call = client.sign(net.id(), net.counter, "run", &script(ops)).unwrap();
+            let receipt = tokio::time::timeout(Duration::from_secs(50), front.pool.send(&client, call)).await;
+            assert!(
+                matches!(receipt, Ok(Ok(_))),
+                "the stranger shuts the gateway's other users out: {receipt:?}"
+            );
+        }
+    };
+    tokio::select! {
+        () = flood(net, front, ops, &seen) => {}
+        () = serve => {}
+    }
+}
+
+/// Rule V7. Without it, nothing would be free until the first outcomes are pruned, after 90 s.
+#[tokio::test]
+async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes() {
+    let (net, front) = small_tenant(16 << 20).await;
+    let client = user(u32::MAX - 1);
+    let put = client.sign(net.id(), net.counter, "run", &script(&[Op::Put(vec![1], vec![0; 16_000])]));
+    front.pool.send(&client, put.unwrap()).await.unwrap();
+
+    serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], 10).await;
+}
+
+/// Rule V6.
+#[tokio::test]
+async fn one_address_behind_a_gateway_cannot_take_all_of_a_tenants_places_for_new_keys() {
+    let (net, front) = small_tenant(3 * PROBE.len()).await;
+
+    serve_beside_a_flood(&net, &front, &[], 4).await;
 }
 
 #[tokio::test]

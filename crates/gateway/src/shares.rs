@@ -1,0 +1,100 @@
+//! Shares what is short in a tenant's state between this gateway's clients, since nodes see them all as one address
+//! (rules V6 and V7).
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use tess_client::Page;
+use tess_fair::Origin;
+use tess_ingress::{CallProgress, OutcomeShares};
+use tess_protocol::api::Rejection;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::manager::Tenant;
+use tess_protocol::{CallId, Nonce, OutcomeRoom, SignedCall, TenantId, Time, decode};
+
+/// How often the tenants' terms are read.
+const READ_INTERVAL: Duration = Duration::from_secs(5);
+/// An address may bring a tenant that takes only a trickle of new keys so many of them, in so much time.
+const NEW_KEYS_MAX: usize = 4;
+const NEW_KEYS_PERIOD: Duration = Duration::from_secs(120);
+
+/// What the addresses hold in one subnet. Those that are reserved are not counted.
+pub(crate) struct Shares {
+    started: Instant,
+    next_read: Instant,
+    outcomes: OutcomeShares,
+    short_of_keys: HashSet<TenantId>,
+    /// The first calls to those tenants that are under way or were accepted, each with when it stops counting.
+    new_keys: HashMap<Origin, Vec<(TenantId, CallId, Instant)>>,
+}
+
+impl Shares {
+    pub(crate) fn new(now: Instant) -> Self {
+        let (short_of_keys, new_keys) = Default::default();
+        Self { started: now, next_read: now, outcomes: OutcomeShares::of_gateway(), short_of_keys, new_keys }
+    }
+
+    fn time(&self, now: Instant) -> Time {
+        Time::default() + now.duration_since(self.started)
+    }
+
+    /// Forgets what no longer counts. Returns the ranges to read for [`Shares::follow`], if it is time.
+    pub(crate) fn sweep(&mut self, now: Instant) -> Option<Vec<KeyRange>> {
+        self.outcomes.expire(self.time(now));
+        self.new_keys.retain(|_, calls| {
+            calls.retain(|(.., until)| now < *until);
+            !calls.is_empty()
+        });
+        (self.next_read <= now).then(|| {
+            self.next_read = now + READ_INTERVAL;
+            [keys::pass_policies(), keys::trickles(), keys::tenants()].map(KeyRange::under).into()
+        })
+    }
+
+    pub(crate) fn follow(&mut self, pages: &[Page]) {
+        let [pass_policies, trickles, tenants] = pages else { return };
+        let id = |key: &[u8]| key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id)));
+        // Only the nodes can tell which calls have good passes, and a tenant that requires them limits its guests itself.
+        let ids = |page: &Page| HashSet::from_iter(page.entries.iter().filter_map(|(key, _)| id(key)));
+        self.short_of_keys = &ids(trickles) - &ids(pass_policies);
+        self.outcomes.follow(tenants.entries.iter().filter_map(|(key, terms)| {
+            Some((id(key)?, OutcomeRoom::unused(&decode::<Tenant>(terms).ok()?.quotas).if_scarce()?))
+        }));
+    }
+
+    /// Counts a call against its address. Returns false, and counts nothing, if that has had its share.
+    pub(crate) fn take(&mut self, now: Instant, call: &SignedCall, origin: Origin) -> bool {
+        let (tenant, time) = (call.cell().tenant, self.time(now));
+        if origin.is_named || call.cell().is_manager() {
+            return true;
+        } else if !self.outcomes.allows(time, call, origin) {
+            return false;
+        }
+        if call.nonce() == Nonce(0) && self.short_of_keys.contains(&tenant) {
+            let calls = self.new_keys.entry(origin).or_default();
+            calls.retain(|(_, id, _)| *id != call.id());
+            if calls.iter().filter(|(called, ..)| *called == tenant).count() == NEW_KEYS_MAX {
+                return false;
+            }
+            calls.push((tenant, call.id(), now + NEW_KEYS_PERIOD));
+        }
+        self.outcomes.take(time, call, origin);
+        true
+    }
+
+    /// Takes a call that has ended without a last verdict. Only some rejections show that it took no place, then or earlier.
+    pub(crate) fn ended(&mut self, now: Instant, call: CallId, origin: Origin, why: &Rejection) {
+        self.note(now, call, CallProgress::TurnedAway);
+        if let Some(calls) = self
+            .new_keys
+            .get_mut(&origin)
+            .filter(|_| matches!(why, Rejection::Overloaded | Rejection::TenantFull))
+        {
+            calls.retain(|(_, id, _)| *id != call);
+        }
+    }
+
+    pub(crate) fn note(&mut self, now: Instant, call: CallId, progress: CallProgress) {
+        self.outcomes.note(self.time(now), call, progress);
+    }
+}
