@@ -97,6 +97,7 @@ impl Fixture {
             certificate,
             pinned: Vec::new(),
             leased: Default::default(),
+            spared: None,
         }))]);
         self.notice(Some(certificate), Vec::new());
     }
