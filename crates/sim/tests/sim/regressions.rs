@@ -500,3 +500,28 @@ fn a_bare_quorum_that_starts_with_two_opinions_of_the_time_follows_its_majority(
 
     assert_eq!(first_date_after(180 * SECOND, [0, 0, -60]), first_date_after(120 * SECOND, [60, 60, 0]));
 }
+
+/// Seed 600590 of 74e583f. A node whose clock is far out goes by its readings of the others, and takes a round trip's
+/// halves to be equal. While only its own messages are late, it reads every clock too fast by half of that.
+#[test]
+fn a_maker_whose_messages_are_late_dates_its_blocks_ahead_by_no_more_than_half_of_that() {
+    let mut sim = subnet_of(4);
+    sim.jump_clock([0], -2);
+    sim.delay([0], Duration::from_millis(440));
+    sim.run_for(5 * SECOND);
+    let dates = Rc::new(RefCell::new(Vec::new()));
+    let noted = dates.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Consensus(Message::Proposal(made)) = &sending.message {
+            noted.borrow_mut().extend((made.block.maker == NodeIndex(0)).then_some(made.block.time));
+        }
+    });
+
+    let mut lead = Duration::ZERO;
+    for _ in 0..6000 {
+        sim.run_for(SECOND / 100);
+        lead = dates.take().into_iter().map(|date| date.since(sim.now())).fold(lead, Duration::max);
+    }
+
+    assert!((180..230).contains(&lead.as_millis()), "{lead:?}");
+}
