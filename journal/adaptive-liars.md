@@ -158,7 +158,15 @@ every catch-up in time. With 13 nodes on one 8-core EPYC VM, at the same load fo
 | `6917e5a` | 10,010 from 800000 | **1 without finalizing (807036)** |
 
 No seed found a fork or lost data. The pauses are not cured. In 508299 timeouts were still over a second long after the network
-had healed, and a bare quorum waited out several. The other two have not been explained.
+had healed, and a bare quorum waited out several. 807036 led to the [skip block](skip-block.md).
+
+Three more were traced later, at the commits where they failed. Each cause had been removed by then, and each has a story that names its seed.
+
+| Seed | Commit | Cause | Removed by |
+|---|---|---|---|
+| 200543 | `fa2037f` | A repaired liar of a bare quorum had signed false promises for the next heights. Rule R4 made it wait 2 s at each | the end of R4 |
+| 301103 | `d2a7f46` | One node of three had room, and so opened each round first. Its block lost seven rounds of eight, and it could vote to finalize none of them | M3 |
+| 507946 | `9da0b5b` | Two rounds were split as a pause ended. Then a maker with room lost two in a row, with rank delays of over 500 ms | M3 |
 
 ## Switches that break safety
 

@@ -27,4 +27,5 @@ a skip block, so new calls wait one more round.
 
 **Limits.** One notarization stays for each 8,192 heights, which is under 2 KB an hour. Without those, a peer could name a gap of any length, which takes a hash for each height to refute.
 When the outage ends, every block is built and executed after all, which takes about 200 bytes each for a while, and the time that [bug 21](bug-21-long-chains.md) gives.
+A node whose syncs take over 100 ms also logs a mark each second to measure them (T4), and those stay for as long as it hears a quorum that ends no round.
 A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB for each of them.

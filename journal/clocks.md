@@ -35,7 +35,8 @@ the wrong date and kept to it, and the others could not join them for 6 s. A nod
 In five of 20,030 new seeds, most clocks were set right and blocks were dated seconds ahead all the same. We took the cause to
 be the peers' old readings, which overrule a corrected clock until the next round's heartbeats. A node now sends one as soon
 as its clock jumps, and none of the next 10,010 seeds failed in that way. One other seed (600590 at `74e583f`) had a block
-dated further ahead than any clock explains. We have not found why.
+dated further ahead than any clock explains. Its maker went by its readings of the others, while its own messages took 436 ms longer
+than theirs. So it read every clock 218 ms fast, which is within the error that rule T2 allows. A story in `regressions.rs` keeps that.
 
 ## Clocks that are set back together
 

@@ -257,6 +257,7 @@ fn an_equivocator_is_remembered_across_a_restart() {
 }
 
 /// Its block loses whenever it ranks first, and a maker whose block has lost cannot vote to finalize the winner.
+/// Seed 301103 of d2a7f46. The one maker with room opened each round first, and its block lost seven of eight.
 #[test]
 fn a_bare_quorum_goes_on_finalizing_when_only_one_of_it_has_room() {
     let mut net = Net::busy(4);
@@ -282,6 +283,20 @@ fn a_maker_that_only_votes_to_finalize_is_not_skipped() {
     let made = net.audit.proposed.values().filter(|block| block.height > from);
     let made = made.filter(|block| block.height <= net.audit.height()).count();
     assert_eq!(made as u64, net.audit.height().above(from), "a first maker had a rival");
+}
+
+/// Seed 507946 of 9da0b5b. One maker with room lost two rounds in a row, and a slow spell had left each a second long.
+#[test]
+fn a_bare_quorum_of_seven_with_long_turns_finalizes_though_only_two_makers_have_room() {
+    let mut net = Net::busy(7);
+    net.power_off(5..7);
+    net.processes[2..].iter_mut().for_each(|process| process.has_room = false);
+    net.jitter = ms(200);
+
+    for _ in 0..100 {
+        let height = net.node(2).finalized();
+        assert!(net.run_until(secs(5), |net| net.node(2).finalized() > height));
+    }
 }
 
 /// Seed 508299. A maker whose block loses cannot vote to finalize the winner, and a bare quorum needs every vote.

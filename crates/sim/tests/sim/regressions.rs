@@ -172,6 +172,25 @@ fn a_repaired_liar_makes_up_the_quorum_though_it_has_made_a_false_promise() {
     finalizes_in_time(&mut sim, 1);
 }
 
+/// Seed 200543 of fa2037f. The repaired liar kept each such promise for a round timeout, three rounds in a row.
+#[test]
+fn it_does_so_too_after_a_false_promise_for_each_of_the_next_rounds() {
+    let mut sim = subnet_of(4);
+    sim.run_for(2 * SECOND);
+    sim.kill(2..4);
+    sim.run_for(2 * SECOND);
+    let tip = sim.status(1).unwrap().notarized;
+    for ahead in 1..=4 {
+        tell_everyone(&mut sim, 0, 4, Ballot::finalize(tip.plus(ahead), BlockHash::default()));
+    }
+    sim.run_for(SECOND);
+    sim.kill([0]);
+
+    sim.start([0, 2]);
+
+    finalizes_in_time(&mut sim, 1);
+}
+
 #[test]
 fn repaired_liars_are_heard_in_a_round_that_they_flooded_with_votes() {
     let mut sim = subnet_of(7);
