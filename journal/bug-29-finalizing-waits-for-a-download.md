@@ -9,6 +9,9 @@ simulator, and with 248 MB for 25 s on real processes. The stall grew with the b
 both, and lets consensus go on from there. Its disk is then as it is after a power cut between a snapshot and its checkpoint, which
 rules J1 and J2 already provide for.
 
+**Calls are answered sooner too (rule J12).** A certificate needs n - f nodes to have the state, so no call is answered until the download ends. Sources send each peer only 6 MB a second, to leave room for calls.
+While no call can be answered that is pointless, so a node that has waited half a second for a certificate sends twenty times as fast, and says so. The returning node then lifts its own limits.
+
 **Safety.** A node with an old or empty disk must catch up before it votes or answers, and that wins over this bug.
 
 - *An empty or damaged disk.* The node can tell that it has no state. It follows the chain, but makes no block and casts no vote until it has adopted a
@@ -22,15 +25,24 @@ rules J1 and J2 already provide for.
   saved without n - f shares of a header, and the node signs none until it has the state. Going ahead prunes nothing, since the log is pruned only below a durable
   checkpoint. The node answers nobody, and counts as forgetful, until that is of the new state (H5).
 
-**What is left.** The subnet finalizes empty blocks, but answers no call until the download ends, since a certificate needs n - f
-nodes to have the state. On four real processes with 124 MB rewritten, blocks were finalized again after 1.8 s, and calls answered after 11.8 s.
-A small state can be enough: after a power cut of real processes on a busy machine, the node that was needed switched snapshots twice and took 4.5 s for 24 MB, so no call was answered for over 5 s.
-Sources do not send faster meanwhile, which would shorten that but not end it; it was not tried.
-`leases::a_subnet_that_needs_a_returning_node_answers_within_5_s` is expected to fail.
+**What is left, and why it cannot be fixed.** No call is answered until the needed node has what it missed, which takes as long as its link and its processor need. For a node that was wiped nothing is finalized until then either.
+Two promises conflict here. P7 wants an answer within 5 s of over two thirds being connected, and a node with an old or empty disk must catch up before it votes or answers.
 
-**Test.** `outside::a_node_that_missed_125_mb_makes_up_the_quorum_within_5_s`, in the simulator. For the nodes that must not vote,
+1. Let f nodes miss B bytes of writes that cannot be compressed, and return just as f others crash. Only the quotas bound B, and they allow many gigabytes.
+2. A block is final only with the votes of n - f nodes, and those are now all that are up. Any fewer would let f liars finalize two blocks at one height. So an answer needs the returning nodes.
+3. To catch up, each must receive B bytes, whether as state or as calls. On a link of r bytes a second that takes B / r, which is over 5 s for any B over 5r: 625 MB at 1 Gbit/s.
+
+So every design breaks one of the two, and this one keeps the promise of safety. There are two ways to keep P7 instead, and each gives up more than it gains:
+
+- *Certify with f + 1 shares.* One of them is honest, so that is safe against liars alone. But one node that miscomputes could then join f liars in certifying a wrong root, where today it takes n - f nodes to agree.
+  A wiped node would still have to vote without a state.
+- *Let the returning node sign while it fetches only the keys that each block touches.* It would then vouch for states that it does not have, and answer for them through its share, which is what the other promise forbids.
+
+`leases::a_subnet_that_needs_a_returning_node_answers_within_5_s` is expected to fail. Its links take 19 s to carry what the node has missed.
+
+**Test.** `outside::a_node_that_missed_125_mb_makes_up_the_quorum_within_5_s`, in the simulator, and for J12 `leases::so_it_does_if_the_links_can_carry_what_that_node_has_missed`. For the nodes that must not vote,
 `leases::a_wiped_node_casts_no_vote_until_it_has_a_state` and `cold_states::a_node_that_has_found_rot_casts_no_vote_until_it_is_mended`.
 
-**Cost.** One more question and one more record of the log for each long download.
+**Cost.** One more question and one more record of the log for each long download. There is a new message, `Stalled`. While a subnet is stalled, each liar can have an honest node send it 120 MB a second.
 
 **Independent attack.** The first fix let a wiped node vote as soon as it had the chain, which it had not done before. A damaged one had always voted. Both now wait, as above.

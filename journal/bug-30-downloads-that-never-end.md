@@ -33,7 +33,8 @@ that changes slowly ends further behind than it did, and has more to replay.
 43 GB among four nodes, and 170 GB among thirteen. A restart loses the spool, so the node turns to a newer snapshot, and keeps what it has fetched.
 
 **A control had to follow.** With `--control sources-do-not-take-turns`, seed 95 now recovered after 15 s: the node stayed with its snapshot until the liars stopped offering it.
-So that control also turns leases and that preference off. It plays only the seeds whose liars answer "gone", one in forty, and must still find a failure among the first 2,000.
+So that control also turns leases and that preference off. It plays only the seeds whose liars answer "gone", one in forty. Its test plays fifty of them, as many as the first 2,000 seeds have,
+chosen so that the liars are the first two nodes or more. About one in five of those shows the failure, so a change of timing cannot hide it.
 
 **Independent attack.** J10's bound left out the batches that the node votes for, which it can neither let go nor prune from its log. A liar that signed headers
 but cast no vote made a returning node take all of them: ten times the bound in one download of 35 s. Such a node now votes only for empty blocks once they reach the bound
