@@ -277,7 +277,8 @@ fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     assert_reached(&["catch-up: a block's batches are read back from the disk"]);
 }
 
-/// A wiped node fetches 56 MB, and meanwhile the subnet takes 320 KB of calls a second.
+/// A wiped node fetches 56 MB, and meanwhile the subnet takes 320 KB of calls a second. Once it is cut off for long
+/// enough to be without sources, when the first of those calls are on its disk alone.
 #[test]
 fn the_batches_of_a_long_download_wait_on_the_disk() {
     let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
@@ -287,6 +288,10 @@ fn the_batches_of_a_long_download_wait_on_the_disk() {
     args[..4].copy_from_slice(&[0, 1, 4, 1]);
 
     let serves = churn.run_until(90 * SECOND, |sim| {
+        match sim.now().since(start).as_secs() {
+            25..27 => sim.partition([3]),
+            _ => sim.heal([3]),
+        }
         for _ in 0..4 {
             let client = sim.new_client();
             let call = sim.sign(&client, cell, "write", &encode(&args));
