@@ -232,13 +232,14 @@ fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
 /// One peer leases a state, and then all the others lease later ones, until the source has no room for more.
 #[test]
 fn later_leases_cannot_end_that_of_the_peer_whose_turn_it_is() {
-    let mut churn = Churn::new(20_000, Setup { nodes: 7, memory_budget_bytes: 16 << 20, ..four_nodes() });
-    let honest = (churn.sim.now().0 / 3_600_000_000 % 7).max(1) as usize;
+    let mut churn = Churn::new(10_000, Setup { nodes: 13, memory_budget_bytes: 8 << 20, ..four_nodes() });
+    churn.sim.kill(9..13);
+    let honest = (churn.sim.now().0 / 3_600_000_000 % 13).max(1) as usize;
     let mut leases = Vec::new();
 
-    for peer in [honest].into_iter().chain((1..7).filter(|peer| *peer != honest)) {
+    for peer in [honest].into_iter().chain((1..13).filter(|peer| *peer != honest)) {
         leases.push((peer, *offers_to(&mut churn.sim, peer).last().unwrap()));
-        churn.run_until(12 * SECOND, |sim| {
+        churn.run_until(5 * SECOND, |sim| {
             leases.iter().for_each(|(peer, pin)| sim.inject(*peer, 0, &PeerMessage::KeepSnapshot(*pin)));
             false
         });
