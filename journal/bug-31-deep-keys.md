@@ -9,6 +9,7 @@ a node that had been away for a minute did not serve within three more.
 giving it bushy siblings, but the source now keeps the state until the download ends (rule J9, and [bug 30](bug-30-downloads-that-never-end.md)).
 
 **Test.** `deep_paths::a_node_catches_up_however_deep_the_key_that_keeps_changing`, in the simulator. The node serves after 2 s.
+The first case was run again on four real processes, with a round trip of 30 ms and full blocks, on a machine with four times as many busy threads as cores. The node served within 14 s of being resumed.
 
 **Cost.** An older node would take such an outline for false, so this is a change of the protocol.
 

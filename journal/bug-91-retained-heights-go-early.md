@@ -12,7 +12,7 @@ leased to peers are. Where one used to be dropped, a checkpoint is now due. If w
 A first fix wrote the versions out, but still dropped those that a checkpoint had not yet passed. The first case then lost one height instead of three.
 
 **Tests.** In the simulator's `cold_states::`, `retained_heights_outlast_writes_that_would_fill_the_memory`, and the same story on a slow disk,
-`retained_heights_outlast_writes_that_outrun_the_checkpoints`. Both also hold the node to its budget.
+`retained_heights_outlast_writes_that_outrun_the_checkpoints`. Both also hold the node to its budget. On real processes the first case no longer loses a height.
 
 **Cost.** A stranger's reads can now slow a subnet whose writes outrun its disks. That is bounded: at most four versions are retained in a second, and each node of the trie is written once,
 so readers cannot make a replica write more than the blocks change. A height on disk keeps removed files open for up to its two minutes, so readers can also take as much disk as the replica
