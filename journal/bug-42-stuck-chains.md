@@ -19,6 +19,8 @@ counter, so no fix could have passed it. They now expect one more than the count
 
 **Cost.** One cell's clients can use only three quarters of their tenant's quota towards a healthy subnet, and seven eighths of the cell's own. Past that they wait.
 
+On real processes, with a subnet cut off for 50 s under chains of two hops and a quota of 20, no call between healthy subnets is now told `busy`.
+
 **What is left.** The cell that made the stuck chains has no room towards the healthy subnet, so its other calls there wait until the slow one is back, against promise B15.
 `nor_does_that_cells_call_to_the_healthy_subnet_wait_for_them` is expected to fail. Other cells wait too if the reserve is used up: by more cells with stuck chains than a quarter of the quota, by
 chains that timers and sends began, or by a burst of later steps that reaches Q4's bound.

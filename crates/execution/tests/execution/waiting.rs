@@ -195,6 +195,21 @@ fn a_step_that_cannot_wait_is_not_busy_for_a_healthy_subnet_either() {
 }
 
 #[test]
+fn a_rush_leaves_room_for_the_cells_timers() {
+    let mut net = net_with_room(2, 16, 100);
+    let [wallet, section] = net.probes([0, 1]);
+    (0..50).for_each(|user| _ = net.send(user, wallet, &buy(section)));
+    let script = probe::script(&[Forward(ask(section, &[], 7))]);
+    net.send(ALICE, wallet, &[SetTimer { at_us: 0, script }]);
+    net.block(0);
+    net.block(0);
+
+    net.settle();
+
+    assert!(net.tags(wallet).contains(&7));
+}
+
+#[test]
 fn a_suspension_ends_the_calls_that_wait() {
     let mut net = net_with_room(3, 1, 100);
     let [wallet, healthy, slow] = net.probes([0, 1, 2]);
