@@ -39,9 +39,9 @@ type Turn = (CellId, PublicKey, Nonce);
 enum Stage {
     /// It has gone into a batch, and has no outcome yet.
     Sent(Turn),
-    Accepted,
-    /// It counts only as far as the tenant has messages in its inboxes. Otherwise one slow subnet could stop every call.
-    Delayed,
+    Accepted(CellId),
+    /// It counts in full only against calls to cells that give large replies. Otherwise one slow subnet could stop every call.
+    Delayed(CellId),
     /// It has a large outcome of so many bytes.
     Held(u64),
 }
@@ -68,6 +68,8 @@ pub struct OutcomeShares {
     holdings: BTreeMap<Holder, Holding>,
     /// The calls under way of all the addresses that are not named.
     under_way: BTreeMap<TenantId, u64>,
+    /// The cells that have given any of these calls a large outcome. The tenants' quotas of cells bound it.
+    large_cells: BTreeSet<CellId>,
 }
 
 impl Holder {
@@ -87,8 +89,8 @@ impl Holding {
 
 impl OutcomeShares {
     pub(super) fn new(nodes: usize) -> Self {
-        let (rooms, calls, expiries, holdings, under_way) = Default::default();
-        Self { parts: nodes as u64, is_node: true, rooms, calls, expiries, holdings, under_way }
+        let (rooms, calls, expiries, holdings, under_way, large_cells) = Default::default();
+        Self { parts: nodes as u64, is_node: true, rooms, calls, expiries, holdings, under_way, large_cells }
     }
 
     pub fn of_gateway() -> Self {
@@ -115,7 +117,9 @@ impl OutcomeShares {
         };
         let all =
             if self.is_node && !origin.is_named { self.under_way[&holder.tenant] } else { holding.under_way };
-        let calls = holding.under_way + holding.delayed.min(room.waiting) + all;
+        let may_be_large = !origin.is_named && self.large_cells.contains(&call.cell());
+        let delayed = if may_be_large { holding.delayed } else { holding.delayed.min(room.waiting) };
+        let calls = holding.under_way + delayed + all;
         let calls = calls.saturating_sub(if holding.awaits(call) { 2 * GAP_CALLS } else { 0 });
         holding.held_bytes + calls * CALL_BYTES < free / self.parts
     }
@@ -130,14 +134,16 @@ impl OutcomeShares {
 
     /// Takes news of a call, which may be another node's.
     pub fn note(&mut self, now: Time, call: CallId, progress: CallProgress) {
-        let Some((_, stage, _)) = self.calls.get(&call) else { return };
+        let Some(&(_, stage, _)) = self.calls.get(&call) else { return };
+        let (Stage::Sent((cell, ..)) | Stage::Accepted(cell) | Stage::Delayed(cell)) = stage else { return };
         let next = match (stage, progress) {
-            (Stage::Sent(_), CallProgress::Accepted) => Some((Stage::Accepted, ACCEPTED_LIFETIME)),
+            (Stage::Sent(_), CallProgress::Accepted) => Some((Stage::Accepted(cell), ACCEPTED_LIFETIME)),
             (Stage::Sent(_), CallProgress::TurnedAway) => None,
             // A second copy of a call is turned away, though the first has been accepted.
-            (_, CallProgress::Accepted | CallProgress::TurnedAway) | (Stage::Held(_), _) => return,
+            (_, CallProgress::Accepted | CallProgress::TurnedAway) => return,
             (_, CallProgress::Ended { counted_bytes: 0 }) => None,
             (_, CallProgress::Ended { counted_bytes }) => {
+                self.large_cells.insert(cell);
                 Some((Stage::Held(counted_bytes), OUTCOME_LIFETIME))
             }
         };
@@ -148,8 +154,8 @@ impl OutcomeShares {
 
     pub fn expire(&mut self, now: Time) {
         while let Some(&(_, call)) = self.expiries.first().filter(|(until, _)| *until <= now) {
-            if let Some((holder, Stage::Accepted)) = self.remove(call) {
-                self.insert(call, holder, Stage::Delayed, now + OUTCOME_LIFETIME);
+            if let Some((holder, Stage::Accepted(cell))) = self.remove(call) {
+                self.insert(call, holder, Stage::Delayed(cell), now + OUTCOME_LIFETIME);
             }
         }
     }
@@ -173,11 +179,11 @@ impl OutcomeShares {
         let (holding, all) =
             (self.holdings.entry(holder).or_default(), self.under_way.entry(holder.tenant).or_default());
         match stage {
-            Stage::Sent(_) | Stage::Accepted => {
+            Stage::Sent(_) | Stage::Accepted(_) => {
                 add(&mut holding.under_way, 1);
                 add(all, (!holder.origin.is_named).into());
             }
-            Stage::Delayed => add(&mut holding.delayed, 1),
+            Stage::Delayed(_) => add(&mut holding.delayed, 1),
             Stage::Held(bytes) => add(&mut holding.held_bytes, bytes),
         }
         match stage {
