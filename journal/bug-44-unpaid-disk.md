@@ -20,7 +20,8 @@ The price is no part of a message's own gas, and cannot fail it. A tenant that r
 `gas_pays_for_the_disk_once_small_tenants_together_outgrow_the_memory`; and `a_large_tenant_pays_nothing_for_rows_that_it_has_used_lately`, in which a twin reads the list anew before each block.
 
 **Cost.** It changes what a block does, and the state has a new table, of at most 8 MB. Each access by a large tenant hashes a short key and looks it up. Gatehouse now pays too, 20,000 to 80,000 gas
-when it first reaches a row, so blocks hold fewer of its calls while its rows are cold.
+when it first reaches a row, so blocks hold fewer of its calls while its rows are cold. In the first 10 s of one subnet's sale (`benches/execution.rs`, scale 0.125) a call takes 48,900 gas, against 27,200
+without the price. At 7,500 calls a second that is 30% of what blocks of 125 ms hold.
 
 **Limits.** The nodes' caches do not follow the list, but evict by their own clock. A node that has just started, or whose memory has been taken by clients' reads, fetches each tenant's share once more
 without being paid. Reads of nonces are not charged, since a liar could replay calls at a tenant's expense. The 6,000 calls of a block bound them.

@@ -14,7 +14,8 @@ the state still takes calls (rule U8), until twice the allowance is used. None o
 
 **Tests.** In the simulator: `one_address_cannot_keep_a_tenants_outcome_allowance_full`, `nor_the_users_of_a_cell_that_gives_large_replies_out`, and `nor_does_a_burst_of_calls_for_large_replies`, in which
 the users want large replies too and the stranger also uses early calls. `nor_do_calls_for_large_replies_that_wait_for_another_subnet` delays the replies.
-`a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share` guards against a client's early calls keeping out the one that they wait for.
+`a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share` shows that a share only delays an honest client.
+In ingress, `a_call_passes_its_addresses_share_of_outcomes_if_early_calls_wait_for_it` guards against a client's early calls keeping out the one that they wait for.
 On real processes: `one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes`.
 
 **Cost.** It changes what a block does. A tenant's large outcomes may take twice its allowance, and its small ones are charged to nobody: a subnet that runs 50,000 calls a second
