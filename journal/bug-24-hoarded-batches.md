@@ -21,6 +21,7 @@ Makers still take turns, to choose among notarized parents. If every node took t
 
 **Tests.** In the simulator: `hoarding::` (65 MiB after 20 minutes), `the_log_stops_growing_while_nothing_is_finalized`, and in `unfinalized::` two hours of an outage, and outages
 with power cuts, wipes, old disks, rival branches and a finalization that is not certified. `a_gap_in_a_chain_is_filled_only_with_skip_blocks_and_only_if_it_is_short` tries false gaps.
+No seed has so long an outage, so 250 were run with one that begins after two rounds and keeps two blocks. All passed, and 90 of them filled a gap.
 
 **Cost.** None while blocks are being finalized. The log has a new kind of record and files named `transient-*`, and a chain may have gaps, so both formats change. After an outage the first final block is
 a skip block, so new calls wait one more round.

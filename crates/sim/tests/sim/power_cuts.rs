@@ -198,6 +198,7 @@ fn the_replay_is_as_short_when_checkpoints_are_slow() {
         sim.run_for(SECOND / 10);
         assert_eq!(sim.status(0).unwrap().phase, Phase::Serving, "{}", sim.describe());
     }
+    crate::stories::assert_reached(&["ledger: execution is slowed for a checkpoint"]);
     let reached = sim.status(0).unwrap().executed;
     sim.power_off(0..4);
     sim.start(0..4);

@@ -263,6 +263,8 @@ fn a_checkpoint_overtaken_by_a_reset_gives_way_to_the_next() {
 
         state.reset();
         assert!(state.is_checkpointing());
+        let probes = tess_failpoints::take_probe_counts();
+        assert!(probes.contains_key("recovery: the state is forgotten during a checkpoint"));
         assert!(matches!(state.checkpointed(part.write().unwrap()), Ok(Progress::Done)));
 
         let model = rows(10, rng);

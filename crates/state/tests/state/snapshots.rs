@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use tess_disk::MemoryDisk;
+use tess_disk::{Disk, MemoryDisk};
 use tess_state::{Checkpoint, Download, Error, Received, SnapshotResponse, State, Version};
 
 use crate::model::*;
@@ -230,6 +230,38 @@ fn a_download_starts_again_after_damage_to_what_it_builds_on() {
     scene.run_until(|scene| scene.client.health().is_err());
     scene.client.reset();
     scene.finish();
+}
+
+/// The damaged files may hold the only copy of some rows, should the download never end.
+#[test]
+fn a_download_beside_a_damaged_checkpoint_leaves_its_files_until_the_new_state_is_saved() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(9));
+    let (mut client, _) = open(&disk, 1 << 20);
+    rows(2000, rng).iter().for_each(|(key, value)| client.put(key, value));
+    client.commit(0).unwrap();
+    save(&mut client, 0);
+    let segment = disk.open("state-segment-00000000").unwrap();
+    segment.truncate(segment.size().unwrap() / 2).unwrap();
+    let contents = |names: &[String]| {
+        let read = |name: &String| {
+            let file = disk.open(name).unwrap();
+            let mut bytes = vec![0; file.size().unwrap() as usize];
+            file.read_at(0, &mut bytes).unwrap();
+            bytes
+        };
+        Vec::from_iter(names.iter().map(read))
+    };
+    let names = disk.list().unwrap();
+    let (damaged, model) = (contents(&names), rows(30_000, rng));
+
+    let (mut client, _) = Scene::new(model.clone(), open(&disk, 1 << 20).0).finish();
+
+    let probes = tess_failpoints::take_probe_counts();
+    assert!(probes.contains_key("checkpoint: drafts are saved beside a damaged checkpoint"));
+    assert!(contents(&names) == damaged);
+    save(&mut client, 1);
+    assert!(!disk.list().unwrap().contains(&"state-segment-00000000".into()));
+    assert_holds(&mut open(&disk, 1 << 20).0, 1, &model);
 }
 
 #[test]
