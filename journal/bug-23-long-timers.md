@@ -20,7 +20,7 @@ The age of a block follows no timer: it is 1 s, and as much more as f + 1 peers 
 
 **Tests.** In the simulator: `liars_cannot_leave_long_timers_behind_them`, `a_node_that_returns_at_its_fifth_try_clears_the_timers`,
 `lost_messages_leave_no_long_timers_beside_a_liar_that_claims_to_be_slow`, and the three of `after_outages::` that begin with `nor_can_they`. In `false_distances::`, the tests with a node one, two and five seconds
-away show that bug 20 has not come back.
+away, and with only five near, show that bug 20 has not come back.
 
 **Cost.** With over f + 2 rounds unfinalized, each node sends each peer one more message a round. Beside liars who claim to be near, a distant maker's round is not finalized.
 
