@@ -22,5 +22,8 @@ used 16.4 s of CPU in 20 s, against 0.65 s.
 **Independent attack.** The budgets added up. Every subnet may have four liars, and each had a tenth of the gateway's one thread. With 13 of them sending fragments to a real
 gateway, the median read on a healthy subnet went from 2 to 179 ms. Now the busy links of one pool share three tenths in equal parts, and the same run gives 14 ms.
 `the_liars_of_four_subnets_together_get_under_a_third_of_the_thread_and_cost_no_link_its_part` failed before. The cost is that a pool reads at most about 150 MB a second
-beyond what its requests pay for, and an honest link gets only its equal part while liars flood. The budget is still a share of the clock, not of the CPU that the gateway
-really gets: with eleven busy threads to a core one liar had most of that, and the test above failed. It passed with about four to a core.
+beyond what its requests pay for, and an honest link gets only its equal part while liars flood.
+
+**A gateway that is short of CPU.** The budget was a share of the clock. With ten busy threads to a core, one liar's tenth was all that the gateway got, and the test above failed: its median read took 102 and 154 ms, against 15 and 10.
+Now a pool reads its thread's scheduler statistics once a second (`cpu_share.rs`), and its budgets are parts of the CPU time that the thread can get. Three such runs gave 11 to 16 ms, against 2 to 10. The test is unchanged, and
+`a_liar_gets_a_tenth_of_what_a_starved_thread_gets_and_not_a_tenth_of_a_core` shows the rule without a busy machine. The cost is that a starved pool also reads honest sources' large answers and updates more slowly, down to a sixteenth.

@@ -91,6 +91,7 @@ impl Meter {
         let mut work = pin!(work);
         loop {
             self.ready().await;
+            self.pool.watch_cpu();
             let step = poll_fn(|cx| {
                 self.read_bytes.store(0, Ordering::Relaxed);
                 // The wall clock would charge an honest source for the time that the thread was not running.
