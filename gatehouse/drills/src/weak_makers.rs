@@ -96,7 +96,7 @@ fn weak_nodes(drill: &Drill) -> u8 {
 }
 
 fn sound_nodes(drill: &Drill) -> NodeSet {
-    (weak_nodes(drill)..drill.standard(1, 0).world().nodes as u8).map(NodeIndex).collect()
+    (weak_nodes(drill)..drill.standard(1, 0).world().nodes).map(NodeIndex).collect()
 }
 
 fn sale(
