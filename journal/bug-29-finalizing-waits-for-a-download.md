@@ -43,8 +43,9 @@ So every design breaks one of the two, and this one keeps the promise of safety.
 **Test.** `outside::a_node_that_missed_125_mb_makes_up_the_quorum_within_5_s`, in the simulator, and for J12 `leases::so_it_does_if_the_links_can_carry_what_that_node_has_missed`. For the nodes that must not vote,
 `leases::a_wiped_node_casts_no_vote_until_it_has_a_state` and `cold_states::a_node_that_has_found_rot_casts_no_vote_until_it_is_mended`.
 
-On real processes, power cuts after which the subnet needs a node that has missed 24 MB now keep to 5 s. Returns with 248 MB to fetch among four nodes, and 124 MB among thirteen, still took 17 and 14 s, on a
-machine with four times as many busy threads as cores. In a like run, the thread that checks the pieces worked for 2.0 s and waited 8.8 s for a core.
+On real processes, power cuts after which the subnet needs a node that has missed 24 MB now keep to 5 s. Returns with 248 MB to fetch among four nodes, and 124 MB among thirteen, have been run only on a machine with
+two to four times as many busy threads as cores, and still miss it there: 17 and 10 s, and 14 and 6 s. In two like runs, the thread that checks the pieces worked for 2.0 and 2.5 s, and waited 8.8 and 5.8 s for a core.
+About half a second of that work replayed the node's own old log, which the snapshot then replaced. Not doing so would save that much, but J3 lets no download delay execution, for fear of liars.
 
 **Cost.** One more question and one more record of the log for each long download. There is a new message, `Stalled`. While a subnet is stalled, each liar can have an honest node send it 120 MB a second.
 

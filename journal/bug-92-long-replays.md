@@ -13,7 +13,8 @@ and what ran slowly. Stopping execution was tried first: with slow disks the sub
 **Tests.** In the simulator, which charges a nanosecond for each unit of gas, four nodes take 800 costly calls a second for 25 s and lose power. They used to answer after 10.4 s:
 `power_cuts::a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut`. In `the_replay_is_as_short_when_checkpoints_are_slow` each takes 8 s, and the subnet must neither stop nor replay for long.
 
-On real processes the first case now answers 1.3 s after each power cut, on a busy machine.
+The first case was run twice on real processes, with two power cuts each. With two to three times as many busy threads as cores, all nodes served after 1.2 s both times. With nearly four times
+as many they took 6.1 and 3.2 s, though the node that was watched had only 10 and 16 blocks to replay. It has not been run on a quiet machine.
 
 **Cost.** The launch's busiest subnet writes a checkpoint about every 4 s instead of every 30, and a checkpoint of scattered writes is not much smaller for coming
 sooner ([checkpoints](checkpoints.md), [growth](growth.md)). A subnet executes little more than 1.5 billion gas in the time that a quorum takes to write one, so slow disks now slow a busy subnet.
