@@ -33,5 +33,5 @@ turns and the probe. The simulator has `a_rush_on_one_cell_from_three_subnets_is
 
 **Cost.** It changes what a block does, and adds two tables and some fields to the state. A call that waits is run twice, and so is each call on trial. Calls that are turned away now take
 room in blocks, where admission used to refuse them. In the first 5 s of an outage a call without room waits, where it was told `busy` at once, and its client's later calls to that cell wait with it.
-A subnet that is slow, but under 5 s behind, causes delays and no `busy`. A call waits without end if its tenant's own endless chains keep the quota full. Calls of different clients to one cell can overtake each other.
+A subnet that is slow, but under 5 s behind, causes delays and no `busy`. A call waits for 10 minutes if endless chains keep the quota full. Calls of different clients to one cell can overtake each other.
 The test kit's `wait` moves the clock on by 10 s if the call has no outcome.

@@ -21,9 +21,9 @@ counter, so no fix could have passed it. They now expect one more than the count
 
 On real processes, with a subnet cut off for 50 s under chains of two hops and a quota of 20, no call between healthy subnets is now told `busy`.
 
-**What is left.** The cell that made the stuck chains has no room towards the healthy subnet, so its other calls there wait until the slow one is back, against promise B15.
+**What is left.** The cell that made the stuck chains has no room towards the healthy subnet, so its other calls there wait until the slow one is back, against promise B15, or fail as `OverQuota` after 10 minutes ([bug 74](bug-74-calls-that-wait-for-ever.md)).
 `nor_does_that_cells_call_to_the_healthy_subnet_wait_for_them` is expected to fail. Other cells wait too if the reserve is used up: by more cells with stuck chains than a quarter of the quota, by
-chains that timers and sends began, or by a burst of later steps that reaches Q4's bound.
+chains that timers and sends began, by calls that have waited those 10 minutes or lost a turn (Q6), or by a burst of later steps that reaches Q4's bound.
 
 **Why no rule can end it.** Let cell a on subnet A forward each call to cell h on subnet H. Cell h either replies, or forwards to subnet S, which is cut off for as long as we like. Let h choose by its own
 store, which A cannot see, and let the calls be alike. Suppose that some rule served every call that needs only A and H, within some fixed time.
@@ -35,3 +35,6 @@ store, which A cannot see, and let the calls be alike. Suppose that some rule se
 So B15, read as covering these calls, contradicts X43, P4 and X49 together. Counting a stuck chain against the subnet that it really waits for does not escape this: it moves the count to Q4's overdraft, whose bound stops the same
 calls a little later. Refusing h's forward would end the delay, but can cut a chain short after it has taken a buyer's money, which is worse ([bug 3](bug-03-chains-cut-short.md)). A tenant avoids the delay if its first
 cell makes each call itself and asks `has_room`, as Gatehouse's wallets do.
+
+**Independent attack.** The argument holds for the cell that made the chains. It does not show that *other* cells must ever wait: a quota for each cell, with none for the tenant, would spare them, at the price of a bound on memory that grows with the number of cells.
+The wait had no end if the chains had none, which was bug 74.

@@ -12,3 +12,6 @@ could have a share on top of it.
 **Tests.** `a_rush_does_not_overdraw_the_tenants_quota` and `nor_do_the_cells_beside_one_whose_chains_are_stuck`.
 
 **Cost.** A cell's share beside stuck chains is a quarter of what it was.
+
+**Independent attack.** Every path that begins a chain was read, and each asks `has_room`. Calls that waited kept to a quota that was lowered and then raised under them
+(`calls_that_wait_outlast_an_upgrade_and_a_lower_quota_and_go_on_with_a_higher_one`). Nothing was found.

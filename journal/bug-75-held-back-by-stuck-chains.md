@@ -15,3 +15,6 @@ long chain still looked like a rush, and held the cell back for as long as that 
 and now count all that were not served at once, since a call can also be made to wait.
 
 **Cost.** That of bug 39.
+
+**Independent attack.** A client's calls that need no room still wait behind one of its own that does, as nonce order demands, and that had no end: [bug 74](bug-74-calls-that-wait-for-ever.md). Reading found no way in which stuck chains
+keep out other callers, but that calls on trial are turned away by a block that has no gas for them, where others are queued.

@@ -47,6 +47,15 @@ impl Traffic {
         self.charge_row(message.to.tenant, bytes);
     }
 
+    /// Rule Q10. Whether another tenant's message that has waited may run ahead of the inbox. Such messages have left their
+    /// queue, and get about the part of the cell's turns that it would have given them.
+    pub(crate) fn is_visitors_turn(&self, slot: Slot) -> bool {
+        let (waiting, row) = (self.cells[slot.0].waiting(), self.row(slot));
+        let places = (VISITOR_GAS / row.message_gas.get().max(1)).clamp(1, VISITOR_MESSAGES);
+        // A power of two, so that no changes in the inbox's length can make every turn be missed.
+        waiting == 0 || row.summary.seq.is_multiple_of((waiting / places).next_power_of_two().max(2))
+    }
+
     /// Gives the place of a message that has left the inbox to the next of the same tenant's.
     pub(crate) fn refill(&mut self, slot: Slot, taken: &Message) {
         let Some(tenant) = other_tenant(taken) else { return };

@@ -11,7 +11,7 @@ use tess_state::State;
 
 use crate::bounds::{
     CELL_WAITING_CALLS_MAX, LOOKUP_GAS, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX,
-    WAITING_RECHECK,
+    WAITING_MAX, WAITING_RECHECK,
 };
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::{Body, Message, Router, Slot, Traffic};
@@ -27,14 +27,33 @@ pub struct Need {
 
 /// One row, under the call's number, which is a ticket. The call itself is in another, so that the index loads quickly.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Place {
+pub(crate) struct Place {
     cell: CellId,
     sender: Caller,
     /// `None` if it has not run yet, because it came behind another of its sender's.
     need: Option<Need>,
+    /// The running time at which it began to wait.
+    since: Time,
+    /// Whether it has had its turn towards one subnet, and lost it by waiting for another.
+    has_changed_lines: bool,
+    /// Whether a send for another tenant has taken a place while it was first in its line.
+    is_overtaken: bool,
 }
 
 impl Place {
+    /// Clients come first among those that wait only for gas, since another tenant may have any number there.
+    fn rank(&self, number: u64) -> (bool, u64) {
+        (self.is_visitors(), number)
+    }
+
+    fn is_visitors(&self) -> bool {
+        matches!(self.sender, Caller::Cell(_))
+    }
+
+    fn waits_for_another_than(&self, subnet: SubnetId) -> bool {
+        self.need.is_some_and(|need| need.subnet != subnet)
+    }
+
     fn line(&self) -> Line {
         self.need.map(|need| (need.subnet, need.origin))
     }
@@ -63,8 +82,8 @@ pub(crate) struct Waiting {
 struct WaitingCell {
     clients_calls: u64,
     calls: BTreeMap<(Caller, u64), Place>,
-    /// Each sender's first call, by number. No line is empty.
-    lines: BTreeMap<Line, BTreeMap<u64, Place>>,
+    /// Each sender's first call, by rank. No line is empty.
+    lines: BTreeMap<Line, BTreeMap<(bool, u64), Place>>,
 }
 
 impl WaitingCell {
@@ -102,7 +121,7 @@ impl Waiting {
         let cell = self.cells.entry(id).or_default();
         if let Some((number, first)) = cell.first_of(sender) {
             let line = cell.lines.entry(first.line()).or_default();
-            line.remove(&number);
+            line.remove(&first.rank(number));
             if line.is_empty() {
                 cell.lines.remove(&first.line());
                 self.turns.remove(&(id.tenant, first.line(), id));
@@ -110,7 +129,7 @@ impl Waiting {
         }
         change(cell);
         if let Some((number, first)) = cell.first_of(sender) {
-            cell.lines.entry(first.line()).or_default().insert(number, first);
+            cell.lines.entry(first.line()).or_default().insert(first.rank(number), first);
             self.turns.insert((id.tenant, first.line(), id));
         }
         if cell.calls.is_empty() {
@@ -120,8 +139,12 @@ impl Waiting {
 
     /// Whether one of the cell's calls with a lower number waits for that room.
     pub(crate) fn has_earlier(&self, cell: CellId, room: Room, number: u64) -> bool {
-        let line = self.cells.get(&cell).and_then(|cell| cell.lines.get(&Some(room)));
-        line.and_then(BTreeMap::first_key_value).is_some_and(|(first, _)| *first < number)
+        self.first_in_line(cell, room).is_some_and(|(first, _)| first < number)
+    }
+
+    fn first_in_line(&self, cell: CellId, room: Room) -> Option<(u64, Place)> {
+        let ((_, number), place) = self.cells.get(&cell)?.lines.get(&Some(room))?.first_key_value()?;
+        Some((*number, *place))
     }
 
     /// Whether a message of that sender's to the cell waits.
@@ -171,8 +194,14 @@ fn sender(message: &Message) -> Option<Caller> {
 pub(crate) enum Source {
     Inbox,
     /// With its number, which it keeps if it must wait again.
-    Waiting(u64),
+    Waiting(u64, Place),
     Held,
+}
+
+impl Source {
+    fn place(self) -> Option<(u64, Place)> {
+        if let Self::Waiting(number, place) = self { Some((number, place)) } else { None }
+    }
 }
 
 impl Traffic {
@@ -204,23 +233,50 @@ impl Traffic {
     /// Whether the call that is running must wait for that room, rather than take it or fail. `counted` of those calls
     /// have been given to [`Traffic::occupy`] already.
     pub fn must_wait(&self, slot: Slot, need: Need, counted: u32) -> bool {
-        let number = if let Source::Waiting(number) = self.source { number } else { u64::MAX };
-        self.lacks(slot, need, counted, number)
+        self.lacks(slot, need, counted, self.source.place())
     }
 
-    fn lacks(&self, slot: Slot, need: Need, counted: u32, number: u64) -> bool {
-        match need.origin {
-            None => self.waits_for_room(slot, need, counted, number),
-            Some(origin) => self.is_paced(slot, origin, self.router.destination(need.subnet), number),
+    /// `waited` is the call's number and place, unless it is new.
+    fn lacks(&self, slot: Slot, need: Need, counted: u32, waited: Option<(u64, Place)>) -> bool {
+        let (number, place) = (waited.map_or(u64::MAX, |it| it.0), waited.map(|it| it.1));
+        let subnet = self.router.destination(need.subnet);
+        if let Some(origin) = need.origin {
+            return self.is_paced(slot, origin, subnet, number);
         }
+        let is_overdue = place.is_some_and(|it| self.router.ledger.running.since(it.since) >= WAITING_MAX);
+        let has_lost_its_turn = place.is_some_and(|it| {
+            if it.waits_for_another_than(subnet) { it.has_changed_lines } else { it.is_overtaken }
+        });
+        !is_overdue && self.waits_for_room(slot, need, counted, (!has_lost_its_turn).then_some(number))
+    }
+
+    /// Rule Q6. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
+    /// otherwise never get a place.
+    pub(crate) fn note_overtaking(&mut self, cell: CellId, subnet: SubnetId) {
+        let first = self.router.waiting.first_in_line(cell, (self.router.destination(subnet), None));
+        let Some((number, place)) = first.filter(|(_, place)| !place.is_overtaken) else { return };
+        let overtaken = Place { is_overtaken: true, ..place };
+        let bytes = self.state.write(&numbered(layout::waiting_places(), number), &overtaken);
+        self.charge_row(cell.tenant, bytes);
+        self.router.waiting.remove(number, place);
+        self.router.waiting.insert(number, overtaken);
     }
 
     /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
     pub fn wait(&mut self, message: Message, need: Option<Need>) {
         let sender = sender(&message).expect("a tenant's own messages do not wait");
-        let number = if let Source::Waiting(number) = self.source { number } else { self.ticket() };
+        let (number, before) = self.source.place().unzip();
+        let number = number.unwrap_or_else(|| self.ticket());
         let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
-        let place = Place { cell: message.to, sender, need };
+        let changes_lines = need.zip(before).is_some_and(|(need, it)| it.waits_for_another_than(need.subnet));
+        let place = Place {
+            cell: message.to,
+            sender,
+            need,
+            since: before.map_or(self.router.ledger.running, |it| it.since),
+            has_changed_lines: changes_lines || before.is_some_and(|it| it.has_changed_lines),
+            is_overtaken: !changes_lines && before.is_some_and(|it| it.is_overtaken),
+        };
         let bytes = self.state.write(&numbered(layout::waiting_places(), number), &place)
             + self.state.write(&numbered(layout::waiting_calls(), number), &message);
         self.charge_row(message.to.tenant, bytes);
@@ -228,23 +284,28 @@ impl Traffic {
     }
 
     /// The cell's oldest call that is first in a line, and need wait no longer.
-    fn first_ready(&self, slot: Slot) -> Option<(u64, Place)> {
+    fn first_ready(&self, slot: Slot, takes_visitors: bool) -> Option<(u64, Place)> {
         let lines = self.router.waiting.cells.get(&self.id(slot))?.lines.values();
-        let firsts = lines.filter_map(BTreeMap::first_key_value).map(|(number, place)| (*number, *place));
+        let firsts =
+            lines.filter_map(BTreeMap::first_key_value).map(|((_, number), place)| (*number, *place));
         let is_ready = |(number, place): &(u64, Place)| {
-            place.need.is_none_or(|need| !self.lacks(slot, need, 0, *number))
+            (takes_visitors || !place.is_visitors())
+                && place.need.is_none_or(|need| !self.lacks(slot, need, 0, Some((*number, *place))))
         };
         firsts.filter(is_ready).min_by_key(|(number, _)| *number)
     }
 
     pub(crate) fn has_ready(&self, slot: Slot) -> bool {
-        self.first_ready(slot).is_some()
+        self.first_ready(slot, true).is_some()
     }
 
     pub(crate) fn take_ready(&mut self, slot: Slot) -> Option<Message> {
-        let (number, place) = self.first_ready(slot)?;
+        if self.router.waiting.cells.is_empty() {
+            return None;
+        }
+        let (number, place) = self.first_ready(slot, self.is_visitors_turn(slot))?;
         self.router.waiting.remove(number, place);
-        self.source = Source::Waiting(number);
+        self.source = Source::Waiting(number, place);
         let key = numbered(layout::waiting_calls(), number);
         let message = self.state.read(&key);
         self.state.delete(&key);

@@ -1,11 +1,12 @@
 //! A client's call that finds no room waits or keeps its nonce, unless the subnet that it needs is in trouble.
 
 use probe::Op::{self, *};
+use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{Quotas, SUSPEND, Suspend};
-use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode};
-use tess_routing::bounds::WAITING_CALLS_MIN;
+use tess_protocol::manager::{Quotas, SUSPEND, Suspend, UPGRADE, Upgrade};
+use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode, keys};
+use tess_routing::bounds::{VISITOR_MESSAGES, WAITING_CALLS_MIN, WAITING_MAX};
 
 use crate::hostile::Dice;
 use crate::net::*;
@@ -413,4 +414,157 @@ fn crowd(seed: u64) {
 #[test]
 fn calls_that_wait_or_are_on_trial_run_once_and_in_order_and_are_busy_only_for_a_subnet_that_is_cut_off() {
     crate::stories::seeds().for_each(crowd);
+}
+
+/// Bug 104. One call that is paced draws all the rival's others out of rule I5's queue, and then lets them go at once.
+#[test]
+fn calls_that_waited_behind_a_paced_one_do_not_keep_the_cells_own_users_waiting() {
+    let mut net = Net::of(2);
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let forwarded = Flood(ask(wallet, &[Forward(ask(section, &[], 0))], 0), VISITOR_MESSAGES as u32 + 1);
+    net.send(BOB, rival, &[forwarded]);
+    (0..10).for_each(|_| _ = net.send(BOB, rival, &[Flood(ask(wallet, &[Burn(8_000_000), Add(1)], 0), 50)]));
+    while net.count(wallet) == 0 {
+        net.block(0);
+    }
+
+    let call = net.send(ALICE, wallet, &[]);
+    (0..2).for_each(|_| net.round());
+
+    assert_eq!(net.verdict(call), replied(&()), "the rival has had {} calls", net.count(wallet));
+    // Nor do the users keep the rival waiting.
+    let before = net.count(wallet);
+    for _ in 0..3 {
+        (0..30).for_each(|user| _ = net.send(user, wallet, &[Burn(8_000_000)]));
+        net.round();
+    }
+    assert!((before + 1..500).contains(&net.count(wallet)), "{before}, then {}", net.count(wallet));
+}
+
+/// Bug 73. Whenever one subnet has a place for the call, the other's has just been taken.
+#[test]
+fn a_call_that_needs_two_subnets_is_not_overtaken_for_ever() {
+    let mut net = net_with_room(3, 8, 100);
+    let [wallet, left, right] = net.probes([0, 1, 2]);
+    let mut users = 0..;
+    let mut rush = |net: &mut Net, calls| {
+        for section in [left, right] {
+            users.by_ref().take(calls).for_each(|user| _ = net.send(user, wallet, &buy(section)));
+        }
+        net.block(0);
+        net.gas = 1;
+        [1, 2].into_iter().for_each(|subnet| _ = net.block(subnet));
+        net.gas = BLOCK_GAS_MAX;
+    };
+    rush(&mut net, 12);
+
+    let call = net.send(ALICE, wallet, &[Send(ask(left, &[], 0)), Send(ask(right, &[], 0))]);
+    (0..40).for_each(|_| rush(&mut net, 1));
+
+    assert_eq!(net.verdict(call), replied(&()));
+}
+
+/// Bug 74. The chains that hold the room never end, as when a restore has lost their answers.
+#[test]
+fn no_call_waits_for_ever_and_none_is_refused_below_the_quota() {
+    let mut net = net_with_room(3, 8, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    (0..7).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
+    net.send(ALICE, wallet, &through(healthy, slow));
+    let calls = [&buy(healthy)[..], &[]].map(|script| net.send(BOB, wallet, script));
+
+    net.wait(WAITING_MAX.as_secs() - 1);
+    assert_eq!((net.count(wallet), net.verdict(calls[0])), (7, Verdict::Accepted));
+    net.wait(3);
+
+    assert_eq!(net.count(wallet), 8, "the last place was not used");
+    let [needy, behind] = calls.map(|call| net.verdict(call));
+    assert!(matches!(needy, Verdict::Failed(Failure::OverQuota(_))), "{needy:?}");
+    assert_eq!(behind, replied(&()));
+}
+
+/// Bug 105. A client waits at the cell's reserve, so two of the sixteen places are free.
+#[test]
+fn an_answer_in_another_tenants_chain_may_send_while_the_quota_has_room() {
+    let mut net = net_with_room(3, 16, 100);
+    net.admit(RIVAL, Quotas::default());
+    let ([wallet, healthy, slow, local], rival) = (net.probes([0, 1, 2, 0]), net.probe(0, RIVAL, 1));
+    net.cut_off.insert(2);
+    (0..15).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
+    net.settle();
+    assert_eq!(net.count(wallet), 14);
+
+    let sale = [Forward(ask(local, &[Add(1)], 0).then(&[Send(ask(healthy, &[], 0))]))];
+
+    assert_eq!(net.run(rival, &[Forward(ask(wallet, &sale, 0))]), replied(&()));
+}
+
+#[test]
+fn calls_that_wait_outlast_an_upgrade_and_a_lower_quota_and_go_on_with_a_higher_one() {
+    let mut net = net_with_room(3, 2, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    (0..2).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
+    let calls = [1, 2, 3].map(|tag| net.send(BOB, wallet, &[Note(tag), Send(ask(healthy, &[], 9))]));
+    net.settle();
+
+    let upgrade =
+        Upgrade { number: wallet.number, module: Hash::of(&PROBE), args: probe::script(&[Note(0)]) };
+    assert_eq!(net.manage(manager(0, SHOP), UPGRADE, &encode(&upgrade)), replied(&()));
+    net.admit(SHOP, Quotas { cell_calls_in_flight: 1, ..Quotas::default() });
+    net.wait(10);
+    assert_eq!(net.tags(wallet), [0]);
+    net.admit(SHOP, Quotas { cell_calls_in_flight: 3, ..Quotas::default() });
+    net.settle();
+
+    assert_eq!(net.tags(wallet), [0, 1, 9, 2, 9, 3, 9]);
+    assert!(calls.iter().all(|call| net.verdict(*call) == replied(&())));
+}
+
+/// Rewrites the rows of a cell's subnet as version 6 left them after that cell had forwarded `calls` for another tenant to subnet 1.
+fn count_forwards_as_version_6(net: &mut Net, cell: CellId, calls: u32) {
+    let (none, counted) = (encode(&0u32), encode(&vec![(1u16, calls)]));
+    let movements = encode(&vec![(1u16, 7u64, 0u32)]);
+    let quota_use = encode(&vec![(1u16, [7u64; 5])]);
+    let state = &mut net.subnets[0].state;
+    let mut rewrite = |key: &[u8], change: &dyn Fn(&[u8]) -> Vec<u8>| {
+        let row = change(state.get(key).unwrap());
+        state.put(key, &row);
+    };
+    // Up to its count of calls, a cell's row has 68 bytes, and the usage of a tenant without timers has 37.
+    rewrite(&keys::cell(cell), &|row| [&row[..68], &counted, &row[72..80], &movements, &none].concat());
+    let usage = [&[keys::PRIVATE, 1][..], &cell.tenant.0.to_be_bytes()].concat();
+    rewrite(&usage, &|row| [&row[..37], &counted, &row[41..101], &quota_use, &[0; 8]].concat());
+    // The ledger ended with its one contact.
+    rewrite(&[keys::PRIVATE, 0], &|row| row[..62].to_vec());
+    let Host { executor, state, .. } = &mut net.subnets[0];
+    executor.summary(state);
+}
+
+/// The answers to the old calls come while a third tenant's new ones are in flight.
+#[test]
+fn forwards_that_version_6_counted_leave_every_quota_and_pace_whole() {
+    const CALLS: u32 = VISITOR_MESSAGES as u32;
+    let mut net = net_with_room(2, CALLS, CALLS);
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    let [wallet, section] = net.probes([0, 1]);
+    let [old, new] = [RIVAL, TenantId(3)].map(|tenant| {
+        net.admit(tenant, Quotas::default());
+        net.probe(0, tenant, 1)
+    });
+    let flood = [Flood(ask(wallet, &buy(section), 0), CALLS)];
+    net.send(BOB, old, &flood);
+    net.block(0);
+    count_forwards_as_version_6(&mut net, wallet, CALLS);
+    net.send(BOB, new, &flood);
+    net.settle();
+    net.wait(3);
+
+    assert_eq!(net.run(wallet, &[Flood(ask(section, &[], 0), 100)]), replied(&CALLS));
+    net.send(BOB, new, &flood);
+    net.block(0);
+    assert_eq!(net.count(wallet), 3 * u64::from(CALLS), "calls that were answered still count");
 }

@@ -90,19 +90,35 @@ fn a_forged_call_neither_runs_nor_takes_its_nonce_and_a_bots_call_is_found() {
     assert_eq!(verdicts(entries), [None, None, balance(u64::MAX), balance(7), None, balance(7)]);
 }
 
-#[test]
-fn buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy() {
-    let lines = r#"
-        {"at_us": 0, "fault": "kill", "subnet": 1, "nodes": [0]}
-        {"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1A"]}
-        {"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1B"]}
-        {"at_us": 2000000, "user": 0, "op": "buy", "section": 0, "seats": ["1C"]}
-        {"at_us": 11000000, "fault": "start", "subnet": 1, "nodes": [0]}"#;
+/// One buy fills the room towards a subnet that is down until that time. A second needs that room, and a third does not.
+fn buys_beside_a_subnet_stopped_until(at_us: u64) -> Vec<Option<Verdict>> {
+    let lines = format!(
+        r#"
+        {{"at_us": 0, "fault": "kill", "subnet": 1, "nodes": [0]}}
+        {{"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1A"]}}
+        {{"at_us": 2000000, "user": 0, "op": "buy", "section": 1, "seats": ["1B"]}}
+        {{"at_us": 2000000, "user": 0, "op": "buy", "section": 0, "seats": ["1C"]}}
+        {{"at_us": {at_us}, "fault": "start", "subnet": 1, "nodes": [0]}}"#
+    );
     let room_for_one =
         |shop: &Shop| shop.change_quotas(Quotas { cell_calls_in_flight: 1, ..shop.quotas() }).unwrap();
-    let (_, entries) = play_after(room_for_one, trace(VILLAGE, lines));
+    verdicts(play_after(room_for_one, trace(VILLAGE, &lines)).1)
+}
 
-    assert_eq!(verdicts(entries), [Verdict::Done, Verdict::Busy, Verdict::Done].map(Some));
+#[test]
+fn buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy() {
+    let verdicts = buys_beside_a_subnet_stopped_until(11_000_000);
+
+    assert_eq!(verdicts, [Verdict::Done, Verdict::Busy, Verdict::Done].map(Some));
+}
+
+/// The second buy is busy only if the subnet takes 3 s to start, which depends on the machine.
+#[test]
+fn and_all_are_answered_if_it_is_soon_back() {
+    let verdicts = buys_beside_a_subnet_stopped_until(4_000_000);
+
+    use Verdict::{Busy, Done};
+    assert!(matches!(verdicts[..], [Some(Done), Some(Done | Busy), Some(Done)]), "{verdicts:?}");
 }
 
 #[test]
