@@ -35,3 +35,9 @@ turns and the probe. The simulator has `a_rush_on_one_cell_from_three_subnets_is
 room in blocks, where admission used to refuse them. In the first 5 s of an outage a call without room waits, where it was told `busy` at once, and its client's later calls to that cell wait with it.
 A subnet that is slow, but under 5 s behind, causes delays and no `busy`. A call waits for 10 minutes if endless chains keep the quota full. Calls of different clients to one cell can overtake each other.
 The test kit's `wait` moves the clock on by 10 s if the call has no outcome.
+
+**Independent attack.** It found that a call could be overtaken for ever ([bug 73](bug-73-calls-that-need-two-subnets.md)) or wait for ever ([bug 74](bug-74-calls-that-wait-for-ever.md)). It found no call that ran twice, out of order or with a trace of an undone run, and no room that leaked, in 405 seeds
+of `and_all_end_and_give_their_room_back_whatever_the_operator_does`. That test has two tenants call through each other while quotas change, tenants are suspended and subnets are cut off.
+
+The trial `rush` strikes no subnet, so its "bystanders" are the 240,000 buyers of the rush itself. They are over the target under either rule. In alternate runs on a busy machine, a development build of this rule
+gave 310% and 551%, and a release build of the first fix 629% and 436%.

@@ -38,3 +38,5 @@ cell makes each call itself and asks `has_room`, as Gatehouse's wallets do.
 
 **Independent attack.** The argument holds for the cell that made the chains. It does not show that *other* cells must ever wait: a quota for each cell, with none for the tenant, would spare them, at the price of a bound on memory that grows with the number of cells.
 The wait had no end if the chains had none, which was bug 74.
+Stuck chains that another tenant forwarded also fill their pace (rule Q10), so what it forwards to that healthy subnet for the first tenant's other cells goes on at about one call a block.
+`nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells` is expected to fail. The argument does not cover that, and no fix has been built. One to try is to stop counting a forward once it is some seconds old. Its step in the way back would have to carry its time, which changes the format of streams.

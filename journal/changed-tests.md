@@ -418,3 +418,17 @@ Another independent reader compared each with its earlier text.
   a peer widens it for the whole subnet.
 - All seventeen expected failures were run at least twice, and failed each time for the reason that they state. Those for bugs 29, 30, 47, 48, 68 and 76 were also run with the attacker or the fault taken away, and then did not fail.
 - The tenant of the search for cheap gas is assured a whole block: as strict. The controls and their factor are unchanged, and no tenant pays less.
+
+## Calls in flight
+
+An independent reader compared each with its earlier text. [Bug 39](bug-39-undeserved-busy.md) gives the reasons.
+
+- `past_its_quota_a_cell_is_busy_towards_that_subnet_alone` and `cells_that_call_each_other_in_a_circle_never_deadlock` wait 6 s into the cut: right. In its first block a cut cannot be told from a burst, so the old ones demanded bug 39. All assertions are the same.
+- `buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy` restarts the subnet at 11 s and not at 4 s: its **timing was changed**, and rightly. No promise demands `busy` after 2 s of silence, and the verdicts demanded are the same. The old timing had been dropped,
+  and is back as `and_all_are_answered_if_it_is_soon_back`, which lets the second buy be served.
+- `later_steps_overdraw_until_the_backstop_stops_new_chains`: as strict. The old one demanded bug 42. The chain must still not start, and must now leave no trace.
+- `new_chains_stop_before_the_storage_overdraft_runs_out`: stricter. The old one demanded `Busy` with no fault.
+- `starving_chains_leave_the_healthy_subnet_open_even_to_the_cell_that_made_them`: stricter than the old text, though a call that only waits now passes it. The expected failure beside it demands what its name says.
+- The helpers of bug 75's tests count every call that is not served at once: stricter. The 30 s that they name is the retired constant's value.
+- `story_of_order`: the old case is unchanged.
+- Not listed by its author: the test kit's `wait` moves the clock on by 10 s before it gives up on an outcome. That is **looser** for any test that relied on its panic, but changes no verdict that came in time.

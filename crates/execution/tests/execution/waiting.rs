@@ -1,10 +1,12 @@
 //! A client's call that finds no room waits or keeps its nonce, unless the subnet that it needs is in trouble.
 
+use std::collections::BTreeMap;
+
 use probe::Op::{self, *};
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{Quotas, SUSPEND, Suspend, UPGRADE, Upgrade};
+use tess_protocol::manager::{ADMIT, Admit, Quotas, RESUME, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade};
 use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode, keys};
 use tess_routing::bounds::{VISITOR_MESSAGES, WAITING_CALLS_MIN, WAITING_MAX};
 
@@ -309,6 +311,27 @@ fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell
     assert!(net.summary_of(section).unwrap().seq > 1_500, "the rival has not had what nobody else wanted");
 }
 
+/// Bug 42, as far as it is open. A pace cannot tell chains that are stuck from those that are queued at the next cell.
+#[test]
+#[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
+fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
+    let served = [0, 100].map(|stuck| {
+        let mut net = Net::of(3);
+        net.admit(RIVAL, Quotas::default());
+        let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+        let [first, other] = [1, 2].map(|number| net.probe(0, RIVAL, number));
+        net.cut_off.insert(2);
+        net.send(BOB, first, &[Flood(ask(wallet, &through(healthy, slow), 0), stuck)]);
+        net.wait(100);
+        net.send(BOB, other, &[Flood(ask(wallet, &buy(healthy), 0), 100)]);
+        (0..15).for_each(|_| net.round());
+        net.records(other).len()
+    });
+
+    assert_eq!(served[0], 100);
+    assert_eq!(served[1], 100, "forwards between healthy subnets were slowed by a third");
+}
+
 /// Each tenant's chains take all the places at the other's cell, and then need one more there.
 #[test]
 fn tenants_whose_paced_calls_go_round_in_a_circle_do_not_deadlock() {
@@ -567,4 +590,100 @@ fn forwards_that_version_6_counted_leave_every_quota_and_pace_whole() {
     net.send(BOB, new, &flood);
     net.block(0);
     assert_eq!(net.count(wallet), 3 * u64::from(CALLS), "calls that were answered still count");
+}
+
+/// Two tenants' clients begin chains through each other's cells, while quotas change, tenants are suspended and subnets are cut off.
+fn turmoil(seed: u64) {
+    let (mut net, mut dice) = (Net::of(3), Dice(seed, 0));
+    let terms = |cell_calls_in_flight, calls_in_flight| Tenant {
+        name: "tenant".into(),
+        owner: key(OWNER).public(),
+        quotas: Quotas { cell_calls_in_flight, calls_in_flight, ..Quotas::default() },
+    };
+    let govern = |net: &mut Net, subnet, method, args: Vec<u8>| {
+        net.call(OWNER, manager(subnet, TenantId::OPERATOR), method, &args);
+    };
+    net.admit(RIVAL, Quotas::default());
+    let places = [(0, SHOP, 1), (0, SHOP, 2), (1, SHOP, 3), (2, SHOP, 4), (0, RIVAL, 1), (1, RIVAL, 2)];
+    let cells = places.map(|(subnet, tenant, number)| net.probe(subnet, tenant, number));
+    let (mut calls, mut nonces) = (Vec::new(), BTreeMap::<_, u64>::new());
+    for tag in 0..500 {
+        let (client, from) = (dice.below(8) as u32, dice.pick(&cells));
+        let [near, far] = [(); 2].map(|()| ask(dice.pick(&cells), &[], u64::MAX));
+        let onwards = dice.pick(&[Forward(far.clone()), Forward(far.clone()), Send(far.clone())]);
+        let long = ask(dice.pick(&cells), &[onwards], 1 << 32);
+        let scripts = [
+            vec![],
+            vec![Send(near.clone()), Send(far.clone())],
+            vec![Forward(near.then(&[Forward(far)]))],
+            vec![Forward(long.clone())],
+            vec![Flood(long, 40)],
+        ];
+        let nonce = nonces.entry((client, from)).or_default();
+        calls.push(net.sign(client, from, *nonce, &[vec![Note(tag)], dice.pick(&scripts)].concat()));
+        *nonce += 1;
+    }
+
+    for round in 0.. {
+        assert!(round < 2_000, "seed {seed}: calls wait for ever");
+        let (subnet, id) = (dice.below(3) as u16, dice.pick(&[SHOP, RIVAL]));
+        match (round, dice.below(12)) {
+            (..100, 0..4) => {
+                let tenant = terms(dice.pick(&[1, 8, 100]), dice.pick(&[2, 16, 200]));
+                govern(&mut net, subnet, ADMIT, encode(&Admit { id, tenant }));
+            }
+            (..100, 4) => govern(&mut net, subnet, SUSPEND, encode(&Suspend { id, grace_gas: 0 })),
+            (..100, 5..9) => govern(&mut net, subnet, RESUME, encode(&id)),
+            (..100, 9) => net.cut_off = [subnet].into(),
+            (..100, 10) => net.cut_off.clear(),
+            (100, _) => {
+                net.cut_off.clear();
+                for (subnet, id) in (0..3).flat_map(|subnet| [(subnet, SHOP), (subnet, RIVAL)]) {
+                    govern(&mut net, subnet, RESUME, encode(&id));
+                }
+            }
+            _ => {}
+        }
+        let unsent = Vec::from_iter(calls.iter().filter(|call| last(&net, call.id()).is_none()).take(60));
+        (0..unsent.len().min(20)).for_each(|_| _ = net.submit(dice.pick(&unsent)));
+        net.gas = dice.pick(&[0, 1, 3_000_000, BLOCK_GAS_MAX, BLOCK_GAS_MAX]);
+        net.round();
+        if round > 100
+            && calls.iter().all(|call| last(&net, call.id()).is_some_and(|it| it != Verdict::Accepted))
+        {
+            break;
+        }
+    }
+    net.gas = BLOCK_GAS_MAX;
+    net.settle();
+
+    for cell in cells {
+        let mut noted = BTreeMap::<_, Vec<_>>::new();
+        for tag in net.tags(cell).into_iter().filter(|tag| *tag < calls.len() as u64) {
+            noted.entry(calls[tag as usize].sender()).or_default().push(tag);
+        }
+        assert!(
+            noted.values().all(|tags| tags.is_sorted_by(|a, b| a < b)),
+            "seed {seed}: not once and in order"
+        );
+        for (call, tag) in calls.iter().zip(0..).filter(|(call, _)| call.cell() == cell) {
+            let has_run = noted.get(&call.sender()).is_some_and(|tags| tags.contains(&tag));
+            let verdict = net.verdict(call.id());
+            assert_eq!(has_run, !matches!(verdict, Verdict::Failed(_)), "seed {seed}: {verdict:?}");
+        }
+    }
+    // No call still counts, and none waits.
+    for id in [SHOP, RIVAL] {
+        (0..3).for_each(|subnet| govern(&mut net, subnet, ADMIT, encode(&Admit { id, tenant: terms(5, 5) })));
+    }
+    net.settle();
+    for (cell, to) in cells.into_iter().flat_map(|cell| cells[1..4].iter().map(move |to| (cell, *to))) {
+        assert_eq!(net.run(cell, &[Flood(ask(to, &[], 0), 9)]), replied(&5u32), "seed {seed}");
+    }
+    assert!(net.subnets.iter().all(|host| host.summary.next_timer.is_none()), "seed {seed}");
+}
+
+#[test]
+fn and_all_end_and_give_their_room_back_whatever_the_operator_does() {
+    crate::stories::seeds().for_each(turmoil);
 }
