@@ -22,3 +22,7 @@ the stranger sends 400 keys a second where it sent 50, and twelve newcomers must
 **Limits.** The room that a flood took is gone until the operator raises the quota. To refuse the replay of any of N calls takes memory that grows with N, so no bounded store can take new keys
 at full speed for ever. Forgetting nonces would make calls expire, and strand every client that takes a missing nonce for 0, as `/v1` tells it to. Each address has a share, so about a hundred
 together can still take the whole trickle. A tenant that requires passes is not affected, and one that has been flooded can begin to.
+
+**Independent attack.** A gateway rationed the owner's first calls too, which take no place, so the owner of a flooded tenant could reach only four new cells in two minutes
+(`an_owners_first_calls_to_a_flooded_tenant_are_not_rationed`). That is fixed. Guests at one address still get four, even when the flood is over and places are saved up. Gatehouse and any
+tenant with the default quotas meet rule V6 only after 16 GiB of guests' nonces, and rule V7 never.

@@ -1,6 +1,6 @@
 # Bug 48: one address kept a tenant's allowance for outcomes full
 
-One address can no longer keep it full, but can still fill it once for each such cell.
+Neither one address nor a lying node can now shut out the users at other addresses. Those who share the stranger's gateway can still be, for 90 s.
 
 **How it showed.** A stranger asked one cell for 16 KB replies, 400 times a second, against an allowance of 16 MiB. Of 2,000 honest calls to another cell, 194 got through in 300 s.
 
@@ -12,18 +12,28 @@ call that is under way counts as the largest reply. One address so gets half at 
 Lying nodes skip admission, so the state has a defence of its own. Replies of up to 128 bytes do not count, since the calls that fit in blocks bound them. Past the allowance, a lightly loaded cell that has no large outcome in
 the state still takes calls (rule U8), until twice the allowance is used. None of Gatehouse's cells gives large replies.
 
+That left the cells that do give them. A lying node can fill the allowance at any time. So can a stranger whose replies are delayed, the first time that a cell gives large ones: a call that waits for another subnet
+must not count, or a subnet that is cut off would stop calls that do not need it ([bug 41](bug-41-outcome-room-of-unanswered-calls.md)). So each author has a part beyond the allowance, which only its own calls can use, and only
+while the allowance is full (rule O5). By then the stranger holds too much to be let in, and honest nodes' parts go to the others.
+
 **Tests.** In the simulator: `one_address_cannot_keep_a_tenants_outcome_allowance_full`, `nor_the_users_of_a_cell_that_gives_large_replies_out`, and `nor_does_a_burst_of_calls_for_large_replies`, in which
 the users want large replies too and the stranger also uses early calls. `nor_do_calls_for_large_replies_that_wait_for_another_subnet` delays the replies.
 `a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share` shows that a share only delays an honest client.
 In ingress, `a_call_passes_its_addresses_share_of_outcomes_if_early_calls_wait_for_it` guards against a client's early calls keeping out the one that they wait for.
+For the parts: `a_lying_node_cannot_keep_a_cell_that_gives_large_replies_from_the_other_nodes_users` and `the_authors_parts_add_half_an_allowance_at_most_and_come_back` in execution,
+and `nor_the_first_time_that_a_cell_gives_large_replies` and `nor_can_the_stranger_then_take_the_nodes_parts` in the simulator.
 On real processes: `one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes`.
 
-**Cost.** It changes what a block does. A tenant's large outcomes may take twice its allowance, and its small ones are charged to nobody: a subnet that runs 50,000 calls a second
+**Cost.** It changes what a block does. A tenant's large outcomes may take two and a half times its allowance, and its small ones are charged to nobody: a subnet that runs 50,000 calls a second
 can hold up to 780 MB of them. An address cannot use what the others leave. With the least allowance and 13 nodes it may have 40 calls under way at a node and 16 at a gateway, and get
 about 75 and 32 of the largest replies in 90 s. Those figures grow with the storage quota, and from 8 GiB nothing is counted.
 
-**What is left.** A call that has waited over 2 s for another subnet must not count, or a subnet that is cut off would stop calls that do not need it ([bug 41](bug-41-outcome-room-of-unanswered-calls.md)). It counts only
-against its address's calls to cells that the node has seen give large replies. So the first time that a cell gives any, a stranger whose calls are delayed can fill the allowance, which stops such cells for 90 s.
-`nor_the_first_time_that_a_cell_gives_large_replies` is expected to fail. Only a promise from the cell or the call about the size of its reply would tell the two kinds apart, and that needs a new field in `/v1` or in the ABI.
+The rows of usage and of marks each have a new field, and the top byte of a receipt's number names the part. A part is small: with those figures it holds 39 of the largest replies.
+A liar can bring a tenant to twice its allowance, where early calls are turned away, so that a client whose calls arrive out of order must send them again.
 
-A lying node, many addresses, or a gateway's reserved address can also fill the allowance. Against a lying node, the state could keep a part of it for each author, as it does for new keys. That has not been tried.
+**What is left.** Nodes see a gateway as one address. If the stranger's delayed calls came through one, that gateway holds too much, and its other users are refused for 90 s: at that cell if the gateway is named, and otherwise
+at all of the tenant's. `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway` is expected to fail. A gateway could count delayed calls to every cell, or tell nodes which of its clients a call is from. Neither has been tried.
+
+Many addresses together can use up the parts too. So can one, beside a liar, if its calls stay unanswered for many minutes. A cell whose calls are on trial (rule Q7) gets nothing from the parts.
+
+**Independent attack.** It showed that one lying node of four shut a cell's users out within 15 s, and added rule O5, which nobody else has attacked yet.

@@ -17,10 +17,14 @@ The tenant still starts nothing: it takes no calls, its timers wait, and its sen
 **Changed test.** `another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace` waited 100 s before it gave the grace, by when the chain now has ended. It waits 2 s, and checks that the call is still held.
 
 **Cost.** It changes what a block does, and the row of usage has a new field. A suspension without grace stops a tenant's code for 5 s, and not for good. An endless chain keeps a 60th of the subnet's
-gas, and can take its tenant past its quota by 6 GB a year. Answers are slow: a full quota of ordinary calls takes about a minute, and a step that stores 60 KB past the overdraft holds the next for five.
+gas, and can take its tenant past its quota by 6 GB a year ([bug 78](bug-78-endless-chains-store-for-ever.md)). Answers are slow: a full quota of ordinary calls takes about a minute, and a step that stores 60 KB past the overdraft holds the next for five.
 
 **What is left.** A chain that never ends is not answered, suspended or not. Before bug 3 was fixed, a suspension ended it. `a_suspension_frees_the_caller_of_an_endless_chain` is expected to fail.
 
 No rule can end it without bringing bug 3 back. Suppose that a rule answers the caller after N steps. Take a cell that does the same for N + 1 steps, and then completes its deal or refunds it. Up to step N
 the two cannot be told apart by running them, so the rule answers that caller too. If it also stops the chain, the cell keeps half of a deal. If it does not, the caller has been told an ending that the cell then contradicts.
 Refusing the chain's further calls with a failure that its own code handles is no way out. An endless chain just asks again, as the one in the test does, and an honest one loses the call with which it undoes a step. We chose the wait over the loss.
+
+**Independent attack.** The argument holds: a third ending, "unknown", would leave a calling cell unable to tell whether to undo its own step. The bound of a 60th did not hold. The price of the disk can take one step far past
+its grace, and the excess was forgiven, so a suspended tenant with deep keys kept 22% of the subnet's gas. Such a step now puts off the next renewal in proportion, which also delays that tenant's callers, by up to
+about five minutes a step (`nor_does_the_disk_give_a_suspended_tenants_endless_chain_more_than_a_50th_of_the_gas`). The growth past the quota had no test and no entry among the known issues. It is bug 78.

@@ -432,3 +432,14 @@ An independent reader compared each with its earlier text. [Bug 39](bug-39-undes
 - The helpers of bug 75's tests count every call that is not served at once: stricter. The 30 s that they name is the retired constant's value.
 - `story_of_order`: the old case is unchanged.
 - Not listed by its author: the test kit's `wait` moves the clock on by 10 s before it gives up on an outcome. That is **looser** for any test that relied on its panic, but changes no verdict that came in time.
+
+## Tenants' limits (bugs 44, 47, 48, 70 and 77)
+
+An independent reader compared each with its earlier text.
+
+- `the_price_of_the_disk_has_a_limit_of_its_own` demanded bug 77, so it was wrong. `a_call_or_a_timer_that_touches_many_rows_still_runs_once_its_tenant_is_large` makes the same two calls, and demands success. The old test also bounded one message's time on the disk. Nothing does now, which is bug 79 and has its own test.
+- `nor_for_as_long_as_the_stranger_goes_on` put both parties in one author's batch, where nothing can tell them apart, so it was wrong. In the simulator it has 400 keys a second for 50, and twelve newcomers for one: stricter. The old story remains with two authors.
+- `another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace` waits 2 s for 100, and asserts that the call is still held: as strict. After 100 s it would pass without the grace, and another test keeps that wait.
+- `rows_that_version_3_wrote_can_be_read` finds the end of the old row by its content: as strict. It cuts the row at the same field.
+
+That reader made `nor_the_first_time_that_a_cell_gives_large_replies` an ordinary test, with its story and its assertion unchanged.

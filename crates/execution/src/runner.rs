@@ -82,8 +82,8 @@ impl<'a> Runner<'a> {
         self.traffic().note_cost(slot, gas);
         // Rule G9. Anyone can send calls that are refused, so those must not use up what is kept for the tenant's chains.
         if !is_refused {
-            let usage = self.traffic().usage_mut(to.tenant);
-            usage.grace_gas = usage.grace_gas.saturating_sub(gas);
+            let now = self.traffic().time();
+            self.traffic().account(to.tenant).use_grace(gas, now);
         }
     }
 

@@ -17,6 +17,7 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
     let gas_max = gas.max(runner.traffic().gas_used() + gas.div_ceil(2));
     if gas > 0 {
         serve_operator(runner, gas_max);
+        serve_debtors(runner, gas_max);
     }
     let mut scheduler = Scheduler::with_backlogs(runner.traffic());
 
@@ -50,6 +51,20 @@ fn serve_operator(runner: &mut Runner, gas_max: u64) {
         && let Some(message) = runner.traffic().take(slot)
     {
         runner.run(slot, message);
+    }
+}
+
+/// Rule G11. Once a debt is paid, its tenant's manager has the first turn. In the lap, it could wait for a debt of each cell's.
+fn serve_debtors(runner: &mut Runner, gas_max: u64) {
+    for tenant in runner.traffic().take_paid_debts() {
+        let manager = CellId::manager(runner.traffic().router().here(), tenant);
+        let Some(slot) = runner.traffic().open_cell(manager) else { continue };
+        let turn_end = gas_max.min(runner.traffic().gas_used() + TURN_GAS);
+        while runner.traffic().gas_used() < turn_end
+            && let Some(message) = runner.traffic().take(slot)
+        {
+            runner.run(slot, message);
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use tess_client::Page;
+use tess_crypto::PublicKey;
 use tess_fair::Origin;
 use tess_ingress::{CallProgress, OutcomeShares};
 use tess_protocol::api::Rejection;
@@ -23,7 +24,8 @@ pub(crate) struct Shares {
     started: Instant,
     next_read: Instant,
     outcomes: OutcomeShares,
-    short_of_keys: HashSet<TenantId>,
+    /// With their owners, whose keys take no place.
+    short_of_keys: HashMap<TenantId, PublicKey>,
     /// The first calls to those tenants that are under way or were accepted, each with when it stops counting.
     new_keys: HashMap<Origin, Vec<(TenantId, CallId, Instant)>>,
 }
@@ -56,7 +58,11 @@ impl Shares {
         let id = |key: &[u8]| key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id)));
         // Only the nodes can tell which calls have good passes, and a tenant that requires them limits its guests itself.
         let ids = |page: &Page| HashSet::from_iter(page.entries.iter().filter_map(|(key, _)| id(key)));
-        self.short_of_keys = &ids(trickles) - &ids(pass_policies);
+        let short: HashSet<_> = &ids(trickles) - &ids(pass_policies);
+        let owners = tenants.entries.iter().filter_map(|(key, terms)| {
+            Some((id(key).filter(|id| short.contains(id))?, decode::<Tenant>(terms).ok()?.owner))
+        });
+        self.short_of_keys = owners.collect();
         self.outcomes.follow(tenants.entries.iter().filter_map(|(key, terms)| {
             Some((id(key)?, OutcomeRoom::unused(&decode::<Tenant>(terms).ok()?.quotas).if_scarce()?))
         }));
@@ -70,7 +76,9 @@ impl Shares {
         } else if !self.outcomes.allows(time, call, origin) {
             return false;
         }
-        if call.nonce() == Nonce(0) && self.short_of_keys.contains(&tenant) {
+        if call.nonce() == Nonce(0)
+            && self.short_of_keys.get(&tenant).is_some_and(|owner| *owner != call.sender())
+        {
             let calls = self.new_keys.entry(origin).or_default();
             calls.retain(|(_, id, _)| *id != call.id());
             if calls.iter().filter(|(called, ..)| *called == tenant).count() == NEW_KEYS_MAX {
@@ -96,5 +104,39 @@ impl Shares {
 
     pub(crate) fn note(&mut self, now: Instant, call: CallId, progress: CallProgress) {
         self.outcomes.note(self.time(now), call, progress);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::SecretKey;
+    use tess_fair::ConnectionId;
+    use tess_protocol::manager::Quotas;
+    use tess_protocol::{Call, CellId, NetworkId, SubnetId, encode};
+
+    use super::*;
+
+    /// The owner's nonces take no place in the trickle (rule U6).
+    #[test]
+    fn an_owners_first_calls_to_a_flooded_tenant_are_not_rationed() {
+        let (now, id) = (Instant::now(), TenantId(1));
+        let [owner, guest] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+        let tenant = Tenant { name: "shop".into(), owner: owner.public(), quotas: Quotas::default() };
+        let page = |key: Vec<u8>| Page { entries: vec![(key.into(), encode(&tenant).into())], rest: None };
+        let mut shares = Shares::new(now);
+        let nothing = Page { entries: Vec::new(), rest: None };
+        shares.follow(&[nothing, page(keys::trickle(id)), page(keys::tenant(id))]);
+
+        let origin = Origin { is_named: false, ..ConnectionId::local(0).origin };
+        let taken = [owner, guest].map(|key| {
+            let calls = (1..=10).map(|number| {
+                let cell = CellId { subnet: SubnetId(0), tenant: id, number };
+                let network = NetworkId(Default::default());
+                Call { network, cell, nonce: Nonce(0), method: "", args: &[] }.sign(&key).unwrap()
+            });
+            calls.filter(|call| shares.take(now, call, origin)).count()
+        });
+
+        assert_eq!(taken, [10, NEW_KEYS_MAX]);
     }
 }

@@ -49,11 +49,23 @@ pub struct OutcomeRoom {
     pub used_bytes: u64,
     /// How many messages are in the tenant's inboxes.
     pub waiting: u64,
+    /// What is used of one node's part beyond the allowance (rule O5).
+    pub part_bytes: u64,
 }
 
 impl OutcomeRoom {
     pub fn unused(quotas: &Quotas) -> Self {
-        Self { allowance: quotas.storage_bytes.max(OUTCOME_QUOTA_BYTES_MIN), used_bytes: 0, waiting: 0 }
+        Self {
+            allowance: quotas.storage_bytes.max(OUTCOME_QUOTA_BYTES_MIN),
+            used_bytes: 0,
+            waiting: 0,
+            part_bytes: 0,
+        }
+    }
+
+    /// Rule O5. What each node has to itself once the allowance is full. A lone node has nobody to be kept apart from.
+    pub fn part(&self, nodes: u64) -> u64 {
+        if nodes > 1 { self.allowance / 2 / nodes } else { 0 }
     }
 
     /// `None` if the allowance cannot run short.

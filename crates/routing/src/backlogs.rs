@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, TenantId};
+use tess_protocol::{CellId, NodeIndex, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
@@ -121,11 +121,24 @@ impl Traffic {
             && self.router.account(cell.id.tenant).is_some_and(has_room_for_outcomes)
     }
 
+    /// Rule O5. Whether some honest author's part has room for a call.
+    fn has_open_parts(&self, tenant: TenantId) -> bool {
+        self.router.account(tenant).is_some_and(|account| {
+            let is_open = |index: &u8| account.has_part_for_outcomes(NodeIndex(*index), self.nodes);
+            (0..self.nodes as u8).filter(is_open).count() > self.faults
+        })
+    }
+
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
         let refuses = |slot: &Slot| {
             let cell = self.id(*slot);
-            !cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant)
+            !cell.is_manager()
+                && !self.is_light(*slot)
+                && self.router.is_overloaded(cell.tenant)
+                && (self.router.is_congested(cell.tenant)
+                    || self.has_many_waiting(cell)
+                    || !self.has_open_parts(cell.tenant))
         };
         (0..self.cells.len()).map(Slot).filter(refuses).map(|slot| self.id(slot)).collect()
     }

@@ -18,7 +18,7 @@ use crate::layout::{self, Rows, numbered};
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::waiting::Source;
-use crate::{Body, Message, Traffic};
+use crate::{Account, Body, Message, Traffic};
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -258,6 +258,16 @@ impl Traffic {
     /// Rule G11. Whether the tenant's cells must wait until it has paid for an earlier message.
     pub fn is_in_debt(&self, tenant: TenantId) -> bool {
         self.router.account(tenant).is_some_and(|it| self.router.ledger.running < it.usage.in_debt_until)
+    }
+
+    /// Rule G11. The tenants that have paid their debts since this was last asked.
+    pub fn take_paid_debts(&mut self) -> Vec<TenantId> {
+        let has_paid = |(id, account): (TenantId, &Account)| {
+            (account.usage.in_debt_until != Time::default() && !self.is_in_debt(id)).then_some(id)
+        };
+        let tenants = Vec::from_iter(self.router.accounts().filter_map(has_paid));
+        tenants.iter().for_each(|id| self.usage_mut(*id).in_debt_until = Time::default());
+        tenants
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.

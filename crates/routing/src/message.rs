@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use prefetch_index::prefetch_index;
-use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, Verdict};
+use tess_protocol::{CallId, CellId, Failure, NodeIndex, SignedCall, TenantId, Verdict};
 
 use crate::bounds::WAY_BACK_STEPS_MAX;
 
@@ -152,6 +152,24 @@ pub(crate) struct Step {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     pub(crate) call: CallId,
+    /// Its number, and in the highest byte 1 more than its part, or 0. Other subnets only carry it, so its size must not change.
+    packed: u64,
+}
+
+const NUMBER_BITS: u32 = 56;
+
+impl Receipt {
+    pub(crate) fn new(call: CallId, number: u64, part: Option<NodeIndex>) -> Self {
+        Self { call, packed: part.map_or(0, |NodeIndex(index)| u64::from(index) + 1) << NUMBER_BITS | number }
+    }
+
     /// How many calls the subnet had accepted before it.
-    pub(crate) number: u64,
+    pub(crate) fn number(self) -> u64 {
+        self.packed % (1 << NUMBER_BITS)
+    }
+
+    /// The author on whose part it was accepted, if the allowance was full (rule O5).
+    pub(crate) fn part(self) -> Option<NodeIndex> {
+        ((self.packed >> NUMBER_BITS) as u8).checked_sub(1).map(NodeIndex)
+    }
 }

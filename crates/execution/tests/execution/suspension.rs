@@ -199,6 +199,43 @@ fn a_suspension_frees_the_caller_of_an_endless_chain() {
     assert_ne!(net.verdict(call), Verdict::Accepted, "the rival waits for a chain that never ends");
 }
 
+/// Bug 78. Each step of an endless chain stores 1,000 bytes. Neither its quota nor a suspension ever stops it.
+#[test]
+#[should_panic(expected = "grows for ever")]
+fn an_endless_chain_stops_storing_once_the_overdraft_is_spent() {
+    let (mut net, cell) = (Net::of(1), CellId { number: 1, ..manager(0, SHOP) });
+    net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
+    let forward = encode(&(3u8, cell, "none", [0u8; 0].to_vec(), "again", [0u8; 0].to_vec()));
+    let text: String = forward.iter().map(|byte| format!("\\{byte:02x}")).collect();
+    let wasm = wat::parse_str(format!(
+        r#"(module (import "tess" "get" (func $get (param i32 i32 i32 i32) (result i32)))
+            (import "tess" "put" (func $put (param i32 i32 i32 i32)))
+            (memory 1) (global (export "__heap_base") i32 (i32.const 1024)) (data (i32.const 0) "{text}")
+            (func (export "call:run") (export "answer:again") (result i64)
+                (drop (call $get (i32.const 512) (i32.const 1) (i32.const 516) (i32.const 4)))
+                (i32.store (i32.const 516) (i32.add (i32.load (i32.const 516)) (i32.const 1)))
+                (call $put (i32.const 512) (i32.const 1) (i32.const 516) (i32.const 4))
+                (call $put (i32.const 512) (i32.const 8) (i32.const 8192) (i32.const 1000))
+                (i64.const {})))"#,
+        forward.len()
+    ))
+    .unwrap();
+    net.manage(manager(0, SHOP), DEPLOY, &wasm);
+    let create = Create { number: 1, name: None, module: Hash::of(&wasm), args: Vec::new() };
+    assert_eq!(net.manage(manager(0, SHOP), CREATE, &encode(&create)), replied(&()));
+    net.send(ALICE, cell, &[]);
+    net.settle();
+    suspend(&mut net, 0, SHOP, 0);
+
+    let rows = [(); 3].map(|()| {
+        net.wait(300);
+        net.entries(0, tess_protocol::keys::cell_store(cell).into()).len()
+    });
+
+    assert!(rows[0] > 2_000, "it has not spent its overdraft: {rows:?}");
+    assert_eq!(rows[1], rows[2], "the tenant grows for ever");
+}
+
 /// Rule Q9. The tenant can make no room, since it takes no calls, and each answer stores a kilobyte.
 #[test]
 fn nor_does_a_spent_overdraft_hold_a_suspended_tenants_chains_for_ever() {

@@ -19,6 +19,8 @@ const SENT_LIFETIME: Duration = Duration::from_secs(25);
 const ACCEPTED_LIFETIME: Duration = Duration::from_secs(2);
 /// For an address that holds no large outcome, one part in this many counts as free. It may want only small replies.
 const FREE_PART_MIN: u64 = 8;
+/// Of what is left of the node's part, one in this many counts as free. For an unused part, that is the same as above.
+const PART_DIVISOR: u64 = 4;
 /// An address may pass its share by so many calls that come before those under way, which may be early and waiting for them.
 const GAP_CALLS: u64 = 8;
 /// A gateway knows neither what is free nor how many gateways there are. This leaves half if one address uses sixteen.
@@ -109,6 +111,10 @@ impl OutcomeShares {
             return true;
         };
         let free = room.allowance.saturating_sub(room.used_bytes);
+        // Rule O5. A lying node can use up all the rest, but not this node's part.
+        let part = if self.is_node { room.part(self.parts).saturating_sub(room.part_bytes) } else { 0 };
+        let is_full = free == 0;
+        let free = free.max(part * self.parts / PART_DIVISOR);
         let free = match holding.held_bytes {
             // A stranger behind the gateway could otherwise use up its share with calls that have small replies.
             0 if origin.is_named => return true,
@@ -117,7 +123,7 @@ impl OutcomeShares {
         };
         let all =
             if self.is_node && !origin.is_named { self.under_way[&holder.tenant] } else { holding.under_way };
-        let may_be_large = !origin.is_named && self.large_cells.contains(&call.cell());
+        let may_be_large = !origin.is_named && (is_full || self.large_cells.contains(&call.cell()));
         let delayed = if may_be_large { holding.delayed } else { holding.delayed.min(room.waiting) };
         let calls = holding.under_way + delayed + all;
         let calls = calls.saturating_sub(if holding.awaits(call) { 2 * GAP_CALLS } else { 0 });

@@ -380,7 +380,7 @@ fn the_largest_call_neither_starves_nor_holds_up_another_tenant() {
 /// Rule V7. The client's share is taken by early calls, which never run unless the one before them is let in.
 #[test]
 fn a_call_passes_its_addresses_share_of_outcomes_if_early_calls_wait_for_it() {
-    let room = OutcomeRoom { allowance: 16 << 20, used_bytes: 0, waiting: 0 };
+    let room = OutcomeRoom { allowance: 16 << 20, used_bytes: 0, waiting: 0, part_bytes: 0 };
     let mut node = Node::with(|terms| terms.outcome_room = Some(room));
     (1..100).for_each(|nonce| node.offer("client", &call(1, 1, nonce, 100), 1));
     assert_eq!(node.round(usize::MAX).len(), 40);
