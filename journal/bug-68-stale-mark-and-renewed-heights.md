@@ -12,14 +12,19 @@ named or not, that has over half. It is the height whose least greedy reader hol
 
 A replica sees a gateway as one origin. So that rule still let a stranger who read through a real gateway cost a reader at another address its height, after 11 s. The gateway cannot ration heights itself: one page
 at 9 s keeps a height until 19 s, so it would have to refuse ordinary pages from a shared address, and a stranger would get a ration at each gateway. Instead it sends each later page as `QueryFor`, a new request that
-carries a 16-bit digest of the reader's address. A reader's greed is then the sum of two counts: the heights that its origin holds for readers no greedier than it, and those that its digest holds through any
+carries a 16-bit digest of the reader's address. A reader's greed is then the sum of two counts: the heights that its origin holds for readers no greedier than it, and those that its digest holds, likewise, through any
 origin. Anyone can name any digest at a replica, but invented readers all count against their origin. A gateway passes on another's digest only from an address that its operator has reserved.
 
-**Tests.** `one_address_cannot_hold_all_the_heights_that_are_renewed`; `nor_can_it_through_gateways_or_by_inventing_readers`; and, on real processes,
+**Tests.** `one_address_cannot_hold_all_the_heights_that_are_renewed`; `nor_can_it_through_gateways_or_by_inventing_readers`;
+`nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica`; and, on real processes,
 `one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed`, which was an expected failure.
 
 **Cost, and what is left.** The socket has a ninth kind of request, so replicas must be upgraded before their gateways. Clients need not know it. Up to 512 readers are remembered for each height, and replicas learn 16 bits about
-their addresses. An origin that invents readers can get up to twice its share. Sixteen addresses can still take all 16 heights of their class, and so can someone who names a victim's digest while reading through eight gateways or more.
+their addresses. An origin that invents readers can get up to twice its share. Sixteen addresses can still take all 16 heights of their class.
+
+**Independent attack.** The first form of this rule let one address choose a victim, with no gateway at all. It sent `QueryFor` itself, and renewed each of 16 heights both for an invented reader and in the victim's name. The victim's
+digest then had 17 heights, and its read failed after 10 s, whether it came directly or through a gateway. Now a digest's count, like an origin's, leaves out readers who have more heights than the one that is judged. So each origin that
+names a victim adds at most as many heights as the victim has. The second and third tests above failed before that change.
 
 ## The stale mark
 

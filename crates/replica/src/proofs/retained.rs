@@ -130,26 +130,34 @@ impl RetainedHeights {
     }
 }
 
-/// How much each reader of these heights is held to use. It is the sum of two counts of heights.
+/// How much each reader of these heights is held to use. It is the sum of two counts of heights, and in both only readers who have
+/// no more than it has are counted.
 ///
-/// - Those that its origin has for readers who have no more than it has. So an origin gains little by inventing readers, and a
-///   gateway's modest users do not answer for its greedy ones.
-/// - Those that its digest has through any origin, so that an address gains little by using many gateways.
+/// - Those of its origin. So an origin gains little by inventing readers, and a gateway's modest users do not answer for its
+///   greedy ones.
+/// - Those of its digest through any origin. So an address gains little by using many gateways, and an origin that names
+///   another's digest can at most double that count.
 fn usage(readers: &[Vec<Reader>]) -> BTreeMap<Reader, u32> {
     // Sets of heights, with a bit for each place. Heights come due four a second, so there are seldom many over `RENEWED_MAX`.
-    let (mut of_reader, mut of_digest) = (BTreeMap::<Reader, u128>::new(), BTreeMap::<u16, u128>::new());
+    let mut of_reader = BTreeMap::<Reader, u128>::new();
     for (place, readers) in readers.iter().enumerate() {
         for reader in readers {
             *of_reader.entry(*reader).or_default() |= 1 << place.min(127);
-            *of_digest.entry(reader.digest).or_default() |= 1 << place.min(127);
         }
     }
+    let (mut of_origin, mut of_digest) = (BTreeMap::new(), BTreeMap::new());
+    for (reader, own) in &of_reader {
+        *of_origin.entry((reader.origin, own.count_ones())).or_default() |= own;
+        *of_digest.entry((reader.digest, own.count_ones())).or_default() |= own;
+    }
     let usage_of = |(&reader, own): (&Reader, &u128)| {
-        let neighbours =
-            of_reader.range(Reader { digest: 0, ..reader }..=Reader { digest: u16::MAX, ..reader });
-        let modest = neighbours.map(|(_, heights)| heights).filter(|it| it.count_ones() <= own.count_ones());
-        let of_origin = modest.fold(0, |all, heights| all | heights);
-        (reader, of_origin.count_ones() + of_digest[&reader.digest].count_ones())
+        let own = own.count_ones();
+        (reader, held_up_to(&of_origin, reader.origin, own) + held_up_to(&of_digest, reader.digest, own))
     };
     of_reader.iter().map(usage_of).collect()
+}
+
+/// How many heights a group has for its readers with at most `own` each. `held` is by group and by that number.
+fn held_up_to<G: Ord + Copy>(held: &BTreeMap<(G, u32), u128>, group: G, own: u32) -> u32 {
+    held.range((group, 0)..=(group, own)).fold(0, |all, (_, heights)| all | heights).count_ones()
 }

@@ -445,12 +445,15 @@ fn nor_can_it_through_gateways_or_by_inventing_readers() {
     let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
     let (gateway, home) = (from(99, true), from(0, false));
     // The ways in which the stranger renews the height with this number: a connection, and the reader that is named on it.
-    let strangers: [&dyn Fn(u16) -> Vec<(ConnectionId, u16)>; 5] = [
+    let strangers: [&dyn Fn(u16) -> Vec<(ConnectionId, u16)>; 8] = [
         &|_| vec![(gateway, 1)],
         &|number| vec![(from(100 + u64::from(number), true), 1)],
         &|number| vec![(gateway, 1), (home, 100 + number)],
         &|number| vec![(gateway, 1), (from(100, true), 100 + number)],
         &|_| vec![(gateway, 1), (from(100, true), 2)],
+        &|number| vec![(gateway, 1), (home, 2), (home, 100 + number)],
+        &|number| vec![(from(100, true), 2), (from(100, true), 100 + number)],
+        &|number| vec![(from(100 + u64::from(number % 8), true), 1), (home, 2)],
     ];
     for (case, stranger) in strangers.into_iter().enumerate() {
         let (mut it, mut heights) = (Fixture::new(), Vec::new());
@@ -480,6 +483,32 @@ fn nor_can_it_through_gateways_or_by_inventing_readers() {
             }
         }
         it.state.with_state(&mut |state| assert!(state.versions().count() <= 18));
+    }
+}
+
+#[test]
+fn nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica() {
+    let from = |address| ConnectionId { origin: Origin { address, is_named: false }, number: address };
+    let (victim, stranger) = (from(99), from(1));
+    let (mut it, mut heights) = (Fixture::new(), Vec::new());
+    let query = |at| Query { subnet: SUBNET, at, ranges: vec![x()] };
+    for number in 0..17 {
+        heights.push(it.height);
+        it.query(ReadAt::Retained { min: it.height }, x()).unwrap();
+        it.set_x(&number.to_string());
+        it.run(250);
+    }
+
+    for second in 0..30 {
+        it.run(1000);
+        it.set_x("busy");
+        for (number, height) in (0..).zip(&heights[..16]) {
+            for digest in [number, victim.origin.digest()] {
+                it.ask(stranger, Request::QueryFor(1, query(ReadAt::Exactly(*height)), digest));
+            }
+        }
+        it.ask(victim, Request::Query(0, query(ReadAt::Exactly(heights[16]))));
+        assert!(it.results(0).pop().unwrap().is_ok(), "a read failed after {second} s");
     }
 }
 
