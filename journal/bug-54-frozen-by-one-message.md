@@ -17,5 +17,4 @@ The Rust client has had a budget for each link. The driver's buyers drop a sourc
 
 **Cost.** A device that needs over 1.5 s for a proof hedges. A false proof that no request waits for is no longer reported as a lie.
 
-**Independent attack.** By reading, nothing was found. With five busy threads to a core, "... witnesses which nobody asked for" took 4.0 s of its 5, so these tests no longer count the time for
-which their thread waits for a core ([changed-tests.md](changed-tests.md)).
+**Independent attack.** By reading, nothing was found. With five busy threads to a core, "... witnesses which nobody asked for" took 4.0 s of its 5, and with eight 4.9 s.

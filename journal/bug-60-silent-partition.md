@@ -31,4 +31,10 @@ buyers it is `a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition`. 
 0.6 s of the end of a cut of 60 s, and within 1.5 s after one of 37 s.
 
 **Cost.** A gateway that is paused, or whose handshakes wait for over 3 s, is dialled by each waiting client every 2.5 s. It skips the handshakes of those who have left. A waiting client pings each silent gateway every 4 s.
-If two gateways of three lie and stay alive while the third's connection dies, that one is replaced only after 20 s.
+
+**What is left.** If two gateways of three lie and stay alive while the third's connection dies, that one is replaced only after 20 s. The expected failure is "is answered within 5 s of the end of a cut from its good gateway, beside two
+that swallow". Untried: a second connection to the same gateway beside the spared one. Both clients now keep at most one to each.
+
+**Independent attack.** That case was answered after 20.4 s, where before the fix it had no answer in 70 s. Slow gateways and slow handshakes, of up to 10 s, were otherwise answered at most 3.5 s later than before. But only one connection is spared,
+and a liar that never opens can be that one. A good gateway whose handshakes take 6 s was then reached after 24 to 27 s in four runs of six; before the fix, three of six took over 20 s, and two of those over 45. By reasoning, two liars who take
+turns can prolong that. A handshake of 25 s never ends now, but a real gateway gives up on one before that.

@@ -25,3 +25,9 @@ and all the others reject its call" that of H4. For the buyers it is `a_buyer_al
 
 **What is left.** Three bad gateways that reject a call look just like a stall, so with more listed they can still hold it for 20 s, and each further one for 2.5 s. It then reaches the good one, or a replica. Beside six or more, a wait of
 the default 30 s can end first, and the call must be sent again. A shorter hold would have every waiting buyer dial in every short stall, which "gateways that report a stalled subnet are waited for" forbids.
+The expected failure is "reaches the last of 18 gateways in 30 s, though the others report a stall".
+
+**Independent attack.** The argument holds for a client that hears only from gateways: it cannot tell liars from a stall, so to be sure of the good one of n within 30 s it must dial all n in every stall of that length. It is a trade against storms and
+not an impossibility. Untried: asking a replica at 20 s even in a stall, which C6 now puts off for 2 minutes. Dials were counted for one client of 20 make-believe gateways, before and after C9. In a stall of 70 s they went from 5 or 6 to 20 or 21,
+and for a call whose last verdict took 45 s from 4 to 19. With handshakes that wait 10 s they went from 4 to 6, and with three gateways in a stall they stayed at 3. So a stall of over 20 s now costs the gateways about four times the handshakes, and
+no drill has one that long. Real gateways and replicas answered 200 pings in 11 ms.

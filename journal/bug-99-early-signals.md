@@ -10,3 +10,6 @@ the signal that reloads certificates killed one that has none. It now catches it
 **Tests.** `a_network_stops_cleanly_on_a_ctrl_c_that_comes_just_as_it_is_ready` and `a_node_without_a_certificate_outlives_sighup`.
 
 **Cost.** A node that was started in a terminal no longer ends when that is closed.
+
+**Independent attack.** `tess up` was run in a terminal, and ended by closing that, by SIGHUP, SIGQUIT and SIGKILL, by SIGINT and SIGHUP before it was ready, and by SIGHUP while its children were paused. It never left a process behind.
+Only a node that is started by hand outlives its terminal.
