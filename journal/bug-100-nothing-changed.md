@@ -10,3 +10,5 @@
 or misleading proofs, and found nothing.
 
 **Cost.** None.
+
+**Independent attack.** None beyond running its tests.

@@ -20,5 +20,6 @@ dealer is. `a_member_that_withholds_a_receipt_is_named_and_its_share_is_not_publ
 **Cost.** One more round, and new messages, so all participants need this release. A network that was founded earlier cannot be mended. A
 dealer can still stop the ceremony once it has seen the key, and so bias a few of its bits.
 
-**Independent attack.** By reading only, and nothing was found. Pledges that differ between members do not help a dealer, since its one transcript needs the receipt of the first honest
+**Independent attack.** Nothing was found. Five cheats who dealt what they had pledged, and put the cancelling commitment only into a transcript, were stopped by all eight honest members, who named its dealer. Random cheats failed too: see
+[bug 65](bug-65-replayed-transcript.md). By reading, pledges that differ between members do not help a dealer, since its one transcript needs the receipt of the first honest
 member to deal, who held its pledge before anything was shown.

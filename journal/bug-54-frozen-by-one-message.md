@@ -18,3 +18,4 @@ The Rust client has had a budget for each link. The driver's buyers drop a sourc
 **Cost.** A device that needs over 1.5 s for a proof hedges. A false proof that no request waits for is no longer reported as a lie.
 
 **Independent attack.** By reading, nothing was found. With five busy threads to a core, "... witnesses which nobody asked for" took 4.0 s of its 5, and with eight 4.9 s.
+Most of that was the scan for ids, which now looks at one byte first. One run with eight then took 3.7 s.

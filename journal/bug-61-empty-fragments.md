@@ -27,3 +27,6 @@ beyond what its requests pay for, and an honest link gets only its equal part wh
 **A gateway that is short of CPU.** The budget was a share of the clock. With ten busy threads to a core, one liar's tenth was all that the gateway got, and the test above failed: its median read took 102 and 154 ms, against 15 and 10.
 Now a pool reads its thread's scheduler statistics once a second (`cpu_share.rs`), and its budgets are parts of the CPU time that the thread can get. Three such runs gave 11 to 16 ms, against 2 to 10. The test is unchanged, and
 `a_liar_gets_a_tenth_of_what_a_starved_thread_gets_and_not_a_tenth_of_a_core` shows the rule without a busy machine. The cost is that a starved pool also reads honest sources' large answers and updates more slowly, down to a sixteenth.
+
+**Independent attack on that.** The test passed twice with 12 busy loops on its 3 cores. By reading, where the statistics cannot be read, or two samples come from different threads, the budget is a share of the clock as before. So a pool on
+a runtime of several threads mostly lacks this protection. A gateway has one thread.

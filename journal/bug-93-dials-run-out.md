@@ -31,3 +31,4 @@ The expected failure is "reaches the last of 18 gateways in 30 s, though the oth
 not an impossibility. Untried: asking a replica at 20 s even in a stall, which C6 now puts off for 2 minutes. Dials were counted for one client of 20 make-believe gateways, before and after C9. In a stall of 70 s they went from 5 or 6 to 20 or 21,
 and for a call whose last verdict took 45 s from 4 to 19. With handshakes that wait 10 s they went from 4 to 6, and with three gateways in a stall they stayed at 3. So a stall of over 20 s now costs the gateways about four times the handshakes, and
 no drill has one that long. Real gateways and replicas answered 200 pings in 11 ms.
+With three gateways, 36 clients made 2,739 calls, reads and watches at once while the good gateway changed, and the other two drew one of nine faults each time. All were answered, the slowest in 6.1 s.

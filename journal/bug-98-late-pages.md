@@ -11,3 +11,5 @@ the answer in its socket. A replica that was slow for 2 s, or said `Overloaded` 
 **Test.** `a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must_wait`.
 
 **Cost.** If a replica swallows a page, the gateway answers after 5 s and not 2. The shipped clients do not wait for that, since they have limits of their own (rules T1 and H6).
+
+**Independent attack.** By reading only. A gateway that has lost its link to the only replica with the height, or shuns it, still says `HeightNotRetained` at once. That is true of what it can serve, and the client starts again.

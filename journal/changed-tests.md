@@ -443,3 +443,12 @@ An independent reader compared each with its earlier text.
 - `rows_that_version_3_wrote_can_be_read` finds the end of the old row by its content: as strict. It cuts the row at the same field.
 
 That reader made `nor_the_first_time_that_a_cell_gives_large_replies` an ordinary test, with its story and its assertion unchanged.
+
+## Clients, gateways and signals (bugs 60, 68, 93)
+
+An independent reader compared each with its earlier text.
+
+- `callPast` allows 5 s of the clock again, as it first did: stricter. With seven busy loops on its core the slowest case took 4.9 s, and 3.7 s once the client's scan for ids was cheaper. Without them it takes under 1 s.
+- The expected failures of bugs 60, 68 and 93 demand the right result, with the same workloads and limits: as strict. What they dropped, a count of dials and a new client's read or call, only showed why they had failed.
+- The make-believe gateways answer pings, even when they swallow all else: as strict, since a liar that seems alive is the harder one to leave. Connections that are cut still answer nothing.
+- `nor_can_it_through_gateways_or_by_inventing_readers` gained three strangers who name a victim's digest. That reader wrote them, and they only add to it.

@@ -387,10 +387,13 @@ function answersIn(response: Response, attempts: Link["attempts"]): [Attempt["ke
   if ("key" in response) return [[response.key, response.answer]];
   const ids = [...attempts.keys()].filter((key) => typeof key === "string");
   const starts = new Set(ids.map((id) => parseInt(id.slice(0, 2 * ID_START_BYTES), 16)));
+  // Most bytes end no start, and this says so far sooner than the set.
+  const endsStart = new Uint8Array(256);
+  for (const start of starts) endsStart[start & 0xff] = 1;
   const [{ witness }, found] = [response.outcomes, new Set<string>()];
   for (let [end, start, misses] = [0, 0, 0]; end < witness.length && found.size < ids.length; end++) {
     start = ((start << 8) | witness[end]) & (2 ** (8 * ID_START_BYTES) - 1);
-    if (!starts.has(start) || end + 1 < ID_START_BYTES) continue;
+    if (!endsStart[start & 0xff] || !starts.has(start) || end + 1 < ID_START_BYTES) continue;
     const id = toHex(witness.subarray(end + 1 - ID_START_BYTES, end + 1 - ID_START_BYTES + ID_BYTES));
     if (attempts.has(id) && !found.has(id)) found.add(id);
     // Someone has filled it with the starts of ids, so the calls had better look for themselves.
