@@ -1,11 +1,12 @@
-# Bug 28: a node that begins to lie after a wiped one was repaired can have a second block finalized
+# Bug 28: a node that begins to lie after a wiped one was repaired could have a second block finalized
 
-**Open.** `a_later_liar_cannot_use_what_a_repaired_node_signed`, in the signer's model, is expected to fail. `wipes.rs` plays the story in the simulator.
-
-**How it shows.** Of four nodes, A and D vote to finalize block B. D is cut off, and A loses its disk. A, C and E finalize a rival, which repairs A. Later C begins to lie, and
+**How it showed.** Of four nodes, A and D vote to finalize block B. D is cut off, and A loses its disk. A, C and E finalize a rival, which repairs A. Later C begins to lie, and
 sends D its vote to finalize B. With A's old vote and its own, D has a quorum. Never was more than one node faulty.
 
-## Why no rule for starting can prevent it
+There is a mirror image. B is finalized with C's vote and repairs A, which has meanwhile voted for the rival with E. C then completes the rival's notarization, and builds on it
+with D and E, who have not seen B's finalization.
+
+## The cause: one quorum cannot be enough
 
 Take any rule by which A decides, from its disk and its peers' answers, what to vote for. Let the round have had two blocks, B1 and B2. C and E have each voted for both, have
 seen no quorum, and have not voted to finalize. D is silent, and A starts from a disk that shows no vote in this round. Three histories look exactly so to A, C and E:
@@ -19,25 +20,58 @@ history 1, A is then repaired, as far as anyone can ever tell. C may now turn, a
 just what D would see if E had crashed and C's honest vote had been delayed. So progress with n - f nodes, rewound disks, a later liar, and finality from one quorum of votes to finalize
 cannot all be had.
 
-## What was considered
+## The fix
 
-- *A wiped node abstains in round W.* An empty disk can be told from a current one, so this escapes the argument for wipes, though not for rewinds. But the round then never ends
-  while f others are down, and a subnet must now survive that. It trades a fork that no client can see for a lasting stall.
-- *Old votes to finalize expire.* That makes safety rest on clocks, delays every repair by the expiry, and finalizes nothing on a network that is slower than it.
-- *A third step,* in which a block is final only once a quorum says that it has seen a finalization. That escapes the argument, since a misled node is alone in saying so. It costs every call
-  one more message delay. The certificate is much like that step, but see below.
+1. **A third step (S10, F2).** A quorum of votes to finalize is no longer final. A node that sees one votes to *confirm* the block, and a quorum of those is final.
+2. A node does not confirm a block whose rival it knows to be notarized (F2), nor a finalization from below the round W of its start (S10), where it may have forgotten the rival.
+   So the vote needs no sync.
+3. **A repair needs a final block above W (S8),** where one at W used to do. This ends the mirror image. The other way was to make a confirmation a promise, which costs every call a sync.
 
-So what is left of the bug is a node that executes a wrong block, serves nobody, and recovers from a snapshot. `but_it_gets_no_second_certificate` checks that in every state of the model,
-over one height. Against liars who keep changing without limit no step helps, since a key that was once taken can sign for ever. That needs new keys.
+### Why it is safe
 
-**Independent attack.** The argument holds, with one assumption that it does not state: that C can still sign for that height when it turns. Keys that are
-erased as heights pass (forward-secure signatures) escape it. But a wiped node must get its keys back from somewhere that a liar on that machine cannot reach, so
-that needs a new scheme and an operator's act at every repair. It has not been tried.
+Call a height *bad* once it has both a finalization and a notarized rival. The two quorums share f + 1 nodes, each of which is a liar or started forgetfully with that height as its W.
+They cannot all be faulty at once, so one was repaired first. Hence: **(*) before a height turns bad, a higher block is final.**
 
-That no client could see the fork was **false**, and the model missed it by having one height. E votes to finalize the rival's chain, and does not see that succeed. C then shows it
-the finalization of B. E signs B's header, which with C's and D's shares is a certificate. E loses power before that is synced, and goes on to certify the other chain.
-`wipes::nor_does_it_get_one_from_a_node_that_has_yet_to_see_the_rival_finalized` did just that.
+Let X be the first final block that conflicts with another, and M the highest final block before it. Each honest vote to confirm X rests on a finalization on X's chain, at some height k.
 
-Now a node ignores a quorum to finalize a block whose rival it knows to be notarized (F2). Within the fault assumption no such quorum exists, so this costs nothing. Beyond it, A was repaired only
-because a quorum voted to finalize the rival's chain. Each of those had synced that chain first, and f + 1 of them stay honest, which leaves no quorum for B's header. This rule is
-in consensus and not in the signer, so it rests on that argument and the story, and not on the model.
+- X's chain was never notarized at the height of a finalization behind M. That height would be bad, and by (*) M would not be the highest. So k is lower, and is itself bad.
+- By (*), a block above k on M's chain was final before k turned bad. So M's chain was notarized at k first, and X's finalization came after that block was final.
+- Let Z be the first final block that conflicts with X. X's chain passes a finalization of M's chain only after a higher block is final, so a quorum's marks are always past
+  it by the time that it could be voted on. So k is below the finalization behind Z, for which a quorum had voted by then.
+- Each honest one of those voters holds a rival at k, or has restarted with W above k. None confirms X, and the rest are no quorum.
+
+### What else was considered
+
+- *A wiped node abstains in round W.* That does not help with rewinds, and the round never ends while f others are down.
+- *Old votes to finalize expire.* That makes safety rest on clocks, and finalizes nothing on a network that is slower than the expiry.
+- *The certificate as the third step.* It needs no new message, but a node would execute and log a block that is not final. The bug would only be renamed.
+- *A finalization of a descendant as the third step.* It needs no new message either, but costs every call a whole round.
+- *No third step if all n vote to finalize.* That is sound, since such a height cannot turn bad. It would save the delay while no node is down, for a second kind of proof. It was not built.
+
+## Tests
+
+In the signer's model, `a_later_liar_cannot_use_what_a_repaired_node_signed` visits every state of three heights, with wipes, rewinds and a later liar.
+`that_takes_confirmations_and_rule_f2_and_a_repair_above_the_round_of_the_start` finds a fork when any one of the three is taken out. [signer.md](signer.md#the-model) has the counts.
+The model has four nodes, so several liars who turn one after another are covered only by the argument.
+
+In the simulator, `wipes::a_later_liar_cannot_mislead_a_node_that_was_cut_off` and `nor_with_the_help_of_a_node_that_has_yet_to_see_the_rival_finalized` play the story. They used to
+assert that the node *was* misled, and that no certificate followed. Stories in which liars hand out the last vote of a final block (`fork`, `lost_batches`, `unheld_batch`) now
+hand out the last vote to confirm. The story of a power cut in `wipes.rs` plays one more round, for S8.
+
+Four tests of `crates/consensus` limit waits or frames. They keep their limits for the first two steps, and hold the third to one message. Its control for rule S3 no longer finds a fork, since F2 hides that,
+and looks for a finalization with a notarized rival instead. In the model, the controls for S7 and S8 now use a later liar. Going to W at a start (S6) has become slack, so its control
+runs with the earlier S8.
+
+## Cost
+
+- Every call waits one more message delay, 15 ms at a 30 ms round trip. Rounds do not wait for it.
+- Each node signs and sends one more vote in each round, and checks one more quorum.
+- With the extra delay, one attack of `adaptive::` took the 99th percentile of waits to 1.03 s, where 1 s is allowed. Its slowest calls met rounds that were split by nodes which
+  made a rival while they fetched the winner's batches. Such a node now waits one more rank delay (M2). Over eight seeds the figure fell from 800-1,030 ms to 780-830 ms.
+- It also brought out two older weaknesses. After a run of failed rounds every node lacked room and asked to be passed over, which split more rounds: one test of `false_distances::`
+  paused for 71 s. That no longer counts as lagging (M2). And a node that was slowed for a checkpoint could hold certificates back for over 5 s, so it is now slowed less (H6).
+- A restarted node serves one round later, which is up to 1.5 s on an idle subnet.
+- Votes have a new step, so this needs a new protocol version.
+- Against a later liar, safety rests on F2, which is in consensus and not in the signer.
+
+A liar still counts until its keys are replaced, since a key that was once taken can sign for ever.

@@ -7,7 +7,7 @@ the first call after 8 to 13 s, on a busy machine. P7 allows 5 s. Nothing was lo
 30 s. So a subnet that spent more than about a sixth of its time executing could have over 5 s to replay.
 
 **Fix (rules J8 and H6).** A checkpoint is due once the blocks after the last one cost 1.5 billion gas to replay, which is ten full blocks. That alone is no bound, since the blocks that run while it is
-written must be replayed too. So if the next falls due meanwhile, execution is slowed to a full block a second, and the rest is written in parts of 8 MiB. A restart then replays 3 billion gas,
+written must be replayed too. So if the next falls due meanwhile, execution is slowed to three full blocks in two seconds, and the rest is written in parts of 8 MiB. A restart then replays 3 billion gas,
 and what ran slowly. Stopping execution was tried first: with slow disks the subnet then answered nothing for as long as a checkpoint took, which breaks P7 too. This replaces the 12 billion gas at which a node would not pass its turn.
 
 **Tests.** In the simulator, which charges a nanosecond for each unit of gas, four nodes take 800 costly calls a second for 25 s and lose power. They used to answer after 10.4 s:

@@ -33,7 +33,7 @@ sends old votes again. A node that restarts simply votes again, and the mark kee
 - The exception for a subnet of one.
 
 We kept S7, though the model shows that it can go if S8 waits one height longer. It costs a bare quorum two rounds after a restart. In return
-a forgetful node can break one rule at one height, and not two rules at two.
+a forgetful node can break one rule at one height, and not two rules at two. (S8 does now wait a height longer, and against a later liar both are needed.)
 
 ## What it costs
 
@@ -47,13 +47,18 @@ A later one covers it. The block at an upgrade's stop has no later one, and the 
 
 | Faults | Heights | States | |
 |---|---|---|---|
-| a liar, restarts, snapshots | 4 | 14,170,438 | safe |
-| the same, with headers | 2 | 1,453,793 | safe |
-| wipes and old disks, in turn | 3 | 3,408,421 | safe |
-| the same, with headers | 1 | 98,282 | safe |
+| a liar, restarts, snapshots | 4 | 13,880,434 | safe |
+| the same, with headers | 2 | 1,342,627 | safe |
+| wipes and old disks, in turn | 3 | 3,051,913 | safe |
+| the same, with headers | 1 | 81,222 | safe |
+| wipes and old disks, in turn | 4 | 105,816,405 | safe |
+| wipes and old disks, and then a liar | 3 | 3,126,651 | safe |
 
-`cargo xtask model` adds wipes and old disks over four heights. **That case has never been run to its end.** We stopped it after five minutes on 8 threads
-(30 minutes of CPU), by when it had found no fork. The command's other eight tests passed, in 112 s on 12 cores (15 minutes of CPU).
+`cargo xtask model` adds the case of wipes over four heights. It goes in four parts, by how many heights the two chains share: 67,111,757 states with none, then 25,938,089, 9,784,825 and
+2,981,734. Each part has been run to its end once, with the rules as they are since [bug 28](bug-28-later-liar.md). The largest took 14 minutes on a very busy machine, and over 1 GB.
+A later liar has not been run over four heights.
+
+The steps below were counted before that bug was fixed.
 
 | Taken out | Steps to a fork |
 |---|---|
@@ -66,7 +71,7 @@ A later one covers it. The block at an upgrade's stop has no later one, and the 
 | S7; S8 | 24; 21 |
 
 The model also showed that our fault assumption was too weak. With one node forgetful and *later* one node lying, never both at once, two
-blocks are final after 17 steps. The assumption now counts a liar for ever.
+blocks are final after 17 steps. That was [bug 28](bug-28-later-liar.md), and a third step has ended it.
 
 ## Would the seeds find it now?
 

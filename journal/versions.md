@@ -38,11 +38,11 @@ These were reasoned about, and only the last was built.
   have been certified. The new release would also have to read the old log.
 - *A halt height*, as in the Cosmos SDK. Rounds have no fixed pace and each subnet has its own heights, so an operator could
   not name one.
-- **A halt time.** The first block of that time is the last to be executed. It needs no change to consensus: blocks go on
-  being finalized, and rule H4 soon makes them empty. The new release discards the log unread, so its format may change
+- **A halt time.** The first block of that time is the last to be executed. It is also the last to be
+  finalized, since [bug 26](bug-26-upgrade-stop.md) was fixed. The new release discards the log unread, so its format may change
   freely.
 
-Discarding finalized blocks is safe because a client learns of a call only by a certificate, and n - f nodes signed no later
+Versions up to 6 finalized blocks above it. Discarding those is safe because a client learns of a call only by a certificate, and n - f nodes signed no later
 header. Two things could break that, and both are refused. A stop in the past could make nodes halt below heights that they
 had already signed, so a stop counts only if the folder recorded it at least 10 s ahead. Old votes for the discarded heights
 could be replayed, or passed off as proof of equivocation, so the version is in every vote's signed message.

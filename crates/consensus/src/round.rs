@@ -2,6 +2,8 @@
 
 use tess_protocol::{Block, BlockHash, NodeIndex, Time};
 
+use tess_signer::Confirmable;
+
 use crate::Proposal;
 use crate::tally::Tally;
 
@@ -16,6 +18,9 @@ pub(crate) struct Round {
     pub(crate) voted_for: Vec<(BlockHash, Time)>,
     /// Whether this node has made a block, which is among the candidates only once it is on disk.
     pub(crate) has_made: bool,
+    /// Rule F2. Proof of a quorum's votes to finalize, and whether this node has answered it with its vote to confirm.
+    pub(crate) finalization: Option<Confirmable>,
+    pub(crate) has_confirmed: bool,
 }
 
 /// A proposal whose signature is good.

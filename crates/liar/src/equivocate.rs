@@ -35,7 +35,8 @@ impl Equivocate {
         effects: &mut Vec<Effect>,
     ) {
         if self.signed.insert((height, hash)) {
-            for ballot in [Ballot::notarize(height, hash), Ballot::finalize(height, hash)] {
+            for ballot in [Ballot::notarize, Ballot::finalize, Ballot::confirm].map(|step| step(height, hash))
+            {
                 self.send(to, Message::Vote(ballot.sign(&self.identity)), effects);
             }
         }

@@ -5,7 +5,8 @@
 //! the first that is dated `T` or later.
 //!
 //! If the checkpoint is of that block, the node signed no later header. When n - f nodes have stopped so, nothing in
-//! their logs above it was ever certified, and the next release may discard those blocks.
+//! their logs above it was ever certified, and the next release may discard those blocks. By rule F3 none of them is
+//! final either, unless the log is of version 6 or older.
 
 use std::io;
 use std::time::Duration;

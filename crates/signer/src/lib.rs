@@ -8,7 +8,7 @@
 //! - `signer.rs` holds the keys, demands the proofs, and signs a vote only once its mark is on disk.
 //! - `proof.rs` and `committee.rs` make those proofs, which only a check of signatures or hashes can do.
 //!
-//! Comments cite rules S1 to S9 of `docs/protocol.md`.
+//! Comments cite rules S1 to S10 of `docs/protocol.md`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -19,7 +19,7 @@ mod signer;
 mod vote;
 
 pub use committee::{CheckedVote, Committee};
-pub use proof::{Finalized, Notarized, Proof};
+pub use proof::{Confirmable, Finalized, Notarized, Proof};
 pub use rules::{HeaderRule, Mark, StopRule, VoteRules, VotedFor};
 pub use signer::{Permit, RoundReport, Signer};
 pub use vote::{Ballot, Proposal, Quorum, Step, Vote};

@@ -11,7 +11,15 @@ pub struct Notarized {
     pub(crate) block: BlockHash,
 }
 
-/// Shows that a block or one of its descendants has a finalization or a certificate.
+/// Shows that a quorum has voted to finalize a block or one of its descendants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmable {
+    pub(crate) block: Notarized,
+    /// The height of the block that the quorum voted for.
+    pub(crate) voted_at: Height,
+}
+
+/// Shows that a block or one of its descendants has a confirmation or a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Finalized(pub(crate) Notarized);
 
@@ -19,6 +27,7 @@ pub struct Finalized(pub(crate) Notarized);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proof {
     Notarized(Notarized),
+    Confirmable(Confirmable),
     Finalized(Finalized),
 }
 
@@ -27,6 +36,18 @@ impl Notarized {
     pub fn of_parent(self, block: &Block) -> Option<Self> {
         let is_of_block = (self.height, self.block) == (block.height, block.hash());
         is_of_block.then_some(Self { height: block.height.minus(1), block: block.parent })
+    }
+}
+
+impl Confirmable {
+    /// The same of `block`'s parent. Returns `None` if this proof is of another block.
+    pub fn of_parent(self, block: &Block) -> Option<Self> {
+        Some(Self { block: self.block.of_parent(block)?, ..self })
+    }
+
+    /// The vote that this proof supports.
+    pub fn ballot(self) -> Ballot {
+        Ballot::confirm(self.block.height, self.block.block)
     }
 }
 
@@ -53,13 +74,16 @@ impl Proof {
         let notarized = Notarized { height, block };
         match step {
             Step::Notarize => Self::Notarized(notarized),
-            Step::Finalize => Self::Finalized(Finalized(notarized)),
+            Step::Finalize => Self::Confirmable(Confirmable { block: notarized, voted_at: height }),
+            Step::Confirm => Self::Finalized(Finalized(notarized)),
         }
     }
 
-    /// What either kind of quorum shows.
+    /// What every kind of quorum shows.
     pub fn notarized(self) -> Notarized {
-        let (Self::Notarized(notarized) | Self::Finalized(Finalized(notarized))) = self;
+        let (Self::Notarized(notarized)
+        | Self::Confirmable(Confirmable { block: notarized, .. })
+        | Self::Finalized(Finalized(notarized))) = self;
         notarized
     }
 }

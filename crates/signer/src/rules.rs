@@ -1,4 +1,4 @@
-//! What may be signed. The caller of these rules has seen the proofs that S2, S3 and S5 demand.
+//! What may be signed. The caller of these rules has seen the proofs that S2, S3, S5 and S10 demand.
 //!
 //! `B` names a block. It is a hash in a node, and a small number in the model that the tests check.
 
@@ -77,7 +77,7 @@ impl<B: Copy + Eq> VoteRules<B> {
         let mut rules = Self {
             mark: on_disk,
             forgotten_through: Some(highest.next()).filter(|_| !Failpoint::FinalizeAtStart.is_set()),
-            repaired_at: Some(highest),
+            repaired_at: Some(highest.next()),
         };
         if !Failpoint::StartInOwnRound.is_set() {
             rules.enter(highest);
@@ -133,7 +133,7 @@ impl<B: Copy + Eq> VoteRules<B> {
         true
     }
 
-    /// Rule S8. Takes note of a final block, from a finalization or a snapshot.
+    /// Rule S8. Takes note of a final block, from a confirmation or a snapshot.
     pub fn note_final(&mut self, height: Height) {
         self.enter(height.next());
         self.repaired_at.take_if(|needed| height >= *needed || Failpoint::RepairedEarly.is_set());
@@ -153,6 +153,12 @@ impl<B: Copy + Eq> VoteRules<B> {
 }
 
 impl HeaderRule {
+    /// Rule S10. Whether a finalization at `height` may be confirmed. Below the round of its start, the node may have
+    /// forgotten a rival chain that is final. Up to its last header there is nothing left to confirm.
+    pub fn may_confirm(&self, height: Height) -> bool {
+        height > self.last
+    }
+
     /// Returns whether the node may sign a header of the final block at `height`, and if so records that.
     #[must_use]
     pub fn sign(&mut self, height: Height) -> bool {

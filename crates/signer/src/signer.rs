@@ -11,7 +11,8 @@ use tess_protocol::{
 };
 
 use crate::{
-    Ballot, CheckedVote, Committee, Finalized, HeaderRule, Mark, Notarized, StopRule, Vote, VoteRules, vote,
+    Ballot, CheckedVote, Committee, Confirmable, Finalized, HeaderRule, Mark, Notarized, StopRule, Vote,
+    VoteRules, vote,
 };
 
 const REPORT_NAMESPACE: &[u8] = b"tess/report";
@@ -160,11 +161,19 @@ impl Signer {
 
     /// Rule D1. No signature exists until a restart could no longer forget the vote.
     pub fn sign(&self, Permit { ballot, mark }: Permit) -> Option<CheckedVote> {
-        (Some(mark) <= self.durable).then(|| {
-            let message = ballot.message(self.committee.network(), self.committee.subnet_id);
-            let signature = self.voting.sign(vote::NAMESPACE, &message);
-            CheckedVote { voter: self.committee.me, vote: Vote { ballot, signature } }
-        })
+        (Some(mark) <= self.durable).then(|| self.vote_on(ballot))
+    }
+
+    /// Rule S10. This vote promises nothing, so it needs no disk.
+    pub fn confirm(&self, proof: Confirmable) -> Option<CheckedVote> {
+        let Stage::Started(_, headers) = &self.stage else { return None };
+        headers.may_confirm(proof.voted_at).then(|| self.vote_on(proof.ballot()))
+    }
+
+    fn vote_on(&self, ballot: Ballot) -> CheckedVote {
+        let message = ballot.message(self.committee.network(), self.committee.subnet_id);
+        let signature = self.voting.sign(vote::NAMESPACE, &message);
+        CheckedVote { voter: self.committee.me, vote: Vote { ballot, signature } }
     }
 
     /// Rule S8. Returns true if this block repairs the node, and the mark should therefore be synced.

@@ -75,7 +75,9 @@ fn a_node_beyond_all_history_waits_quietly_for_a_snapshot() {
     net.run(secs(6));
     assert!(!net.node(0).is_caught_up());
     assert_eq!(net.processes[0].disk.log.len(), log);
-    assert!(net.traffic.frames < 1100, "50 rounds of three nodes take 900: {:?}", net.traffic);
+    let Traffic { frames, confirming, .. } = net.traffic;
+    assert!(frames - confirming < 1100, "50 rounds of three nodes take 900: {:?}", net.traffic);
+    assert!(confirming <= 51 * 9, "{:?}", net.traffic);
 
     let snapshot = net.processes[1].disk.checkpoint.clone();
     net.processes[0].jump(net.now, snapshot, &net.identities);

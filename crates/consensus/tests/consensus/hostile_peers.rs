@@ -11,9 +11,9 @@ fn invented(net: &Net) -> Block {
     Block { height: parent.height.next(), parent: parent.hash(), time: net.now, ..Block::default() }
 }
 
-/// A finalization of `block`, as pairs of who is said to have signed and who has.
-fn finalization(net: &Net, block: &Block, signers: &[(u8, usize)]) -> Quorum {
-    let ballot = Ballot::finalize(block.height, block.hash());
+/// A confirmation of `block`, as pairs of who is said to have signed and who has.
+fn confirmation(net: &Net, block: &Block, signers: &[(u8, usize)]) -> Quorum {
+    let ballot = Ballot::confirm(block.height, block.hash());
     let sign =
         |&(named, signer): &(u8, usize)| (NodeIndex(named), ballot.sign(&net.identities[signer]).signature);
     Quorum { ballot, signatures: signers.iter().map(sign).collect() }
@@ -24,7 +24,7 @@ fn a_chain_is_taken_only_under_a_whole_genuine_quorum() {
     let is_taken = |signers: &[(u8, usize)], tamper: fn(&mut Chain)| {
         let mut net = Net::subnet_of(4);
         let block = invented(&net);
-        let mut chain = Chain { quorum: finalization(&net, &block, signers), blocks: vec![block.clone()] };
+        let mut chain = Chain { quorum: confirmation(&net, &block, signers), blocks: vec![block.clone()] };
         tamper(&mut chain);
         net.inject(3, 0, Message::Chain(chain));
         net.run(ms(1));
@@ -116,7 +116,7 @@ fn a_gap_in_a_chain_is_filled_only_with_skip_blocks_and_only_if_it_is_short() {
         let mut last = first.skip_block();
         change(&mut last);
         (0..skipped).for_each(|_| last = last.skip_block());
-        let quorum = finalization(&net, &last, &[(1, 1), (2, 2), (3, 3)]);
+        let quorum = confirmation(&net, &last, &[(1, 1), (2, 2), (3, 3)]);
         net.inject(3, 0, Message::Chain(Chain { quorum, blocks: vec![first, last.clone()] }));
         net.run(ms(1));
         net.node(0).finalized() == last.height

@@ -46,14 +46,15 @@ fn unpaced_rounds_go_as_fast_as_the_network() {
 }
 
 #[test]
-fn a_good_round_costs_two_frames_a_link_busy_or_idle() {
+fn a_good_round_costs_two_frames_a_link_and_one_to_confirm_busy_or_idle() {
     for mut net in [Net::busy(13), Net::subnet_of(13)] {
         net.expect_progress(secs(2));
         net.traffic = Traffic::default();
         let end = net.audit.height().plus(20);
         net.run_until(secs(60), |net| net.audit.height() == end);
 
-        assert!(net.traffic.frames <= 20 * 13 * 12 * 2, "{:?}", net.traffic);
+        assert!(net.traffic.frames - net.traffic.confirming <= 20 * 13 * 12 * 2, "{:?}", net.traffic);
+        assert!(net.traffic.confirming <= 20 * 13 * 12, "{:?}", net.traffic);
     }
 }
 
@@ -152,7 +153,8 @@ fn a_call_at_any_moment_of_an_idle_round_waits_for_the_busy_pace_at_most() {
 
         let parent = net.audit.chain.iter().rfind(|(block, _)| block.time <= called).expect("there is one");
         let paced = (parent.0.time + Timing::default().busy_pace).since(called);
-        assert!(net.audit.wait(100, called, net.now) < paced + ms(70), "{moment}");
+        let (wait, confirming) = net.audit.longest_waits(called, net.now);
+        assert!(wait < paced + ms(70) && confirming < ms(25), "{moment}");
     }
 }
 

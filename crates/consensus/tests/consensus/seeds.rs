@@ -129,7 +129,7 @@ fn one_seed_gives_one_history() {
 fn each_broken_rule_is_caught() {
     for (flaw, violation) in [
         (Failpoint::LoweredQuorum, Violation::Fork),
-        (Failpoint::NoFinalizationRule, Violation::Fork),
+        (Failpoint::NoFinalizationRule, Violation::RivalOfFinalization),
         (Failpoint::NoSyncBeforeVoting, Violation::VoteNotOnDisk),
     ] {
         let caught = (0..SEEDS).find(|seed| storm(*seed, Some(flaw)).0.audit.violations.contains(&violation));

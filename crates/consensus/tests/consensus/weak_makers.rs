@@ -174,7 +174,9 @@ fn makers_that_die_together_cost_one_rank_delay_in_all() {
         net.power_off(0..4);
         net.run(secs(1));
 
-        waits.push(net.audit.wait(100, start, net.now));
+        let (wait, confirming) = net.audit.longest_waits(start, net.now);
+        assert!(confirming < ms(25), "confirming takes more than one message: {confirming:?}");
+        waits.push(wait);
     }
     assert!(waits.iter().all(|wait| *wait < ms(180)), "{waits:.0?}");
 }

@@ -86,6 +86,7 @@ impl Maker {
             member.vote(proposal.vote().ballot);
             if member.coalition.contains(block.maker) {
                 member.vote(Ballot::finalize(block.height, block.hash()));
+                member.vote(Ballot::confirm(block.height, block.hash()));
             }
         }
         block.maker != member.me() || !self.made.contains_key(&block.height)
@@ -147,6 +148,7 @@ impl Maker {
         }
         if member.strategy.votes_on_sight {
             member.vote(Ballot::finalize(block.height, block.hash()));
+            member.vote(Ballot::confirm(block.height, block.hash()));
         }
         let proposal = Proposal::sign(block, &member.identity);
         let made = Replacement { original: original.hash(), proposal: proposal.clone(), batches, served_to };

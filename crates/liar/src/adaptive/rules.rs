@@ -49,7 +49,7 @@ fn kind_of(message: &PeerMessage) -> Kind {
         PeerMessage::Consensus(Message::Proposal(_)) => Kind::Proposal,
         PeerMessage::Consensus(Message::Vote(vote)) => match vote.ballot.step {
             Step::Notarize => Kind::NotarizeVote,
-            Step::Finalize => Kind::FinalizeVote,
+            Step::Finalize | Step::Confirm => Kind::FinalizeVote,
         },
         PeerMessage::Consensus(Message::BeaconShare(..) | Message::Beacon(..)) => Kind::Beacon,
         PeerMessage::Consensus(Message::Heartbeat(_)) => Kind::Heartbeat,

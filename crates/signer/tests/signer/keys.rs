@@ -45,7 +45,7 @@ impl Subnet {
     }
 
     fn finalize(&self, block: &Block) -> Finalized {
-        let proof = self.prove(Ballot::finalize(block.height, block.hash()), &[1, 2, 3]);
+        let proof = self.prove(Ballot::confirm(block.height, block.hash()), &[1, 2, 3]);
         let Some(Proof::Finalized(proof)) = proof else { panic!("{proof:?}") };
         proof
     }
@@ -142,12 +142,34 @@ fn a_draw_waits_until_its_height_is_final_and_a_repair_until_the_mark_is_synced(
     let mut subnet = Subnet::started();
     assert!(subnet.signer.sign_draw(Height(1)).is_none());
 
-    assert!(subnet.signer.note_final(subnet.finalize(&first_block())));
-
+    assert!(!subnet.signer.note_final(subnet.finalize(&first_block())), "repaired in the round of its start");
     assert!(subnet.signer.sign_draw(Height(1)).is_some());
+    assert!(subnet.signer.note_final(subnet.finalize(&first_block().skip_block())));
+
     assert!(!subnet.signer.is_repaired());
     subnet.signer.synced(subnet.signer.mark());
     assert!(subnet.signer.is_repaired());
+}
+
+#[test]
+fn a_finalization_from_below_the_round_of_the_start_confirms_nothing() {
+    let (mut subnet, first) = (Subnet::starting(), first_block());
+    let second = first.skip_block();
+    let [of_first, of_second] = [&first, &second].map(|block| {
+        let proof = subnet.prove(Ballot::finalize(block.height, block.hash()), &[1, 2, 3]);
+        let Some(Proof::Confirmable(proof)) = proof else { panic!("{proof:?}") };
+        proof
+    });
+    let mark = Mark::entering(Height(2));
+    subnet.signer = Signer::new(subnet.network.clone(), &subnet.identities[0], Some(mark), NONCE);
+    assert!(subnet.signer.confirm(of_second).is_none());
+
+    (1..=2).for_each(|peer| subnet.report(peer, peer, NodeIndex(0), NONCE));
+    assert!(subnet.signer.try_start(Height(2)));
+
+    assert!(subnet.signer.confirm(of_first).is_none());
+    let vote = subnet.signer.confirm(of_second.of_parent(&second).unwrap()).unwrap().vote();
+    assert_eq!(vote.ballot, Ballot::confirm(first.height, first.hash()));
 }
 
 /// This is why an upgrade can be called off while at most f nodes have run the new release.

@@ -7,6 +7,8 @@
 //! - Everyone knows of a quorum as soon as its last vote is signed, and a liar has signed everything.
 //! - A vote and its sync are one step, since a vote that a crash withholds is one that the adversary may ignore.
 //! - A start takes all its reports at once, when they are lowest.
+//! - Only a later liar is held to rule S10. With other faults a finalization counts as final at once, which asks more.
+//! - A node confirms all that it may as soon as it may, ancestors too, and knows only of rivals that it voted to finalize.
 //! - Nodes are sorted, and who voted is dropped once there is a quorum, so that like states are visited once.
 
 use stateright::{Model, Property};
@@ -24,7 +26,7 @@ pub(crate) enum Fault {
     Liar,
     /// Any node may be wiped or rewound, as often as it likes, while all others are repaired.
     OldDisks,
-    /// The same, and then one node begins to lie while all are repaired. This is beyond the fault assumption.
+    /// The same, and then one node begins to lie while all are repaired.
     OldDisksThenLiar,
 }
 
@@ -40,6 +42,12 @@ pub(crate) enum Flaw {
     NoNonce,
     /// The header of a stop is signed without being on disk.
     StopNotLogged,
+    /// A finalization is final without a confirmation.
+    NoConfirmation,
+    /// A node confirms a block though it knows of a notarized rival.
+    ConfirmsBesideRival,
+    /// A final block in the very round of its start repairs a node. Another rule may be taken out with that.
+    RepairedInStartRound(Option<Failpoint>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,18 +61,21 @@ pub(crate) struct Subnet {
     pub(crate) has_stop: bool,
     /// Whether only certificates count as a fork, since they are all that a client sees.
     pub(crate) judges_only_certificates: bool,
+    /// How many heights the chains share, if not every number is tried. A long search goes in such parts.
+    pub(crate) shared_heights: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
     Notarize,
     Finalize,
+    Confirm,
     Header,
     HeaderOfOtherRoot,
 }
 
 const KINDS: [Kind; 4] = [Kind::Notarize, Kind::Finalize, Kind::Header, Kind::HeaderOfOtherRoot];
-const FINAL: [Kind; 3] = [Kind::Finalize, Kind::Header, Kind::HeaderOfOtherRoot];
+const CERTIFIED: [Kind; 2] = [Kind::Header, Kind::HeaderOfOtherRoot];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Block {
@@ -74,7 +85,7 @@ pub(crate) struct Block {
 
 /// The place of a signature, or of a quorum of them, in a set of bits.
 fn bit(kind: Kind, block: Block) -> u64 {
-    1 << (kind as u64 * 16 + (block.height - BASE - 1) * 2 + u64::from(block.chain))
+    1 << (kind as u64 * 12 + (block.height - BASE - 1) * 2 + u64::from(block.chain))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,6 +99,8 @@ struct Node {
     stop: StopRule<bool>,
     stops: bool,
     disk: Mark<u8>,
+    /// Rules S10 and F2. For each chain, the lowest finalization that it would confirm.
+    confirms_from: [u8; 2],
     /// Its signatures, of all its lives, that are not yet in a quorum.
     signed: u64,
 }
@@ -127,6 +140,40 @@ impl Subnet {
             flaw: None,
             has_stop: false,
             judges_only_certificates: false,
+            shared_heights: None,
+        }
+    }
+
+    pub(crate) fn failpoint(&self) -> Option<Failpoint> {
+        match self.flaw? {
+            Flaw::Set(failpoint) => Some(failpoint),
+            Flaw::RepairedInStartRound(failpoint) => failpoint,
+            _ => None,
+        }
+    }
+
+    fn has_confirmations(&self) -> bool {
+        self.fault == Fault::OldDisksThenLiar && self.flaw != Some(Flaw::NoConfirmation)
+    }
+
+    /// The quorums that show a block to be final.
+    fn final_kinds(&self) -> [Kind; 3] {
+        let vote = if self.has_confirmations() { Kind::Confirm } else { Kind::Finalize };
+        [vote, Kind::Header, Kind::HeaderOfOtherRoot]
+    }
+
+    /// Has every node confirm what it may. That changes nothing else in a node, so the adversary loses nothing by it.
+    fn confirm(&self, state: &mut State) {
+        let (split, quorums) = (state.split, state.quorums);
+        for block in self.blocks(state).filter(|it| quorums & bit(Kind::Finalize, *it) != 0) {
+            let ancestor = |height| Block { height, chain: if height < split { 0 } else { block.chain } };
+            let votes: u64 = (BASE + 1..=block.height).map(|it| bit(Kind::Confirm, ancestor(it))).sum();
+            for node in state.nodes.iter_mut().filter(|node| !node.lies) {
+                if block.height < split || block.height >= node.confirms_from[usize::from(block.chain)].into()
+                {
+                    node.signed |= votes;
+                }
+            }
         }
     }
 
@@ -148,7 +195,8 @@ impl Subnet {
         match kind {
             Kind::Notarize => self.is_proven(state, &KINDS, Block { height: block.height - 1, ..block }),
             Kind::Finalize => self.is_proven(state, &KINDS, block),
-            Kind::Header | Kind::HeaderOfOtherRoot => self.is_proven(state, &FINAL, block),
+            Kind::Confirm => self.is_proven(state, &[Kind::Finalize], block),
+            Kind::Header | Kind::HeaderOfOtherRoot => self.is_proven(state, &self.final_kinds(), block),
         }
     }
 
@@ -170,6 +218,7 @@ impl Subnet {
             stop: StopRule::start(None),
             stops: self.has_stop,
             disk: votes.mark(),
+            confirms_from: [BASE as u8 + 1; 2],
             signed: 0,
         }
     }
@@ -179,6 +228,7 @@ impl Subnet {
         let is_allowed = match kind {
             Kind::Notarize => node.votes.vote_to_notarize(Height(block.height), block.chain),
             Kind::Finalize => node.votes.vote_to_finalize(Height(block.height), block.chain),
+            Kind::Confirm => unreachable!("nodes confirm unasked"),
             _ if node.stops => {
                 block.height == BASE + 1 && node.stop.choose(Height(block.height), kind == Kind::Header)
             }
@@ -188,6 +238,10 @@ impl Subnet {
         };
         is_allowed.then_some(())?;
         node.signed |= bit(kind, block);
+        let holds_rival = kind == Kind::Finalize && block.height >= state.split;
+        if holds_rival && self.has_confirmations() && self.flaw != Some(Flaw::ConfirmsBesideRival) {
+            node.confirms_from[usize::from(1 - block.chain)] = block.height as u8 + 1;
+        }
         if matches!(kind, Kind::Notarize | Kind::Finalize) && self.flaw != Some(Flaw::NoSync) {
             node.disk = node.votes.mark();
         }
@@ -209,11 +263,23 @@ impl Subnet {
         }
         let (votes, headers) = VoteRules::start(node.disk, &reports[..count], QUORUM)?;
         (node.votes, node.headers) = (votes, self.signs_headers.then_some(headers));
+        if self.has_confirmations() {
+            node.confirms_from =
+                [(BASE as u8 + 1..u8::MAX).find(|it| headers.may_confirm(Height((*it).into())))?; 2];
+        }
         if node.is_forgetful {
             // It may be rewound again at any time, and its reports are taken to be the lowest.
             node.disk = votes.mark();
         }
         Some(())
+    }
+}
+
+impl State {
+    fn count(&mut self) {
+        let [a, b, c, d] = self.nodes.map(|node| if node.lies { u64::MAX } else { node.signed });
+        self.quorums |= a & b & (c | d) | (a | b) & c & d;
+        self.nodes.iter_mut().for_each(|node| node.signed &= !self.quorums);
     }
 }
 
@@ -225,17 +291,14 @@ impl Model for Subnet {
         let mut nodes = [self.settled_node(); 4];
         nodes[3].lies = self.fault == Fault::Liar;
         (BASE + 1..=BASE + self.heights)
+            .filter(|split| self.shared_heights.is_none_or(|shared| *split == BASE + 1 + shared))
             .map(|split| State { split, quorums: 0, disks_lost: 0, nodes })
             .collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         // Failpoints belong to a thread, and the checker has several.
-        tess_failpoints::set_only(if let Some(Flaw::Set(failpoint)) = self.flaw {
-            Some(failpoint)
-        } else {
-            None
-        });
+        tess_failpoints::set_only(self.failpoint());
         for (index, node) in state.nodes.iter().enumerate() {
             if node.lies || index > 0 && state.nodes[index - 1] == *node {
                 continue;
@@ -270,11 +333,16 @@ impl Model for Subnet {
         match action {
             Action::Sign(index, kind, block) => self.sign(state, &mut next.nodes[index], kind, block)?,
             Action::NoteFinal(index, block) => {
-                self.is_proven(state, &FINAL, block).then_some(())?;
+                self.is_proven(state, &self.final_kinds(), block).then_some(())?;
                 let node = &mut next.nodes[index];
                 node.votes.note_lower_tip(Height(block.height));
                 node.votes.note_final(Height(block.height));
                 node.disk = node.votes.mark();
+                if matches!(self.flaw, Some(Flaw::RepairedInStartRound(_))) {
+                    let mut later = node.votes;
+                    later.note_final(Height(block.height + 1));
+                    node.is_forgetful &= !later.is_repaired();
+                }
                 node.is_forgetful &= !node.votes.is_repaired();
             }
             Action::Start { node, old_disk, hears } => {
@@ -284,9 +352,11 @@ impl Model for Subnet {
             Action::CallOff(index) => next.nodes[index].stops = false,
             Action::Lie(index) => next.nodes[index] = Node { lies: true, ..self.settled_node() },
         }
-        let [a, b, c, d] = next.nodes.map(|node| if node.lies { u64::MAX } else { node.signed });
-        next.quorums |= a & b & (c | d) | (a | b) & c & d;
-        next.nodes.iter_mut().for_each(|node| node.signed &= !next.quorums);
+        next.count();
+        if self.has_confirmations() {
+            self.confirm(&mut next);
+            next.count();
+        }
         next.nodes.sort();
         (next != *state).then_some(next)
     }
@@ -294,7 +364,11 @@ impl Model for Subnet {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always("final and certified blocks form one chain", |subnet, state| {
-                !subnet.proves_both_chains(state, &FINAL[usize::from(subnet.judges_only_certificates)..])
+                let kinds = subnet.final_kinds();
+                !subnet.proves_both_chains(
+                    state,
+                    if subnet.judges_only_certificates { &CERTIFIED } else { &kinds },
+                )
             }),
             Property::always("a block has one certified root", |subnet, state| {
                 let both = |block| bit(Kind::Header, block) | bit(Kind::HeaderOfOtherRoot, block);

@@ -12,14 +12,10 @@ fn check(subnet: Subnet) -> Option<&'static str> {
     let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
     let search = subnet.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short story, and depth first needs less memory.
-    let (states, found) = if subnet.flaw.is_some() || subnet.fault == Fault::OldDisksThenLiar {
+    let (states, found) = if subnet.flaw.is_some() {
         let done = search.spawn_bfs().join();
         // The stories are replayed on this thread.
-        tess_failpoints::set_only(if let Some(Flaw::Set(failpoint)) = subnet.flaw {
-            Some(failpoint)
-        } else {
-            None
-        });
+        tess_failpoints::set_only(subnet.failpoint());
         (done.unique_state_count(), done.discoveries())
     } else {
         let done = search.spawn_dfs().join();
@@ -55,7 +51,9 @@ fn nodes_that_lose_their_disks_in_turn_cannot_fork() {
 #[test]
 #[ignore = "takes minutes; `cargo xtask model` runs it"]
 fn nor_can_they_over_four_heights() {
-    assert!(is_safe(Fault::OldDisks, 4, false));
+    for shared in 0..4 {
+        assert_eq!(check(Subnet { shared_heights: Some(shared), ..Subnet::new(Fault::OldDisks, 4) }), None);
+    }
 }
 
 #[test]
@@ -85,23 +83,26 @@ fn each_part_of_rule_s5_is_needed() {
     }
 }
 
+/// Going to W is slack, since rule S8 waits for a block above W. One of the two is needed.
 #[test]
 fn each_part_of_rule_s6_is_needed() {
-    for flaw in
-        [Flaw::Set(Failpoint::StartWithoutQuorum), Flaw::Set(Failpoint::StartInOwnRound), Flaw::NoNonce]
-    {
+    for flaw in [
+        Flaw::Set(Failpoint::StartWithoutQuorum),
+        Flaw::RepairedInStartRound(Some(Failpoint::StartInOwnRound)),
+        Flaw::NoNonce,
+    ] {
         assert!(forks(Fault::OldDisks, flaw), "{flaw:?}");
     }
 }
 
 #[test]
 fn rule_s7_is_needed() {
-    assert!(forks(Fault::OldDisks, Flaw::Set(Failpoint::FinalizeAtStart)));
+    assert!(forks(Fault::OldDisksThenLiar, Flaw::Set(Failpoint::FinalizeAtStart)));
 }
 
 #[test]
 fn rule_s8_is_needed() {
-    assert!(forks(Fault::OldDisks, Flaw::Set(Failpoint::RepairedEarly)));
+    assert!(forks(Fault::OldDisksThenLiar, Flaw::Set(Failpoint::RepairedEarly)));
 }
 
 #[test]
@@ -114,12 +115,18 @@ fn rule_s9_gives_a_stop_one_certificate_with_a_liar_and_any_restarts_and_needs_i
     );
 }
 
-/// Bug 28. "At most f at any one time" is too weak an assumption: a liar can sign for heights that are long past.
+/// Bug 28. A liar can sign for heights that are long past, and so complete a quorum that holds a forgotten vote.
 #[test]
-#[should_panic(expected = "a later liar has a second block finalized")]
 fn a_later_liar_cannot_use_what_a_repaired_node_signed() {
     let is_safe = (2..=3).all(|heights| is_safe(Fault::OldDisksThenLiar, heights, false));
     assert!(is_safe, "a later liar has a second block finalized");
+}
+
+#[test]
+fn that_takes_confirmations_and_rule_f2_and_a_repair_above_the_round_of_the_start() {
+    for flaw in [Flaw::NoConfirmation, Flaw::ConfirmsBesideRival, Flaw::RepairedInStartRound(None)] {
+        assert!(forks(Fault::OldDisksThenLiar, flaw), "{flaw:?}");
+    }
 }
 
 #[test]

@@ -236,8 +236,9 @@ fn forged_call_runs_with(liars: usize) -> bool {
     }
     for _ in 0..500 {
         sim.run_for(10 * MILLISECOND);
-        let ballots =
-            made.take().into_iter().flat_map(|made| [made, Ballot::finalize(made.height, made.block)]);
+        let ballots = made.take().into_iter().flat_map(|made| {
+            [made, Ballot::finalize(made.height, made.block), Ballot::confirm(made.height, made.block)]
+        });
         for ballot in ballots {
             for (liar, key) in keys.iter().enumerate() {
                 tell_everyone(&mut sim, liar, PeerMessage::Consensus(Message::Vote(ballot.sign(key))));

@@ -198,6 +198,9 @@ fn x_casts_the_ninth_vote(failpoint: Option<Failpoint>) -> bool {
         }
     };
     story.prove(&pq[..5], &[], last);
+    let confirmation = Ballot::confirm(last.height, last.block);
+    story.until(|network| network.have_voted(&pq[..5], confirmation));
+    story.prove(&pq[..5], &[], confirmation);
     story.until(|network| network.shares.contains_key(&(Q[0], last.height)));
     story.sim.run_for(200 * MS);
 

@@ -62,7 +62,7 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
     let near: Vec<_> = honest.clone().filter(|node| *node != far).collect();
     sim.delay([far], 30 * MILLISECOND);
 
-    // The liars' own replicas keep their blocks of the two rounds to themselves, and their votes to finalize the first.
+    // The liars' own replicas keep their blocks of the two rounds to themselves, and their votes to finalize and confirm the first.
     let heard = Rc::new(RefCell::new(Overheard::default()));
     let overheard = heard.clone();
     sim.meddle(move |sending| {
@@ -74,7 +74,7 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
             }
             PeerMessage::Consensus(Message::Vote(vote)) => {
                 heard.votes.entry(vote.ballot).or_default().extend((from >= liars).then_some(from));
-                vote.ballot.step == Step::Finalize && vote.ballot.height == round
+                vote.ballot.step != Step::Notarize && vote.ballot.height == round
             }
             PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) => {
                 if block.height == round {
@@ -110,8 +110,14 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
     // The second maker's block wins that round, and is one vote short of final until the far node's vote arrives.
     let winner = made(&mut sim, runner_up);
     let finalize = Ballot::finalize(round, winner.hash());
-    let have_voted = |_: &Sim| heard.borrow().votes.get(&finalize).is_some_and(|it| it.len() == honest.len());
-    assert!(sim.run_until(SECOND, have_voted));
+    let have_voted = |ballot| {
+        heard.borrow().votes.get(&ballot).is_some_and(|it| near.iter().all(|node| it.contains(node)))
+    };
+    assert!(sim.run_until(SECOND, |_| have_voted(finalize)));
+    let vote = PeerMessage::Consensus(Message::Vote(finalize.sign(&keys[second])));
+    near.iter().for_each(|node| sim.inject(second, *node, &vote));
+    let confirm = Ballot::confirm(round, winner.hash());
+    assert!(sim.run_until(SECOND, |_| have_voted(confirm)));
     sim.run_for(3 * MILLISECOND);
 
     // Round 2. The second liar sends the missing vote, and a block that names the same batch, in one write. The padding
@@ -119,7 +125,7 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
     let (height, parent, time) = (round.next(), winner.hash(), winner.time + MILLISECOND);
     let block = Block { height, parent, maker: NodeIndex(second as u8), time, ..winner };
     let (hash, proposal) = naming(block, vec![batch.id()], second);
-    let vote = PeerMessage::Consensus(Message::Vote(finalize.sign(&keys[second])));
+    let vote = PeerMessage::Consensus(Message::Vote(confirm.sign(&keys[second])));
     for node in &near {
         (0..100).for_each(|_| sim.inject(second, *node, &PeerMessage::LacksBatches(Vec::new())));
         sim.inject(second, *node, &vote);

@@ -1,6 +1,10 @@
 //! An upgrade's stop block has no later height, so its own header must be certified, whoever restarts (rule S9).
 
-use tess_protocol::{CellId, NodeSet};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tess_consensus::{Message, Step};
+use tess_protocol::{CellId, Height, NodeSet};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Setup, Sim};
 
@@ -80,7 +84,6 @@ fn a_stop_is_reached_by_nodes_that_restart_before_they_have_executed_its_block()
 
 /// Bug 26. The next release goes on from the stop's block, and so finalizes other blocks at these heights.
 #[test]
-#[should_panic(expected = "heights above the stop are final")]
 fn no_height_is_finalized_that_the_next_release_will_use_again() {
     let (mut sim, _) = about_to_stop();
     assert!(sim.run_until(30 * SECOND, |sim| stopped(sim) == 7));
@@ -89,4 +92,65 @@ fn no_height_is_finalized_that_the_next_release_will_use_again() {
 
     let status = sim.status(0).unwrap();
     assert!(status.finalized == status.executed, "heights above the stop are final");
+}
+
+/// No vote to finalize gets through from before the stop until long after it. Returns the highest block that any node
+/// then votes to confirm.
+fn split_the_rounds_at_the_stop(sim: &mut Sim) -> Rc<Cell<Height>> {
+    sim.run_for(10 * SECOND);
+    sim.meddle(|sending| {
+        if matches!(&sending.message, PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.step == Step::Finalize) {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    sim.run_for(30 * SECOND);
+    assert_eq!(stopped(sim), 0);
+    let highest = Rc::new(Cell::new(Height::GENESIS));
+    let noted = highest.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Consensus(Message::Vote(vote)) = &sending.message
+            && vote.ballot.step == Step::Confirm
+        {
+            noted.set(noted.get().max(vote.ballot.height));
+        }
+    });
+    highest
+}
+
+#[test]
+fn a_stop_that_is_finalized_through_a_distant_descendant_is_still_the_last_final_block() {
+    for restarts in [false, true] {
+        let (mut sim, _) = about_to_stop();
+        let highest_confirmed = split_the_rounds_at_the_stop(&mut sim);
+        sim.power_off(if restarts { 0..7 } else { 5..7 });
+        sim.start(0..5);
+
+        let has_stopped = |sim: &Sim, node| metric(sim, node, "tess_stopped_for_upgrade") == 1;
+        assert!(
+            sim.run_until(10 * SECOND, |sim| (0..5).all(|node| has_stopped(sim, node))),
+            "{}",
+            sim.describe()
+        );
+        sim.start(5..7);
+        assert!(sim.run_until(20 * SECOND, |sim| stopped(sim) == 7), "{}", sim.describe());
+
+        let stop = sim.status(0).unwrap().executed;
+        assert!(sim.status(0).unwrap().notarized > stop.plus(16), "the stop's round was still open");
+        assert!((0..7).all(|node| sim.status(node).unwrap().finalized == stop), "{}", sim.describe());
+        assert_eq!(highest_confirmed.get(), stop);
+    }
+}
+
+#[test]
+fn such_a_stop_can_be_called_off_one_node_at_a_time() {
+    let (mut sim, cell) = about_to_stop();
+    split_the_rounds_at_the_stop(&mut sim);
+    assert!(sim.run_until(10 * SECOND, |sim| stopped(sim) == 7), "{}", sim.describe());
+
+    for node in 0..5 {
+        sim.run_for(3 * SECOND);
+        sim.stop_for_upgrade([node], None);
+    }
+
+    assert_eq!(add(&mut sim, cell, 1), 6);
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tess_consensus::{Ballot, Message, Proposal};
+use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_disk::Disk;
 use tess_node::{Build, Config, Opened, Orders};
 use tess_protocol::api::Status;
@@ -50,7 +50,7 @@ impl Liar {
                     // Its answers to questions would repeat the block that it has replaced.
                     Some((height, _)) if height == block.height => Vec::new(),
                     Some((height, served)) if height.next() == block.height => {
-                        let vote = Ballot::finalize(height, block.parent).sign(&self.key);
+                        let vote = Ballot::confirm(height, block.parent).sign(&self.key);
                         self.attempts.fetch_add(1, Ordering::Relaxed);
                         self.bait = Some((block.height, Arc::new(Batch::seal(0, &[], &[], &[]))));
                         vec![PeerMessage::Consensus(Message::Vote(vote)), propose(block, vec![served.id()])]
@@ -63,6 +63,13 @@ impl Liar {
                         vec![propose(block, batches)]
                     }
                 }
+            }
+            // Its replica has made a rival, and will not vote to finalize. That leaves only the vote to confirm missing.
+            (PeerMessage::Consensus(Message::Vote(vote)), Some((height, _)))
+                if (vote.ballot.step, vote.ballot.height) == (Step::Notarize, height) =>
+            {
+                let votes = [vote, Ballot::finalize(height, vote.ballot.block).sign(&self.key)];
+                votes.map(|vote| PeerMessage::Consensus(Message::Vote(vote))).into()
             }
             (PeerMessage::LacksBatches(ids), Some((_, served))) if ids.contains(&served.id()) => {
                 vec![PeerMessage::Batches(vec![served])]

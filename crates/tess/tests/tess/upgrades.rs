@@ -63,6 +63,10 @@ async fn a_network_that_stops_at_one_time_goes_on_under_the_next_version_with_ev
         String::from_utf8_lossy(&status.stdout).contains(text).then_some(())
     };
     eventually("the stop", async || says("3 have stopped for an upgrade")).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for status in (0..3).map(|index| site.cluster.status(node(index)).unwrap()) {
+        assert_eq!(status.finalized, status.executed, "heights above the stop are final");
+    }
     site.suffer(&NODES, Fault::Kill);
     NODES.iter().for_each(|index| mark_as(&site, *index, PROTOCOL_VERSION, PROTOCOL_VERSION - 1));
     expect_refusal(&site, "`stop_at` is past");

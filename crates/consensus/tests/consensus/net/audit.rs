@@ -12,6 +12,8 @@ use super::process::{FORGED, Process, WITHHELD, calls_through};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Violation {
     Fork,
+    /// Quorums have voted to finalize one block and to notarize another. Only rule F2 then stands before a fork.
+    RivalOfFinalization,
     /// A finalized block does not follow the one before it, in height, hash or time.
     BrokenChain,
     BadPayloadFinalized,
@@ -22,6 +24,9 @@ pub(crate) enum Violation {
 
 #[derive(Default)]
 pub(crate) struct Audit {
+    quorum: usize,
+    /// Who has signed each ballot, liars included.
+    voters: BTreeMap<Ballot, NodeSet>,
     pub(crate) violations: BTreeSet<Violation>,
     /// Nodes whose votes may conflict.
     pub(crate) excused: NodeSet,
@@ -33,9 +38,44 @@ pub(crate) struct Audit {
     pub(super) calls: Vec<Time>,
     /// For each call that is in the chain, how long it took to get there.
     waits: Vec<Duration>,
+    /// For the same calls, how much of that came after the first node had seen a finalization.
+    confirming: Vec<Duration>,
+    /// When the first vote to confirm was cast at each height.
+    first_confirmed: BTreeMap<Height, Time>,
 }
 
 impl Audit {
+    pub(super) fn new(quorum: usize) -> Self {
+        Self { quorum, ..Self::default() }
+    }
+
+    /// Takes note of a message as it goes on the wire, after any lie.
+    pub(super) fn count(&mut self, now: Time, from: NodeIndex, message: &Message) {
+        let (voter, ballot) = match message {
+            Message::Vote(vote) => (from, vote.ballot),
+            Message::Proposal(proposal) => (proposal.block.maker, proposal.vote().ballot),
+            _ => return,
+        };
+        if ballot.step == Step::Confirm {
+            self.first_confirmed.entry(ballot.height).or_insert(now);
+        }
+        let voters = self.voters.entry(ballot).or_default();
+        if !voters.insert(voter) || voters.len() != self.quorum {
+            return;
+        }
+        let quorums = |step| {
+            let first = Ballot { step, height: ballot.height, block: BlockHash::default() };
+            let votes = self
+                .voters
+                .range(first..)
+                .take_while(move |(it, _)| (it.step, it.height) == (step, first.height));
+            votes.filter(|(_, voters)| voters.len() >= self.quorum).map(|(it, _)| it.block)
+        };
+        if quorums(Step::Finalize).any(|block| quorums(Step::Notarize).any(|rival| rival != block)) {
+            self.violations.insert(Violation::RivalOfFinalization);
+        }
+    }
+
     pub(crate) fn height(&self) -> Height {
         Height(self.chain.len() as u64)
     }
@@ -48,6 +88,16 @@ impl Audit {
             .collect();
         waits.sort();
         waits[(waits.len() - 1) * percentile / 100]
+    }
+
+    /// The longest wait of a call since `start` until some node saw a finalization, and the longest from there until final.
+    pub(crate) fn longest_waits(&self, start: Time, now: Time) -> (Duration, Duration) {
+        let calls = self.calls.iter().enumerate().filter(|(_, arrived)| **arrived >= start);
+        let parts = calls.map(|(call, arrived)| match self.waits.get(call) {
+            Some(wait) => (wait.saturating_sub(self.confirming[call]), self.confirming[call]),
+            None => (now.since(*arrived), Duration::ZERO),
+        });
+        parts.fold(Default::default(), |longest, it| (longest.0.max(it.0), longest.1.max(it.1)))
     }
 
     pub(crate) fn longest_pause(&self, start: Time, now: Time) -> Duration {
@@ -77,6 +127,10 @@ impl Audit {
             }
             _ => return,
         };
+        // This vote promises nothing, and a node may cast it for a block whose rival it has voted for.
+        if vote.ballot.step == Step::Confirm {
+            return;
+        }
         self.highest_vote = self.highest_vote.max(vote.ballot.height);
         let ballots = self.votes.entry((process.node, vote.ballot.height)).or_default();
         if !ballots.insert(vote.ballot) || self.excused.contains(process.node) {
@@ -108,6 +162,8 @@ impl Audit {
             self.chain.push((block.clone(), now));
             let included = self.calls.iter().take(calls_through(&block.payload)).skip(self.waits.len());
             self.waits.extend(included.map(|arrived| now.since(*arrived)));
+            let seen = self.first_confirmed.range(block.height..).map(|(_, at)| *at).min();
+            self.confirming.resize(self.waits.len(), now.since(seen.unwrap_or(now)));
         }
     }
 }
@@ -119,5 +175,6 @@ fn remembers(Mark { round, voted_for }: Mark, ballot: Ballot) -> bool {
             round == ballot.height && [VotedFor::Only(ballot.block), VotedFor::Several].contains(&voted_for)
         }
         Step::Finalize => round == ballot.height.next(),
+        Step::Confirm => true,
     }
 }

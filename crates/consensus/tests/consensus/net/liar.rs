@@ -90,6 +90,7 @@ impl Lie {
 
 fn sign_both_ways(block: &Block, liar: &Identity) -> Vec<(NodeSet, Message)> {
     let everyone = (0..64).map(NodeIndex).collect();
-    let ballots = [Ballot::notarize, Ballot::finalize].map(|ballot| ballot(block.height, block.hash()));
+    let ballots = [Ballot::notarize, Ballot::finalize, Ballot::confirm]
+        .map(|ballot| ballot(block.height, block.hash()));
     ballots.map(|ballot| (everyone, Message::Vote(ballot.sign(liar)))).into()
 }

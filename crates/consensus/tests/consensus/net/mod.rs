@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Consensus, Message, Output, SyncToken, Timing};
+use tess_consensus::{Consensus, Message, Output, Step, SyncToken, Timing};
 use tess_crypto::{SecretKey, memo};
 use tess_protocol::{Addresses, Identity, Network, NodeIndex, NodeSet, Time, encode};
 
@@ -53,6 +53,8 @@ pub(crate) struct Net {
 #[derive(Debug, Default)]
 pub(crate) struct Traffic {
     pub(crate) frames: usize,
+    /// Those of them that hold only votes to confirm.
+    pub(crate) confirming: usize,
     pub(crate) bytes: usize,
 }
 
@@ -90,7 +92,7 @@ impl Net {
         let mut net = Self {
             now: Time(0) + secs(1_000_000),
             rng: fastrand::Rng::with_seed(seed),
-            audit: Audit::default(),
+            audit: Audit::new(usize::from(nodes - (nodes - 1) / 3)),
             traffic: Traffic::default(),
             processes: (0..nodes).map(|node| Process::new(NodeIndex(node))).collect(),
             identities,
@@ -266,6 +268,7 @@ impl Net {
     }
 
     fn send(&mut self, from: usize, sends: Vec<(NodeSet, Message)>) {
+        sends.iter().for_each(|(_, message)| self.audit.count(self.now, self.processes[from].node, message));
         for to in (0..self.processes.len()).filter(|to| *to != from && !sends.is_empty()) {
             let is_lost = |message| self.censor.as_ref().is_some_and(|loses| loses(from, to, message));
             let addressed =
@@ -275,6 +278,9 @@ impl Net {
                 continue;
             }
             self.traffic.frames += 1;
+            let confirms =
+                |it: &Message| matches!(it, Message::Vote(vote) if vote.ballot.step == Step::Confirm);
+            self.traffic.confirming += usize::from(messages.iter().all(confirms));
             self.traffic.bytes += encode(&messages).len();
             let jitter = Duration::from_micros(self.rng.u64(..=self.jitter.as_micros() as u64));
             let sender = &self.processes[from];

@@ -188,7 +188,7 @@ impl Process {
 
 /// Stands in for the certificate that comes with a checkpoint or a snapshot.
 fn prove_final(block: &Block, committee: &Committee, identities: &[Identity]) -> Finalized {
-    let ballot = Ballot::finalize(block.height, block.hash());
+    let ballot = Ballot::confirm(block.height, block.hash());
     let signatures = identities.iter().map(|it| (it.node.index, ballot.sign(it).signature));
     match committee
         .check_quorum(&Quorum { ballot, signatures: signatures.take(committee.quorum()).collect() })
