@@ -15,3 +15,5 @@ and be closed to everyone else.
 used by its path, so someone who may write to the working folder can still race the command that first creates it.
 
 **Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.
+Later `tess whoami` was run under eight arrangements of modes and links, all of one user's files. It refused a folder or parent that anyone may write to, a link to such a folder, and a key that others may read. It accepts a folder that the
+user's own group may write to. An open folder further up, or around a link's target, is not looked at, so there only the check of the owner protects.
