@@ -36,4 +36,6 @@ at all of the tenant's. `nor_do_delayed_replies_shut_out_those_who_share_the_str
 
 Many addresses together can use up the parts too. So can one, beside a liar, if its calls stay unanswered for many minutes. A cell whose calls are on trial (rule Q7) gets nothing from the parts.
 
-**Independent attack.** It showed that one lying node of four shut a cell's users out within 15 s, and added rule O5, which nobody else has attacked yet.
+**Independent attack.** It showed that one lying node of four shut a cell's users out within 15 s, and added rule O5. An attack on that rule stored early calls while the allowance was empty, and then let them go
+through the liar's part with calls that had small replies. That reached 4.8 times the allowance, and only the 8 MiB of early calls bounded it. Now they take the part too: see
+`nor_can_a_liar_pass_its_part_with_early_calls_that_it_has_stored` and `an_early_call_that_finds_the_part_full_is_dropped_aloud_and_keeps_its_nonce`.

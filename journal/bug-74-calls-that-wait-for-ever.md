@@ -12,3 +12,7 @@ The fix for [bug 39](bug-39-undeserved-busy.md) made it, and an attack on that f
 
 **Cost.** Eight bytes for each call that waits. In an outage of over 10 minutes, calls whose chains will be stuck use up the reserves too, so the other cells can lose their share ([bug 42](bug-42-stuck-chains.md)).
 Keeping the reserves would have meant failing those calls below the quota.
+
+**Independent attack.** The limit also failed a buy that only waited for an outage to end, which was [bug 106](bug-106-buys-failed-in-a-long-outage.md).
+`every_call_that_is_accepted_after_a_restore_ends_though_lost_answers_hold_room` restores and realigns a subnet while calls wait, are paced or hold authors' parts. Every later call ended, and a twin
+that reloads all before each block had the same roots. The places of calls whose answers were lost are never given back, so the operator may have to raise a quota.

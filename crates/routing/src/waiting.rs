@@ -243,11 +243,16 @@ impl Traffic {
         if let Some(origin) = need.origin {
             return self.is_paced(slot, origin, subnet, number);
         }
-        let is_overdue = place.is_some_and(|it| self.router.ledger.running.since(it.since) >= WAITING_MAX);
+        let is_long_ago = |time| self.router.ledger.running.since(time) >= WAITING_MAX;
+        if place.is_some_and(|it| is_long_ago(it.since)) {
+            // An outage may cost time, but must not fail a call that does not need that subnet.
+            return !is_long_ago(self.account_of(slot).usage.stuck_at)
+                && self.waits_for_room(slot, need, counted, None);
+        }
         let has_lost_its_turn = place.is_some_and(|it| {
             if it.waits_for_another_than(subnet) { it.has_changed_lines } else { it.is_overtaken }
         });
-        !is_overdue && self.waits_for_room(slot, need, counted, (!has_lost_its_turn).then_some(number))
+        self.waits_for_room(slot, need, counted, (!has_lost_its_turn).then_some(number))
     }
 
     /// Rule Q6. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
@@ -350,7 +355,11 @@ impl Traffic {
             }
             for cell in cells {
                 self.charge(tenant, LOOKUP_GAS);
-                if let Some(slot) = self.open_cell(cell).filter(|slot| self.has_ready(*slot)) {
+                let Some(slot) = self.open_cell(cell) else { continue };
+                if self.has_stuck_overdraft(slot) {
+                    self.usage_mut(tenant).stuck_at = self.router.ledger.running;
+                }
+                if self.has_ready(slot) {
                     self.router.ledger.may_have_room = true;
                     self.wake(slot);
                 }

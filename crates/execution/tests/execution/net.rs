@@ -44,6 +44,8 @@ pub(crate) struct Net {
     pub(crate) gas: u64,
     /// These exchange no parcels with the others.
     pub(crate) cut_off: BTreeSet<u16>,
+    /// A subnet that was restored runs again what it had under way.
+    pub(crate) may_answer_twice: bool,
     nonces: BTreeMap<(Client, CellId), Nonce>,
     pub(crate) outcomes: BTreeMap<CallId, Vec<Outcome>>,
     rejections: BTreeMap<CallId, Rejection>,
@@ -113,6 +115,7 @@ impl Net {
             now: Time(1_800_000_000_000_000),
             gas: BLOCK_GAS_MAX,
             cut_off: BTreeSet::new(),
+            may_answer_twice: false,
             nonces: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             rejections: BTreeMap::new(),
@@ -287,7 +290,10 @@ impl Net {
                 listed.push((outcome.call, index, is_last));
                 let earlier = self.outcomes.entry(outcome.call).or_default();
                 let may_follow = |earlier: &Outcome| is_last && earlier.verdict == Verdict::Accepted;
-                assert!(earlier.iter().all(may_follow), "{outcome:?} after {earlier:?}");
+                assert!(
+                    self.may_answer_twice || earlier.iter().all(may_follow),
+                    "{outcome:?} after {earlier:?}"
+                );
                 earlier.push(outcome);
             }
         }

@@ -1,13 +1,16 @@
 //! Rule S8 against old parcels and old heads, with and without subnets that go back to a backup.
 
-use probe::Op::{Add, Forward, Note, Send};
+use probe::Op::{Add, Flood, Forward, Get, Note, Put, Send};
 use tess_crypto::Hash;
 use tess_execution::Executor;
-use tess_protocol::manager::{REALIGN, Realign};
-use tess_protocol::{CellId, CertifiedSlice, SubnetId, TenantId, encode, keys};
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::manager::{Quotas, REALIGN, Realign};
+use tess_protocol::{CellId, CertifiedSlice, SubnetId, TenantId, Verdict, encode, keys};
+use tess_routing::bounds::WAITING_MAX;
 use tess_routing::{Stamps, StreamHead, layout};
 use tess_state::State;
 
+use crate::hostile::Dice;
 use crate::net::*;
 
 const SEEDS: u32 = 100;
@@ -228,4 +231,78 @@ fn the_answer_to_a_lost_call_does_not_take_the_place_of_a_new_calls_outcome() {
     net.settle();
 
     assert_eq!((net.count(here), net.verdict(call)), (1, replied(&1u64)));
+}
+
+/// Two tenants crowd tiny quotas and allowances for outcomes, so the backup has calls that wait, are paced or hold authors' parts.
+fn crowded_restore(seed: u64) {
+    let (mut net, mut dice) = (Net::with_nodes(2, 4), Dice(seed, 0));
+    for tenant in [SHOP, RIVAL] {
+        let (cell_calls_in_flight, calls_in_flight) = (dice.pick(&[2, 8, 100]), dice.pick(&[8, 100]));
+        let storage_bytes = 16 << 20;
+        net.admit(
+            tenant,
+            Quotas { cell_calls_in_flight, calls_in_flight, storage_bytes, ..Quotas::default() },
+        );
+    }
+    let places = [(0, SHOP, 1), (0, SHOP, 2), (1, SHOP, 3), (0, RIVAL, 1), (1, RIVAL, 2)];
+    let cells = places.map(|(subnet, tenant, number)| net.probe(subnet, tenant, number));
+    cells.iter().for_each(|cell| _ = net.run(*cell, &[Put(vec![1], vec![0; 16_000])]));
+    if seed.is_multiple_of(2) {
+        for first in (1_000..).step_by(20).take(54) {
+            (first..first + 20).for_each(|client| _ = net.send(client, cells[0], &[Get(vec![1])]));
+            net.settle();
+        }
+        assert!(!net.subnets[0].summary.outcome_parts.is_empty());
+    }
+    let mut clients = 10_000..;
+    let mut play = |net: &mut Net, rounds| {
+        let mut calls = Vec::new();
+        for _ in 0..1 + dice.below(rounds) {
+            for client in clients.by_ref().take(20) {
+                let [near, far] = [(); 2].map(|()| ask(dice.pick(&cells), &[], 0));
+                let long = ask(dice.pick(&cells), &[Forward(far.clone())], 0);
+                let scripts = [
+                    vec![Send(near.clone()), Send(far.clone())],
+                    vec![Forward(near.clone().then(&[Get(vec![1])]))],
+                    vec![Forward(near.then(&[Forward(far)]))],
+                    vec![Forward(long.clone())],
+                    vec![Flood(long, 40)],
+                ];
+                let cell = dice.pick(&cells);
+                calls.extend([dice.pick(&scripts), vec![]].map(|ops| net.send(client, cell, &ops)));
+            }
+            net.gas = dice.pick(&[0, 1, 3_000_000, BLOCK_GAS_MAX, BLOCK_GAS_MAX]);
+            net.round();
+        }
+        net.gas = BLOCK_GAS_MAX;
+        calls
+    };
+    play(&mut net, 15);
+    let saved = backup(&mut net, 0);
+    play(&mut net, 10);
+    restore(&mut net, 0, &saved);
+    let twin = std::mem::replace(&mut net.subnets[0].state, State::in_memory());
+    restore(&mut net, 0, &saved);
+    net.subnets[0].twin = Some((Executor::new(net.network.clone(), SubnetId(0), None), twin));
+    net.may_answer_twice = true;
+    play(&mut net, 10);
+    realign_now(&mut net, 0);
+    let calls = play(&mut net, 10);
+    net.settle();
+    net.wait(WAITING_MAX.as_secs() + 100);
+    net.settle();
+
+    for call in calls {
+        let verdict = net.outcomes(call).last().map(|outcome| &outcome.verdict);
+        assert_ne!(verdict, Some(&Verdict::Accepted), "seed {seed}");
+    }
+    assert!(
+        net.subnets.iter().all(|host| host.summary.next_timer.is_none()),
+        "seed {seed}: calls still wait"
+    );
+}
+
+#[test]
+fn every_call_that_is_accepted_after_a_restore_ends_though_lost_answers_hold_room() {
+    crate::stories::seeds().for_each(crowded_restore);
 }

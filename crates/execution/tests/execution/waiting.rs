@@ -509,6 +509,57 @@ fn no_call_waits_for_ever_and_none_is_refused_below_the_quota() {
     assert_eq!(behind, replied(&()));
 }
 
+/// Bug 106. Gifts as Gatehouse makes them, begun together while there was room, overdraw towards a subnet that is cut off.
+#[test]
+fn a_buy_that_waits_only_for_an_outage_to_end_is_not_failed_however_long_that_takes() {
+    for (for_a_cell, for_the_tenant) in [(2, 100), (100, 2)] {
+        let mut net = net_with_room(5, for_a_cell, for_the_tenant);
+        net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
+        let [wallet, far_wallet, sections @ ..] = net.probes([0, 1, 2, 3, 4]);
+        net.cut_off.insert(1);
+        for (user, section) in (0..6).zip(sections.into_iter().cycle()) {
+            net.send(
+                user,
+                wallet,
+                &[Forward(ask(section, &[], 0).then(&[Forward(ask(far_wallet, &[], 0))]))],
+            );
+        }
+        net.settle();
+
+        let call = net.send(ALICE, wallet, &buy(sections[0]));
+        net.wait(WAITING_MAX.as_secs() + 30);
+        assert_eq!(net.verdict(call), Verdict::Accepted);
+        // The subnet is heard from some time before it answers.
+        net.cut_off.clear();
+        for _ in 0..3 {
+            net.gas = 0;
+            net.block(1);
+            net.gas = BLOCK_GAS_MAX;
+            net.block(0);
+        }
+        net.settle();
+
+        assert_eq!(net.verdict(call), replied(&1u64));
+    }
+}
+
+/// Bug 107. The last quarter of the quota is kept for the tenant's other cells, and only so many calls may wait.
+#[test]
+#[should_panic(expected = "turned away with 12 of 16 places used")]
+fn no_call_is_turned_away_while_the_quota_has_room() {
+    let mut net = net_with_room(3, 100, 16);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    (0..100).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
+    net.settle();
+
+    let call = net.send(ALICE, wallet, &buy(healthy));
+    net.settle();
+
+    let used = in_flight(&mut net, &[wallet]);
+    assert!(net.rejection(call).is_none() || used == 16, "turned away with {used} of 16 places used");
+}
+
 /// Bug 105. A client waits at the cell's reserve, so two of the sixteen places are free.
 #[test]
 fn an_answer_in_another_tenants_chain_may_send_while_the_quota_has_room() {
