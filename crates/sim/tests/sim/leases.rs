@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tess_consensus::Message;
+use tess_disk::Disk;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, Height, NodeSet, encode};
 use tess_replica::{PeerMessage, Rigging};
@@ -308,6 +309,28 @@ fn the_batches_of_a_long_download_wait_on_the_disk() {
     assert!(serves, "{}", churn.sim.describe());
     assert!(churn.sim.now().since(start) > 30 * SECOND, "the story needs a longer download");
     assert_eq!(churn.sim.metric(3, "tess_snapshots_fetched_total"), 1);
+}
+
+/// The peers have let go of the batches whose copies are damaged, so the node needs a second snapshot.
+#[test]
+fn a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted() {
+    let rigging = Rigging { log_segment_bytes: Some(8 << 10), ..Rigging::default() };
+    let mut churn = Churn::with_links_of(6, ROWS / 2, Setup { rigging, ..four_nodes() });
+    churn.sim.kill([3]);
+    churn.run_until(40 * SECOND, |_| false);
+    // The node opens the same file, and takes its name away.
+    let spool = churn.sim.disk(3).open("spool").unwrap();
+    churn.sim.start([3]);
+    churn.run_until(25 * SECOND, |_| false);
+
+    for at in (0..spool.size().unwrap()).step_by(97) {
+        let mut byte = [0];
+        spool.read_at(at, &mut byte).and_then(|()| spool.write_at(at, &[byte[0] ^ 1])).unwrap();
+    }
+
+    let serves = churn.run_until(150 * SECOND, |sim| sim.status(3).unwrap().phase == Phase::Serving);
+    assert!(serves, "{}", churn.sim.describe());
+    assert!(churn.sim.metric(3, "tess_snapshots_fetched_total") > 1, "the rot has not been met");
 }
 
 /// What is left of bug 29. A certificate needs the returning node's share, and so its state, which takes its link 19 s to carry.

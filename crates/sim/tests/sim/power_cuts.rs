@@ -206,3 +206,55 @@ fn the_replay_is_as_short_when_checkpoints_are_slow() {
     let is_past = |sim: &Sim| sim.status(0).unwrap().certificate.is_some_and(|it| it.header.height > reached);
     assert!(sim.run_until(5 * SECOND, |sim| is_past(sim)), "the nodes are still replaying their logs");
 }
+
+/// Four nodes that have taken 800 costly calls a second for a while. The first few take so many seconds for a checkpoint.
+fn busy_with_slow_checkpoints(checkpoint_s: &[u32], seconds: usize) -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_costly_cell(0);
+    (0..).zip(checkpoint_s).for_each(|(node, seconds)| sim.slow([node], Lane::Checkpoint, *seconds * SECOND));
+    for node in (0..4).cycle().take(10 * seconds) {
+        for _ in 0..80 {
+            let client = sim.new_client();
+            sim.send_to(node, sim.sign(&client, cell, "burn", &[]));
+        }
+        sim.run_for(SECOND / 10);
+    }
+    crate::stories::assert_reached(&["ledger: execution is slowed for a checkpoint"]);
+    (sim, cell)
+}
+
+/// Slowing node 0 does not slow the subnet, which later has to wait for it.
+#[test]
+fn a_node_with_slow_checkpoints_keeps_up_and_can_make_up_the_quorum() {
+    let (mut sim, cell) = busy_with_slow_checkpoints(&[30], 20);
+    sim.kill([3]);
+    let start = sim.now();
+
+    sim.call::<()>(cell, "burn", &());
+
+    assert!(sim.now().since(start) < 5 * SECOND, "it took {:?}", sim.now().since(start));
+}
+
+fn assert_replays_within_5_s(mut sim: Sim) {
+    let reached = sim.status(3).unwrap().executed;
+    sim.power_off(0..4);
+    sim.start(0..4);
+
+    let is_past = |sim: &Sim| sim.status(3).unwrap().certificate.is_some_and(|it| it.header.height > reached);
+    assert!(sim.run_until(5 * SECOND, is_past), "the nodes are still replaying their logs");
+}
+
+/// The subnet pulls each of the nodes along in turn, and they must still slow it.
+#[test]
+fn the_replay_is_as_short_when_checkpoints_are_unevenly_slow() {
+    for seconds in [17, 21, 31] {
+        assert_replays_within_5_s(busy_with_slow_checkpoints(&[8, 7, 6, 5], seconds).0);
+    }
+}
+
+/// What is left of bug 92. Slowed execution adds a fifth of a second to the replay in each second.
+#[test]
+#[should_panic(expected = "the nodes are still replaying their logs")]
+fn the_replay_is_as_short_when_checkpoints_take_a_minute() {
+    assert_replays_within_5_s(busy_with_slow_checkpoints(&[60; 4], 50).0);
+}

@@ -132,7 +132,16 @@ impl Download {
     }
 
     /// Makes what was fetched the working copy and the only frozen version.
-    pub fn finish(mut self, state: &mut State) -> Result<(), Error> {
+    pub fn finish(self, state: &mut State) -> Result<(), Error> {
+        self.finish_keeping(state, |_| false)
+    }
+
+    /// The same, but for those older versions that are to be kept.
+    pub fn finish_keeping(
+        mut self,
+        state: &mut State,
+        is_kept: impl Fn(Version) -> bool,
+    ) -> Result<(), Error> {
         self.attach(state);
         state.health()?;
         let draft = state.drafts.tries.last().filter(|_| self.root != hashing::empty());
@@ -141,7 +150,7 @@ impl Download {
             return Err(Error::Incomplete(self.version));
         }
         drop(self.claim);
-        state.start_over_from(self.version, root);
+        state.start_over_from(self.version, root, is_kept);
         state.drafts.discard_if_abandoned(&mut state.trie);
         Ok(())
     }
