@@ -20,6 +20,8 @@ const PADDED_CALLS_PER_S: f64 = 1_200.0;
 /// Full blocks at this pace take three quarters of each sound node's link.
 const FULL_PACE_MS: u64 = 150;
 const RANK_DELAY_MS: u64 = 150;
+/// That pace is 100 ms longer than the usual one, and hides as much of a maker's lateness.
+const FULL_LATE_MS: u64 = RANK_DELAY_MS + 100;
 
 const PAUSE_S_MAX: f64 = 2.0;
 /// Rule M3's bound on the unfinalized blocks that carry calls. The drill holds the empty ones to it too.
@@ -62,9 +64,10 @@ fn compare(drill: &Drill, blocks: Blocks) -> Result<Figures> {
         let during = from * unit_s..(from + 3.0) * unit_s;
         Weakness { name, during, fault, repair }
     };
+    let late_ms = if blocks == Blocks::Full { FULL_LATE_MS } else { RANK_DELAY_MS };
     let weaknesses = [
         weakness("crashed", 1.0, Fault::Kill, Fault::Start),
-        weakness("late", 7.0, Fault::Delay { ms: RANK_DELAY_MS }, Fault::Heal),
+        weakness("late", 7.0, Fault::Delay { ms: late_ms }, Fault::Heal),
         weakness("equivocating", 11.0, Fault::Lie { how: Lie::Equivocate }, Fault::Heal),
     ];
     let whole = unit_s..16.0 * unit_s;
