@@ -50,3 +50,6 @@ About half a second of that work replayed the node's own old log, which the snap
 **Cost.** One more question and one more record of the log for each long download. There is a new message, `Stalled`. While a subnet is stalled, each liar can have an honest node send it 120 MB a second.
 
 **Independent attack.** The first fix let a wiped node vote as soon as it had the chain, which it had not done before. A damaged one had always voted. Both now wait, as above.
+
+Four liars of thirteen later drew pieces from every node as fast as they could, through a stall of 3 s and after it, on links of 200 and 1,000 Mbit/s. Calls took no longer than without that. The simulator does not charge the state's thread for a piece.
+The argument above holds if to catch up is to hold the state. It does not excuse a return that the link could carry in 5 s, and on real processes the two larger cases have yet to keep to that.

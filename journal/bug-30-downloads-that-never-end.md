@@ -41,3 +41,7 @@ but cast no vote made a returning node take all of them: ten times the bound in 
 (`leases::the_batches_that_a_node_votes_for_during_a_download_are_bounded_too`). Two liars of seven also held and changed leases for 150 s, and fetched from
 them, while one source kept losing power. With budgets of 8 and 36 MiB a source kept within 3% of its budget, used a third more disk, and never doubted its state. With 8 MiB it wrote
 several checkpoints a second, and ended a lease once for want of slots for segments. The turns came of that.
+
+The spool was attacked later, and lost nothing. Only finalized blocks go there, and a block's batches go to the log before a vote for it or its execution, as before. The returning node came back after rot in the spool
+(`a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted`), after a full disk, and after a power cut of all nodes that one of the others did not survive. Each time it then made up the quorum, with every call.
+Rot costs it a second snapshot. With the bound of 1 GiB lowered to 16 KiB, a node that got no pieces for 25 s also came back. But one seed of fifty then did not, so that bound must stay well above what a download can spool before its first piece.

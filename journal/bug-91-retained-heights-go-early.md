@@ -17,3 +17,7 @@ A first fix wrote the versions out, but still dropped those that a checkpoint ha
 **Cost.** A stranger's reads can now slow a subnet whose writes outrun its disks. That is bounded: at most four versions are retained in a second, and each node of the trie is written once,
 so readers cannot make a replica write more than the blocks change. A height on disk keeps removed files open for up to its two minutes, so readers can also take as much disk as the replica
 writes in that time.
+
+**Independent attack.** A node that caught up by a snapshot dropped its retained heights, though it had not failed. It now keeps them (`a_retained_height_outlasts_the_adoption_of_a_snapshot`).
+A stranger also retained four heights a second at every node, beside a tenant that rewrote 20,000 rows a second. Another tenant's calls still took 0.2 s on disks of 80 MB a second, and took up to 2 s on disks of 8 MB a second.
+Nothing stopped. With renewed heights and a liar's lease for 280 s, a node's named files at times came to twelve times those of its peer, and shrank again each time. The simulator does not count removed files that are still open.

@@ -1,4 +1,4 @@
-# Bug 92: a busy subnet replayed its logs for over 5 s after a power cut
+# Bug 92: a busy subnet replayed its logs for over 5 s after a power cut (open on slow disks)
 
 **How it showed.** A tenant filled the blocks of four real processes with small writes, and all four were killed and restarted. They replayed about 120 blocks, and answered
 the first call after 8 to 13 s, on a busy machine. P7 allows 5 s. Nothing was lost, and no answer was wrong.
@@ -21,3 +21,12 @@ sooner ([checkpoints](checkpoints.md), [growth](growth.md)). A subnet executes l
 
 **Limits.** The bound is in gas, so it is 5 s only on a machine that executes a unit in about a nanosecond, and writes a checkpoint in about eight seconds. A node that loses power again before its first checkpoint after a
 restart has up to 1.5 billion more to replay the next time.
+
+**Independent attack.** The slowing had made a new bug. One node with slow checkpoints did not slow the subnet, but fell behind it, and went on slowly when another node crashed and it was needed.
+The subnet then answered nothing for 7 to 28 s. A slowed node with over two payloads waiting now executes each once it is 1.5 s old, and the same stories take under 3 s
+(`a_node_with_slow_checkpoints_keeps_up_and_can_make_up_the_quorum`). Slow nodes could then be pulled along in turn and never slow the subnet, so what ran beyond the limit before a checkpoint
+counts double towards the next slowing (`the_replay_is_as_short_when_checkpoints_are_unevenly_slow`). That costs a subnet with slow disks some more of its speed.
+
+**What is left.** Of 54 simulated power cuts with checkpoints of 5 to 8 s on over f nodes, 6 took over 5 s, and the worst 5.9 s. Before that change it was 12, and 9.4 s. With slower checkpoints the replay grows
+by a fifth of a second in each second: `the_replay_is_as_short_when_checkpoints_take_a_minute` is expected to fail. While no checkpoint ends, either the replay grows or the calls stop. A rate that falls as the
+replay grows, with blocks that shrink to match, would put that off for much longer, and has not been tried.

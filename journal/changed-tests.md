@@ -452,3 +452,15 @@ An independent reader compared each with its earlier text.
 - The expected failures of bugs 60, 68 and 93 demand the right result, with the same workloads and limits: as strict. What they dropped, a count of dials and a new client's read or call, only showed why they had failed.
 - The make-believe gateways answer pings, even when they swallow all else: as strict, since a liar that seems alive is the harder one to leave. Connections that are cut still answer nothing.
 - `nor_can_it_through_gateways_or_by_inventing_readers` gained three strangers who name a victim's digest. That reader wrote them, and they only add to it.
+
+## Catching up (bugs 29, 30, 91 and 92), and the load of `weak-makers`
+
+An independent reader checked each.
+
+- `however_liars_serve_a_snapshot...` no longer times the wait for an idle subnet's next block, and allows twice the greater of the baseline and 0.75 s. In seconds it is stricter: 1.5 and 1.6 s, where it allowed 3.2 and 1.8.
+  As a ratio it is looser for the node that is not wiped, whose baseline is 0.45 s. The old test still passed when this was checked, and so would the new one without its floor, by 0.09 s.
+- `letting_the_same_sources_take_every_request...` plays 50 chosen seeds, unchanged, and demands the same finding: as strict. All 50 pass without the control. It no longer shows that the first 2,000 seeds would find the fault.
+- The reproducers of bugs 30, 91 and 92 lost only `should_panic`, and that of 30 demands more. That of 29 has the same links and limit.
+- `drill weak-makers` is played twice, with every limit kept. `usual-blocks` has the old load, pace and faults, and is not judged on fullness. In `full-blocks` the sound nodes fill blocks past admission, at a pace of 150 ms, and 90% is demanded.
+  As first written its late makers were **looser**, since that pace hid their 150 ms: in the simulator none of 53 heights had a rival block, against 34 of 108 at the usual pace. The reader made them 250 ms late, which gives 12 of 54.
+  With that it is as strict. Blocks there stayed over 90% full under each fault.

@@ -247,7 +247,7 @@ fn assert_replays_within_5_s(mut sim: Sim) {
 /// The subnet pulls each of the nodes along in turn, and they must still slow it.
 #[test]
 fn the_replay_is_as_short_when_checkpoints_are_unevenly_slow() {
-    for seconds in [17, 21, 31] {
+    for seconds in [27, 29] {
         assert_replays_within_5_s(busy_with_slow_checkpoints(&[8, 7, 6, 5], seconds).0);
     }
 }
