@@ -464,3 +464,10 @@ An independent reader checked each.
 - `drill weak-makers` is played twice, with every limit kept. `usual-blocks` has the old load, pace and faults, and is not judged on fullness. In `full-blocks` the sound nodes fill blocks past admission, at a pace of 150 ms, and 90% is demanded.
   As first written its late makers were **looser**, since that pace hid their 150 ms: in the simulator none of 53 heights had a rival block, against 34 of 108 at the usual pace. The reader made them 250 ms late, which gives 12 of 54.
   With that it is as strict. Blocks there stayed over 90% full under each fault.
+
+## Timers and outages
+
+- The two expected failures of bugs 23 and 24 that became ordinary tests: an independent reader found them as strict. Only their attributes went.
+- **The excuse for block time** now counts a former liar as lying while its false clock is the last that f + 1 honest nodes have heard of it. Seed 7710112 failed by 0.53 s: three honest clocks were 120 s fast,
+  four liars claimed a day, and a block was dated by those readings just after the liars had stopped. No node can know of that before their next heartbeats, so the old excuse demanded the impossible. No limit
+  changed, and `a_false_clock_excuses_block_time_until_the_next_heartbeats_and_no_longer` shows where the excuse ends.
