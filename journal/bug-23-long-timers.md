@@ -1,4 +1,4 @@
-# Bug 23: liars left long timers behind, and dated a call 7 s before it was signed
+# Bug 23: liars left long timers behind, and dated a call 7 s before it was signed (partly open)
 
 **How it showed.** While one honest node was down for ten minutes, four liars voted only for skip blocks. Once it was back, the subnet took up
 to 17 s to finalize. A liar's block that was dated 7 s back was accepted.
@@ -27,3 +27,9 @@ away, and with only five near, show that bug 20 has not come back.
 **Limits.** With one honest node that really lags, four liars can raise the age of a block by that node's lag, and no further. That node cannot tell a backdated block from one that
 took so long to reach it, and its vote with theirs draws in the rest (N5). It must not refuse such blocks, or a subnet whose nodes are all that slow would stop. By keeping silent the same liars
 can make every block that old before it is final.
+
+**Independent attack.** That limit breaks P14, so it has a test that is expected to fail: in `false_distances::liars_cannot_backdate_a_block_beside_a_node_that_is_five_seconds_away`, a call runs 4 s before it was signed.
+No rule can prevent it and keep P7. Each near node sees eight quick nodes and five that are 5 s away, one of which sends a block that is 4 s old. It sees the same if four of the quick ones are the liars, and the slow ones
+are honest and close together. Those five then see a quick quorum, with the liars, and must refuse old blocks, or liars could backdate on any healthy subnet. So only their own blocks can win, and the near node must accept them.
+The claim that an honest quorum ends an uncontested round was checked by reading, against restarts, missing batches and rule N8. It fails only where honest nodes disagree about the time, which takes half of the
+nodes to lie or have wrong clocks.

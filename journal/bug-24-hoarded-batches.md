@@ -1,4 +1,4 @@
-# Bug 24: while nothing was finalized, memory and the log grew by 450 MiB an hour
+# Bug 24: while nothing was finalized, memory and the log grew by 450 MiB an hour (partly open)
 
 **How it showed.** Two nodes were down, and four liars voted only for empty blocks. At each of their turns they made a full block, which every
 honest node voted for and which lost. After 20 minutes each node held 199 MiB, and a restart freed nothing.
@@ -28,5 +28,19 @@ a skip block, so new calls wait one more round.
 
 **Limits.** One notarization stays for each 8,192 heights, which is under 2 KB an hour. Without those, a peer could name a gap of any length, which takes a hash for each height to refute.
 When the outage ends, every block is built and executed after all, which takes about 200 bytes each for a while, and the time that [bug 21](bug-21-long-chains.md) gives.
-A node whose syncs take over 100 ms also logs a mark each second to measure them (T4), and those stay for as long as it hears a quorum that ends no round.
+After about two hours that is over 5 s, which breaks P7: `unfinalized::a_subnet_answers_within_5_s_after_seven_hours_of_an_outage` is expected to fail, with 10 s. Executing a series of skip blocks
+in one step would shorten it, and has not been built. Only a skip block that spans many heights would end it.
 A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB for each of them.
+
+**Independent attack.** It found four faults, each now mended, with a test that failed first. None could fork a chain or make a node sign twice.
+
+- *A stall.* If a node learned in one moment that a round and the outage had ended, the notarization went to the transient log and its next mark to the main one, which is synced first. After a power cut between the two,
+  it could not vote in the round that the others were in, and a bare quorum stopped. Marks now stay transient while the tip is (`a_power_cut_between_the_two_logs_leaves_no_mark_without_its_notarization`).
+- *A crash at every start.* If damage took the record of the last made block, that block came back from the transient log, was let go like a skip block, and could not be built again
+  (`a_node_that_loses_the_record_of_the_last_made_block_ends_the_outage_too`).
+- *Rounds without a pause.* A skip block is dated like its parent, so M1 opened each round of an outage at once: 1,850 a minute in place of 150, all of which had to be executed afterwards
+  (`the_rounds_of_an_outage_do_not_follow_each_other_at_once`).
+- *A log that still grew.* A slow disk is measured by logging the mark again each second (T4), which added 230 KB an hour while no round ended. Copies past the sixteenth now go to the transient log,
+  and are pruned (`a_slow_disk_does_not_fill_its_log_while_no_round_ends`).
+
+A liar that shows each node another branch held an outage for two rounds at most, in 64 tries (`a_liar_cannot_keep_two_branches_of_an_outage_alive`). The work for false gaps, and backups and upgrades, were only read.

@@ -23,3 +23,5 @@ The half second is for a client to get its read in. Calls still go by the longer
 
 **Test.** `staleness::a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old`, in the simulator, is expected to fail. It delays every node by 2 s, and first checks that a call is answered and that no
 certificate is under 5 s old. The states served are 8 to 12 s old. The other tests of `staleness::` hold a quick subnet to 5 s.
+
+**Independent attack.** The rule was read, and its tests were run beside the step that confirms a block. Nothing was found. The argument holds for certificates that are over 5 s old when they come. Between 4.5 and 5 s it is a choice.

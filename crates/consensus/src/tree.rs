@@ -136,6 +136,10 @@ impl Tree {
         way.into_iter().filter_map(|(_, quorum)| quorum.filter(|_| is_long)).cloned().collect()
     }
 
+    pub(crate) fn is_transient(&self, place: Place) -> bool {
+        self.transient.contains(&place)
+    }
+
     /// The nearest block at or below `place` that is not transient.
     pub(crate) fn base_of(&self, place: Place) -> Place {
         if self.transient.contains(&place) { self.blocks[&place].base } else { place }
