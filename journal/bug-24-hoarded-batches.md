@@ -32,10 +32,13 @@ After about two hours that is over 5 s, which breaks P7: `unfinalized::a_subnet_
 in one step would shorten it, and has not been built. Only a skip block that spans many heights would end it.
 A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB for each of them.
 
-**Independent attack.** It found four faults, each now mended, with a test that failed first. None could fork a chain or make a node sign twice.
+**Independent attack.** It found five faults, each now mended. Each failed a test or a seed first. None could fork a chain or make a node sign twice.
 
 - *A stall.* If a node learned in one moment that a round and the outage had ended, the notarization went to the transient log and its next mark to the main one, which is synced first. After a power cut between the two,
   it could not vote in the round that the others were in, and a bare quorum stopped. Marks now stay transient while the tip is (`a_power_cut_between_the_two_logs_leaves_no_mark_without_its_notarization`).
+- *A stall for good.* Rule J1 serves the blocks of the log, and no log has the skip blocks. Nodes that had gone on from a snapshot, and lost it in a power cut, could never execute up to it, and none voted. Seed 8800145 showed
+  it, the one failure among 600 with an outage after two rounds. A node now builds the skip blocks below a gap from the nearest blocks that it or a peer has, at a rate for each peer
+  (`a_gap_of_skip_blocks_that_no_log_holds_is_filled`, a test of the ledger alone).
 - *A crash at every start.* If damage took the record of the last made block, that block came back from the transient log, was let go like a skip block, and could not be built again
   (`a_node_that_loses_the_record_of_the_last_made_block_ends_the_outage_too`).
 - *Rounds without a pause.* A skip block is dated like its parent, so M1 opened each round of an outage at once: 1,850 a minute in place of 150, all of which had to be executed afterwards

@@ -1,7 +1,7 @@
 //! Going on from a state that the replica did not reach by executing the last block.
 
 use tess_failpoints::probe;
-use tess_protocol::{Block, Certificate, Time};
+use tess_protocol::{Block, Certificate, NodeIndex, Time};
 
 use super::Replica;
 use crate::certifier::Repair;
@@ -27,7 +27,7 @@ impl Replica {
     }
 
     /// Rules J1 and J10. The blocks may be for a gap, or have that of the snapshot which is being fetched.
-    pub(super) fn on_blocks(&mut self, now: Time, blocks: Vec<Block>) {
+    pub(super) fn on_blocks(&mut self, now: Time, from: NodeIndex, blocks: Vec<Block>) {
         if let Some(certificate) = self.catch_up.target_ahead_of(self.consensus.finalized())
             && let Some(block) = blocks.iter().find(|block| {
                 block.height == certificate.header.height && block.hash() == certificate.header.block
@@ -40,6 +40,7 @@ impl Replica {
             self.retention.expect(certificate);
             self.retention.need_checkpoint(block.height, &mut self.out);
         }
+        self.ledger.fill_gap_with_skip_blocks(now, from, &blocks);
         self.ledger.fill_gap(blocks);
     }
 

@@ -58,7 +58,7 @@ impl Replica {
             PeerMessage::FetchBlocks(height) => {
                 out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
             }
-            PeerMessage::Blocks(blocks) => self.on_blocks(now, blocks),
+            PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
                 out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from)));
                 if from != self.me.index && self.snapshot_server.is_stalled(now) {
