@@ -12,3 +12,6 @@ Clients' calls that wait only for gas go ahead of them.
 **Test.** `calls_that_waited_behind_a_paced_one_do_not_keep_the_cells_own_users_waiting`. It also shows that the users do not keep the rival waiting.
 
 **Cost.** Paced calls go on more slowly at a cell that has a backlog.
+
+**Independent attack.** Nothing was found by `messages_that_are_paced_or_held_keep_their_order_and_each_is_answered`, in which two tenants call each other while quotas and storage
+change and the operator suspends them, nor by a restore with calls that wait ([bug 74](bug-74-calls-that-wait-for-ever.md)). Those check order, answers and roots. How fairly the turns go was only read.

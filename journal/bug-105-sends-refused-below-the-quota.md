@@ -12,3 +12,6 @@ That breaks promise P25.
 **Tests.** `an_answer_in_another_tenants_chain_may_send_while_the_quota_has_room`. `nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting` still passes, unchanged.
 
 **Cost.** A byte for each call that waits. Another tenant that can make a cell send gets about half of its places, and each such send lets one client's call into the reserves.
+
+**Independent attack.** Nothing was found by `messages_that_are_paced_or_held_keep_their_order_and_each_is_answered`, in which two tenants call each other while quotas and storage
+change and the operator suspends them, nor by a restore with calls that wait ([bug 74](bug-74-calls-that-wait-for-ever.md)). Those check order, answers and roots. How fairly the turns go was only read.

@@ -26,6 +26,10 @@ their addresses. An origin that invents readers can get up to twice its share. S
 digest then had 17 heights, and its read failed after 10 s, whether it came directly or through a gateway. Now a digest's count, like an origin's, leaves out readers who have more heights than the one that is judged. So each origin that
 names a victim adds at most as many heights as the victim has. The second and third tests above failed before that change.
 
+**Still open.** That is enough against a reader with two heights. One address took the eight of the unnamed class, and seven of the named: three through gateways, and four for invented readers, while it named the victim too.
+The victim's newer read failed with `HeightNotRetained`. `nor_from_a_reader_who_holds_two_heights` is expected to fail. No fix has been built. One to try is to count a digest that an unnamed origin has named apart from the
+same digest at a named one, which would not help those behind an unnamed gateway.
+
 ## The stale mark
 
 **How it showed.** By reading: `tess read` dropped `is_stale`, and a Rust subscription that fell silent was never marked, though promises.md says that both are.

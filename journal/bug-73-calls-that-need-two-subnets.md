@@ -12,3 +12,6 @@ The fix for [bug 39](bug-39-undeserved-busy.md) made it, and an attack on that f
 
 **Cost.** A byte for each call that waits, and such calls can use the reserves. They can still be overtaken where a quota is too small to have a reserve, and so can a call that needs more than a quarter
 of its tenant's quota at once, beside another cell's rush. The limit of [bug 74](bug-74-calls-that-wait-for-ever.md) ends those waits.
+
+**Independent attack.** Nothing was found by `messages_that_are_paced_or_held_keep_their_order_and_each_is_answered`, in which two tenants call each other while quotas and storage
+change and the operator suspends them, nor by a restore with calls that wait ([bug 74](bug-74-calls-that-wait-for-ever.md)). Those check order, answers and roots. How fairly the turns go was only read.

@@ -738,3 +738,82 @@ fn turmoil(seed: u64) {
 fn and_all_end_and_give_their_room_back_whatever_the_operator_does() {
     crate::stories::seeds().for_each(turmoil);
 }
+
+/// Calls between two tenants are paced, wait and are held, while storage is short and the operator suspends and resumes.
+fn pairs(seed: u64) {
+    const NOTED: u64 = 1 << 20;
+    const ANSWERED: u64 = 2 << 20;
+    let (mut net, mut dice) = (Net::with_nodes(2, 4), Dice(seed, 0));
+    let terms = |cell_calls_in_flight, storage_bytes| Tenant {
+        name: "tenant".into(),
+        owner: key(OWNER).public(),
+        quotas: Quotas { cell_calls_in_flight, storage_bytes, ..Quotas::default() },
+    };
+    let govern = |net: &mut Net, subnet, method, args: Vec<u8>| {
+        net.call(OWNER, manager(subnet, TenantId::OPERATOR), method, &args);
+    };
+    net.admit(RIVAL, Quotas::default());
+    let cells = [(0, SHOP), (1, SHOP), (0, RIVAL), (1, RIVAL)].map(|(subnet, id)| net.probe(subnet, id, 1));
+    // A tenant's own call may fail for want of storage (rule Q5), and for nothing else.
+    let is_short = seed.is_multiple_of(2);
+    let storages = if is_short { [1 << 20, 3 << 20, 1 << 30] } else { [1 << 30; 3] };
+    let mut routes = Vec::new();
+    for _ in 0..80 {
+        let (subnet, id) = (dice.below(2) as u16, dice.pick(&[SHOP, RIVAL]));
+        match dice.below(12) {
+            0..3 => {
+                let tenant = terms(dice.pick(&[30, 200, 2_000]), dice.pick(&storages));
+                govern(&mut net, subnet, ADMIT, encode(&Admit { id, tenant }));
+            }
+            3 => govern(&mut net, subnet, SUSPEND, encode(&Suspend { id, grace_gas: 0 })),
+            4..9 => govern(&mut net, subnet, RESUME, encode(&id)),
+            9 => net.cut_off = [subnet].into(),
+            _ => net.cut_off.clear(),
+        }
+        for _ in 0..4 {
+            let (from, to, mut script) = (dice.pick(&cells), dice.pick(&cells), Vec::new());
+            for _ in 0..dice.pick(&[1, 25]) {
+                let tag = routes.len() as u64;
+                routes.push((from, to));
+                let onwards = ask(dice.pick(&cells), &[], u64::MAX);
+                let heavy = onwards.clone().then(&[Fill { values: 1, bytes: 30_000 }]);
+                let rest = dice.pick(&[vec![], vec![Forward(onwards)], vec![Forward(heavy)]]);
+                let ops = [vec![Note(NOTED + tag)], rest].concat();
+                script.extend([Note(tag), Send(ask(to, &ops, ANSWERED + tag))]);
+            }
+            net.send(routes.len() as u32, from, &script);
+        }
+        net.gas = dice.pick(&[0, 1, 3_000_000, BLOCK_GAS_MAX, BLOCK_GAS_MAX]);
+        net.round();
+    }
+    (net.gas, net.cut_off) = (BLOCK_GAS_MAX, [].into());
+    for (subnet, id) in [(0, SHOP), (1, SHOP), (0, RIVAL), (1, RIVAL)] {
+        govern(&mut net, subnet, RESUME, encode(&id));
+        govern(&mut net, subnet, ADMIT, encode(&Admit { id, tenant: terms(30, 1 << 30) }));
+    }
+    net.settle();
+
+    let tags = cells.map(|cell| net.tags(cell));
+    for ((from, sender), (to, receiver)) in
+        cells.iter().zip(&tags).flat_map(|from| cells.iter().zip(&tags).map(move |to| (from, to)))
+    {
+        let on_route = |tags: &[u64], base| {
+            let tags = tags.iter().filter_map(|tag| tag.checked_sub(base));
+            Vec::from_iter(tags.filter(|tag| routes.get(*tag as usize) == Some(&(*from, *to))))
+        };
+        let (mut sent, run) = (on_route(sender, 0), on_route(receiver, NOTED));
+        let mut rest = sent.iter();
+        assert!(run.iter().all(|tag| rest.any(|it| it == tag)), "seed {seed}: not once and in order");
+        assert!(is_short || from.tenant != to.tenant || run == sent, "seed {seed}: a call was refused");
+        let mut answered = on_route(sender, ANSWERED);
+        [&mut sent, &mut answered].into_iter().for_each(|tags| tags.sort_unstable());
+        assert_eq!(sent, answered, "seed {seed}");
+    }
+    assert!(net.outcomes.values().all(|it| it.last().unwrap().verdict != Verdict::Accepted), "seed {seed}");
+    assert!(net.subnets.iter().all(|host| host.summary.next_timer.is_none()), "seed {seed}");
+}
+
+#[test]
+fn messages_that_are_paced_or_held_keep_their_order_and_each_is_answered() {
+    crate::stories::seeds().for_each(pairs);
+}

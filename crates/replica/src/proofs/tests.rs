@@ -512,6 +512,44 @@ fn nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica() {
     }
 }
 
+/// Bug 68, as far as it is open. The stranger has one address, and uses it directly and through four gateways.
+#[test]
+#[should_panic(expected = "a reader lost one of two heights to an address with fifteen")]
+fn nor_from_a_reader_who_holds_two_heights() {
+    let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
+    let (victim, home) = (from(99, true), from(1, false));
+    let (mut it, mut heights) = (Fixture::new(), Vec::new());
+    let query = |at| Query { subnet: SUBNET, at, ranges: vec![x()] };
+    for number in 0..17 {
+        heights.push(it.height);
+        it.query(ReadAt::Retained { min: it.height }, x()).unwrap();
+        it.set_x(&number.to_string());
+        it.run(250);
+    }
+
+    for _ in 0..30 {
+        it.run(1000);
+        it.set_x("busy");
+        for (number, height) in (0..).zip(&heights[..15]) {
+            let gateway = |number| (from(100 + u64::from(number), true), 1);
+            let ways = match number {
+                0..8 => vec![(home, 3)],
+                8..11 => vec![gateway(number)],
+                11..13 => vec![gateway(0), (home, 100 + number), (home, 2)],
+                _ => vec![gateway(0), (home, 100 + number)],
+            };
+            for (connection, digest) in ways {
+                it.ask(connection, Request::QueryFor(1, query(ReadAt::Exactly(*height)), digest));
+            }
+        }
+        for height in &heights[15..] {
+            it.ask(victim, Request::QueryFor(0, query(ReadAt::Exactly(*height)), 2));
+            let is_served = it.results(0).pop().unwrap().is_ok();
+            assert!(is_served, "a reader lost one of two heights to an address with fifteen");
+        }
+    }
+}
+
 #[test]
 fn each_range_stops_at_its_own_limit() {
     let mut it = Fixture::new();
