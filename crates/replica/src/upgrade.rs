@@ -24,12 +24,12 @@ const STOP_NOTICE: Duration = Duration::from_secs(10);
 pub enum UpgradeError {
     #[error(
         "the data folder is of protocol version {0}, and this release runs the older version {PROTOCOL_VERSION}. \
-         Nothing was changed. Run the release that wrote it"
+         Its log and checkpoint are unchanged. Run the release that wrote it"
     )]
     Downgrade(u64),
     #[error(
         "the data folder is of protocol version {0}, and this release runs version {PROTOCOL_VERSION}. The node did \
-         not reach a `stop_at`, so its log would be replayed under other rules. Nothing was changed. Run the release \
+         not reach a `stop_at`, so its log would be replayed under other rules. Its log and checkpoint are unchanged. Run the release \
          that wrote it, and see \"Upgrading\" in docs/operations.md"
     )]
     NotStopped(u64),
