@@ -39,4 +39,8 @@ cell makes each call itself and asks `has_room`, as Gatehouse's wallets do.
 **Independent attack.** The argument holds for the cell that made the chains. It does not show that *other* cells must ever wait: a quota for each cell, with none for the tenant, would spare them, at the price of a bound on memory that grows with the number of cells.
 The wait had no end if the chains had none, which was bug 74.
 Stuck chains that another tenant forwarded also fill their pace (rule Q10), so what it forwards to that healthy subnet for the first tenant's other cells goes on at about one call a block.
-`nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells` is expected to fail. The argument does not cover that, and no fix has been built. One to try is to stop counting a forward once it is some seconds old. Its step in the way back would have to carry its time, which changes the format of streams.
+`nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells` is expected to fail. The argument does not cover that.
+
+**An attempt that failed.** Each paced step carried its time in the way back, and stopped counting after 5 s. That passed the test above, in which the stuck chains come in one burst. But in an outage they keep coming. With ten a second,
+none of the other cell's 100 calls was served in the time that the control needs for all: young stuck chains fill the pace as old ones did, and the other cell's calls join the same line. It also changes the format of streams, so it was not kept.
+`nor_do_stuck_chains_that_keep_coming` is that case, and is expected to fail. Left to try: a pace and a line for each calling cell, or a notice from the next subnet that a forward has left its queue.

@@ -32,7 +32,8 @@ The rows of usage and of marks each have a new field, and the top byte of a rece
 A liar can bring a tenant to twice its allowance, where early calls are turned away, so that a client whose calls arrive out of order must send them again.
 
 **What is left.** Nodes see a gateway as one address. If the stranger's delayed calls came through one, that gateway holds too much, and its other users are refused for 90 s: at that cell if the gateway is named, and otherwise
-at all of the tenant's. `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway` is expected to fail. A gateway could count delayed calls to every cell, or tell nodes which of its clients a call is from. Neither has been tried.
+at all of the tenant's. `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway` is expected to fail. A gateway could count delayed calls to every cell, or tell nodes which of its clients a call is from. Neither has been built.
+The first would bring bug 41 back for each address: with the least allowance, 32 calls that wait for a subnet which is cut off would stop all its other calls. The second changes what gateways send to nodes.
 
 Many addresses together can use up the parts too. So can one, beside a liar, if its calls stay unanswered for many minutes. A cell whose calls are on trial (rule Q7) gets nothing from the parts.
 

@@ -332,6 +332,34 @@ fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
     assert_eq!(served[1], 100, "forwards between healthy subnets were slowed by a third");
 }
 
+/// Bug 42 too. The first cell goes on making stuck chains, ten a second.
+#[test]
+#[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
+fn nor_do_stuck_chains_that_keep_coming() {
+    let served = [0, 10].map(|stuck| {
+        let mut net = Net::of(3);
+        net.admit(RIVAL, Quotas::default());
+        let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+        let [first, other] = [1, 2].map(|number| net.probe(0, RIVAL, number));
+        net.cut_off.insert(2);
+        for _ in 0..30 {
+            if stuck > 0 {
+                net.send(BOB, first, &[Flood(ask(wallet, &through(healthy, slow), 0), stuck)]);
+            }
+            let until = net.now + std::time::Duration::from_secs(1);
+            while net.now < until {
+                net.round();
+            }
+        }
+        net.send(BOB, other, &[Flood(ask(wallet, &buy(healthy), 0), 100)]);
+        (0..15).for_each(|_| net.round());
+        net.records(other).len()
+    });
+
+    assert_eq!(served[0], 100);
+    assert_eq!(served[1], 100, "forwards between healthy subnets were slowed by a third");
+}
+
 /// Each tenant's chains take all the places at the other's cell, and then need one more there.
 #[test]
 fn tenants_whose_paced_calls_go_round_in_a_circle_do_not_deadlock() {
