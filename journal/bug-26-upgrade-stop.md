@@ -39,3 +39,6 @@ and `such_a_stop_can_be_called_off_one_node_at_a_time`. The signer's model lets 
 
 **Cost.** A stopped subnet finalizes nothing, so the alert `FinalizationStopped` fires during an upgrade. A node that alone has reached a stop no longer votes, and counts as down.
 Releases of versions 5 and 6 still finalize above their stop, which no later release can change. Their folders are taken over as before, since the log is discarded unread.
+
+**Independent attack.** Rule F3 held in three more stories. In `upgrades::`, none or only some of a bare quorum see the stop confirmed, and nodes lose power; and a node is wiped at the stop.
+In `crates/consensus`, `confirming::` puts the stop on a skip block in a gap (N8), with and without a power cut. Each then calls the stop off, and the subnet goes on.

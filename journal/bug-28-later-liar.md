@@ -52,7 +52,7 @@ Let X be the first final block that conflicts with another, and M the highest fi
 
 In the signer's model, `a_later_liar_cannot_use_what_a_repaired_node_signed` visits every state of three heights, with wipes, rewinds and a later liar.
 `that_takes_confirmations_and_rule_f2_and_a_repair_above_the_round_of_the_start` finds a fork when any one of the three is taken out. [signer.md](signer.md#the-model) has the counts.
-The model has four nodes, so several liars who turn one after another are covered only by the argument.
+The model has four nodes, so several liars who turn one after another are covered only by the argument, and by one story with seven.
 
 In the simulator, `wipes::a_later_liar_cannot_mislead_a_node_that_was_cut_off` and `nor_with_the_help_of_a_node_that_has_yet_to_see_the_rival_finalized` play the story. They used to
 assert that the node *was* misled, and that no certificate followed. Stories in which liars hand out the last vote of a final block (`fork`, `lost_batches`, `unheld_batch`) now
@@ -69,9 +69,13 @@ runs with the earlier S8.
 - With the extra delay, one attack of `adaptive::` took the 99th percentile of waits to 1.03 s, where 1 s is allowed. Its slowest calls met rounds that were split by nodes which
   made a rival while they fetched the winner's batches. Such a node now waits one more rank delay (M2). Over eight seeds the figure fell from 800-1,030 ms to 780-830 ms.
 - It also brought out two older weaknesses. After a run of failed rounds every node lacked room and asked to be passed over, which split more rounds: one test of `false_distances::`
-  paused for 71 s. That no longer counts as lagging (M2). And a node that was slowed for a checkpoint could hold certificates back for over 5 s, so it is now slowed less (H6).
+  paused for 71 s. That no longer counts as lagging (M2). And a node that was slowed for a checkpoint could hold certificates back for over 5 s, so it is now slowed less (H6), which lengthens the worst replay.
 - A restarted node serves one round later, which is up to 1.5 s on an idle subnet.
 - Votes have a new step, so this needs a new protocol version.
 - Against a later liar, safety rests on F2, which is in consensus and not in the signer.
 
 A liar still counts until its keys are replaced, since a key that was once taken can sign for ever.
+
+**Independent attack.** The argument was read for any f, and no gap was found. It needs liars to add up, as the line above says. In `crates/consensus`, `confirming::` plays two later liars
+among seven nodes, with and without a restart of the node whose vote they lack. It also cuts the power of all nodes at 26 moments after a round ends, and loses every confirmation for up to 70 rounds, each
+time with a bare quorum left. Nothing forked or stalled. But liars could use the new step to delay finality: [bug 86](bug-86-confirmation-kept-to-one-node.md).

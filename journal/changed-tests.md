@@ -471,3 +471,19 @@ An independent reader checked each.
 - **The excuse for block time** now counts a former liar as lying while its false clock is the last that f + 1 honest nodes have heard of it. Seed 7710112 failed by 0.53 s: three honest clocks were 120 s fast,
   four liars claimed a day, and a block was dated by those readings just after the liars had stopped. No node can know of that before their next heartbeats, so the old excuse demanded the impossible. No limit
   changed, and `a_false_clock_excuses_block_time_until_the_next_heartbeats_and_no_longer` shows where the excuse ends.
+
+## The third vote (bugs 26 and 28)
+
+An independent reader compared each with its earlier text. A protocol with one more step cannot meet limits that count steps, so those tests were wrong for it, and the step is a recorded cost.
+
+- `a_good_round_costs_two_frames…` and `a_node_beyond_all_history…` allow **more frames in all**, by one a link and round, and only frames that hold nothing but votes to confirm. All others have the old limit: allowed.
+- `a_call_at_any_moment…` and `makers_that_die_together…` allow **25 ms more in all**. The old limit still ends where it did, at the first finalization that any node sees, and 25 ms is too short for two messages: allowed.
+- `each_broken_rule_is_caught` looks for a finalization with a notarized rival when S3 is out. That is just what S3 prevents, and every other run now fails on it too: as strict.
+- The model's controls of S6, S7 and S8 show that a rule is needed, and check nothing of the system. They show **less** than before: S7 and S8 are needed against a later liar, which the fault assumption now includes, and going to W only with the earlier S8. No check of safety was weakened.
+- `keys.rs` demands a repair one height later, and none at the old height: stricter.
+- Two stories of `wipes` asserted that a node was misled, which was the bug. They now assert that it is not: stricter. The story of a power cut plays one more round, and still asserts that no later vote synced the log.
+- `fork`, `lost_batches`, `unheld_batch`, `hostile_peers`, `attacks` and `after_outages` hand out, forge or withhold the vote that now decides. Their verdicts and limits are unchanged: as strict.
+- `lost_batches` in the simulator takes the first round in which its story can be staged. A round is passed over only before the attack, never for its result, and the test fails if there is none: as strict.
+- The observer still demands that finalizations form one chain, and now also a finalization behind each honest vote to confirm, and a confirmation before execution: stricter.
+
+That reader had the consensus tests' count of payloads take in the records of an outage. It could not judge a chain whose last 64 blocks were all of those, and failed; what it demands is unchanged.

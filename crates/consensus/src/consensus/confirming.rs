@@ -5,7 +5,7 @@ use tess_signer::Confirmable;
 
 use super::Consensus;
 use crate::tree::{Place, parent_of};
-use crate::{Ballot, Message, Step};
+use crate::{Ballot, Chain, Message, Quorum, Step};
 
 impl Consensus {
     /// Rule F3. This node confirms no block after the first that is dated `stop_at` or later. Once that one is final,
@@ -39,6 +39,16 @@ impl Consensus {
                 }
                 self.count_votes();
             }
+        }
+    }
+
+    /// Rule F2. The round is about to close without this node's vote to confirm. If liars have shown their own to this
+    /// node alone, the others are one short.
+    pub(super) fn relay_if_unconfirmed(&mut self, confirmation: &Quorum) {
+        let height = confirmation.ballot.height;
+        if self.is_open(height) && self.rounds.get(&height).is_none_or(|round| !round.has_confirmed) {
+            let chain = Chain { blocks: Vec::new(), quorum: confirmation.clone() };
+            self.outbox.send(self.committee.peers, Message::Chain(chain));
         }
     }
 

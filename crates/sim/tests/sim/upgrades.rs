@@ -154,3 +154,48 @@ fn such_a_stop_can_be_called_off_one_node_at_a_time() {
 
     assert_eq!(add(&mut sim, cell, 1), 6);
 }
+
+/// Some nodes see the stop's block confirmed and so stop voting. The others have lost every such vote, and restart.
+#[test]
+fn a_bare_quorum_reaches_a_stop_that_only_some_of_it_saw_confirmed() {
+    for (informed, all_restart) in [(0, true), (1, false), (1, true), (3, false), (4, true)] {
+        let (mut sim, cell) = about_to_stop();
+        sim.run_for(10 * SECOND);
+        sim.meddle(move |sending| {
+            let step = match &sending.message {
+                PeerMessage::Consensus(Message::Vote(vote)) => vote.ballot.step,
+                PeerMessage::Consensus(Message::Chain(chain)) => chain.quorum.ballot.step,
+                _ => return,
+            };
+            if step == Step::Confirm {
+                sending.to = sending.to.iter().filter(|node| usize::from(node.0) < informed).collect();
+            }
+        });
+        sim.run_for(8 * SECOND);
+        sim.power_off(if all_restart { 0..7 } else { informed..7 });
+        sim.meddle(|_| {});
+        sim.start(0..5);
+
+        let has_stopped = |sim: &Sim, node| metric(sim, node, "tess_stopped_for_upgrade") == 1;
+        let have_stopped = |sim: &Sim| (0..5).all(|node| has_stopped(sim, node));
+        assert!(sim.run_until(10 * SECOND, have_stopped), "{informed}: {}", sim.describe());
+        sim.stop_for_upgrade(0..5, None);
+        assert_eq!(add(&mut sim, cell, 1), 6);
+    }
+}
+
+/// An empty disk refuses a stop that is past, so the node runs without one.
+#[test]
+fn a_node_that_is_wiped_at_a_stop_finalizes_nothing_above_it_and_helps_to_go_on() {
+    let (mut sim, cell) = about_to_stop();
+    assert!(sim.run_until(30 * SECOND, |sim| stopped(sim) == 7));
+    let stop = sim.status(0).unwrap().executed;
+    sim.wipe([0]);
+    sim.run_for(20 * SECOND);
+    assert!((0..7).all(|node| sim.status(node).unwrap().finalized == stop), "{}", sim.describe());
+
+    sim.power_off([6]);
+    sim.stop_for_upgrade(0..5, None);
+
+    assert_eq!(add(&mut sim, cell, 1), 6);
+}

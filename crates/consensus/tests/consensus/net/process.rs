@@ -168,10 +168,13 @@ impl Process {
     }
 
     pub(super) fn log(&mut self, record: Record) {
-        if let Record::Adopted(chain) = &record {
+        if let Record::Adopted(chain) | Record::Outage(_, Some(chain)) = &record {
+            // A gap holds only skip blocks, so the count carries across it.
+            let mut count = 0;
             for block in &chain.blocks {
-                let below = self.payloads_up_to.get(&block.parent).copied().unwrap_or(0);
-                self.payloads_up_to.insert(block.hash(), below + usize::from(!block.payload.is_empty()));
+                let own = usize::from(!block.payload.is_empty());
+                let below = self.payloads_up_to.get(&block.parent).copied().unwrap_or(count);
+                count = *self.payloads_up_to.entry(block.hash()).or_insert(below + own);
             }
         }
         self.disk.log.push(record);
