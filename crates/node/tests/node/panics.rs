@@ -26,7 +26,7 @@ impl Host for NoHost {
     fn has_room(&mut self, _: SubnetId) -> bool { match *self {} }
     fn set_timer(&mut self, _: Timer) -> Result<(), Failure> { match *self {} }
     fn log(&mut self, _: &str) { match *self {} }
-    fn last_access(&mut self) -> Access { match *self {} }
+    fn last_access(&self) -> Access { match *self {} }
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Host for World {
         self.log.push(text.into());
     }
 
-    fn last_access(&mut self) -> Access {
+    fn last_access(&self) -> Access {
         Access::default()
     }
 }
