@@ -336,3 +336,50 @@ fn versions_that_share_nodes_with_an_abandoned_download_can_still_be_saved() {
     disk.power_cut(1);
     assert_holds(&mut open(&disk, usize::MAX).0, 1, &model);
 }
+
+/// Saved or not, and whatever they share with the download, while later checkpoints clean the files that they were in.
+#[test]
+fn versions_that_are_kept_outlast_downloads_and_later_checkpoints() {
+    for seed in 0..9 {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(seed));
+        let (mut client, _) = open(&disk, [1 << 18, 1 << 20, 8 << 20][seed as usize % 3]);
+        let (mut model, mut kept, mut version) = (rows(6_000, rng), Vec::<(Version, Model)>::new(), 1);
+        rewrite(&mut client, &mut model, rng, 1);
+        for _ in 0..3 {
+            for _ in 0..5 {
+                version += 1;
+                let every = rng.u32(1..6);
+                rewrite(&mut client, &mut model, rng, every);
+                client.commit(version).unwrap();
+                if rng.bool() {
+                    save(&mut client, version);
+                    if rng.bool() {
+                        client.close_unused_segments();
+                    }
+                    let mut part = client.spill(kept.iter().map(|it| it.0)).unwrap();
+                    while let Some(next) = part {
+                        part = write_part(&mut client, next);
+                    }
+                }
+                if rng.u32(0..3) == 0 {
+                    kept.push((version, model.clone()));
+                } else if version % 10 != 6 {
+                    client.release(version);
+                }
+            }
+            version += 5;
+            let mut scene = Scene::new(model, client);
+            let every = [1, 3, 50][rng.usize(0..3)];
+            scene.move_on(version, rng, every);
+            scene.run_until(|scene| scene.download.is_complete() && scene.spilling.is_none());
+            (client, model) = (scene.client, scene.model);
+            scene.download.finish_keeping(&mut client, |old| kept.iter().any(|it| it.0 == old)).unwrap();
+            kept.iter().for_each(|(old, model)| assert_holds(&mut client, *old, model));
+            save(&mut client, version);
+            kept.iter().for_each(|(old, model)| assert_holds(&mut client, *old, model));
+        }
+
+        disk.power_cut(seed);
+        assert_holds(&mut open(&disk, 1 << 20).0, version, &model);
+    }
+}
