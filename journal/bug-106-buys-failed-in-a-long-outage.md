@@ -15,3 +15,5 @@ its wait, which gives the backlog time to drain. An overdue call still takes any
 **Cost.** It changes what a block does, and adds eight bytes to a tenant's usage. While such an outage lasts, so do the tenant's waits for chains that never end.
 
 **Limits.** Chains that are stuck *beyond* a healthy subnet cannot be told from endless ones, so calls still fail at a quota that those have filled ([bug 42](bug-42-stuck-chains.md)). Gatehouse makes none.
+
+**Independent attack.** A second reader read the fix, and found no fault, but ran no new attack. The time of the last stuck overdraft is the tenant's, so one cell's lifts the limit on the waits of all its cells until 10 minutes after the outage.

@@ -47,3 +47,6 @@ A node without room still joins f + 1 votes (N5). So liars who use up the honest
   and are pruned (`a_slow_disk_does_not_fill_its_log_while_no_round_ends`).
 
 A liar that shows each node another branch held an outage for two rounds at most, in 64 tries (`a_liar_cannot_keep_two_branches_of_an_outage_alive`). The work for false gaps, and backups and upgrades, were only read.
+
+A second reader read those repairs, and found no fault, but ran no new attack. A skip block that the ledger builds is taken only if a final block names its hash, so it cannot fork.
+While a node has a gap, one false answer can make it build 160,000 blocks at once, after which that peer is ignored for 6.5 s. That was calculated, not timed.

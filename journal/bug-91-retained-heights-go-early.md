@@ -21,3 +21,6 @@ writes in that time.
 **Independent attack.** A node that caught up by a snapshot dropped its retained heights, though it had not failed. It now keeps them (`a_retained_height_outlasts_the_adoption_of_a_snapshot`).
 A stranger also retained four heights a second at every node, beside a tenant that rewrote 20,000 rows a second. Another tenant's calls still took 0.2 s on disks of 80 MB a second, and took up to 2 s on disks of 8 MB a second.
 Nothing stopped. With renewed heights and a liar's lease for 280 s, a node's named files at times came to twelve times those of its peer, and shrank again each time. The simulator does not count removed files that are still open.
+
+A second reader attacked the keeping of retained versions across a snapshot, in `versions_that_are_kept_outlast_downloads_and_later_checkpoints`: saved and unsaved versions, three downloads in a row,
+small budgets, checkpoints and spills between them, and a power cut. In 150 seeds every kept version read as it should. The test keeps nine of them.

@@ -30,3 +30,5 @@ counts double towards the next slowing (`the_replay_is_as_short_when_checkpoints
 **What is left.** Of 54 simulated power cuts with checkpoints of 5 to 8 s on over f nodes, 6 took over 5 s, and the worst 5.9 s. Before that change it was 12, and 9.4 s. With slower checkpoints the replay grows
 by a fifth of a second in each second: `the_replay_is_as_short_when_checkpoints_take_a_minute` is expected to fail. While no checkpoint ends, either the replay grows or the calls stop. A rate that falls as the
 replay grows, with blocks that shrink to match, would put that off for much longer, and has not been tried.
+
+A second reader read the rule that lets a slowed node keep up, and found no fault. It changes when a block is executed, and not its result. No new attack on it was run.

@@ -487,3 +487,17 @@ An independent reader compared each with its earlier text. A protocol with one m
 - The observer still demands that finalizations form one chain, and now also a finalization behind each honest vote to confirm, and a confirmation before execution: stricter.
 
 That reader had the consensus tests' count of payloads take in the records of an outage. It could not judge a chain whose last 64 blocks were all of those, and failed; what it demands is unchanged.
+
+## The last repairs
+
+An independent reader, who wrote none of them, compared each with its earlier text.
+
+- **The excuse for block time** was wrong. A node keeps its last reading of a peer's clock until the next heartbeat, so nothing that it sees tells a liar that has stopped from one that goes on, and the old check excused only the second.
+  The new one is **looser** for just that time, and counts the former liar as it was counted while it lied. That time has no end while the former liar stays down or cut off, and the reading has none either. No limit, workload or seed changed: allowed.
+  On the code of that day the reader saw seed 7710112 fail with the old check, and pass with the new.
+- `no_message_waits_5_s_for_the_disk` for a while demanded `OutOfGas` where it had demanded a reply, with the same workload and limit. That passed by failing the call. The rule behind it is undone ([bug 79](bug-79-one-message-waits-for-the-disk.md)),
+  and the test is an expected failure again, with its earlier text. The two tests that came with the rule went with it.
+- `nor_the_first_time_that_a_cell_gives_large_replies` lost only `should_panic`, and `read_at_random` only had a helper taken out of it: as strict. A test of admission sets the new field `part_bytes` to 0, and demands the same.
+- The execution tests' net can be told to allow a second answer to a call. Only one new story does so, after it has restored a backup. Every other test keeps the check: as strict.
+- The late makers of `full-blocks` are 250 ms late for 150, which is a harder fault under the same limits. This was read, and the drill was not run for it.
+- The repairs of bugs 24, 91, 92 and 106 changed what no other test demands.
