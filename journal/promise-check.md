@@ -281,3 +281,62 @@ These ran on the code of protocol version 6, once each. The first three rows sha
 
 At 9ec18d6 that sale gave 230 and 503 ms on 17.1 cores, in one run on another day. So the fixes together cost about a quarter more CPU, probably most of it for
 checking every call's pass on every replica (bugs 45 and 46). The other drills have not been run in full since the fixes.
+
+## A sixth check, with the third vote and real upgrades
+
+The same outside check, against the same saved list, with fourteen more runs. In all, 105 runs on the new code saved 787,000 calls among 9,100 faults and repairs. Builds are named by their last commit. A, B and C had the
+protocol version raised to 7 by hand.
+
+| Build | Last commit | Load average, on 32 cores |
+|---|---|---|
+| A | "Give each node a part beyond a full allowance for outcomes…", with "Confirm each finalization…" on top | 80 to 295 |
+| B | "Check the order of paced and held messages by seeds…" | 35 to 295 |
+| C | "Show that ageing forwards does not end bug 42's delay…". It had a limit on the nodes that a message reaches, since undone | 30 to 130 |
+| D | "Raise the protocol version to 7" | 20 to 55 |
+
+**No run forked, lost a saved call, gave a wrong answer, lost money, had a node crash, or said `busy` undeservedly.** The checker caught all 31 of its controls.
+
+### What is new
+
+| Runs | What they do |
+|---|---|
+| `up5`, `up6`, each also `full` and `big` | An upgrade from a real build of version 5 or 6, as [operations.md](../docs/operations.md#upgrading) says. Some 80 to 220 calls are accepted and unanswered at the stop. One tenant is suspended and one node misses the stop; power cuts and wipes follow. `full` has small quotas and two tenants, and `big` a tenant of 80 MB |
+| `rush2`, `rival2`, `rivalchaos` | More chains than there is room for, of one tenant or two, with wipes, lowered quotas, power cuts and cuts |
+| `held` | A suspension without grace, which is not lifted until 100 chains that move money are answered |
+| `cold` | Calls of 1,024 rows all over 96 MB, while nodes restart, rewind and take snapshots |
+| `unfin4`, `unfin7` | Liars keep over 400 rounds from being finalized, with power cuts meanwhile. Each outage ends in one of three ways |
+| `retained` | Long reads across a gateway's pause, beside heavy writes, and beside a stranger who renews heights |
+
+Large states are again written 1,024 rows a call, and every run now checks that no cell begins a chain past its quota. No limit or seed was changed. On version 6, `held` and `retained` fail, as they should.
+`rush2` passes there, so it does not catch bug 39. The others were not run there.
+
+### Every run
+
+The 57 older runs were played once each, 33 on A and 24 on B: 46 passed. The rest are the new runs, and repeats on later code.
+
+| Build | Passed | Failed |
+|---|---|---|
+| A | `calm`, `probes`, `net`, `outages`, `clocks`, `clk13`, `hops`, `cont3`, `down1`, `down7`, `rot4`, `lies13`, `far`, `modules`, `deep`, `bank`, `early13`, `status`, `tickets4`, `tickets13`, `uncert`, `passes`, `cli`, `backup`, `ts`; twelve of the new runs | `guard4`, `guard13`, `strag4`, `chaos13`, `bigreplay`; `delay4`, `disks4`, `slow3`; `up6`, `up6big` |
+| B | `chaos1`, `realchaos`, `skew7`, `clkchaos`, `rot7`, `rot13`, `liars5`, `chaos13b`, `lw7`, `damage1`, `misc4`, `idle1`, `over1`, `big4`, `thin7`, `starve4`, `fast4`, `fastl4`, `term6`, `stop2`, `replay4`; `up6`, `rival2`, `unfin4`, `retained` | `liars7`, `relay4`, `black1`; `up6big` |
+| C | `hops`, `down1`, `rot4`, `chaos13`, `modules`, `deep`, `bank`, `bigreplay`, `ts`; `up5`, `up6`, `up5full`, `up6full`, `up5big`, `rush2`, `rival2`, `held`, `cold` | |
+| D | `strag4`, `relay4`, `black1`, `lies13`, `rot13`, `chaos1`, `stop2`, `bank`; `up5`, `up6` | `liars7` |
+
+| Failure | What was seen | Cause |
+|---|---|---|
+| B9, P7: `guard4`, `guard13` | no answer for 14.5 and 10.7 s, at a load of 120 | bug 29. Not repeated |
+| B9, P7: `strag4`, `chaos13`, `black1`, `relay4`, `liars7`, `bigreplay` | 5 to 8 s after a power cut, at loads of 120 to 295. In `liars7` one chain also took 9.6 s (X31) | nodes were replaying their logs or fetching snapshots (bugs 29, 92) on a starved machine. Each met the limit in its one run on C or D, which does not undo these misses |
+| B8, X9: `delay4`, `disks4`, `slow3` | states over 5 s old on slow subnets | bug 94. Since the third vote it shows from 900 ms a message and 1.1 s a sync |
+| `liars7` on D | a gateway said nothing of a call that had run, for the 11.7 s until it was killed | **not proven.** Two nodes lied, and the subnet lost power for half of that time. The rules for hedging allow such a delay, and X5 allows 60 s where the check allows 10 |
+| `up6big`, twice | a node refused a folder and said that nothing was changed, but had removed a replaced checkpoint's manifest | harmless, and no listed promise. The message now says what is kept. The check is unchanged |
+| `up6` on A | the run did not reach the upgrade | the check's set-up read from a node that it had killed. It now kills that node later |
+
+Timers that ran over 6 s late in `guard4`, `strag4` and `bigreplay` belong to those stalls.
+
+| Verdict | Promises |
+|---|---|
+| **broken** | B9, P7; B8 and X9 on slow subnets; X31 once, on the starved machine |
+| kept | B1 to B7, B10, B12; P1 to P6, P8 to P14, P18, P20, P22 to P24, P26, P27; X1 to X4, X6 to X8, X10 to X15, X18, X22, X23, X25 to X28, X30, X32, X34, X36, X39 to X42, X44 |
+| kept in the part that was tried | B13, B14 (13,000 heights), B15; P19, P25; X5 (but see `liars7`), X16, X17, X19, X20, X29, X33, X35 (other versions), X37, X38, X43, X45 to X47, X49 to X51 |
+| not checked | B11, P15 to P17 and P21, since no sale was played; X21, X24, X48, X52 to X57; the speed targets |
+
+*Kept* means that these runs saw no breach. They did not attack what is left of the README's other known issues, which break some of these promises. Bugs 26 and 28 end in no certificate, so no client's record can show them.
