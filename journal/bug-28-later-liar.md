@@ -70,6 +70,8 @@ runs with the earlier S8.
   made a rival while they fetched the winner's batches. Such a node now waits one more rank delay (M2). Over eight seeds the figure fell from 800-1,030 ms to 780-830 ms.
 - It also brought out two older weaknesses. After a run of failed rounds every node lacked room and asked to be passed over, which split more rounds: one test of `false_distances::`
   paused for 71 s. That no longer counts as lagging (M2). And a node that was slowed for a checkpoint could hold certificates back for over 5 s, so it is now slowed less (H6), which lengthens the worst replay.
+- Certificates are older when they come, so more slow subnets serve old states ([bug 94](bug-94-old-states-on-slow-subnets.md)).
+- With the other fixes of protocol version 7, a sale's holds wait 403 ms where they waited 269 ([the runs](promise-check.md#drills-and-cost)). This fix's part of that was not measured.
 - A restarted node serves one round later, which is up to 1.5 s on an idle subnet.
 - Votes have a new step, so this needs a new protocol version.
 - Against a later liar, safety rests on F2, which is in consensus and not in the signer.

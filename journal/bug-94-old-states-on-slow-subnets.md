@@ -17,7 +17,8 @@ answers nothing. A read still never goes below a height that its client has seen
 **Fix, for every other subnet.** The limit used to rise with the lag alone, also where certificates came in time. Now reads keep to 5 s unless, for 10 s, every certificate has been over 4.5 s old when it came (H5).
 The half second is for a client to get its read in. Calls still go by the longer limit, since their answers do not depend on the age of the state that admits them.
 `staleness::a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state` and `one_that_cannot_still_answers_reads` show both sides. On the same real processes, no old state was served with messages of
-0.3, 0.6 or 0.9 s, or syncs of 0.5 or 1.1 s. With messages of 1.5 s and syncs of 2 s, 2,242 and 1,875 were.
+0.3, 0.6 or 0.9 s, or syncs of 0.5 or 1.1 s. With messages of 1.5 s and syncs of 2 s, 2,242 and 1,875 were. That was before the third vote of [bug 28](bug-28-later-liar.md), which makes
+certificates older: with it, old states are served from 0.9 s a message and 1.1 s a sync.
 
 **Cost.** Where a certificate passes the age of 5 s before the next comes, reads are refused in between, and subscriptions are ended. On a subnet that turns slower still, they are refused for 10 s and a round.
 

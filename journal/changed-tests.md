@@ -342,7 +342,7 @@ An independent reader checked these.
 - `prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum`: the old one was wrong, and the new one is as strict. It still demands a counted refusal, of a read that it now posts itself.
 - `fixtures::record` fails for a listed version, where it used to do nothing: stricter.
 - The checker's rule for delayed nodes: stricter. A quorum of sound nodes has its old limits, and one that needs delayed nodes had none.
-- `weak-makers` now runs at 120 ms, the pace that its load was sized for. The old test was wrong and no limit has changed, but the blocks are 81% full, so [bug 69](bug-69-blocks-not-full.md) stays open.
+- `weak-makers` now runs at 120 ms, the pace that its load was sized for. The old test was wrong and no limit has changed, but the blocks were 81% full, so it was replaced again ([bug 69](bug-69-blocks-not-full.md)).
 
 ## Routing's fixes for bugs 14, 15 and 39 to 50
 
@@ -501,3 +501,9 @@ An independent reader, who wrote none of them, compared each with its earlier te
 - The execution tests' net can be told to allow a second answer to a call. Only one new story does so, after it has restored a backup. Every other test keeps the check: as strict.
 - The late makers of `full-blocks` are 250 ms late for 150, which is a harder fault under the same limits. This was read, and the drill was not run for it.
 - The repairs of bugs 24, 91, 92 and 106 changed what no other test demands.
+
+## The controls of the search for cheap gas
+
+`control_the_search_finds_large_values_that_are_deleted_and_put_back` failed in one full run of the tests, and in 1 of 14 runs by itself it had found nothing after 30 rounds. Since [bug 44](bug-44-unpaid-disk.md) no tenant is exempt from the price of the disk. That price
+hid the missing one: the recipe that the control should find took 1.4 to 1.8 ns a gas, no more than ordinary ones, so the clock decided which was the slowest. The controls now make the disk free, both with their charge and without it,
+as it was for their tenant before. The recipe then takes 9 to 12 ns, and 14 runs of 14 found it in the fifth round. The seed, the rounds and the factor of five are unchanged.

@@ -17,16 +17,16 @@ fn the_search_plays_every_statement_and_then_mutants() {
 }
 
 /// Searches until the slowest recipe in that stage is slow because of the missing charge. It begins with reads and
-/// writes on stores of random shapes.
+/// writes on stores of random shapes. The disk is free throughout, since its price would hide the missing one.
 fn finds_what_is_unpaid_without(charge: Failpoint, stage: Stage) {
     let beginnings = [Statement::Get, Statement::Next, Statement::Put, Statement::Delete];
     let mut search = Search::new(0, Storage::Memory, beginnings.repeat(12).leak());
     for _ in 0..100 {
-        set_only([charge]);
+        set_only([charge, Failpoint::FreeDisk]);
         (0..4).for_each(|_| search.step());
         let slowest = search.findings().into_iter().find(|finding| finding.stage == stage).unwrap();
 
-        set_only([]);
+        set_only([Failpoint::FreeDisk]);
         let charged = measure(&slowest.recipe.attack("slowest", 0), Storage::Memory)[&slowest.stage];
         if slowest.cost.ns_per_gas() > 5.0 * charged.ns_per_gas() {
             return println!("{:?}: {}, and with the charge {charged}", slowest.recipe, slowest.cost);
