@@ -340,3 +340,14 @@ Timers that ran over 6 s late in `guard4`, `strag4` and `bigreplay` belong to th
 | not checked | B11, P15 to P17 and P21, since no sale was played; X21, X24, X48, X52 to X57; the speed targets |
 
 *Kept* means that these runs saw no breach. They did not attack what is left of the README's other known issues, which break some of these promises. Bugs 26 and 28 end in no certificate, so no client's record can show them.
+
+### Drills and cost
+
+Each ran once, with the machine to itself. The first row is of protocol version 6, before the fixes that this check tried, and the rest are of build D.
+
+| Run | Result |
+|---|---|
+| `blackout`, `bad-disks`, `comebacks`, `fresh-keys`, `greedy-tenant`, `slow-execution`, `ceremony` | passed. `hostile` and `watchers` could not start, since their players had not been copied beside them |
+| `onsale --subnets 4 --scale 0.25` | no violation, and the first row met. Holds waited 403 ms and buys 836, on 21.2 cores. At version 6 that was 269 and 559 ms on 21.1, and at 9ec18d6, 230 and 503 on 17.1 |
+| `weak-makers` | passed ([bug 69](bug-69-blocks-not-full.md)) |
+| `storms` | passed. In `stall` each buyer dialled 2.46 times, against 2.06 before and a limit of 3 |
