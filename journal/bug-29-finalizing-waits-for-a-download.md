@@ -53,3 +53,5 @@ About half a second of that work replayed the node's own old log, which the snap
 
 Four liars of thirteen later drew pieces from every node as fast as they could, through a stall of 3 s and after it, on links of 200 and 1,000 Mbit/s. Calls took no longer than without that. The simulator does not charge the state's thread for a piece.
 The argument above holds if to catch up is to hold the state. It does not excuse a return that the link could carry in 5 s, and on real processes the two larger cases have yet to keep to that.
+
+**On a quiet machine,** with all of these fixes, the two first cases (four nodes with 248 MB, and thirteen with 124 MB) kept P7 in one run each. On a busy one they miss it.

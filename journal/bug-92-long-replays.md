@@ -32,3 +32,5 @@ by a fifth of a second in each second: `the_replay_is_as_short_when_checkpoints_
 replay grows, with blocks that shrink to match, would put that off for much longer, and has not been tried.
 
 A second reader read the rule that lets a slowed node keep up, and found no fault. It changes when a block is executed, and not its result. No new attack on it was run.
+
+**On a quiet machine,** with all of these fixes, the first case kept P7 in its one run. [The record](promise-check.md#drills-and-cost) has what the fixes together cost a sale.

@@ -507,3 +507,6 @@ An independent reader, who wrote none of them, compared each with its earlier te
 `control_the_search_finds_large_values_that_are_deleted_and_put_back` failed in one full run of the tests, and in 1 of 14 runs by itself it had found nothing after 30 rounds. Since [bug 44](bug-44-unpaid-disk.md) no tenant is exempt from the price of the disk. That price
 hid the missing one: the recipe that the control should find took 1.4 to 1.8 ns a gas, no more than ordinary ones, so the clock decided which was the slowest. The controls now make the disk free, both with their charge and without it,
 as it was for their tenant before. The recipe then takes 9 to 12 ns, and 14 runs of 14 found it in the fifth round. The seed, the rounds and the factor of five are unchanged.
+
+An independent reader found all three controls as strict as they were. The search itself (`cargo xtask gas-search`) still counts the price of the disk, as a tenant pays it, so it can miss another price that is too low on large stores.
+The same reader found that the harness of `crates/consensus`, which now also counts payloads in the records of an outage, demands no less, and read [bug 86](bug-86-confirmation-kept-to-one-node.md)'s fix without finding a fault.

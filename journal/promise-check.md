@@ -351,3 +351,6 @@ Each ran once, with the machine to itself. The first row is of protocol version 
 | `onsale --subnets 4 --scale 0.25` | no violation, and the first row met. Holds waited 403 ms and buys 836, on 21.2 cores. At version 6 that was 269 and 559 ms on 21.1, and at 9ec18d6, 230 and 503 on 17.1 |
 | `weak-makers` | passed ([bug 69](bug-69-blocks-not-full.md)) |
 | `storms` | passed. In `stall` each buyer dialled 2.46 times, against 2.06 before and a limit of 3 |
+| `guard4`, `guard13` and `bigreplay` of the outside check, side by side | no violation. Their misses above were on a busy machine, and stand |
+
+The other drills, the whole gauntlet and a large search of seeds have not been run on version 7.
