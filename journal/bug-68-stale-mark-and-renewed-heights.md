@@ -7,28 +7,32 @@ reader's long read failed with `HeightNotRetained` after its first 10 s.
 
 **Cause.** Of the heights that had outlived their first lifetime, the oldest 16 were kept, whoever had asked.
 
-**Fix** (`crates/replica/src/proofs/retained.rs`). A height remembers the origins that renew it. When over 16 are renewed, one goes from the class,
-named or not, that has over half. It is the height whose least greedy reader holds most, so reading another's height does not endanger it. Among equals the newest goes.
+**Fix** (`crates/replica/src/proofs/retained.rs`, rule K7). A height remembers who renews it. A replica sees a gateway as one origin, so a gateway sends each later page as `QueryFor`, with a 16-bit digest of the
+reader's address. It passes on another's digest only from an address that its operator has reserved. (It cannot ration heights itself: a stranger would get a ration at each gateway.)
 
-A replica sees a gateway as one origin. So that rule still let a stranger who read through a real gateway cost a reader at another address its height, after 11 s. The gateway cannot ration heights itself: one page
-at 9 s keeps a height until 19 s, so it would have to refuse ordinary pages from a shared address, and a stranger would get a ration at each gateway. Instead it sends each later page as `QueryFor`, a new request that
-carries a 16-bit digest of the reader's address. A reader's greed is then the sum of two counts: the heights that its origin holds for readers no greedier than it, and those that its digest holds, likewise, through any
-origin. Anyone can name any digest at a replica, but invented readers all count against their origin. A gateway passes on another's digest only from an address that its operator has reserved.
+Each page counts against two accounts: the digest that it names, and the digest of its origin. So all that one address reads, directly, for invented readers or through honest gateways, meets in one account. When over 16 heights are
+renewed, the one goes whose most modest reader has the fullest account. So reading another's height does not endanger it. Among equals the newest goes. Three things keep readers from answering for others:
+
+- A reader's count leaves out readers who have more heights, so a gateway's modest users do not answer for its greedy ones.
+- A reader who comes directly, or through a named gateway, is *vouched for*. Its count leaves out all that are not, so a stranger who names its digest adds nothing.
+- A named gateway's own account counts a third, and the eight most modest heights of named gateways always stay.
+
+So against one address a lone reader keeps four heights, which is its fair part of a half. Eight readers behind named gateways keep one each, and so do seven who come directly.
 
 **Tests.** `one_address_cannot_hold_all_the_heights_that_are_renewed`; `nor_can_it_through_gateways_or_by_inventing_readers`;
-`nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica`; and, on real processes,
-`one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed`, which was an expected failure.
+`nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica`; `nor_from_a_reader_who_holds_two_heights`, which was an expected failure; `nor_by_renewing_heights_for_more_readers_than_are_remembered`; and
+`nor_in_any_other_way_from_readers_who_hold_a_fair_number`, which tries 35,000 random attacks on the figures of this page. On real processes:
+`one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed` and `nor_take_one_from_a_reader_with_three_by_coming_directly_as_well`.
 
-**Cost, and what is left.** The socket has a ninth kind of request, so replicas must be upgraded before their gateways. Clients need not know it. Up to 512 readers are remembered for each height, and replicas learn 16 bits about
-their addresses. An origin that invents readers can get up to twice its share. Sixteen addresses can still take all 16 heights of their class.
+**Cost, and limits.** The socket has a ninth kind of request, so replicas must be upgraded before their gateways. Clients need not know it. Up to 512 readers are remembered for each height, and replicas learn 16 bits about
+their addresses. Unnamed addresses are no longer assured half of the heights between them, but share by address with the named gateways' readers. Sixteen addresses can still take all but the named gateways' eight.
 
-**Independent attack.** The first form of this rule let one address choose a victim, with no gateway at all. It sent `QueryFor` itself, and renewed each of 16 heights both for an invented reader and in the victim's name. The victim's
-digest then had 17 heights, and its read failed after 10 s, whether it came directly or through a gateway. Now a digest's count, like an origin's, leaves out readers who have more heights than the one that is judged. So each origin that
-names a victim adds at most as many heights as the victim has. The second and third tests above failed before that change.
+A replica cannot tell a gateway with ten readers from one address that has invented ten, so it must choose how far to believe it. A gateway that is not named counts as one address, and a reader behind it is assured two heights, not four.
+A named one counts as three. If it lies, a reader elsewhere keeps two. If it is honest and its readers hold over twelve, one of them can lose to an address that has under a third as many.
 
-**Still open.** That is enough against a reader with two heights. One address took the eight of the unnamed class, and seven of the named: three through gateways, and four for invented readers, while it named the victim too.
-The victim's newer read failed with `HeightNotRetained`. `nor_from_a_reader_who_holds_two_heights` is expected to fail. No fix has been built. One to try is to count a digest that an unnamed origin has named apart from the
-same digest at a named one, which would not help those behind an unnamed gateway.
+**Independent attack.** The first rule went by origin alone, and a stranger who read through a real gateway cost another reader its height. The second let one address choose a victim: it renewed each height both for an invented reader and in the
+victim's name. The third added an origin's count to a digest's, and judged the named and the unnamed apart. One address then held 15 heights, and took one from a reader with two. It could also renew a height for a fifth reader, who was not
+remembered, so that the height counted against nobody. Now the last reader is always remembered.
 
 ## The stale mark
 

@@ -14,18 +14,46 @@ const SHARING_TIME: Duration = Duration::from_millis(250);
 
 /// However long it is read, a height is not kept for longer, because it keeps old nodes of the trie in memory.
 const LIFETIME_MAX: Duration = Duration::from_secs(120);
-/// How many heights may outlive their first lifetime. They are shared by origin, and then by reader.
+/// How many heights may outlive their first lifetime. They are shared by address.
 const RENEWED_MAX: usize = 16;
+/// A named gateway's readers together count as so many addresses. It is a limit because the gateway may be inventing them.
+const NAMED_SHARES: u32 = 3;
 /// How many readers of one height are remembered: in each class of origins, and of one origin.
 const READERS_MAX: usize = 256;
 const ORIGIN_READERS_MAX: usize = 4;
 
-/// Who reads a page. Anyone can name any digest, so it only divides its origin's share.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Who reads a page. Anyone can name any digest, so a page counts against its origin too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Reader {
     pub(super) origin: Origin,
     /// Of the origin's own address, unless that is a gateway which has named its client.
     pub(super) digest: u16,
+}
+
+/// What heights count against. All that one address reads, directly or through honest gateways, counts against one account.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Digest(u16),
+    NamedGateway(u64),
+}
+
+/// Whether nobody vouches for a reader's digest, and how many heights the reader has.
+type Rank = (bool, u32);
+
+impl Reader {
+    /// The accounts of its digest and of its origin, each with what one height counts for there.
+    fn accounts(self) -> [(Account, u32); 2] {
+        let of_origin = if self.origin.is_named {
+            (Account::NamedGateway(self.origin.address), 1)
+        } else {
+            (Account::Digest(self.origin.digest()), NAMED_SHARES)
+        };
+        [(Account::Digest(self.digest), NAMED_SHARES), of_origin]
+    }
+
+    fn rank(self, heights: u128) -> Rank {
+        (!self.origin.is_named && self.digest != self.origin.digest(), heights.count_ones())
+    }
 }
 
 /// The retained heights, oldest first.
@@ -81,14 +109,23 @@ impl RetainedHeights {
         retained.until =
             (now + RETAINED_HEIGHT_LIFETIME).clamp(retained.until, retained.since + LIFETIME_MAX);
         retained.readers.retain(|_, until| now < *until);
+        // The last reader is always remembered. Otherwise a height could be renewed without counting against anyone.
         let others = retained
             .readers
-            .keys()
-            .filter(|it| it.origin.is_named == reader.origin.is_named && **it != reader);
-        let neighbours = others.clone().filter(|it| it.origin == reader.origin);
-        if others.count() < READERS_MAX && neighbours.count() < ORIGIN_READERS_MAX {
-            retained.readers.insert(reader, retained.until);
+            .iter()
+            .filter(|(it, _)| it.origin.is_named == reader.origin.is_named && **it != reader);
+        let neighbours = others.clone().filter(|(it, _)| it.origin == reader.origin);
+        let displaced = if neighbours.clone().count() >= ORIGIN_READERS_MAX {
+            neighbours.min_by_key(|(_, until)| **until)
+        } else if others.clone().count() >= READERS_MAX {
+            others.min_by_key(|(_, until)| **until)
+        } else {
+            None
+        };
+        if let Some((&displaced, _)) = displaced {
+            retained.readers.remove(&displaced);
         }
+        retained.readers.insert(reader, retained.until);
         Some(retained.certificate)
     }
 
@@ -110,9 +147,6 @@ impl RetainedHeights {
     }
 
     /// While too many heights are renewed, the place of the one that must go.
-    ///
-    /// It is of the class that has over half of them. A height counts for the reader with the least [`usage`], so nobody can have
-    /// another's height dropped by reading it too. Among equals the newest goes, since its readers have least to lose.
     fn surplus(&self, now: Time) -> Option<usize> {
         let renewed = || self.0.iter().take_while(|retained| retained.is_renewed(now));
         renewed().nth(RENEWED_MAX)?;
@@ -121,23 +155,32 @@ impl RetainedHeights {
                 retained.readers.iter().filter(|(_, until)| now < **until).map(|(reader, _)| *reader),
             )
         };
-        let readers = Vec::from_iter(renewed().map(readers));
-        let usage = usage(&readers);
-        let is_named = |place: usize| readers[place].iter().any(|reader| reader.origin.is_named);
-        let are_most_named = (0..readers.len()).filter(|place| is_named(*place)).count() > RENEWED_MAX / 2;
-        let places = (0..readers.len()).filter(|place| is_named(*place) == are_most_named);
-        places.max_by_key(|place| readers[*place].iter().map(|reader| usage[reader]).min())
+        greediest(&Vec::from_iter(renewed().map(readers)))
     }
 }
 
-/// How much each reader of these heights is held to use. It is the sum of two counts of heights, and in both only readers who have
-/// no more than it has are counted.
+/// Rule K7. Of the heights that have these readers, the place of the one whose readers use most.
 ///
-/// - Those of its origin. So an origin gains little by inventing readers, and a gateway's modest users do not answer for its
-///   greedy ones.
-/// - Those of its digest through any origin. So an address gains little by using many gateways, and an origin that names
-///   another's digest can at most double that count.
-fn usage(readers: &[Vec<Reader>]) -> BTreeMap<Reader, u32> {
+/// A height counts for the reader with the least [`usage`], so nobody can have another's height dropped by reading it too. Among
+/// equals the newest goes, since its readers have least to lose. The most modest readers of named gateways keep half in any case.
+pub(super) fn greediest(readers: &[Vec<Reader>]) -> Option<usize> {
+    let usage = usage(readers);
+    let least = |place: usize, only_named: bool| {
+        let readers = readers[place].iter().filter(|reader| reader.origin.is_named || !only_named);
+        readers.map(|reader| usage[reader]).min()
+    };
+    let mut kept = Vec::from_iter((0..readers.len()).filter_map(|place| Some((least(place, true)?, place))));
+    kept.sort_unstable();
+    kept.truncate(RENEWED_MAX / 2);
+    let places = (0..readers.len()).filter(|place| kept.iter().all(|(_, kept)| kept != place));
+    places.max_by_key(|place| least(*place, false))
+}
+
+/// How much each reader of these heights is held to use: the count of the fuller of its two accounts, and then of the other.
+///
+/// Only the heights of readers whose [`Rank`] is no higher than its own are counted. So a gateway's modest users do not answer for its
+/// greedy ones. A stranger who names another's digest adds nothing to a reader who is vouched for, and at most doubles any other's count.
+fn usage(readers: &[Vec<Reader>]) -> BTreeMap<Reader, (u32, u32)> {
     // Sets of heights, with a bit for each place. Heights come due four a second, so there are seldom many over `RENEWED_MAX`.
     let mut of_reader = BTreeMap::<Reader, u128>::new();
     for (place, readers) in readers.iter().enumerate() {
@@ -145,19 +188,18 @@ fn usage(readers: &[Vec<Reader>]) -> BTreeMap<Reader, u32> {
             *of_reader.entry(*reader).or_default() |= 1 << place.min(127);
         }
     }
-    let (mut of_origin, mut of_digest) = (BTreeMap::new(), BTreeMap::new());
-    for (reader, own) in &of_reader {
-        *of_origin.entry((reader.origin, own.count_ones())).or_default() |= own;
-        *of_digest.entry((reader.digest, own.count_ones())).or_default() |= own;
+    let mut held = BTreeMap::<(Account, Rank), u128>::new();
+    for (reader, &own) in &of_reader {
+        for (account, _) in reader.accounts() {
+            *held.entry((account, reader.rank(own))).or_default() |= own;
+        }
     }
-    let usage_of = |(&reader, own): (&Reader, &u128)| {
-        let own = own.count_ones();
-        (reader, held_up_to(&of_origin, reader.origin, own) + held_up_to(&of_digest, reader.digest, own))
+    let usage_of = |(&reader, &own): (&Reader, &u128)| {
+        let [first, second] = reader.accounts().map(|(account, weight)| {
+            let no_higher = held.range((account, Rank::default())..=(account, reader.rank(own)));
+            weight * no_higher.fold(0, |all, (_, heights)| all | heights).count_ones()
+        });
+        (reader, (first.max(second), first.min(second)))
     };
     of_reader.iter().map(usage_of).collect()
-}
-
-/// How many heights a group has for its readers with at most `own` each. `held` is by group and by that number.
-fn held_up_to<G: Ord + Copy>(held: &BTreeMap<(G, u32), u128>, group: G, own: u32) -> u32 {
-    held.range((group, 0)..=(group, own)).fold(0, |all, (_, heights)| all | heights).count_ones()
 }

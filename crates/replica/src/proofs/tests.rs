@@ -512,9 +512,8 @@ fn nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica() {
     }
 }
 
-/// Bug 68, as far as it is open. The stranger has one address, and uses it directly and through four gateways.
+/// The stranger has one address, and uses it directly and through four gateways.
 #[test]
-#[should_panic(expected = "a reader lost one of two heights to an address with fifteen")]
 fn nor_from_a_reader_who_holds_two_heights() {
     let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
     let (victim, home) = (from(99, true), from(1, false));
@@ -546,6 +545,92 @@ fn nor_from_a_reader_who_holds_two_heights() {
             it.ask(victim, Request::QueryFor(0, query(ReadAt::Exactly(*height)), 2));
             let is_served = it.results(0).pop().unwrap().is_ok();
             assert!(is_served, "a reader lost one of two heights to an address with fifteen");
+        }
+    }
+}
+
+/// The stranger's fifth reader of a height renews it shortly before the first four are forgotten.
+#[test]
+fn nor_by_renewing_heights_for_more_readers_than_are_remembered() {
+    let from = |address| ConnectionId { origin: Origin { address, is_named: false }, number: address };
+    let (victim, stranger) = (from(99), from(1));
+    let (mut it, mut heights) = (Fixture::new(), Vec::new());
+    let query = |at| Query { subnet: SUBNET, at, ranges: vec![x()] };
+    for number in 0..17 {
+        heights.push(it.height);
+        it.query(ReadAt::Retained { min: it.height }, x()).unwrap();
+        it.set_x(&number.to_string());
+        for digest in (0..4).filter(|_| number < 16) {
+            it.ask(stranger, Request::QueryFor(1, query(ReadAt::Exactly(heights[number])), digest));
+        }
+        it.run(250);
+    }
+    it.run(5000);
+    for height in &heights[..16] {
+        it.ask(stranger, Request::QueryFor(1, query(ReadAt::Exactly(*height)), 4));
+    }
+
+    for second in 0..9 {
+        it.ask(victim, Request::Query(0, query(ReadAt::Exactly(heights[16]))));
+        assert!(it.results(0).pop().unwrap().is_ok(), "a read failed after {second} s");
+        it.run(1000);
+    }
+}
+
+/// Rule K7. One stranger holds the oldest of 17 heights, and may read the others too, by ways that are drawn at random.
+#[test]
+fn nor_in_any_other_way_from_readers_who_hold_a_fair_number() {
+    use super::retained::{Reader, greediest};
+
+    let (named, unnamed) =
+        (|address| Origin { address, is_named: true }, |address| Origin { address, is_named: false });
+    let (home, victim) = (unnamed(1), unnamed(2));
+    let by = |origin, user: Origin| Reader { origin, digest: user.digest() };
+    let crowd =
+        |count, way: &dyn Fn(Origin) -> Reader| Vec::from_iter((0..count).map(|it| way(unnamed(50 + it))));
+    // The honest readers of the newest heights, and whether the stranger is a named gateway that lies.
+    let cases = [
+        (vec![by(victim, victim); 4], false),
+        (vec![by(named(10), victim); 4], false),
+        (vec![by(unnamed(20), victim); 2], false),
+        (crowd(7, &|user| by(user, user)), false),
+        (crowd(8, &|user| by(named(10), user)), false),
+        (vec![by(victim, victim); 2], true),
+        (vec![by(named(10), victim); 2], true),
+    ];
+    let mut seed = 1u64;
+    let mut draw = |below: usize| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (seed >> 33) as usize % below
+    };
+    for (honest, is_gateway) in cases {
+        let origin = Origin { is_named: is_gateway, ..home };
+        let names = [home, victim, unnamed(10), unnamed(20), unnamed(50)];
+        let mut ways = Vec::from_iter(names.map(|name| by(origin, name)));
+        if !is_gateway {
+            ways.extend([named(10), named(11), named(12), unnamed(20), unnamed(21)].map(|it| by(it, home)));
+        }
+        for _ in 0..5_000 {
+            let (first_honest, mut readers) = (17 - honest.len(), vec![Vec::new(); 17]);
+            (first_honest..).zip(&honest).for_each(|(place, reader)| readers[place].push(*reader));
+            for way in &ways {
+                let (first, count) = (draw(17), draw(2) * draw(9));
+                readers.iter_mut().skip(first).take(count).for_each(|it| it.push(*way));
+            }
+            let (rest, pieces) = (draw(ways.len() + 3), 1 + draw(16));
+            for (place, readers) in readers.iter_mut().enumerate().filter(|(_, it)| it.is_empty()) {
+                let other = 100 + (place % pieces) as u64;
+                readers.push(match rest.checked_sub(ways.len()) {
+                    None => ways[rest],
+                    Some(0) if !is_gateway => by(named(other), home),
+                    Some(1) if !is_gateway => by(unnamed(other), home),
+                    Some(_) => by(origin, unnamed(other)),
+                });
+            }
+
+            let lost = greediest(&readers).unwrap();
+
+            assert!(lost < first_honest, "a reader lost height {lost} of {readers:?}");
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{SinkExt, StreamExt};
 use tess_cluster::Gateway;
+use tess_fair::Origin;
 use tess_protocol::api::{Query, ReadAt, Rejection, Request, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, decode, encode};
@@ -21,6 +22,10 @@ const HEIGHTS: usize = 16;
 /// Someone with an address of their own.
 struct Reader(WebSocketStream<TcpStream>);
 
+fn query(at: ReadAt) -> Query {
+    Query { subnet: SUBNET, at, ranges: vec![KeyRange::only(keys::last_block())] }
+}
+
 impl Reader {
     async fn at(address: Ipv4Addr, gateway: &str) -> Self {
         let socket = TcpSocket::new_v4().unwrap();
@@ -30,8 +35,11 @@ impl Reader {
     }
 
     async fn read(&mut self, at: ReadAt) -> Result<Height, Rejection> {
-        let query = Query { subnet: SUBNET, at, ranges: vec![KeyRange::only(keys::last_block())] };
-        self.0.send(encode(&vec![Request::Query(0, query)]).into()).await.unwrap();
+        self.ask(Request::Query(0, query(at))).await
+    }
+
+    async fn ask(&mut self, request: Request) -> Result<Height, Rejection> {
+        self.0.send(encode(&vec![request]).into()).await.unwrap();
         match decode::<Vec<_>>(&self.0.next().await.unwrap().unwrap().into_data()).unwrap().pop() {
             Some(Response::Read(_, answer)) => answer.map(|proof| proof.certificate.header.height),
             other => panic!("{other:?}"),
@@ -82,5 +90,60 @@ async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renew
                 began.elapsed()
             );
         }
+    }
+}
+
+/// Bug 68. The stranger renews eight heights at the replica itself. It renews six through a named gateway, and at the replica
+/// for invented readers and in the honest reader's name.
+#[tokio::test]
+async fn nor_take_one_from_a_reader_with_three_by_coming_directly_as_well() {
+    let named_gateways = vec![Ipv4Addr::LOCALHOST.into()];
+    let site = Site::new(tess_cluster::Options { nodes: 1, gateways: 1, named_gateways, ..options() }).await;
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();
+    let (gateway, replica) = (&site.cluster.network().gateways[0], &site.addresses(0).api);
+    let (strangers_address, honest_address) = (Ipv4Addr::new(127, 9, 1, 1), Ipv4Addr::new(127, 9, 2, 1));
+    let mut direct = Reader::at(strangers_address, replica).await;
+    let mut relayed = Reader::at(strangers_address, gateway).await;
+    let mut honest = Reader::at(honest_address, gateway).await;
+    let victim = Origin::new(honest_address.into(), false).digest();
+    let (mut hoard, mut wanted, mut newest) = (Vec::new(), Vec::new(), Height::GENESIS);
+    let mut renew = async |hoard: &[Height], relayed: &mut Reader| {
+        for (number, &height) in (0..).zip(hoard) {
+            let at = ReadAt::Exactly(height);
+            let names = match number {
+                0..8 => vec![0],
+                8..11 => vec![victim, number],
+                _ => vec![number],
+            };
+            for name in names {
+                _ = direct.ask(Request::QueryFor(0, query(at), name)).await;
+            }
+            if number >= 8 {
+                _ = relayed.read(at).await;
+            }
+        }
+    };
+
+    while wanted.len() < 3 {
+        if hoard.len() < HEIGHTS - 2 {
+            newest = relayed.retain_above(newest).await;
+            hoard.push(newest);
+        } else {
+            newest = honest.retain_above(newest).await;
+            wanted.push(newest);
+        }
+        renew(&hoard, &mut relayed).await;
+    }
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(15) {
+        honest.renew(&mut wanted).await;
+        assert_eq!(
+            wanted.len(),
+            3,
+            "a stranger has cost another reader a height, after {:?}",
+            began.elapsed()
+        );
+        renew(&hoard, &mut relayed).await;
+        sleep(Duration::from_secs(1)).await;
     }
 }
