@@ -6,10 +6,12 @@
 the answer in its socket. A replica that was slow for 2 s, or said `Overloaded` four times, had the same effect. On real processes, a gateway that was paused for 3 s with a page under way refused it seven times of eight, and never with the fix.
 
 **Fix** (`send_to_retainer` in `crates/client/src/dispatch/mod.rs`). For a gateway's page, silence is no answer. It waits at every replica that it has asked until the read's 5 s are over, and then says `Unavailable`.
-`Overloaded` is passed on as that. The gateway says `HeightNotRetained` only if the replicas that had the height refuse it or are gone.
+`Overloaded` and `Unavailable` are passed on as that. The gateway says `HeightNotRetained` only if every source that had the height says so or is gone.
 
 **Test.** `a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must_wait`.
 
 **Cost.** If a replica swallows a page, the gateway answers after 5 s and not 2. The shipped clients do not wait for that, since they have limits of their own (rules T1 and H6).
 
-**Independent attack.** By reading only. A gateway that has lost its link to the only replica with the height, or shuns it, still says `HeightNotRetained` at once. That is true of what it can serve, and the client starts again.
+**Independent attack.** It paused a real node under one gateway, and under two in a row. A source's `Unavailable` still became `HeightNotRetained`. A node that has just woken says that, and so does an inner gateway
+whose own page is late, so a second gateway undid the fix. That is now a case of the test. A gateway that has lost its link to the only replica with the height, or shuns it, still says `HeightNotRetained` at once.
+That is true of what it can serve, and the client starts again.

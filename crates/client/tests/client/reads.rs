@@ -77,6 +77,9 @@ fn a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must
     assert!(matches!(page_from(&|_| Manner::Paused).error(), Error::ReadTimedOut { .. }));
     let busy = page_from(&|_| Manner::Rejects(Rejection::Overloaded));
     assert_eq!(busy.error().rejection(), Some(&Rejection::Overloaded));
+    // So says a replica that has just woken, and a gateway behind this one whose own page is late.
+    let away = page_from(&|_| Manner::Rejects(Rejection::Unavailable));
+    assert_eq!(away.error().rejection(), Some(&Rejection::Unavailable));
     let gone = page_from(&|height| Manner::Rejects(Rejection::HeightNotRetained(height)));
     assert!(matches!(gone.error(), Error::HeightExpired(_)));
     assert!(matches!(page_from(&|_| Manner::Dead).error(), Error::HeightExpired(_)));
