@@ -1,7 +1,5 @@
 # Bug 48: one address kept a tenant's allowance for outcomes full
 
-Neither one address nor a lying node can now shut out the users at other addresses. Those who share the stranger's gateway can still be, for 90 s.
-
 **How it showed.** A stranger asked one cell for 16 KB replies, 400 times a second, against an allowance of 16 MiB. Of 2,000 honest calls to another cell, 194 got through in 300 s.
 
 **Cause.** The allowance was the whole tenant's, it went to whoever came first, and when it was full every call was turned away (rule O4).
@@ -16,13 +14,21 @@ That left the cells that do give them. A lying node can fill the allowance at an
 must not count, or a subnet that is cut off would stop calls that do not need it ([bug 41](bug-41-outcome-room-of-unanswered-calls.md)). So each author has a part beyond the allowance, which only its own calls can use, and only
 while the allowance is full (rule O5). By then the stranger holds too much to be let in, and honest nodes' parts go to the others.
 
+If the stranger's calls came through a gateway, it was the gateway that held too much, and its other users were refused for 90 s. So a gateway sends each call as `CallFor`, with an *alias* for its client's address. A node lets an alias
+hold a quarter of its gateway's share, and charges what it holds beyond that to the alias alone. An alias counts only at the address that gave it, so nobody can use up another's. A gateway makes them with a secret key, and believes
+its clients' own aliases only if their address is reserved. An address that invents aliases gains nothing: once it is over its share, the aliases must stay under three quarters of it, and three that each take a fifth of what is free
+get 49% of the allowance, where an address without any gets 50%. An alias answers for calls that wait for another subnet only where its address does, so bug 41 stays fixed.
+
 **Tests.** In the simulator: `one_address_cannot_keep_a_tenants_outcome_allowance_full`, `nor_the_users_of_a_cell_that_gives_large_replies_out`, and `nor_does_a_burst_of_calls_for_large_replies`, in which
 the users want large replies too and the stranger also uses early calls. `nor_do_calls_for_large_replies_that_wait_for_another_subnet` delays the replies.
 `a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share` shows that a share only delays an honest client.
 In ingress, `a_call_passes_its_addresses_share_of_outcomes_if_early_calls_wait_for_it` guards against a client's early calls keeping out the one that they wait for.
 For the parts: `a_lying_node_cannot_keep_a_cell_that_gives_large_replies_from_the_other_nodes_users` and `the_authors_parts_add_half_an_allowance_at_most_and_come_back` in execution,
 and `nor_the_first_time_that_a_cell_gives_large_replies` and `nor_can_the_stranger_then_take_the_nodes_parts` in the simulator.
-On real processes: `one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes`.
+For aliases: `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway`, `nor_can_the_stranger_then_take_its_gateways_share`,
+`an_address_that_invents_aliases_gets_no_more_large_replies_than_one_that_does_not` and `an_alias_is_not_held_to_its_calls_that_wait_for_a_subnet`. The first was an expected failure whose stranger and user sent plain calls from one address.
+They now have two aliases, as a gateway would give them, and it runs with the gateway named and not. Its workload, times and demand are the same.
+On real processes: `one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes`, `nor_can_it_shut_the_gateways_other_users_out_with_replies_that_are_delayed` and `nor_those_of_a_gateway_that_the_nodes_have_not_named`.
 
 **Cost.** It changes what a block does. A tenant's large outcomes may take two and a half times its allowance, and its small ones are charged to nobody: a subnet that runs 50,000 calls a second
 can hold up to 780 MB of them. An address cannot use what the others leave. With the least allowance and 13 nodes it may have 40 calls under way at a node and 16 at a gateway, and get
@@ -31,11 +37,13 @@ about 75 and 32 of the largest replies in 90 s. Those figures grow with the stor
 The rows of usage and of marks each have a new field, and the top byte of a receipt's number names the part. A part is small: with those figures it holds 39 of the largest replies.
 A liar can bring a tenant to twice its allowance, where early calls are turned away, so that a client whose calls arrive out of order must send them again.
 
-**What is left.** Nodes see a gateway as one address. If the stranger's delayed calls came through one, that gateway holds too much, and its other users are refused for 90 s: at that cell if the gateway is named, and otherwise
-at all of the tenant's. `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway` is expected to fail. A gateway could count delayed calls to every cell, or tell nodes which of its clients a call is from. Neither has been built.
-The first would bring bug 41 back for each address: with the least allowance, 32 calls that wait for a subnet which is cut off would stop all its other calls. The second changes what gateways send to nodes.
+The socket has a tenth kind of request, which adds 5 bytes to each call from a gateway. A new gateway can pass no call to an old node, so gateways are upgraded last. Clients need not know it. Nodes learn which calls through
+a gateway came from one address, but nothing about the address. While the allowance is full, a gateway's client may have three calls under way at each node, with the figures above.
 
-Many addresses together can use up the parts too. So can one, beside a liar, if its calls stay unanswered for many minutes. A cell whose calls are on trial (rule Q7) gets nothing from the parts.
+**Limits.** Three addresses behind one gateway can still shut out its other users for 90 s, since a node cannot tell them from one address that invents aliases. So can a gateway's honest users, if they hold more than its share of what
+a stranger has left.
+
+Many addresses together can use up the parts. So can one, beside a liar, if its calls stay unanswered for many minutes. A cell whose calls are on trial (rule Q7) gets nothing from the parts.
 
 **Independent attack.** It showed that one lying node of four shut a cell's users out within 15 s, and added rule O5. An attack on that rule stored early calls while the allowance was empty, and then let them go
 through the liar's part with calls that had small replies. That reached 4.8 times the allowance, and only the 8 MiB of early calls bounded it. Now they take the part too: see

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hyper::Uri;
 use tess_client::SourceState;
 use tess_client::dispatch::Question;
-use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
+use tess_protocol::api::{Alias, Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{Height, SignedCall, SubnetId};
 use tess_server::{Server, Service, SessionId, parameter};
@@ -239,8 +239,9 @@ impl State {
         let Some(&Session { subnet, .. }) = self.clients.sessions.get(&session) else { return };
         let nothing = || Selection { subnet, ranges: Vec::new() };
         let refusal = match request {
-            Request::Call(call) => self.admit_call(session, call, None),
-            Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass)),
+            Request::Call(call) => self.admit_call(session, call, None, None),
+            Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass), None),
+            Request::CallFor(call, pass, alias) => self.admit_call(session, call, pass, Some(alias)),
             Request::Read(tag, Read { height_min, ranges }) => self.admit_query(
                 session,
                 tag,
@@ -273,7 +274,13 @@ impl State {
     }
 
     /// Returns the refusal, if there is one.
-    fn admit_call(&mut self, session: SessionId, call: SignedCall, pass: Option<Bytes>) -> Option<Response> {
+    fn admit_call(
+        &mut self,
+        session: SessionId,
+        call: SignedCall,
+        pass: Option<Bytes>,
+        alias: Option<Alias>,
+    ) -> Option<Response> {
         self.clients.counters.calls += 1;
         // A repeat needs no room. To refuse it would make its sender give up on the original.
         let under_way = self.clients.sessions[&session].calls.get(&call.id());
@@ -287,7 +294,7 @@ impl State {
         };
         match permit {
             Ok(permit) => {
-                self.calls.push(Unchecked { session, call, pass, permit });
+                self.calls.push(Unchecked { session, call, pass, alias, permit });
                 None
             }
             Err(Rejection::WrongSubnet(_)) => {

@@ -73,7 +73,7 @@ impl Shares {
         let (tenant, time) = (call.cell().tenant, self.time(now));
         if origin.is_named || call.cell().is_manager() {
             return true;
-        } else if !self.outcomes.allows(time, call, origin) {
+        } else if !self.outcomes.allows(time, call, origin, None) {
             return false;
         }
         if call.nonce() == Nonce(0)
@@ -86,7 +86,7 @@ impl Shares {
             }
             calls.push((tenant, call.id(), now + NEW_KEYS_PERIOD));
         }
-        self.outcomes.take(time, call, origin);
+        self.outcomes.take(time, call, origin, None);
         true
     }
 

@@ -8,7 +8,7 @@ use tess_client::dispatch::{Done, Job, Question, Subscriber};
 use tess_client::{
     CancelToken, ConnectionPool, Error, Options, Page, Reading, Receipt, SourceState, Verifier,
 };
-use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
+use tess_protocol::api::{Alias, ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CallId, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
 use tess_server::SessionId;
@@ -100,6 +100,7 @@ impl Upstream {
         session: SessionId,
         call: SignedCall,
         pass: Option<Bytes>,
+        alias: Alias,
         cancel: CancelToken,
     ) {
         let (events, id, subnet) = (self.events.clone(), call.id(), call.cell().subnet);
@@ -116,7 +117,7 @@ impl Upstream {
                 Err(error) => Event::CallEnded(session, subnet, id, rejection_for(&error)),
             });
         };
-        self.calls.order(subnet, Job::Relay { call, pass, cancel, listener: Box::new(listener) });
+        self.calls.order(subnet, Job::Relay { call, pass, alias, cancel, listener: Box::new(listener) });
     }
 
     /// Reads the newest state for whoever waits for this selection.

@@ -1,5 +1,4 @@
 use tess_consensus::{Message, Proposal};
-use tess_protocol::api::Request;
 use tess_protocol::{Block, Identity, Payload};
 use tess_replica::{Effect, Input, PeerMessage};
 
@@ -12,9 +11,7 @@ pub(crate) struct Mute {
 impl Tamper for Mute {
     fn input(&mut self, mut input: Input, _: &mut Vec<Effect>) -> Option<Input> {
         match &mut input {
-            Input::Requests(_, requests) => {
-                requests.retain(|request| !matches!(request, Request::Call(_) | Request::CallWithPass(..)))
-            }
+            Input::Requests(_, requests) => requests.retain(|request| request.call().is_none()),
             // Shown its own emptied block, the replica inside would denounce itself.
             Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal)))
                 if proposal.block.maker == self.identity.node.index =>

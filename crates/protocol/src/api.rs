@@ -13,6 +13,9 @@ use crate::{
 /// Chosen by the client, to match a response to its request.
 pub type Tag = u32;
 
+/// Chosen by a gateway, to tell its clients' addresses apart. It means nothing beyond that gateway.
+pub type Alias = u32;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Runs the call unless it has run, and either way sends its outcomes once they are certified.
@@ -31,6 +34,18 @@ pub enum Request {
     Unsubscribe(Tag),
     /// A query that a gateway passes on, with a digest of its reader's address. Renewed heights are shared by that (rule K7).
     QueryFor(Tag, Query, u16),
+    /// A call that a gateway passes on, with its pass if it has one, and the gateway's alias for the address that it came from (rule V7).
+    CallFor(SignedCall, Option<Bytes>, Alias),
+}
+
+impl Request {
+    /// The call, if this is any of the requests that make one.
+    pub fn call(&self) -> Option<&SignedCall> {
+        match self {
+            Self::Call(call) | Self::CallWithPass(call, _) | Self::CallFor(call, ..) => Some(call),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -120,7 +135,7 @@ pub enum Rejection {
     /// Only ever the answer to [`ReadAt::Exactly`], so clients that do not know it never receive it.
     #[error("this replica does not keep height {0}; nothing was read; start again from the first page")]
     HeightNotRetained(Height),
-    /// Only ever the answer to [`Request::CallWithPass`], so clients that do not know it never receive it.
+    /// Only ever the answer to a call with a pass, so clients that do not know it never receive it.
     #[error("the pass is not the tenant's, is for another key, or is not valid at this time; get a new one")]
     BadPass,
     #[error("the operator has suspended the tenant, so the call was not accepted")]

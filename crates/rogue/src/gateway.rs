@@ -46,7 +46,7 @@ impl RogueGateway {
 impl Interceptor for RogueGateway {
     fn request(&self, session: SessionId, request: Request, respond: &dyn Fn(&Response)) -> Option<Request> {
         let replayed = match &request {
-            Request::Call(_) | Request::CallWithPass(..) if self.lie.get() == Some(Lie::Swallow) => {
+            _ if request.call().is_some() && self.lie.get() == Some(Lie::Swallow) => {
                 return None;
             }
             Request::Query(tag, Query { subnet, at: ReadAt::Newest { min }, ranges }) => self

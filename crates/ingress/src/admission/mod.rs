@@ -19,15 +19,15 @@ mod usage;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use check::Unverified;
 pub use check::{CheckedCalls, SignatureCheck};
+use check::{Unverified, Verified};
 use new_keys::NewKeys;
 pub use outcome_shares::{CallProgress, OutcomeShares};
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
 use tess_fair::{ConnectionId, Origin};
 use tess_peers::RateLimiter;
-use tess_protocol::api::Rejection;
+use tess_protocol::api::{Alias, Rejection};
 use tess_protocol::{
     CallId, IssuedPass, Nonce, OutcomeRoom, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
 };
@@ -126,13 +126,14 @@ impl Admission {
     }
 
     /// Accepts a call for a signature check. A refusal here is cheap, and changes nothing, so it may go by what the call
-    /// claims.
+    /// claims. `alias` is present if the connection says that it passes the call on for a client of its own.
     pub fn offer(
         &mut self,
         now: Time,
         call: SignedCall,
         pass: Option<&[u8]>,
         from: ConnectionId,
+        alias: Option<Alias>,
     ) -> Result<(), Rejection> {
         let cell = call.cell();
         let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
@@ -160,26 +161,32 @@ impl Admission {
             Some(pass) => call.with_pass(pass),
             None => call,
         };
-        if !self.is_within_shares(now, &call, from.origin) {
+        if !self.is_within_shares(now, &call, from.origin, alias) {
             return Err(Rejection::Overloaded);
         }
-        self.unverified.push(Unverified { call, standing, from, since: now }, &mut self.refusals);
+        self.unverified.push(Unverified { call, standing, from, alias, since: now }, &mut self.refusals);
         Ok(())
     }
 
     /// Rules V6 and V7. Whether the address may have more of what is short in the state of the call's tenant.
-    fn is_within_shares(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+    fn is_within_shares(
+        &mut self,
+        now: Time,
+        call: &SignedCall,
+        origin: Origin,
+        alias: Option<Alias>,
+    ) -> bool {
         let (cell, time) = (call.cell(), self.block_time(now));
         cell.is_manager()
-            || (self.outcome_shares.allows(now, call, origin)
+            || (self.outcome_shares.allows(now, call, origin, alias)
                 && (!self.is_guests_first(call) || self.new_keys.allows(time, cell.tenant, origin)))
     }
 
     /// Counts a call against its address. Returns false, and counts nothing, if that has had its share.
-    fn take_shares(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
-        let is_within_shares = self.is_within_shares(now, call, origin);
+    fn take_shares(&mut self, now: Time, call: &SignedCall, origin: Origin, alias: Option<Alias>) -> bool {
+        let is_within_shares = self.is_within_shares(now, call, origin, alias);
         if is_within_shares && !call.cell().is_manager() {
-            self.outcome_shares.take(now, call, origin);
+            self.outcome_shares.take(now, call, origin, alias);
             if self.is_guests_first(call) {
                 self.new_keys.take(self.block_time(now), call.cell().tenant, origin);
             }
@@ -260,15 +267,15 @@ impl Admission {
     /// The calls for the next batch. It stops at the call that reaches `bytes_max`, which may
     /// therefore pass it, so that a large call neither starves nor blocks others. The calls always fit in a batch.
     pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken {
-        let mut taken = self.queue.take(now, bytes_max, is_executed);
-        taken.calls.retain(|&(ref call, connection)| {
-            let is_taken = self.take_shares(now, call, connection.origin);
+        let (mut calls, executed) = self.queue.take(now, bytes_max, is_executed);
+        calls.retain(|call| {
+            let is_taken = self.take_shares(now, call.call(), call.connection().origin, call.alias());
             if !is_taken {
-                self.refusals.push(Refusal { connection, call: call.id(), why: Rejection::Overloaded });
+                self.refusals.push(call.overloaded());
             }
             is_taken
         });
-        taken
+        Taken { calls: calls.into_iter().map(Verified::into_parts).collect(), executed }
     }
 
     /// Takes what a block has done with its calls, whichever node's they were.

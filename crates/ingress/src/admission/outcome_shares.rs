@@ -2,12 +2,16 @@
 //!
 //! An outcome keeps its room for 90 s, so it is too late to share once the allowance is full. Instead an address may hold
 //! only as much as is still free. One that wants it all gets half, and the rest is there for whoever holds less.
+//!
+//! A gateway is one address, and gives each of its clients an alias. What an alias holds beyond a quarter of the address's share
+//! stops that client, and not the others. Anyone can invent aliases, so the address's own limit still holds for the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tess_crypto::PublicKey;
 use tess_fair::Origin;
+use tess_protocol::api::Alias;
 use tess_protocol::limits::{ARGS_BYTES_MAX, OUTCOME_LIFETIME};
 use tess_protocol::{CallId, CellId, Nonce, OutcomeRoom, SignedCall, TenantId, Time};
 
@@ -25,6 +29,11 @@ const PART_DIVISOR: u64 = 4;
 const GAP_CALLS: u64 = 8;
 /// A gateway knows neither what is free nor how many gateways there are. This leaves half if one address uses sixteen.
 const GATEWAY_PARTS: u64 = 32;
+/// An alias may hold one part in this many of its address's share.
+const ALIAS_DIVISOR: u64 = 4;
+/// An address that has passed its share may still hold as much as so many aliases, if none counts for more than it may hold.
+/// Each of them takes a fifth of what is free, so an address that invents them gets 1 - (4/5)³, which is under half.
+const FULL_ALIASES_MAX: usize = 3;
 
 /// Whom a call counts against. A named gateway's users are counted cell by cell, so that those of one cannot shut out the rest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +41,8 @@ struct Holder {
     tenant: TenantId,
     origin: Origin,
     cell: Option<CellId>,
+    /// A call that has an alias counts against that, and also against the holder that is the same but has none.
+    alias: Option<Alias>,
 }
 
 /// A client's calls to a cell, and one's place among them.
@@ -68,6 +79,8 @@ pub struct OutcomeShares {
     calls: BTreeMap<CallId, (Holder, Stage, Time)>,
     expiries: BTreeSet<(Time, CallId)>,
     holdings: BTreeMap<Holder, Holding>,
+    /// The aliases of each holder that has any, in the order of [`Holding::bytes`].
+    aliases: BTreeSet<(Holder, u64, Alias)>,
     /// The calls under way of all the addresses that are not named.
     under_way: BTreeMap<TenantId, u64>,
     /// The cells that have given any of these calls a large outcome. The tenants' quotas of cells bound it.
@@ -75,12 +88,31 @@ pub struct OutcomeShares {
 }
 
 impl Holder {
-    fn of(call: &SignedCall, origin: Origin) -> Self {
-        Self { tenant: call.cell().tenant, origin, cell: origin.is_named.then_some(call.cell()) }
+    fn of(call: &SignedCall, origin: Origin, alias: Option<Alias>) -> Self {
+        Self { tenant: call.cell().tenant, origin, cell: origin.is_named.then_some(call.cell()), alias }
     }
 }
 
 impl Holding {
+    /// The most that its calls can come to hold.
+    fn bytes(&self) -> u64 {
+        self.held_bytes + (self.under_way + self.delayed) * CALL_BYTES
+    }
+
+    fn add(&mut self, call: CallId, stage: Stage, sign: i64) {
+        let add = |sum: &mut u64, amount: u64| *sum = sum.saturating_add_signed(sign * amount as i64);
+        match stage {
+            Stage::Sent(_) | Stage::Accepted(_) => add(&mut self.under_way, 1),
+            Stage::Delayed(_) => add(&mut self.delayed, 1),
+            Stage::Held(bytes) => add(&mut self.held_bytes, bytes),
+        }
+        match stage {
+            Stage::Sent(turn) if sign > 0 => _ = self.sent.insert((turn, call)),
+            Stage::Sent(turn) => _ = self.sent.remove(&(turn, call)),
+            _ => {}
+        }
+    }
+
     /// Whether the call's client has calls to the same cell that have no outcome, all with higher nonces.
     fn awaits(&self, call: &SignedCall) -> bool {
         let (cell, client) = (call.cell(), call.sender());
@@ -91,8 +123,18 @@ impl Holding {
 
 impl OutcomeShares {
     pub(super) fn new(nodes: usize) -> Self {
-        let (rooms, calls, expiries, holdings, under_way, large_cells) = Default::default();
-        Self { parts: nodes as u64, is_node: true, rooms, calls, expiries, holdings, under_way, large_cells }
+        let (rooms, calls, expiries, holdings, aliases, under_way, large_cells) = Default::default();
+        Self {
+            parts: nodes as u64,
+            is_node: true,
+            rooms,
+            calls,
+            expiries,
+            holdings,
+            aliases,
+            under_way,
+            large_cells,
+        }
     }
 
     pub fn of_gateway() -> Self {
@@ -103,10 +145,10 @@ impl OutcomeShares {
         self.rooms = rooms.collect();
     }
 
-    /// Whether the address has room for the call.
-    pub fn allows(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+    /// Whether the address, and its client if it names one, has room for the call.
+    pub fn allows(&mut self, now: Time, call: &SignedCall, origin: Origin, alias: Option<Alias>) -> bool {
         self.expire(now);
-        let holder = Holder::of(call, origin);
+        let holder = Holder::of(call, origin, None);
         let (Some(room), Some(holding)) = (self.rooms.get(&holder.tenant), self.holdings.get(&holder)) else {
             return true;
         };
@@ -125,13 +167,29 @@ impl OutcomeShares {
             if self.is_node && !origin.is_named { self.under_way[&holder.tenant] } else { holding.under_way };
         let may_be_large = !origin.is_named && (is_full || self.large_cells.contains(&call.cell()));
         let delayed = if may_be_large { holding.delayed } else { holding.delayed.min(room.waiting) };
-        let calls = holding.under_way + delayed + all;
-        let calls = calls.saturating_sub(if holding.awaits(call) { 2 * GAP_CALLS } else { 0 });
-        holding.held_bytes + calls * CALL_BYTES < free / self.parts
+        let (share, gap) = (free / self.parts, if holding.awaits(call) { GAP_CALLS } else { 0 });
+        let calls = (holding.under_way + delayed + all).saturating_sub(2 * gap);
+        let has_room = holding.held_bytes + calls * CALL_BYTES < share;
+        if alias.is_none() {
+            return has_room;
+        }
+
+        let alias_share = share / ALIAS_DIVISOR;
+        let has_alias_room = self.holdings.get(&Holder { alias, ..holder }).is_none_or(|own| {
+            let calls = own.under_way + if may_be_large { own.delayed } else { 0 };
+            own.held_bytes + calls.saturating_sub(gap) * CALL_BYTES < alias_share
+        });
+        let largest = self.aliases.range((holder, 0, 0)..=(holder, u64::MAX, Alias::MAX)).rev();
+        let excess: u64 =
+            largest.take(FULL_ALIASES_MAX).map(|(_, bytes, _)| bytes.saturating_sub(alias_share)).sum();
+        let rest = (holding.bytes() - excess).saturating_sub(gap.min(holding.under_way) * CALL_BYTES);
+        let has_room_without_excess = rest < FULL_ALIASES_MAX as u64 * alias_share
+            && rest + all.saturating_sub(gap) * CALL_BYTES < share;
+        has_alias_room && (has_room || has_room_without_excess)
     }
 
-    pub fn take(&mut self, now: Time, call: &SignedCall, origin: Origin) {
-        let holder = Holder::of(call, origin);
+    pub fn take(&mut self, now: Time, call: &SignedCall, origin: Origin, alias: Option<Alias>) {
+        let holder = Holder::of(call, origin, alias);
         if self.rooms.contains_key(&holder.tenant) && !self.calls.contains_key(&call.id()) {
             let stage = Stage::Sent((call.cell(), call.sender(), call.nonce()));
             self.insert(call.id(), holder, stage, now + SENT_LIFETIME);
@@ -181,25 +239,29 @@ impl OutcomeShares {
 
     /// Adds a call to the sums (1), or takes it out (-1).
     fn count(&mut self, call: CallId, holder: Holder, stage: Stage, sign: i64) {
-        let add = |sum: &mut u64, amount: u64| *sum = sum.saturating_add_signed(sign * amount as i64);
-        let (holding, all) =
-            (self.holdings.entry(holder).or_default(), self.under_way.entry(holder.tenant).or_default());
-        match stage {
-            Stage::Sent(_) | Stage::Accepted(_) => {
-                add(&mut holding.under_way, 1);
-                add(all, (!holder.origin.is_named).into());
-            }
-            Stage::Delayed(_) => add(&mut holding.delayed, 1),
-            Stage::Held(bytes) => add(&mut holding.held_bytes, bytes),
+        let all = self.under_way.entry(holder.tenant).or_default();
+        if matches!(stage, Stage::Sent(_) | Stage::Accepted(_)) && !holder.origin.is_named {
+            *all = all.saturating_add_signed(sign);
         }
-        match stage {
-            Stage::Sent(turn) if sign > 0 => _ = holding.sent.insert((turn, call)),
-            Stage::Sent(turn) => _ = holding.sent.remove(&(turn, call)),
-            _ => {}
+        let address = Holder { alias: None, ..holder };
+        self.update(address, |holding| holding.add(call, stage, sign));
+        if let Some(alias) = holder.alias {
+            let (before, after) = self.update(holder, |holding| holding.add(call, stage, sign));
+            self.aliases.remove(&(address, before, alias));
+            self.aliases.extend((after > 0).then_some((address, after, alias)));
         }
+    }
+
+    /// Changes a holding, and returns its bytes before and after.
+    fn update(&mut self, holder: Holder, change: impl FnOnce(&mut Holding)) -> (u64, u64) {
+        let holding = self.holdings.entry(holder).or_default();
+        let before = holding.bytes();
+        change(holding);
+        let after = holding.bytes();
         if *holding == Holding::default() {
             self.holdings.remove(&holder);
         }
+        (before, after)
     }
 }
 

@@ -89,14 +89,14 @@ impl Node {
     pub(crate) fn offer(&mut self, from: Name, call: &SignedCall, copies: usize) {
         let connection = self.connection(from);
         for _ in 0..copies {
-            let offered = self.admission.offer(self.now, call.clone(), None, connection);
+            let offered = self.admission.offer(self.now, call.clone(), None, connection, None);
             self.refused_at_once.extend(offered.err().map(|why| (from, why)));
         }
     }
 
     pub(crate) fn offer_with_pass(&mut self, from: Name, call: &SignedCall, pass: &[u8]) {
         let connection = self.connection(from);
-        let offered = self.admission.offer(self.now, call.clone(), Some(pass), connection);
+        let offered = self.admission.offer(self.now, call.clone(), Some(pass), connection, None);
         self.refused_at_once.extend(offered.err().map(|why| (from, why)));
     }
 

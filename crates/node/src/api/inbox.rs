@@ -86,6 +86,6 @@ impl Inbox {
 
 /// A call waits for the next batch anyway, and nothing waits for a close.
 fn is_answered_at_once(input: &Input) -> bool {
-    let is_call = |request: &Request| matches!(request, Request::Call(_) | Request::CallWithPass(..));
+    let is_call = |request: &Request| request.call().is_some();
     matches!(input, Input::Requests(_, requests) if !requests.iter().all(is_call))
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{SinkExt, StreamExt};
 use probe::{Op, script};
 use tess_client::{Client, ConnectionPool, Keys, Options, Upstream};
@@ -57,6 +57,14 @@ impl Front {
 }
 
 impl Socket {
+    /// From an address that nobody else has.
+    async fn of_stranger(address: &str) -> Self {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 9], 0).into()).unwrap();
+        let stream = MaybeTlsStream::Plain(socket.connect(address.parse().unwrap()).await.unwrap());
+        Self(client_async(format!("ws://{address}/v1/socket"), stream).await.unwrap().0)
+    }
+
     async fn send(&mut self, requests: &[Request]) {
         self.0.send(Message::Binary(encode(requests).into())).await.unwrap();
     }
@@ -149,9 +157,14 @@ async fn a_false_pass_keeps_using_its_addresses_room_and_a_missing_one_is_report
 
 /// Four nodes, whose tenant may store so much, and a gateway that they name.
 async fn small_tenant(storage_bytes: usize) -> (Net, Front) {
-    let named_gateways = vec![[127, 0, 0, 1].into()];
+    small_tenant_with(storage_bytes, 1, true).await
+}
+
+async fn small_tenant_with(storage_bytes: usize, subnets: u16, is_named: bool) -> (Net, Front) {
+    let named_gateways = Vec::from_iter(is_named.then_some([127, 0, 0, 1].into()));
     let net = Net::of_any_size(tess_cluster::Options {
         nodes: 4,
+        subnets,
         named_gateways,
         ..tess_cluster::Options::new(TESS)
     })
@@ -167,11 +180,7 @@ async fn small_tenant(storage_bytes: usize) -> (Net, Front) {
 /// Sends a script through the gateway from ever new keys, from an address of its own. `seen` is set once one is refused
 /// after 2,000 have been sent. It never returns.
 async fn flood(net: &Net, front: &Front, ops: &[Op], seen: &Cell<bool>) {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 9], 0).into()).unwrap();
-    let stream = MaybeTlsStream::Plain(socket.connect(front.address.parse().unwrap()).await.unwrap());
-    let mut socket =
-        Socket(client_async(format!("ws://{}/v1/socket", front.address), stream).await.unwrap().0);
+    let mut socket = Socket::of_stranger(&front.address).await;
     for first in (1_000..).step_by(200) {
         let sign = |number| user(number).sign(net.id(), net.counter, "run", &script(ops)).unwrap();
         socket.send(&Vec::from_iter((first..first + 200).map(sign).map(Request::Call))).await;
@@ -213,6 +222,54 @@ async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcom
     front.pool.send(&client, put.unwrap()).await.unwrap();
 
     serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], 10).await;
+}
+
+/// Rule V7. The stranger's calls wait for a subnet that is paused, and then all get large replies. It sends enough through the
+/// gateway to pass that one's share, and fills the rest of the allowance directly, which is quicker.
+async fn serve_after_delayed_replies(is_named: bool) {
+    let (net, front) = small_tenant_with(16 << 20, 2, is_named).await;
+    let far = CellId { subnet: SubnetId(1), ..net.counter };
+    let put = script(&[Op::Put(vec![1], vec![0; 16_000])]);
+    net.pool.call(&user(u32::MAX - 1), net.counter, "run", &put).await.unwrap();
+    let suffer = |fault| net.cluster.apply(far.subnet, (0..4).map(NodeIndex).collect(), fault).unwrap();
+    let forward = probe::Message::run(decode(&encode(&far)).unwrap(), &[], 0);
+    let delayed = script(&[Op::Add(1), Op::Forward(forward.then(&[Op::Add(1), Op::Get(vec![1])]))]);
+    let (watcher, mut keys) = (user(u32::MAX - 2), 1_000..);
+    let mut ask_until = async |count: u64, addresses: &[&str]| {
+        let mut sockets = join_all(addresses.iter().map(|address| Socket::of_stranger(address))).await;
+        let ask = async || {
+            for socket in &mut sockets {
+                let sign = |number| user(number).sign(net.id(), net.counter, "run", &delayed).unwrap();
+                // A gateway must not believe the stranger's aliases.
+                let calls = keys.by_ref().take(16).map(|key| Request::CallFor(sign(key), None, key));
+                socket.send(&Vec::from_iter(calls)).await;
+                while tokio::time::timeout(Duration::from_millis(20), socket.receive(1)).await.is_ok() {}
+            }
+            (net.count(&watcher).await >= count).then_some(())
+        };
+        eventually("the stranger's calls to be accepted", ask).await
+    };
+    suffer(Fault::Pause);
+    ask_until(128, &[&front.address]).await;
+    ask_until(1_100, &[0, 1, 2, 3].map(|index| &*net.addresses(index).api)).await;
+    suffer(Fault::Resume);
+    eventually("the replies", async || (net.count(&watcher).await >= 2_200).then_some(())).await;
+
+    for client in (0..10).map(user) {
+        let call = client.sign(net.id(), net.counter, "run", &script(&[Op::Get(vec![1])])).unwrap();
+        let receipt = tokio::time::timeout(Duration::from_secs(40), front.pool.send(&client, call)).await;
+        assert!(matches!(receipt, Ok(Ok(_))), "a user is shut out with the stranger: {receipt:?}");
+    }
+}
+
+#[tokio::test]
+async fn nor_can_it_shut_the_gateways_other_users_out_with_replies_that_are_delayed() {
+    serve_after_delayed_replies(true).await;
+}
+
+#[tokio::test]
+async fn nor_those_of_a_gateway_that_the_nodes_have_not_named() {
+    serve_after_delayed_replies(false).await;
 }
 
 /// Rule V6.
