@@ -5,7 +5,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::{Caller, Failure, SignedCall, TenantId, keys};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
-use tess_routing::{Answer, Body, Message, Need, Slot, Traffic, WayBack};
+use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
 
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox};
@@ -138,12 +138,11 @@ impl<'a> Runner<'a> {
 
         let world = self.world();
         let tenant = world.traffic.id(slot).tenant;
-        let awaited = match (body, &ending, way_back.origin_other_than(tenant)) {
-            (Body::Client(_), ..) => world.awaited_room(&ending),
+        let awaited = match (body, &ending) {
+            (Body::Client(_), _) => world.awaited_room(&ending),
             // Rule Q10.
-            (Body::Call { from, .. }, Ending::Forward(call), origin @ Some(_)) if from.tenant != tenant => {
-                let need = Need { subnet: call.to.subnet, calls: 1, origin };
-                world.traffic.must_wait(slot, need, 0).then_some(need)
+            (Body::Call { from, .. }, Ending::Forward(call)) if from.tenant != tenant => {
+                world.traffic.awaited_turn(slot, call.to.subnet, &way_back)
             }
             _ => None,
         };

@@ -25,6 +25,7 @@ const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
+const CELL_PACES: u8 = 26;
 const WARM_NODES: u8 = 32;
 
 pub(crate) fn ledger() -> Vec<u8> {
@@ -88,6 +89,13 @@ pub(crate) fn waiting_places() -> Vec<u8> {
 /// The same for the calls themselves.
 pub(crate) fn waiting_calls() -> Vec<u8> {
     vec![PRIVATE, WAITING_CALLS]
+}
+
+/// What the tenant has forwarded to that subnet in the chains that one cell of another tenant began.
+pub(crate) fn cell_pace(tenant: TenantId, subnet: SubnetId, first: CellId) -> Vec<u8> {
+    let mut key = of_tenant(CELL_PACES, tenant);
+    append(&(subnet, first), &mut key);
+    key
 }
 
 /// Under it, [`numbered`] by tickets, are lists of the names of nodes.

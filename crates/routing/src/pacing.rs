@@ -2,72 +2,158 @@
 //!
 //! All that one cell sends to another keeps its order, so the next cell cannot put its own tenant's work ahead of those.
 //! They are therefore let in only as fast as they are answered, which keeps the queue that they make to about a second.
+//!
+//! A chain that is stuck beyond the next cell is not in that queue, but looks the same from here. So old forwards count
+//! only against the cells whose own are old. Recent ones count against all, so that more cells win no more room.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{SubnetId, TenantId, Time};
+use tess_protocol::{CellId, SubnetId, TenantId, Time};
 
 use crate::bounds::{PACING_PERIOD, VISITOR_MESSAGES};
-use crate::{Slot, Traffic};
+use crate::layout::{self, Rows};
+use crate::waiting::Rank;
+use crate::{Router, Slot, Traffic, WayBack};
 
-/// Of one tenant's forwards to one subnet, in the chains that one other tenant began.
+/// The tenant that forwards, the one that began the chains, and the subnet that is called.
+pub(crate) type PaceId = (TenantId, TenantId, SubnetId);
+
+/// Counts for one period of running time, and for the one before it.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Pace {
-    in_flight: u64,
-    /// The last period of running time in which one was answered.
+pub(crate) struct Recent {
     period: u64,
-    /// How many were answered in that period, and in the one before it.
-    answers: [u64; 2],
+    counts: [u64; 2],
 }
 
 fn period_of(running: Time) -> u64 {
     running.0 / PACING_PERIOD.as_micros() as u64
 }
 
-impl Pace {
-    fn answers_at(&self, running: Time) -> [u64; 2] {
+impl Recent {
+    fn at(&self, running: Time) -> [u64; 2] {
         match period_of(running) - self.period {
-            0 => self.answers,
-            1 => [0, self.answers[0]],
+            0 => self.counts,
+            1 => [0, self.counts[0]],
             _ => [0, 0],
         }
     }
 
-    fn has_room(&self, running: Time) -> bool {
-        let [latest, before] = self.answers_at(running);
-        self.in_flight < VISITOR_MESSAGES + latest.max(before)
+    fn sum(&self, running: Time) -> u64 {
+        self.at(running).iter().sum()
+    }
+
+    fn at_mut(&mut self, running: Time) -> &mut [u64; 2] {
+        *self = Self { period: period_of(running), counts: self.at(running) };
+        &mut self.counts
+    }
+}
+
+/// Of one tenant's forwards to one subnet, in the chains that one other tenant began.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pace {
+    in_flight: u64,
+    answers: Recent,
+}
+
+/// The part of a [`Pace`] that is for the chains that one cell began. One row, while any of them is in flight.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct CellPace {
+    in_flight: u64,
+    forwards: Recent,
+    /// Its part of the pace's recent forwards in flight.
+    counted: Recent,
+}
+
+impl CellPace {
+    /// Whether some of those in flight must be old.
+    fn is_late(&self, running: Time) -> bool {
+        self.in_flight > self.forwards.sum(running)
+    }
+}
+
+impl Router {
+    /// Whether the pace has room for a call of a cell that is late, or of one that is not.
+    fn has_pace_for(&self, id: PaceId, is_late: bool) -> bool {
+        let running = self.ledger.running;
+        let Some(pace) = self.ledger.paces.get(&id) else { return true };
+        let recent = self.ledger.recent_forwards.get(&id).map_or(0, |it| it.sum(running));
+        let [latest, before] = pace.answers.at(running);
+        (if is_late { pace.in_flight } else { recent }) < VISITOR_MESSAGES + latest.max(before)
     }
 }
 
 impl Traffic {
+    /// Whether the cell that began this chain has old forwards in flight, of those that `tenant` has made to that subnet.
+    pub(crate) fn is_late(&mut self, tenant: TenantId, way_back: &WayBack, subnet: SubnetId) -> bool {
+        let key = way_back.steps.first().map(|first| layout::cell_pace(tenant, subnet, first.cell));
+        key.and_then(|key| self.state.read::<CellPace>(&key))
+            .is_some_and(|it| it.is_late(self.router.ledger.running))
+    }
+
     /// Whether a call in a chain that `origin` began waits, rather than be forwarded to that subnet now.
-    pub(crate) fn is_paced(&self, slot: Slot, origin: TenantId, subnet: SubnetId, number: u64) -> bool {
-        let (cell, ledger) = (self.id(slot), &self.router.ledger);
-        if self.account_of(slot).controls.is_suspended || self.router.is_in_trouble(subnet) {
+    pub(crate) fn is_paced(&self, slot: Slot, origin: TenantId, subnet: SubnetId, rank: Rank) -> bool {
+        let (cell, router, (is_late, turn)) = (self.id(slot), &self.router, rank);
+        if self.account_of(slot).controls.is_suspended || router.is_in_trouble(subnet) {
             return false;
         }
-        let has_room =
-            ledger.paces.get(&(cell.tenant, origin, subnet)).is_none_or(|it| it.has_room(ledger.running));
-        self.router.waiting.has_earlier(cell, (subnet, Some(origin)), number)
-            || !(has_room || self.free_turns.contains(&(cell, origin, subnet)))
-    }
-
-    pub(crate) fn note_forward(&mut self, slot: Slot, origin: TenantId, subnet: SubnetId) {
-        let cell = self.id(slot);
-        self.free_turns.remove(&(cell, origin, subnet));
-        self.router.ledger.paces.entry((cell.tenant, origin, subnet)).or_default().in_flight += 1;
-    }
-
-    pub(crate) fn note_answer(&mut self, tenant: TenantId, origin: TenantId, subnet: SubnetId) {
-        let (key, ledger) = ((tenant, origin, subnet), &mut self.router.ledger);
-        let Some(pace) = ledger.paces.get_mut(&key) else { return };
-        let [latest, before] = pace.answers_at(ledger.running);
-        *pace = Pace {
-            in_flight: pace.in_flight - 1,
-            period: period_of(ledger.running),
-            answers: [latest + 1, before],
-        };
-        if pace.in_flight == 0 {
-            ledger.paces.remove(&key);
+        let (room, has_room) =
+            ((subnet, Some(origin)), router.has_pace_for((cell.tenant, origin, subnet), is_late));
+        if router.waiting.has_earlier(cell, room, turn) {
+            return is_late || !has_room || router.waiting.has_better(cell, room, rank);
         }
+        !(has_room || self.free_turns.contains(&(cell, origin, subnet)))
+    }
+
+    /// `first` is the cell that began the chain.
+    pub(crate) fn note_forward(&mut self, slot: Slot, first: CellId, subnet: SubnetId) {
+        let (cell, running) = (self.id(slot), self.router.ledger.running);
+        let (id, key) = ((cell.tenant, first.tenant, subnet), layout::cell_pace(cell.tenant, subnet, first));
+        // The free turn is for the call that has waited longest, and not for one that goes past it.
+        if !self.router.waiting.has_earlier(cell, (subnet, Some(first.tenant)), self.source.turn()) {
+            self.free_turns.remove(&(cell, first.tenant, subnet));
+        }
+        let mut own: CellPace = self.state.read(&key).unwrap_or_default();
+        // A late cell has a free turn in each block, and those alone could fill the other cells' room.
+        if !own.is_late(running) || self.router.has_pace_for(id, true) {
+            own.counted.at_mut(running)[0] += 1;
+            self.router.ledger.recent_forwards.entry(id).or_default().at_mut(running)[0] += 1;
+        }
+        own.forwards.at_mut(running)[0] += 1;
+        own.in_flight += 1;
+        self.router.ledger.paces.entry(id).or_default().in_flight += 1;
+        let bytes = self.state.write(&key, &own);
+        self.charge_row(cell.tenant, bytes);
+    }
+
+    /// Returns whether `first`, the cell that began the chain, has ceased to be late.
+    pub(crate) fn note_answer(&mut self, tenant: TenantId, first: CellId, subnet: SubnetId) -> bool {
+        let (id, ledger) = ((tenant, first.tenant, subnet), &mut self.router.ledger);
+        let (key, running) = (layout::cell_pace(tenant, subnet, first), ledger.running);
+        if let Some(pace) = ledger.paces.get_mut(&id) {
+            pace.answers.at_mut(running)[0] += 1;
+            pace.in_flight -= 1;
+            if pace.in_flight == 0 {
+                ledger.paces.remove(&id);
+                ledger.recent_forwards.remove(&id);
+            }
+        }
+        // Versions before 8 kept no such row.
+        let Some(mut own) = self.state.read::<CellPace>(&key) else { return false };
+        let was_late = own.is_late(running);
+        own.in_flight -= 1;
+        // Nothing says which of the cell's forwards has been answered, so it is taken to be the oldest.
+        if own.counted.sum(running) > own.in_flight {
+            let oldest = usize::from(own.counted.at(running)[1] > 0);
+            for recent in std::iter::once(&mut own.counted).chain(ledger.recent_forwards.get_mut(&id)) {
+                let count = &mut recent.at_mut(running)[oldest];
+                *count = count.saturating_sub(1);
+            }
+        }
+        if own.in_flight == 0 {
+            self.state.delete(&key);
+        } else {
+            self.state.write(&key, &own);
+        }
+        self.charge_row(tenant, 0);
+        was_late && !own.is_late(running)
     }
 }

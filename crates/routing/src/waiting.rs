@@ -14,7 +14,7 @@ use crate::bounds::{
     WAITING_MAX, WAITING_RECHECK,
 };
 use crate::layout::{self, Rows, number_of, numbered};
-use crate::{Body, Message, Router, Slot, Traffic};
+use crate::{Body, Message, Router, Slot, Traffic, WayBack};
 
 /// The room that a handler asked for.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -38,12 +38,24 @@ pub(crate) struct Place {
     has_changed_lines: bool,
     /// Whether a send for another tenant has taken a place while it was first in its line.
     is_overtaken: bool,
+    /// Rule Q10. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
+    /// line. So the cells that send such calls take turns, however many each has behind its first.
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    paced: Rank,
 }
+
+/// The order in a line: first those without the flag, and each kind by its ticket.
+pub(crate) type Rank = (bool, u64);
 
 impl Place {
     /// Clients come first among those that wait only for gas, since another tenant may have any number there.
-    fn rank(&self, number: u64) -> (bool, u64) {
-        (self.is_visitors(), number)
+    fn rank(&self, number: u64) -> Rank {
+        // A row of version 7 has only its number.
+        if self.is_paced() { (self.paced.0, self.paced.1.max(number)) } else { (self.is_visitors(), number) }
+    }
+
+    fn is_paced(&self) -> bool {
+        self.need.is_some_and(|need| need.origin.is_some())
     }
 
     fn is_visitors(&self) -> bool {
@@ -82,11 +94,18 @@ pub(crate) struct Waiting {
 struct WaitingCell {
     clients_calls: u64,
     calls: BTreeMap<(Caller, u64), Place>,
-    /// Each sender's first call, by rank. No line is empty.
-    lines: BTreeMap<Line, BTreeMap<(bool, u64), Place>>,
+    /// Each sender's first call, with its number. No line is empty.
+    lines: BTreeMap<Line, BTreeMap<Rank, (u64, Place)>>,
 }
 
 impl WaitingCell {
+    /// The calls in a line that may go next: the first, and in a line that is paced, the first of a late cell's too.
+    fn heads(&self, line: Line) -> impl Iterator<Item = (u64, Place)> {
+        let calls = self.lines.get(&line);
+        let late = calls.and_then(|calls| calls.range((true, 0)..).next()).filter(|(_, it)| it.1.is_paced());
+        calls.and_then(BTreeMap::first_key_value).into_iter().chain(late).map(|(_, call)| *call)
+    }
+
     fn first_of(&self, sender: Caller) -> Option<(u64, Place)> {
         let first = self.calls.range((sender, 0)..=(sender, u64::MAX)).next();
         first.map(|((_, number), place)| (*number, *place))
@@ -129,7 +148,7 @@ impl Waiting {
         }
         change(cell);
         if let Some((number, first)) = cell.first_of(sender) {
-            cell.lines.entry(first.line()).or_default().insert(first.rank(number), first);
+            cell.lines.entry(first.line()).or_default().insert(first.rank(number), (number, first));
             self.turns.insert((id.tenant, first.line(), id));
         }
         if cell.calls.is_empty() {
@@ -137,14 +156,19 @@ impl Waiting {
         }
     }
 
-    /// Whether one of the cell's calls with a lower number waits for that room.
-    pub(crate) fn has_earlier(&self, cell: CellId, room: Room, number: u64) -> bool {
-        self.first_in_line(cell, room).is_some_and(|(first, _)| first < number)
+    /// Whether one of the cell's calls with a lower ticket waits for that room.
+    pub(crate) fn has_earlier(&self, cell: CellId, room: Room, ticket: u64) -> bool {
+        let is_earlier = |(number, place): (u64, Place)| place.rank(number).1 < ticket;
+        self.cells.get(&cell).is_some_and(|cell| cell.heads(Some(room)).any(is_earlier))
+    }
+
+    /// The same for one with a lower rank.
+    pub(crate) fn has_better(&self, cell: CellId, room: Room, rank: Rank) -> bool {
+        self.first_in_line(cell, room).is_some_and(|(number, place)| place.rank(number) < rank)
     }
 
     fn first_in_line(&self, cell: CellId, room: Room) -> Option<(u64, Place)> {
-        let ((_, number), place) = self.cells.get(&cell)?.lines.get(&Some(room))?.first_key_value()?;
-        Some((*number, *place))
+        self.cells.get(&cell)?.heads(Some(room)).next()
     }
 
     /// Whether a message of that sender's to the cell waits.
@@ -202,6 +226,11 @@ impl Source {
     fn place(self) -> Option<(u64, Place)> {
         if let Self::Waiting(number, place) = self { Some((number, place)) } else { None }
     }
+
+    /// The ticket with which the message stood in a line that is paced, or else one above all others.
+    pub(crate) fn turn(self) -> u64 {
+        self.place().filter(|(_, it)| it.is_paced()).map_or(u64::MAX, |(number, it)| it.rank(number).1)
+    }
 }
 
 impl Traffic {
@@ -230,7 +259,15 @@ impl Traffic {
         None
     }
 
-    /// Whether the call that is running must wait for that room, rather than take it or fail. `counted` of those calls
+    /// Rule Q10. What another tenant's call that is running must wait for, if it may not be forwarded to that subnet now.
+    pub fn awaited_turn(&mut self, slot: Slot, subnet: SubnetId, way_back: &WayBack) -> Option<Need> {
+        let (tenant, subnet) = (self.id(slot).tenant, self.router.destination(subnet));
+        let origin = way_back.origin_other_than(tenant)?;
+        let rank = (self.is_late(tenant, way_back, subnet), self.source.turn());
+        self.is_paced(slot, origin, subnet, rank).then_some(Need { subnet, calls: 1, origin: Some(origin) })
+    }
+
+    /// Whether the client's call that is running must wait for that room, rather than take it or fail. `counted` of those calls
     /// have been given to [`Traffic::occupy`] already.
     pub fn must_wait(&self, slot: Slot, need: Need, counted: u32) -> bool {
         self.lacks(slot, need, counted, self.source.place())
@@ -240,8 +277,8 @@ impl Traffic {
     fn lacks(&self, slot: Slot, need: Need, counted: u32, waited: Option<(u64, Place)>) -> bool {
         let (number, place) = (waited.map_or(u64::MAX, |it| it.0), waited.map(|it| it.1));
         let subnet = self.router.destination(need.subnet);
-        if let Some(origin) = need.origin {
-            return self.is_paced(slot, origin, subnet, number);
+        if let Some((origin, place)) = need.origin.zip(place) {
+            return self.is_paced(slot, origin, subnet, place.rank(number));
         }
         let is_long_ago = |time| self.router.ledger.running.since(time) >= WAITING_MAX;
         if place.is_some_and(|it| is_long_ago(it.since)) {
@@ -260,11 +297,22 @@ impl Traffic {
     pub(crate) fn note_overtaking(&mut self, cell: CellId, subnet: SubnetId) {
         let first = self.router.waiting.first_in_line(cell, (self.router.destination(subnet), None));
         let Some((number, place)) = first.filter(|(_, place)| !place.is_overtaken) else { return };
-        let overtaken = Place { is_overtaken: true, ..place };
-        let bytes = self.state.write(&numbered(layout::waiting_places(), number), &overtaken);
-        self.charge_row(cell.tenant, bytes);
-        self.router.waiting.remove(number, place);
-        self.router.waiting.insert(number, overtaken);
+        self.change_place(number, place, Place { is_overtaken: true, ..place });
+    }
+
+    /// Rule Q10. The caller's call that waits at the cell for that room need no longer wait as a late cell's does.
+    pub(crate) fn note_caught_up(&mut self, cell: CellId, caller: CellId, room: Room) {
+        let first = self.router.waiting.cells.get(&cell).and_then(|it| it.first_of(Caller::Cell(caller)));
+        if let Some((number, place)) = first.filter(|(_, place)| place.paced.0 && place.line() == Some(room)) {
+            self.change_place(number, place, Place { paced: (false, place.paced.1), ..place });
+        }
+    }
+
+    fn change_place(&mut self, number: u64, old: Place, new: Place) {
+        let bytes = self.state.write(&numbered(layout::waiting_places(), number), &new);
+        self.charge_row(new.cell.tenant, bytes);
+        self.router.waiting.remove(number, old);
+        self.router.waiting.insert(number, new);
     }
 
     /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
@@ -274,7 +322,11 @@ impl Traffic {
         let number = number.unwrap_or_else(|| self.ticket());
         let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
         let changes_lines = need.zip(before).is_some_and(|(need, it)| it.waits_for_another_than(need.subnet));
+        let paced = need.filter(|need| need.origin.is_some()).map_or(Rank::default(), |need| {
+            (self.is_late(message.to.tenant, &message.way_back, need.subnet), self.ticket())
+        });
         let place = Place {
+            paced,
             cell: message.to,
             sender,
             need,
@@ -290,9 +342,8 @@ impl Traffic {
 
     /// The cell's oldest call that is first in a line, and need wait no longer.
     fn first_ready(&self, slot: Slot, takes_visitors: bool) -> Option<(u64, Place)> {
-        let lines = self.router.waiting.cells.get(&self.id(slot))?.lines.values();
-        let firsts =
-            lines.filter_map(BTreeMap::first_key_value).map(|((_, number), place)| (*number, *place));
+        let cell = self.router.waiting.cells.get(&self.id(slot))?;
+        let firsts = cell.lines.keys().flat_map(|line| cell.heads(*line));
         let is_ready = |(number, place): &(u64, Place)| {
             (takes_visitors || !place.is_visitors())
                 && place.need.is_none_or(|need| !self.lacks(slot, need, 0, Some((*number, *place))))

@@ -311,9 +311,8 @@ fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell
     assert!(net.summary_of(section).unwrap().seq > 1_500, "the rival has not had what nobody else wanted");
 }
 
-/// Bug 42, as far as it is open. A pace cannot tell chains that are stuck from those that are queued at the next cell.
+/// Bug 42. A pace cannot tell chains that are stuck from those that are queued at the next cell.
 #[test]
-#[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
 fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
     let served = [0, 100].map(|stuck| {
         let mut net = Net::of(3);
@@ -334,7 +333,6 @@ fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
 
 /// Bug 42 too. The first cell goes on making stuck chains, ten a second.
 #[test]
-#[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
 fn nor_do_stuck_chains_that_keep_coming() {
     let served = [0, 10].map(|stuck| {
         let mut net = Net::of(3);
@@ -358,6 +356,97 @@ fn nor_do_stuck_chains_that_keep_coming() {
 
     assert_eq!(served[0], 100);
     assert_eq!(served[1], 100, "forwards between healthy subnets were slowed by a third");
+}
+
+/// For 30 s, the rival's cells make chains through the shop that need subnet 2, which makes a block in one round of `every`.
+/// `makers` gives those cells for each round, as indexes. Returns how many of another cell's 100 calls are then served in 15 rounds.
+fn served_beside(cells: u32, every: u32, calls: u32, makers: impl Fn(u32) -> std::ops::Range<u32>) -> usize {
+    let mut net = Net::of(3);
+    net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    let [other, cells @ ..] = &Vec::from_iter((0..=cells).map(|it| net.probe(0, RIVAL, it + 1)))[..] else {
+        unreachable!()
+    };
+    for round in 1..=115 {
+        for maker in makers(round) {
+            let cell = cells[maker as usize % cells.len()];
+            net.send(BOB, cell, &[Flood(ask(wallet, &through(healthy, slow), 0), calls)]);
+        }
+        if round == 101 {
+            net.send(BOB, *other, &[Flood(ask(wallet, &buy(healthy), 0), 100)]);
+        }
+        net.cut_off = (!round.is_multiple_of(every)).then_some(2).into_iter().collect();
+        net.round();
+    }
+    net.records(*other).len()
+}
+
+#[test]
+fn nor_do_those_of_more_cells_than_the_pace_has_places() {
+    assert_eq!(served_beside(100, u32::MAX, 2, |round| 5 * round..5 * round + 5), 100);
+}
+
+/// It is heard from every 3.6 s, so it is never in trouble.
+#[test]
+fn nor_do_chains_that_need_a_subnet_that_is_only_slow() {
+    assert_eq!(served_beside(1, 12, 30, |_| 0..1), 100);
+}
+
+/// Bug 42, as far as it is open. Until a cell has had a chain in flight for a second or two, nothing shows that it is stuck.
+#[test]
+#[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
+fn nor_do_stuck_chains_of_ever_new_cells() {
+    let served = served_beside(400, u32::MAX, 1, |round| if round > 90 { 16 * round..16 * round + 16 } else { 0..0 });
+
+    assert_eq!(served, 100, "forwards between healthy subnets were slowed by a third");
+}
+
+/// Bug 72 again. None of the rival's cells sends a second call before its first could be answered, so none need be late.
+#[test]
+fn a_tenant_wins_no_longer_queue_by_having_many_cells() {
+    let longest = [1, 600].map(|cells| {
+        let mut net = Net::of(2);
+        net.subnets.iter_mut().for_each(|host| host.twin = None);
+        net.admit(RIVAL, Quotas::default());
+        let [wallet, section] = net.probes([0, 1]);
+        let rivals = Vec::from_iter((1..=cells).map(|number| net.probe(0, RIVAL, number)));
+        let buy = [Add(1), Forward(ask(section, &[Burn(BLOCK_GAS_MAX / 25), Add(1)], 0))];
+        let mut rivals = rivals.iter().cycle();
+        let queues = (0..60).map(|_| {
+            rivals.by_ref().take(50).for_each(|it| _ = net.send(BOB, *it, &[Send(ask(wallet, &buy, 0))]));
+            net.round();
+            net.count(wallet) - net.count(section)
+        });
+        queues.max().unwrap()
+    });
+
+    // The section runs 25 calls in a round, and 125 in a second.
+    assert!(longest[0] > 100 && longest[1] <= longest[0] + VISITOR_MESSAGES, "{longest:?}");
+}
+
+/// The other cell's calls go past the late cell's, and never stop coming.
+#[test]
+fn a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end() {
+    let mut net = Net::of(3);
+    net.admit(RIVAL, Quotas::default());
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    let [first, other] = [1, 2].map(|number| net.probe(0, RIVAL, number));
+    net.cut_off.insert(2);
+    net.send(BOB, first, &[Flood(ask(wallet, &through(healthy, slow), 0), 60)]);
+    net.wait(40);
+    net.send(BOB, first, &[Flood(ask(wallet, &buy(healthy), 0), 300)]);
+    let rounds = |net: &mut Net, rounds| {
+        for _ in 0..rounds {
+            net.send(BOB, other, &[Flood(ask(wallet, &buy(healthy), 0), 10)]);
+            net.round();
+        }
+        net.records(first).len()
+    };
+
+    assert!(rounds(&mut net, 12) >= 10);
+    net.cut_off.clear();
+    assert_eq!(rounds(&mut net, 20), 360);
 }
 
 /// Each tenant's chains take all the places at the other's cell, and then need one more there.
@@ -671,6 +760,32 @@ fn forwards_that_version_6_counted_leave_every_quota_and_pace_whole() {
     assert_eq!(net.count(wallet), 3 * u64::from(CALLS), "calls that were answered still count");
 }
 
+/// Version 7 had no rows for cells' paces, and shorter ones for the ledger and for calls that wait.
+#[test]
+fn paced_calls_that_version_7_left_go_on_and_leave_nothing_behind() {
+    let mut net = Net::of(2);
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let [wallet, section] = net.probes([0, 1]);
+    let rivals = [1, 2, 3].map(|number| net.probe(0, RIVAL, number));
+    let flood = [Flood(ask(wallet, &buy(section), 0), 50)];
+    rivals.iter().for_each(|rival| _ = net.send(BOB, *rival, &flood));
+    net.block(0);
+    let [ledger, places, paces] = [0, 24, 26].map(|table| net.entries(0, vec![keys::PRIVATE, table]));
+    assert!(places.len() > 100 && !paces.is_empty());
+
+    let Host { executor, state, .. } = &mut net.subnets[0];
+    // The ledger ends with a map of one entry.
+    ledger.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - (4 + 6 + 24)]));
+    places.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - 9]));
+    paces.iter().for_each(|(key, _)| state.delete(key));
+    executor.summary(state);
+    net.settle();
+
+    assert_eq!(rivals.map(|rival| net.records(rival).len()), [50; 3]);
+    assert!([24, 25, 26].into_iter().all(|table| net.entries(0, vec![keys::PRIVATE, table]).is_empty()));
+}
+
 /// Two tenants' clients begin chains through each other's cells, while quotas change, tenants are suspended and subnets are cut off.
 fn turmoil(seed: u64) {
     let (mut net, mut dice) = (Net::of(3), Dice(seed, 0));
@@ -760,6 +875,7 @@ fn turmoil(seed: u64) {
         assert_eq!(net.run(cell, &[Flood(ask(to, &[], 0), 9)]), replied(&5u32), "seed {seed}");
     }
     assert!(net.subnets.iter().all(|host| host.summary.next_timer.is_none()), "seed {seed}");
+    assert!((0..3).all(|subnet| net.entries(subnet, vec![keys::PRIVATE, 26]).is_empty()), "seed {seed}");
 }
 
 #[test]
