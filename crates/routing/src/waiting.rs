@@ -407,8 +407,11 @@ impl Traffic {
             for cell in cells {
                 self.charge(tenant, LOOKUP_GAS);
                 let Some(slot) = self.open_cell(cell) else { continue };
-                if self.has_stuck_overdraft(slot) {
-                    self.usage_mut(tenant).stuck_at = self.router.ledger.running;
+                for subnet in self.overdrawn_subnets(slot) {
+                    self.probe(subnet);
+                    if self.router.is_in_trouble(subnet) {
+                        self.usage_mut(tenant).stuck_at = self.router.ledger.running;
+                    }
                 }
                 if self.has_ready(slot) {
                     self.router.ledger.may_have_room = true;

@@ -660,6 +660,32 @@ fn a_buy_that_waits_only_for_an_outage_to_end_is_not_failed_however_long_that_ta
     }
 }
 
+/// Bug 106 too. The subnet has taken all the gifts, and owes no acknowledgement when it is cut off.
+#[test]
+fn nor_if_the_subnet_had_acknowledged_everything() {
+    let mut net = net_with_room(5, 2, 100);
+    net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
+    let [wallet, far_wallet, sections @ ..] = net.probes([0, 1, 2, 3, 4]);
+    for (user, section) in (0..6).zip(sections.into_iter().cycle()) {
+        net.send(user, wallet, &[Forward(ask(section, &[], 0).then(&[Forward(ask(far_wallet, &[], 0))]))]);
+    }
+    [0, 2, 3, 4, 0].into_iter().for_each(|subnet| _ = net.block(subnet));
+    net.gas = 0;
+    net.block(1);
+    net.gas = BLOCK_GAS_MAX;
+    net.block(0);
+    assert_eq!(net.head(0, 1).acknowledged, net.head(0, 1).sent);
+    net.cut_off.insert(1);
+
+    let call = net.send(ALICE, wallet, &buy(sections[0]));
+    net.wait(WAITING_MAX.as_secs() + 30);
+    assert_eq!(net.verdict(call), Verdict::Accepted);
+    net.cut_off.clear();
+    net.settle();
+
+    assert_eq!(net.verdict(call), replied(&1u64));
+}
+
 /// Bug 107. The last quarter of the quota is kept for the tenant's other cells, and only so many calls may wait.
 #[test]
 #[should_panic(expected = "turned away with 12 of 16 places used")]
