@@ -18,6 +18,11 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
     if gas > 0 {
         serve_operator(runner, gas_max);
         serve_debtors(runner, gas_max);
+        while runner.traffic().gas_used() < gas_max
+            && let Some(cell) = runner.traffic().next_renewed()
+        {
+            serve_first(runner, cell, gas_max);
+        }
     }
     let mut scheduler = Scheduler::with_backlogs(runner.traffic());
 
@@ -58,13 +63,18 @@ fn serve_operator(runner: &mut Runner, gas_max: u64) {
 fn serve_debtors(runner: &mut Runner, gas_max: u64) {
     for tenant in runner.traffic().take_paid_debts() {
         let manager = CellId::manager(runner.traffic().router().here(), tenant);
-        let Some(slot) = runner.traffic().open_cell(manager) else { continue };
-        let turn_end = gas_max.min(runner.traffic().gas_used() + TURN_GAS);
-        while runner.traffic().gas_used() < turn_end
-            && let Some(message) = runner.traffic().take(slot)
-        {
-            runner.run(slot, message);
-        }
+        serve_first(runner, manager, gas_max);
+    }
+}
+
+/// Gives the cell a turn before the scheduler gives any.
+fn serve_first(runner: &mut Runner, cell: CellId, gas_max: u64) {
+    let Some(slot) = runner.traffic().open_cell(cell) else { return };
+    let turn_end = gas_max.min(runner.traffic().gas_used() + TURN_GAS);
+    while runner.traffic().gas_used() < turn_end
+        && let Some(message) = runner.traffic().take(slot)
+    {
+        runner.run(slot, message);
     }
 }
 

@@ -112,19 +112,40 @@ impl Traffic {
         let now = self.time();
         for (tenant, _) in Vec::from_iter(self.router.renewals().filter(|(_, at)| *at <= now)) {
             self.account(tenant).renew(now);
+            self.renewed.push(tenant);
         }
         for (tenant, kind) in Vec::from_iter(self.router.released()) {
-            let prefix = kind.of_tenant(tenant);
-            let KeyRange { mut start, end, .. } = KeyRange::under(prefix.clone());
+            let mut from = 0;
             for _ in 0..HELD_CELLS_WOKEN_MAX {
-                let Some((key, _)) = self.state.next(&start, &end) else { break };
-                let number = layout::number_of(&key[..prefix.len() + size_of::<u64>()]) as u32;
-                let cell = CellId { subnet: self.router.here, tenant, number };
-                start = KeyRange::under(kind.of_cell(cell)).end;
+                let Some(cell) = self.first_holding(tenant, kind, from) else { break };
+                from = u64::from(cell.number) + 1;
                 self.charge(tenant, LOOKUP_GAS);
                 self.open_cell(cell).into_iter().for_each(|slot| self.wake(slot));
             }
         }
+    }
+
+    /// The tenant's first cell, from that number on, that has held messages of that kind.
+    fn first_holding(&mut self, tenant: TenantId, kind: Kind, from: u64) -> Option<CellId> {
+        let prefix = kind.of_tenant(tenant);
+        let end = KeyRange::under(prefix.clone()).end;
+        let (key, _) = self.state.next(&numbered(prefix.clone(), from), &end)?;
+        let number = layout::number_of(&key[..prefix.len() + size_of::<u64>()]) as u32;
+        Some(CellId { subnet: self.router.here, tenant, number })
+    }
+
+    /// Rule Q9. The next cell that is to have the first use of its tenant's renewal. The cells that have held steps take
+    /// turns at that, since one step can use a renewal up, and a chain that never ends would otherwise have them all.
+    pub fn next_renewed(&mut self) -> Option<CellId> {
+        while let Some(tenant) = self.renewed.pop() {
+            if self.router.is_released(tenant, Kind::Step) && !self.is_in_debt(tenant) {
+                let after = u64::from(self.usage_mut(tenant).last_renewed) + 1;
+                let cell = [after, 0].into_iter().find_map(|from| self.first_holding(tenant, Kind::Step, from))?;
+                self.usage_mut(tenant).last_renewed = cell.number;
+                return Some(cell);
+            }
+        }
+        None
     }
 
     /// Which of the cell's queues has a message that may run now.

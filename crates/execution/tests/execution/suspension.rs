@@ -199,11 +199,9 @@ fn a_suspension_frees_the_caller_of_an_endless_chain() {
     assert_ne!(net.verdict(call), Verdict::Accepted, "the rival waits for a chain that never ends");
 }
 
-/// Bug 78. Each step of an endless chain stores 1,000 bytes. Neither its quota nor a suspension ever stops it.
-#[test]
-#[should_panic(expected = "grows for ever")]
-fn an_endless_chain_stops_storing_once_the_overdraft_is_spent() {
-    let (mut net, cell) = (Net::of(1), CellId { number: 1, ..manager(0, SHOP) });
+/// Gives the shop a quota of 1 MiB, and its cell 1 on subnet 0 an endless chain, each step of which stores 1,000 bytes.
+fn begin_storing_for_ever(net: &mut Net) -> CellId {
+    let cell = CellId { number: 1, ..manager(0, SHOP) };
     net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
     let forward = encode(&(3u8, cell, "none", [0u8; 0].to_vec(), "again", [0u8; 0].to_vec()));
     let text: String = forward.iter().map(|byte| format!("\\{byte:02x}")).collect();
@@ -225,6 +223,51 @@ fn an_endless_chain_stops_storing_once_the_overdraft_is_spent() {
     assert_eq!(net.manage(manager(0, SHOP), CREATE, &encode(&create)), replied(&()));
     net.send(ALICE, cell, &[]);
     net.settle();
+    cell
+}
+
+/// Bug 109. Each step of the endless chain uses a renewal up, and its cell has the lower number.
+#[test]
+fn an_endless_chain_does_not_take_every_renewal_of_the_overdraft() {
+    let mut net = Net::of(3);
+    net.admit(RIVAL, Quotas::default());
+    let [near, far] = [(0, 2), (1, 3)].map(|(subnet, number)| net.probe(subnet, SHOP, number));
+    let rival = net.probe(2, RIVAL, 1);
+    net.cut_off.insert(1);
+    let call = net.send(ALICE, rival, &[Forward(ask(near, &[Forward(ask(far, &[Add(1)], 0))], 0))]);
+    net.settle();
+    begin_storing_for_ever(&mut net);
+    net.cut_off.clear();
+
+    net.wait(60);
+
+    assert_eq!(net.verdict(call), replied(&1u64));
+}
+
+/// Bug 109 too. The steps that are held for the first cells never run out, and a few of them use the grace up.
+#[test]
+fn nor_do_a_few_busy_cells_take_every_renewal_of_the_grace() {
+    let mut net = Net::of(2);
+    let [busy @ .., near, far] = net.probes([0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    let costly = [Forward(ask(far, &[], 0).then(&[Burn(18_000_000)]))];
+    for cell in busy {
+        (0..50).for_each(|client| _ = net.send(client, cell, &costly));
+    }
+    let call = net.send(ALICE, near, &[Forward(ask(far, &[Add(1)], 0))]);
+    net.block(0);
+    suspend(&mut net, 0, SHOP, 0);
+
+    net.wait(60);
+
+    assert_eq!(net.verdict(call), replied(&1u64));
+}
+
+/// Bug 78. Neither its quota nor a suspension ever stops the chain.
+#[test]
+#[should_panic(expected = "grows for ever")]
+fn an_endless_chain_stops_storing_once_the_overdraft_is_spent() {
+    let mut net = Net::of(1);
+    let cell = begin_storing_for_ever(&mut net);
     suspend(&mut net, 0, SHOP, 0);
 
     let rows = [(); 3].map(|()| {
