@@ -76,10 +76,12 @@ pub const WAITING_RECHECK: Duration = Duration::from_millis(250);
 pub const STORAGE_OVERDRAFT_BYTES: u64 = MIB;
 pub const STORAGE_OVERDRAFT_DIVISOR: u64 = 8;
 /// While a tenant's later steps are held, it is given more this often: so much grace, which is a 60th of what a subnet
-/// runs in that time, or so much storage, which is 6 GB a year.
+/// runs in that time, or so much storage.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 pub const RENEWED_GRACE_GAS: u64 = 100_000_000;
 pub const RENEWED_STORAGE_BYTES: u64 = KIB;
+/// Each time that renewals of storage add up to this, which first takes about four days, they come half as often.
+pub const RENEWED_STORAGE_HALVING_BYTES: u64 = 64 * MIB;
 /// How many of a tenant's cells a block wakes for each kind of message that is no longer held.
 pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
 

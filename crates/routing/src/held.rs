@@ -10,7 +10,7 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, TenantId, Time};
 use tess_state::State;
 
-use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS, RENEWAL_INTERVAL};
+use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
 use crate::layout::{self, Rows, numbered};
 use crate::{Account, Body, Message, Router, Slot, Traffic};
 
@@ -77,7 +77,7 @@ impl Router {
         let tenants = self.held.0.iter().filter(|(_, kind)| *kind == Kind::Step);
         tenants.filter_map(|(tenant, kind)| {
             let account = self.account(*tenant).filter(|account| !kind.may_run(account))?;
-            Some((*tenant, account.usage.renewed_at + RENEWAL_INTERVAL))
+            Some((*tenant, account.next_renewal()))
         })
     }
 

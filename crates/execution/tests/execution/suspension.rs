@@ -5,8 +5,9 @@ use probe::{Event, script};
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend};
+use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend, Tenant};
 use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode};
+use tess_routing::bounds::{RENEWAL_INTERVAL, RENEWED_STORAGE_BYTES, RENEWED_STORAGE_HALVING_BYTES};
 
 use crate::net::*;
 
@@ -226,7 +227,7 @@ fn begin_storing_for_ever(net: &mut Net) -> CellId {
     cell
 }
 
-/// Bug 109. Each step of the endless chain uses a renewal up, and its cell has the lower number.
+/// Bug 70. Each step of the endless chain uses a renewal up, and its cell has the lower number.
 #[test]
 fn an_endless_chain_does_not_take_every_renewal_of_the_overdraft() {
     let mut net = Net::of(3);
@@ -244,7 +245,7 @@ fn an_endless_chain_does_not_take_every_renewal_of_the_overdraft() {
     assert_eq!(net.verdict(call), replied(&1u64));
 }
 
-/// Bug 109 too. The steps that are held for the first cells never run out, and a few of them use the grace up.
+/// Bug 70 too. The steps that are held for the first cells never run out, and a few of them use the grace up.
 #[test]
 fn nor_do_a_few_busy_cells_take_every_renewal_of_the_grace() {
     let mut net = Net::of(2);
@@ -277,6 +278,52 @@ fn an_endless_chain_stops_storing_once_the_overdraft_is_spent() {
 
     assert!(rows[0] > 2_000, "it has not spent its overdraft: {rows:?}");
     assert_eq!(rows[1], rows[2], "the tenant grows for ever");
+}
+
+/// Bug 78 too. Each of these chains ends, but they begin on a subnet where the tenant has room, and keep coming.
+#[test]
+#[should_panic(expected = "grows for ever")]
+fn and_so_do_chains_that_begin_on_another_subnet() {
+    let mut net = Net::of(2);
+    let [near, far] = net.probes([0, 1]);
+    net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
+    let store = |bytes| [Forward(ask(near, &[], 0).then(&[Forward(ask(far, &[Fill { values: 1, bytes }], 0))]))];
+    for bytes in [60_000; 30].into_iter().chain([1_000; 500]) {
+        net.send(ALICE, near, &store(bytes));
+    }
+    net.settle();
+
+    let rows = [(); 2].map(|()| {
+        (0..20).for_each(|_| _ = net.send(ALICE, near, &store(1_000)));
+        net.wait(100);
+        net.entries(1, tess_protocol::keys::cell_store(far).into()).len()
+    });
+
+    assert!(net.outcomes.values().any(|it| it.len() == 1 && it[0].verdict == Verdict::Accepted));
+    assert_eq!(rows[0], rows[1], "the tenant grows for ever");
+}
+
+/// Rule Q9. Blocks come only when the state asks for them.
+#[test]
+fn renewals_of_the_overdraft_come_half_as_often_after_four_days_until_the_tenant_has_had_room() {
+    let mut net = Net::of(1);
+    net.subnets[0].twin = None;
+    begin_storing_for_ever(&mut net);
+    let renew = |net: &mut Net| {
+        net.now = net.subnets[0].summary.next_timer.unwrap();
+        net.block(0).summary.next_timer.unwrap().since(net.now)
+    };
+
+    let renewals = RENEWED_STORAGE_HALVING_BYTES / RENEWED_STORAGE_BYTES;
+    assert!((10..renewals).all(|_| renew(&mut net) == RENEWAL_INTERVAL));
+    (0..10).for_each(|_| _ = renew(&mut net));
+    assert_eq!(renew(&mut net), 2 * RENEWAL_INTERVAL);
+
+    let quotas = Quotas { storage_bytes: 68 << 20, ..Quotas::default() };
+    let tenant = Tenant { name: "shop".into(), owner: key(OWNER).public(), quotas };
+    net.manage(manager(0, TenantId::OPERATOR), ADMIT, &encode(&Admit { id: SHOP, tenant }));
+    net.settle();
+    assert_eq!(renew(&mut net), RENEWAL_INTERVAL);
 }
 
 /// Rule Q9. The tenant can make no room, since it takes no calls, and each answer stores a kilobyte.
