@@ -703,6 +703,37 @@ fn no_call_is_turned_away_while_the_quota_has_room() {
     assert!(net.rejection(call).is_none() || used == 16, "turned away with {used} of 16 places used");
 }
 
+/// Bug 107 too. The last eighth of the cell's quota is kept for the next test's chain, and for timers.
+#[test]
+#[should_panic(expected = "turned away with 14 of 16 places used")]
+fn nor_while_the_cells_own_quota_has_room() {
+    let mut net = net_with_room(3, 16, 100);
+    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    (0..100).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
+    net.settle();
+
+    let call = net.send(ALICE, wallet, &buy(healthy));
+    net.settle();
+
+    let used = in_flight(&mut net, &[wallet]);
+    assert!(net.rejection(call).is_none() || used == 16, "turned away with {used} of 16 places used");
+}
+
+/// The chain has taken a payment by the time that it sends, and no subnet has a fault.
+#[test]
+fn a_rush_leaves_room_for_the_sends_of_chains_under_way() {
+    let mut net = net_with_room(2, 16, 100);
+    let [wallet, section, bank] = net.probes([0, 1, 0]);
+    (0..100).for_each(|user| _ = net.send(user, wallet, &buy(section)));
+    net.block(0);
+
+    let sale = [Forward(ask(bank, &[Add(1)], 0).then(&[Send(ask(section, &[], 0))]))];
+    let verdict = net.run(wallet, &sale);
+
+    assert_eq!((net.count(bank), verdict), (1, replied(&())));
+}
+
 /// Bug 105. A client waits at the cell's reserve, so two of the sixteen places are free.
 #[test]
 fn an_answer_in_another_tenants_chain_may_send_while_the_quota_has_room() {
