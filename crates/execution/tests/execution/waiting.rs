@@ -311,6 +311,34 @@ fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell
     assert!(net.summary_of(section).unwrap().seq > 1_500, "the rival has not had what nobody else wanted");
 }
 
+/// Bug 108. The rival widens its pace with calls that cost nothing, and then fills it with costly ones.
+#[test]
+fn nor_do_costly_calls_that_come_after_many_cheap_ones() {
+    let mut net = Net::of(2);
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let round = |net: &mut Net, ops: &[Op]| {
+        let flood = [Flood(ask(wallet, &[Forward(ask(section, ops, 0))], 0), 50)];
+        (0..6).for_each(|_| _ = net.send(BOB, rival, &flood));
+        net.round();
+    };
+    (0..20).for_each(|_| round(&mut net, &[]));
+    assert!(net.records(rival).len() > 3_000);
+    while net.count(section) == 0 {
+        round(&mut net, &[Burn(3_000_000), Add(1)]);
+    }
+    (0..5).for_each(|_| round(&mut net, &[Burn(3_000_000), Add(1)]));
+
+    let call = net.send(ALICE, wallet, &buy(section));
+    let rounds = (1..100).find(|_| {
+        net.round();
+        net.verdict(call) != Verdict::Accepted
+    });
+
+    assert!(rounds.is_some_and(|rounds| rounds <= 10), "the user waited {rounds:?} rounds of 0.2 s");
+}
+
 /// Bug 42. A pace cannot tell chains that are stuck from those that are queued at the next cell.
 #[test]
 fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
