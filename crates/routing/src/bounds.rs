@@ -47,6 +47,8 @@ pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 
 /// A tenant forwards as many of another's calls at once as were answered in this time, and [`VISITOR_MESSAGES`] more.
 pub const PACING_PERIOD: Duration = Duration::from_secs(1);
+/// But never more than this, since the calls that were answered may have cost far less than the next will.
+pub const PACED_CALLS_MAX: u64 = 256;
 
 /// How many cells of one chain may be waiting for an answer.
 pub const WAY_BACK_STEPS_MAX: usize = 16;

@@ -9,7 +9,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, SubnetId, TenantId, Time};
 
-use crate::bounds::{PACING_PERIOD, VISITOR_MESSAGES};
+use crate::bounds::{PACED_CALLS_MAX, PACING_PERIOD, VISITOR_MESSAGES};
 use crate::layout::{self, Rows};
 use crate::waiting::Rank;
 use crate::{Router, Slot, Traffic, WayBack};
@@ -77,7 +77,7 @@ impl Router {
         let Some(pace) = self.ledger.paces.get(&id) else { return true };
         let recent = self.ledger.recent_forwards.get(&id).map_or(0, |it| it.sum(running));
         let [latest, before] = pace.answers.at(running);
-        (if is_late { pace.in_flight } else { recent }) < VISITOR_MESSAGES + latest.max(before)
+        (if is_late { pace.in_flight } else { recent }) < PACED_CALLS_MAX.min(VISITOR_MESSAGES + latest.max(before))
     }
 }
 

@@ -310,12 +310,12 @@ fn renewals_of_the_overdraft_come_half_as_often_after_four_days_until_the_tenant
     net.subnets[0].twin = None;
     begin_storing_for_ever(&mut net);
     let renew = |net: &mut Net| {
-        net.now = net.subnets[0].summary.next_timer.unwrap();
+        net.now = net.now.max(net.subnets[0].summary.next_timer.unwrap());
         net.block(0).summary.next_timer.unwrap().since(net.now)
     };
 
     let renewals = RENEWED_STORAGE_HALVING_BYTES / RENEWED_STORAGE_BYTES;
-    assert!((10..renewals).all(|_| renew(&mut net) == RENEWAL_INTERVAL));
+    (10..renewals).for_each(|renewal| assert_eq!(renew(&mut net), RENEWAL_INTERVAL, "{renewal}"));
     (0..10).for_each(|_| _ = renew(&mut net));
     assert_eq!(renew(&mut net), 2 * RENEWAL_INTERVAL);
 

@@ -314,10 +314,13 @@ fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell
 /// Bug 108. The rival widens its pace with calls that cost nothing, and then fills it with costly ones.
 #[test]
 fn nor_do_costly_calls_that_come_after_many_cheap_ones() {
-    let mut net = Net::of(2);
+    let mut net = Net::of(3);
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     net.admit(RIVAL, Quotas::default());
-    let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
+    let ([wallet, section, slow], rival) = (net.probes([0, 1, 2]), net.probe(0, RIVAL, 1));
+    // A pace is forgotten when nothing is in flight, so the rival keeps one call there.
+    net.cut_off.insert(2);
+    net.run(rival, &[Send(ask(wallet, &[Forward(ask(section, &[Forward(ask(slow, &[], 0))], 0))], 0))]);
     let round = |net: &mut Net, ops: &[Op]| {
         let flood = [Flood(ask(wallet, &[Forward(ask(section, ops, 0))], 0), 50)];
         (0..6).for_each(|_| _ = net.send(BOB, rival, &flood));
@@ -336,7 +339,7 @@ fn nor_do_costly_calls_that_come_after_many_cheap_ones() {
         net.verdict(call) != Verdict::Accepted
     });
 
-    assert!(rounds.is_some_and(|rounds| rounds <= 10), "the user waited {rounds:?} rounds of 0.2 s");
+    assert!(rounds.is_some_and(|rounds| rounds <= 10), "the user waited {rounds:?} rounds of 0.3 s");
 }
 
 /// Bug 42. A pace cannot tell chains that are stuck from those that are queued at the next cell.
@@ -463,7 +466,7 @@ fn a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end()
     net.cut_off.insert(2);
     net.send(BOB, first, &[Flood(ask(wallet, &through(healthy, slow), 0), 60)]);
     net.wait(40);
-    net.send(BOB, first, &[Flood(ask(wallet, &buy(healthy), 0), 300)]);
+    (0..2).for_each(|_| _ = net.send(BOB, first, &[Flood(ask(wallet, &buy(healthy), 0), 150)]));
     let rounds = |net: &mut Net, rounds| {
         for _ in 0..rounds {
             net.send(BOB, other, &[Flood(ask(wallet, &buy(healthy), 0), 10)]);
@@ -472,7 +475,8 @@ fn a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end()
         net.records(first).len()
     };
 
-    assert!(rounds(&mut net, 12) >= 10);
+    let served = rounds(&mut net, 12);
+    assert!(served >= 10, "{served}");
     net.cut_off.clear();
     assert_eq!(rounds(&mut net, 20), 360);
 }
