@@ -140,7 +140,8 @@ impl Traffic {
         while let Some(tenant) = self.renewed.pop() {
             if self.router.is_released(tenant, Kind::Step) && !self.is_in_debt(tenant) {
                 let after = u64::from(self.usage_mut(tenant).last_renewed) + 1;
-                let cell = [after, 0].into_iter().find_map(|from| self.first_holding(tenant, Kind::Step, from))?;
+                let cell =
+                    [after, 0].into_iter().find_map(|from| self.first_holding(tenant, Kind::Step, from))?;
                 self.usage_mut(tenant).last_renewed = cell.number;
                 return Some(cell);
             }

@@ -77,7 +77,8 @@ impl Router {
         let Some(pace) = self.ledger.paces.get(&id) else { return true };
         let recent = self.ledger.recent_forwards.get(&id).map_or(0, |it| it.sum(running));
         let [latest, before] = pace.answers.at(running);
-        (if is_late { pace.in_flight } else { recent }) < PACED_CALLS_MAX.min(VISITOR_MESSAGES + latest.max(before))
+        (if is_late { pace.in_flight } else { recent })
+            < PACED_CALLS_MAX.min(VISITOR_MESSAGES + latest.max(before))
     }
 }
 

@@ -303,7 +303,8 @@ impl Traffic {
     /// Rule Q10. The caller's call that waits at the cell for that room need no longer wait as a late cell's does.
     pub(crate) fn note_caught_up(&mut self, cell: CellId, caller: CellId, room: Room) {
         let first = self.router.waiting.cells.get(&cell).and_then(|it| it.first_of(Caller::Cell(caller)));
-        if let Some((number, place)) = first.filter(|(_, place)| place.paced.0 && place.line() == Some(room)) {
+        if let Some((number, place)) = first.filter(|(_, place)| place.paced.0 && place.line() == Some(room))
+        {
             self.change_place(number, place, Place { paced: (false, place.paced.1), ..place });
         }
     }

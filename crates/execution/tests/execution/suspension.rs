@@ -5,7 +5,9 @@ use probe::{Event, script};
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend, Tenant};
+use tess_protocol::manager::{
+    ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SUSPEND, Suspend, Tenant,
+};
 use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode};
 use tess_routing::bounds::{RENEWAL_INTERVAL, RENEWED_STORAGE_BYTES, RENEWED_STORAGE_HALVING_BYTES};
 
@@ -287,7 +289,8 @@ fn and_so_do_chains_that_begin_on_another_subnet() {
     let mut net = Net::of(2);
     let [near, far] = net.probes([0, 1]);
     net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
-    let store = |bytes| [Forward(ask(near, &[], 0).then(&[Forward(ask(far, &[Fill { values: 1, bytes }], 0))]))];
+    let store =
+        |bytes| [Forward(ask(near, &[], 0).then(&[Forward(ask(far, &[Fill { values: 1, bytes }], 0))]))];
     for bytes in [60_000; 30].into_iter().chain([1_000; 500]) {
         net.send(ALICE, near, &store(bytes));
     }

@@ -428,7 +428,8 @@ fn nor_do_chains_that_need_a_subnet_that_is_only_slow() {
 #[test]
 #[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
 fn nor_do_stuck_chains_of_ever_new_cells() {
-    let served = served_beside(400, u32::MAX, 1, |round| if round > 90 { 16 * round..16 * round + 16 } else { 0..0 });
+    let served =
+        served_beside(400, u32::MAX, 1, |round| if round > 90 { 16 * round..16 * round + 16 } else { 0..0 });
 
     assert_eq!(served, 100, "forwards between healthy subnets were slowed by a third");
 }
