@@ -14,3 +14,4 @@ certificate, so only a few blocks, of at most 2 s each, can age an outcome that 
 **Cost.** It changes what a block does. Outcomes and early calls are kept a little longer whenever blocks are empty, which liars can cause in their own turns.
 
 **Independent attack.** Read, with each other use of running time: early calls, the fading of gas, and rule U6. Empty blocks only make those last longer. Nothing was found.
+A later attack ran a stall of 400 s with a new call in each second, once with four more nodes restarted every 40 s. The first call's client got its outcome both times.

@@ -33,3 +33,4 @@ them, so a change to those always needs `--force`. The manager itself checks not
 
 **Independent attack.** By reading, nothing was found against the rules as stated. The comparison cannot see into a value of type `Raw`, nor into a module that has no interface. A module that
 keeps an old `upgrade` handler passes, but the command then prints each change that the handler must convert.
+A later attack ran 300 timers that failed in four ways in a full store, some with long panics of characters of several bytes. No node panicked, and the log held only one line, for the last failure.

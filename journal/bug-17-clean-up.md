@@ -18,3 +18,4 @@ panics on purpose at a reply is now run again, so it must not take `Unreadable` 
 
 **Independent attack.** By reading, the second run starts from a clean store, with its sends given back, and cannot be run a third time. Gatehouse's wallet takes `Unreadable` to mean that
 nothing happened, but no reply of its own cells can make its handlers trap or run out of gas. Only a faulty upgrade could bring that about.
+A later attack ran 500 answer handlers that wrote, sent and set a timer, with their gas rising past the limit. Eight failed only in their first run. Each took effect once or not at all, and no room leaked.

@@ -14,3 +14,4 @@ let it have in flight, which is 750 MiB for each subnet at the default. It pays 
 more calls until they have been pruned.
 
 **Independent attack.** Read, and nothing was found in the allowance. The first fix for bug 39 had opened another way to the same harm: [bug 75](bug-75-held-back-by-stuck-chains.md).
+A later attack ran 6,000 calls whose chains were stuck beyond a healthy subnet, with the least allowance, so that they filled both the quota and the line of calls that wait. That cell's local calls, and another cell's to the healthy subnet, were all served at once.

@@ -38,9 +38,28 @@ cell makes each call itself and asks `has_room`, as Gatehouse's wallets do.
 
 **Independent attack.** The argument holds for the cell that made the chains. It does not show that *other* cells must ever wait: a quota for each cell, with none for the tenant, would spare them, at the price of a bound on memory that grows with the number of cells.
 The wait had no end if the chains had none, which was bug 74.
-Stuck chains that another tenant forwarded also fill their pace (rule Q10), so what it forwards to that healthy subnet for the first tenant's other cells goes on at about one call a block.
-`nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells` is expected to fail. The argument does not cover that.
 
-**An attempt that failed.** Each paced step carried its time in the way back, and stopped counting after 5 s. That passed the test above, in which the stuck chains come in one burst. But in an outage they keep coming. With ten a second,
-none of the other cell's 100 calls was served in the time that the control needs for all: young stuck chains fill the pace as old ones did, and the other cell's calls join the same line. It also changes the format of streams, so it was not kept.
-`nor_do_stuck_chains_that_keep_coming` is that case, and is expected to fail. Left to try: a pace and a line for each calling cell, or a notice from the next subnet that a forward has left its queue.
+## What another tenant forwards
+
+**How it showed.** A tenant's chains went through a shop's cell and a healthy subnet to one that was cut off. What the shop forwarded for that tenant's other cells, to the healthy subnet alone, then went on at one call a block,
+behind all the calls of the cell with the stuck chains. Of 100, 13 were served in the time that the control needs for all, and none if stuck chains kept coming.
+
+**Cause.** A pace (rule Q10) counted every forward in flight as if it stood in the next cell's queue. And its line was in the order of arrival, so one cell's backlog was ahead of every other cell.
+
+**Fix.** Forwards that are over a second or two old count only against *late* cells, which are those that have such forwards themselves. The others count against all of the tenant's cells together, so more cells win no more room.
+Calls of cells that are not late go past those of late ones, and the cells in a line take turns. The one call that goes on in every block is that which has waited longest, so a late cell is never shut out and circles cannot deadlock.
+The rule does not ask why a chain is stuck, so it also covers a subnet that is only slow.
+
+Ageing alone had been built, and failed: young stuck chains filled the pace as old ones had. Here the cell that makes them is late, and adds none that count.
+
+**Tests.** `nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells`, `nor_do_stuck_chains_that_keep_coming`, `nor_do_those_of_more_cells_than_the_pace_has_places` and
+`nor_do_chains_that_need_a_subnet_that_is_only_slow` fail without the fix. `a_tenant_wins_no_longer_queue_by_having_many_cells` (139 calls with 600 cells, against 132 with one),
+`a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end` and `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` guard it.
+
+**Cost.** It changes what a block does, but no stream. Each forward in another tenant's chain, and its answer, writes a row (table 26). The ledger has one more map, and a call that waits nine more bytes.
+A tenant with many cells can have up to 32 more calls forwarded in every two seconds though none is answered, beside the one in each block.
+
+**What is left.** A cell that has made stuck chains is itself slowed to its turn at one call a block, in all that the shop forwards for it to that subnet. And a cell's first chains count for up to two seconds, so if
+*new* cells keep making stuck chains, more than about 20 a second, the others are slowed as before. `nor_do_stuck_chains_of_ever_new_cells` is expected to fail. The argument above covers both: such calls look alike here, so to serve the good ones
+a rule must forward all, until the quota is full and the same calls wait. A notice from the next subnet, that a chain has gone on to one in trouble, would put that off until then. It was not built, because it would also let a whole quota of
+the other tenant's calls queue ahead of the shop's own at the far cell, which is [bug 72](bug-72-forwarded-floods.md).

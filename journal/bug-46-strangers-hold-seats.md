@@ -17,3 +17,4 @@ has learnt to do. `a_key_that_is_no_users_cannot_hold_a_seat_in_a_shop_that_has_
 each user before the sale. Figures from before this fix are without passes. What it does to waits and cores has not been measured.
 
 **Independent attack.** Read. It rests on [bug 45](bug-45-liar-skips-passes.md), whose page has the one finding.
+A later attack ran early calls and calls in order with no pass, a self-made one and a lapsed one, before and after a call with a good pass. Only that one ran. A section refuses a hold from a cell, so another tenant is no way round.

@@ -7,10 +7,11 @@ also heard nothing.
 one of 400,000 places for a minute.
 
 **Fix.** Execution lists the early calls that each block drops, and every node tells whoever waits for one `NonceEarly`. So a tenant's early calls keep only as many places as fit
-in its 8 MiB, about 22,000.
+in its 8 MiB, about 22,000. But those of 18 tenants could still fill the table, so an address may also have only three times as many places as are free.
 
 **Test.** `a_strangers_early_calls_do_not_take_all_places_for_calls_that_wait` fails without the fix and passes with it.
 
-**Cost.** None was seen. The table is still not shared by address, so on a subnet with 18 or more tenants that require no passes, one stranger could fill it for 20 s at a time.
+**Cost.** One address, a gateway's included, can have 300,000 calls waiting at a node, and not 400,000.
 
-**Independent attack.** Read. A dropped call cannot also have been accepted, and a node that knows of an outcome reports no rejection. Nothing was found.
+**Independent attack.** Read. A dropped call cannot also have been accepted, and a node that knows of an outcome reports no rejection. The table was not shared by address until a second attack
+(`one_address_cannot_take_every_place_and_each_way_of_ending_a_wait_gives_its_place_back`, which fails without that).

@@ -14,9 +14,9 @@ One therefore goes on in every block.
 **Tests.** `nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell` shows the bug. `tenants_whose_paced_calls_go_round_in_a_circle_do_not_deadlock`,
 `what_comes_behind_a_paced_call_keeps_its_order_and_other_cells_go_past` and `and_so_do_those_that_wait_to_be_forwarded` guard the fix.
 
-**Cost.** A burst of forwarded calls between tenants starts at 32 and doubles with each round trip, and a call that waits is run twice. Where an answer takes over a second, only some tens go on in each second. That is also so while
-32 of those chains are stuck beyond a healthy subnet, and the later messages from a waiting call's own cell are slowed with it. Chains within one tenant, such as Gatehouse's, are not paced.
+**Cost.** A burst of forwarded calls between tenants starts at 32 and doubles with each round trip, and a call that waits is run twice. Where an answer takes over a second, only some tens go on in each second. That is also so for a cell
+whose chains are stuck beyond a healthy subnet ([bug 42](bug-42-stuck-chains.md)), and the later messages from a waiting call's own cell are slowed with it. Chains within one tenant, such as Gatehouse's, are not paced.
 
-**Independent attack.** The calls that waited escaped rule I5: [bug 104](bug-104-floods-behind-a-paced-call.md). And after an upgrade from version 6, the answer to an old forward could be taken for that of a new one in another tenant's chain.
+**Independent attack.** The calls that waited escaped rule I5: [bug 104](bug-104-floods-behind-a-paced-call.md). Cheap calls could widen a pace for costly ones: [bug 108](bug-108-cheap-calls-widen-a-pace.md). And after an upgrade from version 6, the answer to an old forward could be taken for that of a new one in another tenant's chain.
 That tenant's pace then counted a call in flight for ever, and with 32 of those it was slowed for good. Every such answer now counts for its own tenant's pace
 (`forwards_that_version_6_counted_leave_every_quota_and_pace_whole`). Reading found no deadlock, and no way for a held message (Q8) and a paced one from the same cell to change places.
