@@ -124,6 +124,8 @@ pub(super) struct Pending {
     /// How many copies have gone out.
     pub(super) copies: usize,
     pub(super) tried: NodeSet,
+    /// Those that have been sent a copy, and have not since said `Unavailable` or lost their link.
+    pub(super) reached: NodeSet,
     /// Those asked last that have yet to answer. Empty while it waits to be sent again.
     pub(super) waiting_on: NodeSet,
     /// The latest rejection from each replica that blamed the request, and not itself.
@@ -148,6 +150,7 @@ impl Pending {
             wake: Time::NEVER,
             copies: 0,
             tried: NodeSet::EMPTY,
+            reached: NodeSet::EMPTY,
             waiting_on: NodeSet::EMPTY,
             refusals: Vec::new(),
             stale_from: NodeSet::EMPTY,

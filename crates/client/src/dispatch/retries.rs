@@ -110,7 +110,7 @@ impl Dispatcher {
             self.retries.paused.extract_if(later, |_, _| true).take(FOLLOWERS_MAX).collect();
         for (_, tag) in followers {
             if let Some(mut pending) = self.pending.remove(&tag) {
-                (pending.tried, pending.copies) = (NodeSet::EMPTY, 0);
+                (pending.tried, pending.reached, pending.copies) = (NodeSet::EMPTY, NodeSet::EMPTY, 0);
                 let others = self.health.usable().minus(asked);
                 let replica = self.health.choose(Kind::Call, pending.affinity, others, 1);
                 self.send(now, tag, pending, replica);

@@ -58,14 +58,33 @@ impl Dispatcher {
     pub(super) fn patience(&self, pending: &Pending) -> Duration {
         let usual = self.paces[pending.work.kind() as usize].patience();
         let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(PATIENCE_MAX);
-        match pending.work {
-            Work::Ask { is_pinned: true, .. } => Duration::MAX,
-            Work::Read { at: ReadAt::Exactly(_), .. } => PAGE_PATIENCE,
+        let patience = match pending.work {
+            Work::Ask { is_pinned: true, .. } => return Duration::MAX,
+            Work::Read { at: ReadAt::Exactly(_), .. } => return PAGE_PATIENCE,
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
             Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(PATIENCE_MAX),
+            _ if self.is_stranded(pending) => usual,
             _ => backed_off(usual),
+        };
+        patience.min(self.turn_max(pending))
+    }
+
+    /// Any one of the listed gateways may be the only honest one, so each must have its turn before the deadline.
+    pub(super) fn turn_max(&self, pending: &Pending) -> Duration {
+        match self.sources.rejecters_min.saturating_sub(pending.copies) {
+            untried @ 1.. if self.sources.are_gateways => {
+                pending.deadline.since(pending.sent) / (untried as u32 + 1)
+            }
+            _ => Duration::MAX,
         }
+    }
+
+    /// Whether this is a call that has lost copies to an outage, so that it may be with liars alone however many have gone out.
+    pub(super) fn is_stranded(&self, pending: &Pending) -> bool {
+        pending.work.kind() == Kind::Call
+            && pending.reached.len() < pending.copies.min(self.sources.faults + 1)
+            && !self.health.usable().minus(pending.reached).is_empty()
     }
 
     /// Moves on everything that was waiting for this replica alone.
@@ -73,6 +92,7 @@ impl Dispatcher {
         // A liar is still free to speak for itself.
         let is_lie = matches!(trouble, Trouble::Invalid(..));
         let is_affected = |_: &Tag, pending: &mut Pending| {
+            pending.reached = pending.reached.without(replica);
             pending.waiting_on.contains(replica)
                 && !(is_lie && matches!(pending.work, Work::Ask { is_pinned: true, .. }))
         };
@@ -104,9 +124,13 @@ impl Dispatcher {
             self.revive_before(now, client, call, pending.deadline);
         }
         let Some(pending) = self.unless_following(now, tag, pending) else { return };
+        let is_stranded = self.is_stranded(&pending);
         let copies = match pending.work {
             Work::Call { .. } if pending.waiting_on.is_empty() => return self.queue_retry(tag, pending),
             _ if pending.waiting_on.is_empty() => 1,
+            Work::Call { accepted: Some(_), .. } if is_stranded => {
+                if now.since(pending.sent) >= VERDICT_PATIENCE { self.copies_wanted(&pending) } else { 0 }
+            }
             Work::Call { accepted: Some(_), .. } => self.verdict_is_overdue(now, &pending).into(),
             Work::Subscribe { .. } | Work::Read { at: ReadAt::Exactly(_), .. } => {
                 pending.waiting_on.iter().for_each(|source| self.health.missed(Kind::Read, source));
@@ -135,7 +159,8 @@ impl Dispatcher {
     /// The verdict may honestly take any time, so its delay is held against nobody.
     fn verdict_is_overdue(&self, now: Time, pending: &Pending) -> bool {
         let all_are_doubted = pending.waiting_on.minus(self.health.trusted(Kind::Call)) == pending.waiting_on;
-        all_are_doubted || now.since(pending.sent) >= pending.backed_off(VERDICT_PATIENCE, 0)
+        let patience = pending.backed_off(VERDICT_PATIENCE, 0).min(self.turn_max(pending));
+        all_are_doubted || now.since(pending.sent) >= patience
     }
 
     /// How many more replicas to ask now.
@@ -154,7 +179,14 @@ impl Dispatcher {
             return (waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into();
         }
         pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
-        let wanted = (self.sources.faults + 1).saturating_sub(pending.copies);
+        self.copies_wanted(pending)
+    }
+
+    /// Enough that an honest replica has it, if the budget allows.
+    fn copies_wanted(&mut self, pending: &Pending) -> usize {
+        let (kind, faults) = (pending.work.kind(), self.sources.faults);
+        let counted = if self.is_stranded(pending) { pending.reached.len() } else { pending.copies };
+        let wanted = (faults + 1).saturating_sub(counted);
         if wanted > 1 && self.budgets[kind as usize].try_spend(wanted) { wanted } else { 1 }
     }
 }

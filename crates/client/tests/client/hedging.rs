@@ -7,7 +7,7 @@ use tess_client::{Client, Error, Reading, Receipt, Trouble};
 use tess_protocol::api::{Rejection, Request};
 use tess_protocol::{Height, NodeSet, Verdict};
 
-use crate::model::{ALL, Manner, Model, Slot, ms, user};
+use crate::model::{ALL, GOOD_PASS, Manner, Model, Slot, ms, user};
 
 const FOUR: [u8; 4] = [2, 3, 7, 11];
 
@@ -295,5 +295,72 @@ fn sparse_traffic_goes_to_one_replica_and_gets_past_its_failure() {
         model.run(ms(4000));
 
         assert!(p99(&calls) < ms(1000), "{fault:?}: {:?}", p99(&calls));
+    }
+}
+
+/// Bug 123. The copies that an outage has lost must not count as if an honest replica had them.
+#[test]
+fn after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s() {
+    for (number, outage_ms) in (0..).zip((500..20_000).step_by(250)) {
+        let mut model = Model::with_sources(Sources::few_replicas);
+        model.make(ALL, Manner::Rejects(Rejection::Unavailable));
+        let signed = model.sign(&user(number));
+        let call = model.relay(signed, GOOD_PASS);
+        model.run(ms(outage_ms / 2));
+        model.make(0..4, Manner::Paused);
+        model.run(ms(outage_ms / 2));
+
+        model.make(4..13, Manner::Honest);
+        model.run(ms(3000));
+
+        assert!(matches!(call.result(), Some(Ok(_))), "after an outage of {outage_ms} ms");
+        assert!(model.sent.len() < 30 + outage_ms as usize / 1000, "{} copies", model.sent.len());
+    }
+}
+
+#[test]
+fn and_so_does_one_that_waits_for_its_last_verdict_within_5_s() {
+    for (number, outage_ms) in (0..).zip((500..20_000).step_by(250)) {
+        let (mut model, client) = (Model::with_sources(Sources::few_replicas), user(number));
+        model.forwards = true;
+        let signed = model.sign(&client);
+        let call = model.send(&client, signed.clone());
+        model.run(ms(400));
+        model.make(ALL, Manner::Dead);
+        model.run(ms(100));
+        model.make(ALL, Manner::Rejects(Rejection::Unavailable));
+        model.run(ms(outage_ms));
+
+        model.make(0..4, Manner::Paused);
+        model.make(4..13, Manner::Honest);
+        model.finish(signed.id());
+        model.run(ms(5000));
+
+        assert!(matches!(call.result(), Some(Ok(_))), "after an outage of {outage_ms} ms");
+    }
+}
+
+/// Bug 93. The first liar to be asked may also pass the call on, and show only its `Accepted`.
+#[test]
+fn a_call_reaches_the_good_gateway_of_13_before_its_timeout() {
+    for (lie, is_accepted) in
+        [(Manner::Paused, false), (Manner::Rejects(Rejection::Unavailable), false), (Manner::Paused, true)]
+    {
+        for good in ALL {
+            let mut model = Model::with_sources(|_, seed| Sources::untrusted_gateways(13, seed));
+            (model.timeout, model.forwards) = (ms(10_000), is_accepted);
+            let client = user(1);
+            let signed = model.sign(&client);
+            let call = model.send(&client, signed.clone());
+            if is_accepted {
+                model.run(ms(300));
+                model.finish(signed.id());
+            }
+            model.make(ALL.filter(|gateway| *gateway != good), lie.clone());
+
+            model.run(ms(10_001));
+
+            assert!(matches!(call.result(), Some(Ok(_))), "{lie:?}, {is_accepted}, gateway {good}");
+        }
     }
 }
