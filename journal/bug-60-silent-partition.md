@@ -22,19 +22,26 @@ the test passed without the fix.
 lasted, and every other dial went to a replica. With three gateways, all of which had a dead connection, they dialled none of them again. After a cut of 60 s, 16 TypeScript clients read again after 0 to 27 s. One that could not reach
 the replicas took 117 s in all.
 
-**Fix** (rules C8 and C9). A client pings a connection that is silent, and replaces one that does not answer or does not open, every 2 to 3 s. So a dial is made within 3.5 s of the end of a cut, and every
-waiting request goes to the connection that opens. The ping is what keeps this from being a storm: a gateway that is alive but has no answer, as in a stall, answers it and is not dialled again. The connection that has been
-silent for longest is spared for 20 s, so that a slow link or a long queue of handshakes still gets its turn. A cut that is too short for the ping leaves TCP a back-off that is as short.
+**Fix** (rules C8 to C10). A client pings a connection that is silent. The ping is what keeps this from being a storm: a gateway that is alive but has no answer, as in a stall, answers it and is not dialled again. A cut that is too short
+for the ping leaves TCP a back-off that is as short.
 
-**Tests.** "a client reads again within 5 s of the end of a silent partition", which was an expected failure, and four cases of "has all its requests answered within 5 s of the end of a cut ...", in `liars.test.ts`. For the
-buyers it is `a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition`. The make-believe gateways now answer pings. With real gateways and a firewall, 16 clients read again within
-0.6 s of the end of a cut of 60 s, and within 1.5 s after one of 37 s.
+A connection that does not answer, or does not open, may be cut or only slow, and the client cannot tell which. To replace it every few seconds shuts out a slow gateway, and to keep it leaves the client deaf. The first fix kept one such
+connection for 20 s and replaced the others, so a cut from the only good gateway lasted 20 s, and a liar that never opened could take the one place from a slow one. Now the client does both. The connection stays, and every 2 to 3 s a
+*probe* asks the same gateway over a new one. Once a probe is answered, the gateway is dialled afresh and every waiting request goes there. Three more rules came from attacks on that:
 
-**Cost.** A gateway that is paused, or whose handshakes wait for over 3 s, is dialled by each waiting client every 2.5 s. It skips the handshakes of those who have left. A waiting client pings each silent gateway every 4 s.
+- With more than three gateways, a dead connection makes room for another gateway. Its own is then still probed, for up to 10 s a time, since it has not had its say.
+- A large call on a slow link holds up the ping behind it, but not a probe. So a connection that follows a probe is not probed.
+- Liars that opened at once and then closed won every race against a slow gateway. After a failure, the losers of a race are now kept until a good answer comes.
 
-**What is left.** If two gateways of three lie and stay alive while the third's connection dies, that one is replaced only after 20 s. The expected failure is "is answered within 5 s of the end of a cut from its good gateway, beside two
-that swallow". Untried: a second connection to the same gateway beside the spared one. Both clients now keep at most one to each.
+A gateway may also have lost a call and recovered, so small calls are sent again with each ping. It drops a copy of a call that it has.
 
-**Independent attack.** That case was answered after 20.4 s, where before the fix it had no answer in 70 s. Slow gateways and slow handshakes, of up to 10 s, were otherwise answered at most 3.5 s later than before. But only one connection is spared,
-and a liar that never opens can be that one. A good gateway whose handshakes take 6 s was then reached after 24 to 27 s in four runs of six; before the fix, three of six took over 20 s, and two of those over 45. By reasoning, two liars who take
-turns can prolong that. A handshake of 25 s never ends now, but a real gateway gives up on one before that.
+**Tests.** In `liars.test.ts`: "a client reads again within 5 s of the end of a silent partition" and "is answered within 5 s of the end of a cut from its good gateway, beside two that swallow", which were expected failures; the other
+cases named for a cut; "lets its good gateway take 7 s to open, ..." and the two after it; and, as a guard, "gets a call through that takes 9 s to send, though probes pass it". For the buyers,
+`a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition` and the four after it. With real gateways and a firewall, before there were probes, 16 clients read again within 0.6 s of the end of a cut of 60 s, and within 1.5 s after one of 37 s.
+
+**Cost.** A probe is a fourth socket to the gateways, which carries no request. A gateway that is paused, or whose handshakes wait for over 3 s, is dialled by each waiting client every 2.5 s, now even if it is the only such one. It skips
+the handshakes of those who have left. The end of a cut costs two handshakes. A waiting client pings each silent gateway every 3 s, where it was 4. A call that takes over 5 s to send is begun twice.
+
+**Limits.** There is one probe at a time, so gateways that are dead share them. Each other dead one adds up to 3.5 s to the 5, or 10.5 s if it has no connection. A second cut, before the new connection has given an answer, lasts up to 20 s.
+
+**Independent attack.** It was made on the first fix, and found the two faults above: the cut beside two liars was answered after 20.4 s, and a good gateway whose handshakes take 6 s was reached after 24 to 27 s in four runs of six.

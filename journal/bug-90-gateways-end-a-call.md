@@ -7,7 +7,7 @@ TypeScript client after 1.2 s. Both said that the outcome was unknown, though th
 
 **Fix (rule E1).** Gateways end a wait only if every listed one gives the same rejection. In Rust that goes for reads too. A gateway that is down never agrees, which has two consequences.
 - A client that is told `NonceUsed` reads its nonce without waiting for the others, so that its next call is not held up. The first call goes on waiting.
-- A TypeScript application may wait without a limit, as the storefront does. So two gateways are still enough once the call has gone to all, and has had no verdict for 30 s, which is the default wait.
+- A TypeScript application may wait without a limit, as the storefront does. So two gateways are still enough once the call has gone to all, and has had no verdict for the default wait, of 30 s or more.
 
 **Tests.** `bad_gateways_cannot_end_a_call_or_a_read_while_a_good_one_is_listed` and `a_client_learns_its_nonce_although_a_gateway_that_is_down_cannot_confirm_the_rejection`; in
 TypeScript, "two gateways that say NonceUsed cannot end a call whose outcome the third is slow to bring", and the same for `Suspended`. All failed without the fix.

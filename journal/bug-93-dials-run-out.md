@@ -13,22 +13,36 @@ unknown, which is safe. Others took up to 21 s. Bad gateways should not be able 
 **Fix** (rule C9). A request that is still unanswered after its first hedge looks twice a second for a gateway that it has not been to. It may dial one every 2.5 s, whatever C4 says. H4
 holds it back only once three gateways are connected and alive. So it reaches the good one of three within about 7 s. Once it has been to all, and three connections are alive, it is back under C4.
 Replicas are still dialled only under C4 and C6, and no longer take a gateway's place among the three connections. From its third round a request is repeated wherever it waits, and not only at the primary,
-since a gateway that swallowed it may have recovered. The Rust client keeps a link to every gateway that it uses, and has no such limits.
+since a gateway that swallowed it may have recovered.
+
+**With many gateways.** Three liars that reject a call look just like a stall, so they hold it for 20 s, and each further one then held it for 2.5 s. Beside six or more, the default wait of 30 s ended first. Two rules end that.
+
+- After 20 s a request goes on to the next gateway as soon as the last has turned it away. It still makes one dial at a time and one to each gateway, so gateways that are short of time slow it down to the old pace.
+- A gateway that says nothing must be given its time, and three connections cannot do that for any number in 30 s. So the default wait grows by 3.5 s for each listed gateway beyond three (rule E3). It begins anew after the nonce is read
+  and after `Accepted`, because a liar can give either at the last moment.
+
+The Rust client has a link to every gateway, but its waits doubled, so 17 silent ones outlasted its timeout too. It now shares what is left of the timeout between the gateways that it has yet to ask.
 
 **Tests.** In `liars.test.ts`, "a call reaches the good gateway of three, though liars have used up the client's dials" is the case of C4, and "reaches the last of 3 gateways, though one that has served it
 and all the others reject its call" that of H4. For the buyers it is `a_buyer_always_reaches_the_good_gateway_of_three_within_10_s`. "dials no more while all its gateways are alive and have its call" and
-`a_buyer_whose_gateways_are_alive_but_have_no_answer_dials_each_of_them_once` hold the other side.
+`a_buyer_whose_gateways_are_alive_but_have_no_answer_dials_each_of_them_once` hold the other side. For many gateways: "reaches the last of 18 gateways in 30 s, though the others report a stall" and the three after it,
+`a_buyer_reaches_the_good_gateway_of_18_in_30_s_though_the_others_reject_its_call` and `a_call_reaches_the_good_gateway_of_13_before_its_timeout`.
 
-**Changed test.** The first was an expected failure. It now demands the reply, and no longer counts dials.
+A script also made 300 clients call and then read past 3 to 18 gateways. One was good, and the others drew from 16 faults: silence, rejections, forgeries, old states, a bare or late `Accepted`, and connections that close, never open or answer
+only probes. The good one took up to 0.9 s to open and 1.2 s to answer. All 300 were answered within the default wait.
 
-**Cost.** After 20 s of a stall, or while its last verdict is slow, a request visits every listed gateway once, which is a handshake every 2.5 s where it was one every 8 to 30 s. A client can have six connections, not three.
+**Changed tests.** The first test above and the one of 18 gateways were expected failures, and now demand the reply. The first no longer counts dials. The other gives its 30 s as a signal, since the default wait has grown.
 
-**What is left.** Three bad gateways that reject a call look just like a stall, so with more listed they can still hold it for 20 s, and each further one for 2.5 s. It then reaches the good one, or a replica. Beside six or more, a wait of
-the default 30 s can end first, and the call must be sent again. A shorter hold would have every waiting buyer dial in every short stall, which "gateways that report a stalled subnet are waited for" forbids.
-The expected failure is "reaches the last of 18 gateways in 30 s, though the others report a stall".
+**Cost.** After 20 s of a stall, or while its last verdict is slow, a request visits every listed gateway once. With 20 gateways that is about 20 dials where it was 5, and in a stall they now come within a few seconds. No drill has a stall that
+long. A client can have six connections, not three. With 18 gateways the default wait is 82 s, and a call can have it three times.
 
-**Independent attack.** The argument holds for a client that hears only from gateways: it cannot tell liars from a stall, so to be sure of the good one of n within 30 s it must dial all n in every stall of that length. It is a trade against storms and
-not an impossibility. Untried: asking a replica at 20 s even in a stall, which C6 now puts off for 2 minutes. Dials were counted for one client of 20 make-believe gateways, before and after C9. In a stall of 70 s they went from 5 or 6 to 20 or 21,
-and for a call whose last verdict took 45 s from 4 to 19. With handshakes that wait 10 s they went from 4 to 6, and with three gateways in a stall they stayed at 3. So a stall of over 20 s now costs the gateways about four times the handshakes, and
-no drill has one that long. Real gateways and replicas answered 200 pings in 11 ms.
-With three gateways, 36 clients made 2,739 calls, reads and watches at once while the good gateway changed, and the other two drew one of nine faults each time. All were answered, the slowest in 6.1 s.
+**What is left.** With three or more bad gateways, a good one has only its turn of 2 to 3.5 s. If it needs longer to answer, or is itself in trouble just then, the client comes back to it only under C4, which takes up to a minute for each
+gateway. The replicas are asked meanwhile, but not for 2 minutes if two gateways report a stall. So the default wait can end as unknown, and the call must be sent again. One that is slow only to open is found by probes ([bug 60](bug-60-silent-partition.md)),
+which liars that never open can delay as much. In the script, 15 clients of 300 ran out of time when half of the good gateways took 3 or 6 s to open, none of them with three gateways. The expected failure is "is answered by the one good
+gateway of 8, which takes 8 s over every call".
+
+No rule can end this for every slowness. A client cannot tell a slow gateway from one that swallows, so with three connections it needs a third of n times that slowness to find one among n. Longer turns would move the limit, and slow
+every client that meets swallowers by as much. They were not built.
+
+**Independent attack.** It was made before the rules for many gateways, and found the need for them. With three gateways, 36 clients made 2,739 calls, reads and watches at once while the good gateway changed, and the other two drew one of
+nine faults each time. All were answered, the slowest in 6.1 s. Real gateways and replicas answered 200 pings in 11 ms.

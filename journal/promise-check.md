@@ -326,7 +326,7 @@ The 57 older runs were played once each, 33 on A and 24 on B: 46 passed. The res
 | B9, P7: `guard4`, `guard13` | no answer for 14.5 and 10.7 s, at a load of 120 | bug 29. Not repeated |
 | B9, P7: `strag4`, `chaos13`, `black1`, `relay4`, `liars7`, `bigreplay` | 5 to 8 s after a power cut, at loads of 120 to 295. In `liars7` one chain also took 9.6 s (X31) | nodes were replaying their logs or fetching snapshots (bugs 29, 92) on a starved machine. Each met the limit in its one run on C or D, which does not undo these misses |
 | B8, X9: `delay4`, `disks4`, `slow3` | states over 5 s old on slow subnets | bug 94. Since the third vote it shows from 900 ms a message and 1.1 s a sync |
-| `liars7` on D | a gateway said nothing of a call that had run, for the 11.7 s until it was killed | **not proven.** Two nodes lied, and the subnet lost power for half of that time. The rules for hedging allow such a delay, and X5 allows 60 s where the check allows 10 |
+| `liars7` on D | a gateway said nothing of a call that had run, for the 11.7 s until it was killed | Two nodes lied, and the subnet lost power for half of that time. It was later put down to [bug 123](bug-123-stranded-at-liars.md) |
 | `up6big`, twice | a node refused a folder and said that nothing was changed, but had removed a replaced checkpoint's manifest | harmless, and no listed promise. The message now says what is kept. The check is unchanged |
 | `up6` on A | the run did not reach the upgrade | the check's set-up read from a node that it had killed. It now kills that node later |
 

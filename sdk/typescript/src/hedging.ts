@@ -118,6 +118,15 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (subnet === this.subnet && !this.#attempts.has(source)) this.sendTo(source);
   }
 
+  /** Rule C9. While it has no connection, one gateway is as good as another. */
+  search(): void {
+    if (this.isEnded || (!this.#isConnecting && this.#round < 1)) return;
+    const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
+    const ownWaitMs = performance.now() - this.#beganMs;
+    const source = this.#transport.search(this.subnet, hasTried, this.waitedMs, ownWaitMs, this.#rejections);
+    if (source && !this.#isConnecting) this.sendTo(source);
+  }
+
   protected finish(value: T): void {
     this.#end();
     this.#resolve(value);
@@ -225,15 +234,7 @@ export abstract class HedgedRequest<T> implements Waiter {
   /** The request is overdue, or has no connection. */
   #wait(): void {
     this.#transport.wait(this);
-    this.#searchTimer ??= setInterval(() => this.#search(), SEARCH_EVERY_MS);
-  }
-
-  /** Rule C9. While it has no connection, one gateway is as good as another. */
-  #search(): void {
-    if (!this.#isConnecting && this.#round < 1) return;
-    const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
-    const source = this.#transport.search(this.subnet, hasTried, this.waitedMs, this.#rejections);
-    if (source && !this.#isConnecting) this.sendTo(source);
+    this.#searchTimer ??= setInterval(() => this.search(), SEARCH_EVERY_MS);
   }
 
   /** Rule C5. Without an open connection, the request waits for the first to open. */
@@ -255,7 +256,8 @@ export abstract class HedgedRequest<T> implements Waiter {
       if (answer.kind === "Unavailable") this.#transport.noteStall(source, this.subnet);
       this.withdrawFrom(source);
       this.hedgeNow();
-      return this.onRejection(source, answer);
+      this.onRejection(source, answer);
+      return this.search();
     }
     const verifying = onProof(answer)
       .catch((error) => {

@@ -50,7 +50,7 @@ export class LongRead {
     );
     const giveUp = () => this.#reject(new Unanswered(this.cell.subnet, "no source sent all the pages"));
     // This keeps the attempts' connections open between their pages.
-    const waiter: Waiter = { onChange() {}, onRecovery() {} };
+    const waiter: Waiter = { onChange() {}, onRecovery() {}, search() {} };
     const watchdog = setInterval(() => {
       if (performance.now() - this.#lastPageMs >= (silenceMs ?? Infinity)) giveUp();
     }, TRIAL_MS);

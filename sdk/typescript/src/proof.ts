@@ -42,24 +42,37 @@ export function readProof(reader: Reader): Proof {
 export class Verifier {
   /** A pairing costs far more than all the rest, and every proof at one height carries the same certificate. */
   readonly #checks = new Map<string, Promise<boolean>>();
-  /** One proof of outcomes may answer many calls. */
-  readonly #witnesses = new WeakMap<Proof, Promise<Witness>>();
+  /** One proof of outcomes may answer many calls. It is hashed for as long as one of them wants it. */
+  readonly #witnesses = new WeakMap<Proof, { witness: Promise<Witness>; wishes: (() => boolean)[] }>();
 
   constructor(private readonly network: NetworkFile) {
     void loadPairing();
   }
 
-  /** Throws `Invalid` unless all that the witness shows was in the state of `subnet` at the stamp's height. */
-  async verify(subnet: number, proof: Proof): Promise<Verified> {
+  /** Throws `Invalid` unless all that the witness shows was in the state of `subnet` at the stamp's height. It may throw another error once `isWanted` says no. */
+  async verify(subnet: number, proof: Proof, isWanted = () => true): Promise<Verified> {
     const { claim, certificate } = proof;
     if (claim.subnet !== subnet) throw new Invalid(`the proof is from subnet ${claim.subnet}`);
     if (!(await this.#isSigned(subnet, certificate)))
       throw new Invalid("the subnet did not sign the certificate");
-    if (!this.#witnesses.has(proof)) this.#witnesses.set(proof, Witness.read(proof.witness));
-    const witness = await this.#witnesses.get(proof)!;
+    const witness = await this.#witnessOf(proof, isWanted);
     if (!equal(witness.root, certificate.subarray(HEADER_BYTES - 32, HEADER_BYTES)))
       throw new Invalid("the witness does not hash to the certified root");
     return { stamp: claim, witness };
+  }
+
+  #witnessOf(proof: Proof, isWanted: () => boolean): Promise<Witness> {
+    const begun = this.#witnesses.get(proof);
+    begun?.wishes.push(isWanted);
+    if (begun) return begun.witness;
+    const wishes = [isWanted];
+    const witness = Witness.read(proof.witness, () => {
+      if (wishes.some((isWanted) => isWanted())) return;
+      this.#witnesses.delete(proof);
+      throw new Error("no request waits for the proof any more");
+    });
+    this.#witnesses.set(proof, { witness, wishes });
+    return witness;
   }
 
   #isSigned(subnet: number, certificate: Uint8Array): Promise<boolean> {

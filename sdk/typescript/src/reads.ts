@@ -68,7 +68,7 @@ abstract class RangeRequest<T> extends HedgedRequest<T> {
 
   /** `waitMs` is how long the source took, if that is known. */
   protected async verify(proof: Proof, asked: Asked[], waitMs?: number): Promise<Read> {
-    const { stamp, witness } = await this.context.verifier.verify(this.subnet, proof);
+    const { stamp, witness } = await this.context.verifier.verify(this.subnet, proof, () => !this.isEnded);
     const pages = asked.map((range) => witness.range(range));
     const short = pages.findIndex(({ entries, resume }, i) => {
       const { limit = Infinity, bytes = Infinity } = asked[i];

@@ -3,6 +3,8 @@
 import { faultsTolerated, subnetOf, urlOf, type NetworkFile } from "./network.ts";
 
 const GATEWAYS_ASKED = 3;
+/** Rule E3. */
+const WAIT_MS = { least: 30_000, eachFurtherGateway: 3500 };
 const REPLICA_PREFERRED_MS = 30_000;
 
 /** A gateway, or a replica of `subnet`. */
@@ -44,6 +46,11 @@ export class Sources {
   /** Rules C3 and C7. This is also the number of free dials. */
   get connectionsMax(): number {
     return this.isSmall ? this.width(0) * this.network.subnets.length : GATEWAYS_ASKED;
+  }
+
+  /** Rule E3. How long a request waits unless its caller says otherwise. It is enough for rule C9 to try every gateway. */
+  get waitMs(): number {
+    return WAIT_MS.least + WAIT_MS.eachFurtherGateway * Math.max(0, this.gateways.length - GATEWAYS_ASKED);
   }
 
   faults(subnet: number): number {

@@ -17,12 +17,15 @@ const FAILURES_BEFORE_REPLICAS = 3;
 const REPLICAS_AFTER_MS = 20_000;
 const REPLICAS_AFTER_STALL_MS = 120_000;
 /** Rule C8. */
-const PING_AFTER_MS = { neverHeard: 1000, heard: 4000 };
+const PING_AFTER_MS = { neverHeard: 1000, heard: 3000 };
+const REPEATED_BYTES_MAX = 4096;
 const [PONG_MS, OPENING_MS] = [1500, 3000];
 const NO_SUBNET = 0xffff;
 /** Rule C9. */
 const SEARCH_GAP_MS = { fixed: 1500, jittered: 1000 };
 const LONGEST_WAIT_KEPT_MS = 20_000;
+/** Rule C10. An honest gateway gives up on a handshake that has waited for longer. */
+const HANDSHAKE_MS_MAX = 10_000;
 
 /** One request at one source. */
 export interface Attempt {
@@ -43,6 +46,8 @@ export interface Waiter {
   onChange(source: Source, error?: Error): void;
   /** A source that had reported this subnet as stalled has answered well. */
   onRecovery(source: Source, subnet: number): void;
+  /** A probe has been answered, so there may be somewhere to go. */
+  search(): void;
 }
 
 /** A connection, open or opening, and what the client has learned on it. */
@@ -54,6 +59,8 @@ interface Link {
   hasSpoken: boolean;
   /** When it was pinged, if it has said nothing since. */
   pingedMs?: number;
+  /** Whether it was dialled because a probe was answered, and has given no good answer yet. */
+  followsProbe: boolean;
   attempts: Map<Attempt["key"], Attempt>;
   /** The kinds of request that it has answered well. */
   proven: Set<Awaited>;
@@ -61,6 +68,15 @@ interface Link {
   stalled: Set<number>;
   /** Until when it may be the spare. It is set when the link is no longer needed. */
   spareUntilMs?: number;
+}
+
+/** Rule C10. A connection that carries one ping and nothing else. */
+interface Probe {
+  source: Source;
+  connection: Connection;
+  /** Until when the next probe must wait for it. */
+  dueMs: number;
+  isAnswered: boolean;
 }
 
 /** Decides when to dial and whom, passes each response to its attempt, and closes what is not needed. */
@@ -72,6 +88,9 @@ export class Transport {
   #lastDialed?: Source;
   /** Rule C9. When a search may next dial. */
   #searchFromMs = 0;
+  /** Rule C10. The sources that have said nothing since they were dialled or pinged, in their turn to be probed. */
+  readonly #unheard = new Set<Source>();
+  #probe?: Probe;
   /** Connections to gateways that have failed since one last answered. */
   #failures = 0;
   #lastTag = 0;
@@ -144,13 +163,15 @@ export class Transport {
   }
 
   /**
-   * Rules C8 and C9. Pings the connections that are silent, and returns where a request that is still unanswered should go
-   * next. It dials that source if need be, whatever rule C4 says. `rejections` is as for `next`.
+   * Rules C8 to C10. Pings the connections that are silent, and returns where a request that is still unanswered should go
+   * next. It dials that source if need be, whatever rule C4 says. `rejections` is as for `next`. `ownWaitMs` leaves out what
+   * `waitedMs` has inherited from earlier requests.
    */
   search(
     subnet: number,
     hasTried: (source: Source) => boolean,
     waitedMs: number,
+    ownWaitMs: number,
     rejections: number,
   ): Source | undefined {
     this.#pingSilent(subnet);
@@ -159,15 +180,28 @@ export class Transport {
     const waiting = linked.find((source) => !hasTried(source));
     if (waiting) return waiting;
 
+    const probed = this.#probe?.isAnswered && ordinary.find((it) => it === this.#probe!.source);
+    if (probed) this.#endProbe();
+    if (probed && this.#needsProbe(probed)) {
+      this.#redial(probed, subnet).followsProbe = true;
+      return probed;
+    }
+
     const [dead, hasRoom] = [this.#dead(linked), linked.length < this.sources.width(subnet)];
     const isToldToWait = !dead && !hasRoom && (rejections >= 2 || this.isStalled(subnet));
-    if (isToldToWait && waitedMs < REPLICAS_AFTER_MS) return undefined;
-    if (performance.now() < this.#searchFromMs) return undefined;
-    const unlinked = ordinary.filter((source) => !this.isLinked(source));
-    const source = unlinked.find((it) => !hasTried(it) || hasRoom || dead) ?? dead;
-    if (!source) return undefined;
-    if (dead && (source === dead || !hasRoom)) this.#close(dead);
-    this.#dial(source, subnet);
+    const mayMoveOn = !isToldToWait || waitedMs >= REPLICAS_AFTER_MS;
+    const unlinked = ordinary.filter((source) => mayMoveOn && !this.isLinked(source));
+    const untried = unlinked.find((source) => !hasTried(source));
+    const [, newest] = [...this.#links].findLast(([source]) => linked.includes(source)) ?? [];
+    const isTurnedAway = newest?.hasSpoken && newest.attempts.size === 0;
+    const hurries = untried && isTurnedAway && ownWaitMs >= REPLICAS_AFTER_MS;
+    if (performance.now() < this.#searchFromMs && !hurries) return undefined;
+
+    const expired = dead && this.#isExpired(dead) ? dead : undefined;
+    const source = untried ?? (hasRoom || dead ? unlinked.at(0) : undefined) ?? expired;
+    if (!source) return void this.#probeOneOf([...linked, ...unlinked]);
+    if (dead && !hasRoom) this.#close(dead);
+    this.#redial(source, subnet);
     return source;
   }
 
@@ -195,8 +229,10 @@ export class Transport {
   }
 
   noteAnswer(source: Source, subnet: number, awaited: Awaited): void {
-    this.#links.get(source)?.proven.add(awaited);
-    if (this.#links.get(source)?.stalled.delete(subnet))
+    const link = this.#links.get(source);
+    link?.proven.add(awaited);
+    if (link) link.followsProbe = false;
+    if (link?.stalled.delete(subnet))
       for (const waiter of [...this.#waiting]) waiter.onRecovery(source, subnet);
     if (isGateway(source)) this.#failures = 0;
     // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
@@ -229,6 +265,7 @@ export class Transport {
   /** Closes every connection on which nothing waits. If none is left, the client starts afresh. */
   release(): void {
     if (this.#waiting.size > 0) return;
+    this.#endProbe();
     for (const [source, { attempts }] of this.#links) if (attempts.size === 0) this.#close(source);
     if (this.#links.size === 0) this.#budget = new DialBudget(this.sources.connectionsMax);
   }
@@ -260,29 +297,94 @@ export class Transport {
   }
 
   /** Rule C8. Any source refuses a read of a subnet that does not exist at once, and no attempt waits for that answer. */
+  #ping(connection: Connection): void {
+    connection.send(encodeQuery(this.newTag(), NO_SUBNET, "Newest", 0, []));
+  }
+
   #pingSilent(subnet: number): void {
-    for (const link of this.#linked(subnet).map((source) => this.#links.get(source)!)) {
+    for (const source of this.#linked(subnet)) {
+      const link = this.#links.get(source)!;
       if (!link.connection.isOpen || link.attempts.size === 0 || link.pingedMs !== undefined) continue;
       const limitMs = link.hasSpoken ? PING_AFTER_MS.heard : PING_AFTER_MS.neverHeard;
       if (performance.now() - link.quietSinceMs < limitMs) continue;
       link.pingedMs = performance.now();
-      link.connection.send(encodeQuery(this.newTag(), NO_SUBNET, "Newest", 0, []));
+      this.#unheard.add(source);
+      this.#ping(link.connection);
+      // The source may have lost its calls. If not, it drops the copies unchecked.
+      for (const { key, bytes } of link.hasSpoken && isGateway(source) ? link.attempts.values() : [])
+        if (typeof key === "string" && bytes.length <= REPEATED_BYTES_MAX) link.connection.send(bytes);
     }
   }
 
+  /** Rule C8. */
+  #seemsDead({ connection, dialedMs, pingedMs = Infinity }: Link): boolean {
+    const dueMs = connection.isOpen ? pingedMs + PONG_MS : dialedMs + OPENING_MS;
+    return performance.now() >= dueMs + this.limits.silenceMs("connect");
+  }
+
+  #isExpired(source: Source): boolean {
+    return performance.now() - this.#links.get(source)!.quietSinceMs >= LONGEST_WAIT_KEPT_MS;
+  }
+
   /**
-   * Rules C8 and C9. The one of these whose connection should be given up. Of those that seem dead, the one that has been
-   * silent for longest is spared for a while, or a source that is only slow would never get to answer.
+   * Rules C8 and C9. The one of these whose connection may make room for another source. Of those that seem dead, the one that has
+   * been silent for longest is spared for a while, or a source that is only slow would never get to answer.
    */
   #dead(sources: Source[]): Source | undefined {
-    const [nowMs, linkOf] = [performance.now(), (source: Source) => this.#links.get(source)!];
-    const seemsDead = ({ connection, dialedMs, pingedMs = Infinity }: Link) =>
-      nowMs >=
-      (connection.isOpen ? pingedMs + PONG_MS : dialedMs + OPENING_MS) + this.limits.silenceMs("connect");
+    const linkOf = (source: Source) => this.#links.get(source)!;
     const [longest, second] = sources
-      .filter((source) => seemsDead(linkOf(source)))
+      .filter((source) => this.#seemsDead(linkOf(source)))
       .sort((a, b) => linkOf(a).quietSinceMs - linkOf(b).quietSinceMs);
-    return longest && nowMs - linkOf(longest).quietSinceMs >= LONGEST_WAIT_KEPT_MS ? longest : second;
+    return longest && this.#isExpired(longest) ? longest : second;
+  }
+
+  /** Rule C10. A connection that follows a probe may be silent because it has much to carry, and then another would be too. */
+  #needsProbe(source: Source): boolean {
+    const link = this.#links.get(source);
+    return !link || (this.#seemsDead(link) && !link.followsProbe);
+  }
+
+  /** Rule C10. A source whose handshakes are slow gets its time from its connection if it has one, and else from the probe. */
+  #probeOneOf(sources: Source[]): void {
+    const source = [...this.#unheard].find((it) => sources.includes(it) && this.#needsProbe(it));
+    if (!source || performance.now() < (this.#probe?.dueMs ?? 0)) return;
+    this.#endProbe();
+    this.#unheard.delete(source);
+    this.#noteDial(source);
+    const slackMs = this.limits.silenceMs("connect");
+    const connection: Connection = new Connection(source.url, {
+      onOpen: () => {
+        probe.dueMs = performance.now() + slackMs;
+        this.#ping(connection);
+      },
+      onResponse: () => {
+        if (probe.isAnswered) return;
+        probe.isAnswered = true;
+        connection.close();
+        for (const waiter of [...this.#waiting]) waiter.search();
+      },
+      onFailure: () => (probe.dueMs = 0),
+    });
+    const dueMs = performance.now() + slackMs + (this.isLinked(source) ? 0 : HANDSHAKE_MS_MAX);
+    const probe: Probe = (this.#probe = { source, connection, dueMs, isAnswered: false });
+  }
+
+  #endProbe(): void {
+    this.#probe?.connection.close();
+    this.#probe = undefined;
+  }
+
+  /** Rules C9 and C10. */
+  #noteDial(source: Source): void {
+    this.#unheard.add(source);
+    if (this.sources.isOrdinary(source))
+      this.#searchFromMs = performance.now() + SEARCH_GAP_MS.fixed + jittered(SEARCH_GAP_MS.jittered);
+  }
+
+  /** Dials the source, in place of the connection that it may have. */
+  #redial(source: Source, subnet: number): Link {
+    if (this.isLinked(source)) this.#close(source);
+    return this.#dial(source, subnet);
   }
 
   /** Rule C4. */
@@ -293,20 +395,20 @@ export class Transport {
   }
 
   /** Rule C3. A dead connection makes room, or else the newest, so that the client keeps its place in the queue of the oldest. */
-  #dial(source: Source, subnet: number): void {
+  #dial(source: Source, subnet: number): Link {
     const [primary] = this.open(subnet);
     const isOrdinary = this.sources.isOrdinary(source);
     const alike = [...this.#links.keys()].filter((it) => this.sources.isOrdinary(it) === isOrdinary);
-    const surplus =
-      alike.length >= this.sources.connectionsMax &&
-      (this.#dead(alike) ?? alike.findLast((linked) => linked !== primary));
-    if (isOrdinary)
-      this.#searchFromMs = performance.now() + SEARCH_GAP_MS.fixed + jittered(SEARCH_GAP_MS.jittered);
+    const others = alike.filter((linked) => linked !== primary);
+    const newest = others.findLast((linked) => !this.#links.get(linked)!.followsProbe) ?? others.at(-1);
+    const surplus = alike.length >= this.sources.connectionsMax && (this.#dead(alike) ?? newest);
+    this.#noteDial(source);
     const attempts: Link["attempts"] = new Map();
     const connection = new Connection(source.url, {
       onOpen: (handshakesMs) => this.#onOpen(source, subnet, handshakesMs),
       onResponse: (response) => {
         [link.quietSinceMs, link.hasSpoken, link.pingedMs] = [performance.now(), true, undefined];
+        this.#unheard.delete(source);
         for (const [key, answer] of answersIn(response, attempts)) attempts.get(key)?.onAnswer(answer);
       },
       onFailure: (error) => {
@@ -320,20 +422,26 @@ export class Transport {
       dialedMs,
       quietSinceMs: dialedMs,
       hasSpoken: false,
+      followsProbe: false,
       attempts,
       proven: new Set(),
       stalled: new Set(),
     };
     this.#links.set(source, link);
     if (surplus) this.#close(surplus);
+    return link;
   }
 
-  /** Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent. */
+  /**
+   * Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
+   * Nor is it over after a failure, or liars that open quickly and then close could win it for ever.
+   */
   #onOpen(source: Source, subnet: number, handshakesMs: number): void {
     this.limits.noteHandshakes(handshakesMs);
     this.#links.get(source)!.quietSinceMs = performance.now();
     for (const attempt of this.#links.get(source)!.attempts.values()) this.send(attempt);
-    const losers = this.open(subnet).length === 1 ? this.#linked(subnet).filter((it) => it !== source) : [];
+    const hasWon = this.open(subnet).length === 1 && this.#failures === 0;
+    const losers = hasWon ? this.#linked(subnet).filter((it) => it !== source) : [];
     for (const loser of losers) this.#close(loser);
     for (const waiter of [...this.#waiting]) waiter.onChange(source);
     this.#closeIdleSoon();
@@ -361,13 +469,15 @@ export class Transport {
   /** Rule H5. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too. */
   #closeIdle(): void {
     if (this.#waiting.size > 0) return;
+    this.#endProbe();
     const { gateways } = this.sources;
     const gateway = gateways.find((it) => this.isOpen(it)) ?? [...this.#links.keys()].find(isGateway);
+    const isRacing = this.#failures > 0 && [...this.#links.values()].some((link) => link.attempts.size > 0);
     let spare: Link | undefined;
     for (const [source, link] of this.#links) {
       if (source === (isGateway(source) ? gateway : this.open(source.subnet!)[0]))
         link.spareUntilMs = undefined;
-      else if (link.attempts.size === 0) {
+      else if (link.attempts.size === 0 && (link.connection.isOpen || !isRacing)) {
         link.spareUntilMs ??= performance.now() + SPARE_KEPT_MS;
         const isSpare = !spare && isGateway(source) && link.connection.isOpen;
         if (isSpare && performance.now() < link.spareUntilMs) spare = link;
@@ -386,18 +496,21 @@ export class Transport {
 function answersIn(response: Response, attempts: Link["attempts"]): [Attempt["key"], Answer][] {
   if ("key" in response) return [[response.key, response.answer]];
   const ids = [...attempts.keys()].filter((key) => typeof key === "string");
+  if (ids.length === 0) return [];
   const starts = new Set(ids.map((id) => parseInt(id.slice(0, 2 * ID_START_BYTES), 16)));
-  // Most bytes end no start, and this says so far sooner than the set.
-  const endsStart = new Uint8Array(256);
-  for (const start of starts) endsStart[start & 0xff] = 1;
+  // Few pairs of bytes begin an id, and these say so far sooner than the set.
+  const [isFirst, isSecond] = [new Uint8Array(256), new Uint8Array(256)];
+  for (const start of starts) isFirst[start >> 16] = isSecond[(start >> 8) & 0xff] = 1;
   const [{ witness }, found] = [response.outcomes, new Set<string>()];
-  for (let [end, start, misses] = [0, 0, 0]; end < witness.length && found.size < ids.length; end++) {
-    start = ((start << 8) | witness[end]) & (2 ** (8 * ID_START_BYTES) - 1);
-    if (!endsStart[start & 0xff] || !starts.has(start) || end + 1 < ID_START_BYTES) continue;
-    const id = toHex(witness.subarray(end + 1 - ID_START_BYTES, end + 1 - ID_START_BYTES + ID_BYTES));
+  const lastAt = witness.length - ID_BYTES;
+  for (let at = 0, misses = 0; at <= lastAt; at++) {
+    if (!isFirst[witness[at]] || !isSecond[witness[at + 1]]) continue;
+    if (!starts.has((witness[at] << 16) | (witness[at + 1] << 8) | witness[at + 2])) continue;
+    const id = toHex(witness.subarray(at, at + ID_BYTES));
     if (attempts.has(id) && !found.has(id)) found.add(id);
     // Someone has filled it with the starts of ids, so the calls had better look for themselves.
     else if (++misses > MISSES_MAX) ids.forEach((id) => found.add(id));
+    if (found.size === ids.length) break;
   }
   return [...found].map((id) => [id, response.outcomes]);
 }

@@ -51,12 +51,13 @@ export class Witness {
     while (!isOnlyBegun && !this.#steps.next().done);
   }
 
-  /** Lets timers and other messages run meanwhile, because a liar's witness can take seconds to hash. */
-  static async read(bytes: Uint8Array): Promise<Witness> {
+  /** Lets timers and other messages run meanwhile, because a liar's witness can take seconds to hash. `onPause` may throw to end it. */
+  static async read(bytes: Uint8Array, onPause = () => {}): Promise<Witness> {
     const witness = new Witness(bytes, true);
     for (let pauseAtMs = performance.now() + SLICE_MS; !witness.#steps.next().done;) {
       if (performance.now() < pauseAtMs) continue;
       await new Promise((wake) => setTimeout(wake));
+      onPause();
       pauseAtMs = performance.now() + SLICE_MS;
     }
     return witness;

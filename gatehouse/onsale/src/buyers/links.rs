@@ -21,7 +21,7 @@ const REPLICAS_AFTER: Duration = Duration::from_secs(20);
 const REPLICAS_AFTER_STALL: Duration = Duration::from_secs(120);
 /// Rule C8.
 const PING_NEVER_HEARD_AFTER: Duration = Duration::from_secs(1);
-const PING_AFTER: Duration = Duration::from_secs(4);
+const PING_AFTER: Duration = Duration::from_secs(3);
 const PONG_WITHIN: Duration = Duration::from_millis(1500);
 const OPEN_WITHIN: Duration = Duration::from_secs(3);
 const NO_SUBNET: SubnetId = SubnetId(u16::MAX);
@@ -29,6 +29,8 @@ const NO_SUBNET: SubnetId = SubnetId(u16::MAX);
 const SEARCH_GAP_FIXED: Duration = Duration::from_millis(1500);
 const SEARCH_GAP_JITTERED: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_KEPT_FOR: Duration = Duration::from_secs(20);
+/// Rule C10. An honest gateway gives up on a handshake that has waited for longer.
+const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 
 /// The connections of one buyer, which all its requests share.
 pub(super) struct Links {
@@ -39,6 +41,9 @@ pub(super) struct Links {
     last_dialed: Option<Source>,
     /// Rule C9. When a search may next dial.
     search_from: Instant,
+    /// Rule C10. The gateways that have said nothing since they were dialled or pinged, in their turn to be probed.
+    unheard: Vec<Source>,
+    probe: Option<Probe>,
     /// Rule T1's limit for a connection to open, which covers the distance.
     slack: Duration,
     /// Connections to gateways that have failed since one last answered.
@@ -55,6 +60,8 @@ struct Link {
     has_spoken: bool,
     /// When it was pinged, if it has said nothing since.
     pinged: Option<Instant>,
+    /// Whether it was dialled because a probe was answered, and has given no good answer yet.
+    follows_probe: bool,
     /// The kinds of request that it has answered well.
     proven: [bool; Awaited::KINDS],
     /// The subnets of which its last word was that they are unavailable, or an old proof.
@@ -63,10 +70,41 @@ struct Link {
     spare_until: Option<Instant>,
 }
 
+/// Rule C10. A connection that carries one ping and nothing else.
+struct Probe {
+    gateway: u16,
+    /// Until when the next probe must wait for it.
+    due: Instant,
+    is_answered: bool,
+}
+
+impl Link {
+    /// Rule C8.
+    fn seems_dead(&self, now: Instant, slack: Duration) -> bool {
+        let due = if self.is_open {
+            self.pinged.map(|at| at + PONG_WITHIN)
+        } else {
+            Some(self.dialed + OPEN_WITHIN)
+        };
+        due.is_some_and(|due| now >= due + slack)
+    }
+
+    fn is_expired(&self, now: Instant) -> bool {
+        now >= self.quiet_since + LONGEST_WAIT_KEPT_FOR
+    }
+}
+
+/// Rule C8. Any source refuses a read of a subnet that does not exist at once, and no request has this tag.
+fn ping() -> Request {
+    let at = ReadAt::Newest { min: Height::GENESIS };
+    Request::Query(0, Query { subnet: NO_SUBNET, at, ranges: Vec::new() })
+}
+
 impl Links {
     pub(super) fn new(gateways: usize, slack: Duration, now: Instant) -> Self {
         let (sources, budget) = (Sources::shuffled(gateways), DialBudget::new(now));
-        Self { sources, links: Vec::new(), budget, last_dialed: None, search_from: now, slack, failures: 0 }
+        let (links, last_dialed, unheard, probe, failures) = Default::default();
+        Self { sources, links, budget, last_dialed, search_from: now, unheard, probe, slack, failures }
     }
 
     /// The sources that have a connection, oldest first.
@@ -137,48 +175,124 @@ impl Links {
         untried.or_else(|| may_dial.then(|| self.dial_next(cx, subnet, waited))?)
     }
 
-    /// Rule C8. Pings the silent connections on which a request waits. Any source refuses a read of a subnet that does not
-    /// exist at once, and no request has this tag.
-    pub(super) fn ping_silent(&mut self, cx: &mut Context, is_used: impl Fn(Source) -> bool) {
+    /// Rule C8. Pings the silent connections on which a request waits. Returns the gateways among them that have spoken before.
+    pub(super) fn ping_silent(&mut self, cx: &mut Context, is_used: impl Fn(Source) -> bool) -> Vec<Source> {
+        let mut fallen_silent = Vec::new();
         for link in self.links.iter_mut().filter(|it| it.is_open && it.pinged.is_none() && is_used(it.source))
         {
             let limit = if link.has_spoken { PING_AFTER } else { PING_NEVER_HEARD_AFTER };
             if cx.now >= link.quiet_since + limit {
                 link.pinged = Some(cx.now);
-                let at = ReadAt::Newest { min: Height::GENESIS };
-                let ping = Request::Query(0, Query { subnet: NO_SUBNET, at, ranges: Vec::new() });
-                cx.actions.push(Action::Send(link.source, ping));
+                cx.actions.push(Action::Send(link.source, ping()));
+                fallen_silent.extend((link.has_spoken && link.source.is_gateway()).then_some(link.source));
             }
         }
+        fallen_silent.iter().for_each(|gateway| self.note_unheard(*gateway));
+        fallen_silent
     }
 
-    /// Rule C9. Where a request that is still unanswered should go next. That gateway is dialled if need be, whatever rule
-    /// C4 says.
+    /// Rules C9 and C10. Where a request that is still unanswered should go next. That gateway is dialled if need be, whatever
+    /// rule C4 says.
     pub(super) fn search(
         &mut self,
         cx: &mut Context,
         subnet: SubnetId,
         has_tried: impl Fn(Source) -> bool,
+        is_used: impl Fn(Source) -> bool,
         waited: Duration,
         rejections: usize,
     ) -> Option<Source> {
-        let linked = || self.all().filter(|source| source.is_gateway());
-        if let Some(waiting) = linked().find(|source| !has_tried(*source)) {
-            return Some(waiting);
+        let linked: Vec<_> = self.all().filter(|source| source.is_gateway()).collect();
+        if let Some(waiting) = linked.iter().find(|source| !has_tried(**source)) {
+            return Some(*waiting);
         }
-        let (dead, has_room) = (self.dead(cx.now, true), linked().count() < LINKS_MAX);
+        let probed =
+            self.probe.take_if(|probe| probe.is_answered).map(|probe| Source::Gateway(probe.gateway));
+        if let Some(source) = probed.filter(|source| self.needs_probe(cx.now, *source)) {
+            self.redial(cx, subnet, source);
+            self.get_mut(source)?.follows_probe = true;
+            return Some(source);
+        }
+
+        let (dead, has_room) = (self.dead(cx.now, true), linked.len() < LINKS_MAX);
         let is_told_to_wait = dead.is_none() && !has_room && (rejections >= 2 || self.is_stalled(subnet));
-        if cx.now < self.search_from || (is_told_to_wait && waited < REPLICAS_AFTER) {
+        let may_move_on = !is_told_to_wait || waited >= REPLICAS_AFTER;
+        let unlinked = || self.sources.gateways().iter().copied().filter(|it| may_move_on && !self.has(*it));
+        let untried = unlinked().find(|source| !has_tried(*source));
+        let newest = linked.last().and_then(|source| self.get(*source));
+        let is_turned_away = newest.is_some_and(|link| link.has_spoken && !is_used(link.source));
+        let hurries = untried.is_some() && is_turned_away && waited >= REPLICAS_AFTER;
+        if cx.now < self.search_from && !hurries {
             return None;
         }
-        let mut unlinked = self.sources.gateways().iter().copied().filter(|it| !self.has(*it));
-        let source = unlinked.find(|it| !has_tried(*it) || has_room || dead.is_some()).or(dead)?;
-        match dead {
-            Some(dead) if dead == source => self.close(cx, dead),
-            _ => self.make_room(cx, subnet, source),
+
+        let any = unlinked().next().filter(|_| has_room || dead.is_some());
+        let expired = dead.filter(|dead| self.get(*dead).is_some_and(|link| link.is_expired(cx.now)));
+        let source = untried.or(any).or(expired);
+        match source {
+            Some(source) => self.redial(cx, subnet, source),
+            None => self.probe_one(cx, may_move_on),
         }
-        self.connect(cx, source);
-        Some(source)
+        source
+    }
+
+    /// Rule C10. A connection that follows a probe may be silent because it has much to carry, and then another would be too.
+    fn needs_probe(&self, now: Instant, source: Source) -> bool {
+        self.get(source).is_none_or(|link| link.seems_dead(now, self.slack) && !link.follows_probe)
+    }
+
+    /// Rule C10. A gateway whose handshakes are slow gets its time from its connection if it has one, and else from the probe.
+    fn probe_one(&mut self, cx: &mut Context, may_move_on: bool) {
+        let is_due = |it: &Source| (may_move_on || self.has(*it)) && self.needs_probe(cx.now, *it);
+        let has_had_time = self.probe.as_ref().is_none_or(|probe| cx.now >= probe.due);
+        if has_had_time
+            && let Some(source @ Source::Gateway(gateway)) = self.unheard.iter().copied().find(is_due)
+        {
+            self.end_probe(cx);
+            self.unheard.retain(|other| *other != source);
+            self.note_dial(cx.now, source);
+            let due = cx.now + self.slack + HANDSHAKE_MAX * u32::from(!self.has(source));
+            self.probe = Some(Probe { gateway, due, is_answered: false });
+            cx.actions.push(Action::Connect(Source::Probe(gateway)));
+        }
+    }
+
+    pub(super) fn note_probe_open(&mut self, cx: &mut Context) {
+        if let Some(probe) = &mut self.probe {
+            probe.due = cx.now + self.slack;
+            cx.actions.push(Action::Send(Source::Probe(probe.gateway), ping()));
+        }
+    }
+
+    /// The probe's connection has said something, true or not.
+    pub(super) fn note_probe_answered(&mut self, cx: &mut Context, gateway: u16) {
+        self.probe.iter_mut().for_each(|probe| probe.is_answered |= probe.gateway == gateway);
+        cx.actions.push(Action::Close(Source::Probe(gateway)));
+    }
+
+    pub(super) fn end_probe(&mut self, cx: &mut Context) {
+        cx.actions.extend(self.probe.take().map(|probe| Action::Close(Source::Probe(probe.gateway))));
+    }
+
+    fn note_unheard(&mut self, gateway: Source) {
+        if !self.unheard.contains(&gateway) {
+            self.unheard.push(gateway);
+        }
+    }
+
+    /// Rules C9 and C10.
+    fn note_dial(&mut self, now: Instant, gateway: Source) {
+        self.note_unheard(gateway);
+        self.search_from = now + SEARCH_GAP_FIXED + jittered(SEARCH_GAP_JITTERED);
+    }
+
+    /// Dials the gateway, in place of the connection that it may have.
+    fn redial(&mut self, cx: &mut Context, subnet: SubnetId, gateway: Source) {
+        if self.has(gateway) {
+            self.close(cx, gateway);
+        }
+        self.make_room(cx, subnet, gateway);
+        self.connect(cx, gateway);
     }
 
     /// Dials whatever the rules say, and counts it under rule C4.
@@ -190,9 +304,9 @@ impl Links {
 
     fn connect(&mut self, cx: &mut Context, source: Source) {
         if source.is_gateway() {
-            self.search_from = cx.now + SEARCH_GAP_FIXED + jittered(SEARCH_GAP_JITTERED);
+            self.note_dial(cx.now, source);
         }
-        let (is_open, has_spoken, pinged, proven, stalled, spare_until) = Default::default();
+        let (is_open, has_spoken, pinged, follows_probe, proven, stalled, spare_until) = Default::default();
         let (dialed, quiet_since) = (cx.now, cx.now);
         self.links.push(Link {
             source,
@@ -201,6 +315,7 @@ impl Links {
             quiet_since,
             has_spoken,
             pinged,
+            follows_probe,
             proven,
             stalled,
             spare_until,
@@ -220,6 +335,7 @@ impl Links {
         if let Some(link) = self.get_mut(source) {
             (link.quiet_since, link.has_spoken, link.pinged) = (now, true, None);
         }
+        self.unheard.retain(|other| *other != source);
     }
 
     /// Rule C8. A connection that had no request is given one, so its silence until now says nothing.
@@ -228,12 +344,13 @@ impl Links {
     }
 
     /// Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
+    /// Nor is it over after a failure, or liars that open quickly and then close could win it for ever.
     pub(super) fn end_race(&mut self, cx: &mut Context, winner: Source) {
         let is_rival = |link: &&Link| match winner {
             Source::Replica(node) => link.source != winner && link.source.serves(node.subnet),
-            Source::Gateway(_) => link.source != winner,
+            Source::Gateway(_) | Source::Probe(_) => link.source != winner,
         };
-        if !self.links.iter().filter(is_rival).any(|link| link.is_open) {
+        if self.failures == 0 && !self.links.iter().filter(is_rival).any(|link| link.is_open) {
             let losers: Vec<_> = self.links.iter().filter(is_rival).map(|link| link.source).collect();
             losers.into_iter().for_each(|loser| self.close(cx, loser));
         }
@@ -247,7 +364,7 @@ impl Links {
         awaited: Awaited,
     ) {
         if let Some(link) = self.get_mut(source) {
-            link.proven[awaited as usize] = true;
+            (link.proven[awaited as usize], link.follows_probe) = (true, false);
             link.stalled.retain(|stalled| *stalled != subnet);
         }
         if source.is_gateway() {
@@ -294,18 +411,20 @@ impl Links {
         cx: &mut Context,
         is_used: impl Fn(Source) -> bool,
     ) -> Option<Instant> {
+        self.end_probe(cx);
+        let is_racing = self.failures > 0 && self.all().any(&is_used);
         let gateways = self.links.iter().filter(|link| link.source.is_gateway());
         let best =
             gateways.min_by_key(|it| (!it.is_open, it.is_open.then(|| self.sources.rank(cx.now, it.source))));
         let (gateway, mut spare_until, mut place) = (best.map(|link| link.source), None, 0);
         while let Some(&Link { source, is_open, .. }) = self.links.get(place) {
             let primary = match source {
-                Source::Gateway(_) => gateway,
+                Source::Gateway(_) | Source::Probe(_) => gateway,
                 Source::Replica(node) => self.open(cx.now, node.subnet).first().copied(),
             };
             if primary == Some(source) {
                 self.links[place].spare_until = None;
-            } else if !is_used(source) {
+            } else if !is_used(source) && (is_open || !is_racing) {
                 let until = *self.links[place].spare_until.get_or_insert(cx.now + SPARE_KEPT_FOR);
                 if spare_until.is_some() || !source.is_gateway() || !is_open || until <= cx.now {
                     self.close(cx, source);
@@ -341,26 +460,23 @@ impl Links {
         let alike = || self.all().filter(|source| source.is_gateway() == newcomer.is_gateway());
         if alike().count() >= LINKS_MAX {
             let primary = self.open(cx.now, subnet).first().copied();
-            let newest = alike().rfind(|source| Some(*source) != primary);
+            let others = || alike().filter(|source| Some(*source) != primary);
+            let newest = others()
+                .rfind(|it| self.get(*it).is_some_and(|link| !link.follows_probe))
+                .or(others().next_back());
             let surplus = self.dead(cx.now, newcomer.is_gateway()).or(newest);
             self.close(cx, surplus.expect("only one is the primary"));
         }
     }
 
-    /// Rules C8 and C9. The gateway, or else the replica, whose connection should be given up. Of those that seem dead, the one
+    /// Rules C8 and C9. The gateway, or else the replica, whose connection may make room. Of those that seem dead, the one
     /// that has been silent for longest is spared for a while, or a source that is only slow would never get to answer.
     fn dead(&self, now: Instant, is_gateway: bool) -> Option<Source> {
-        let seems_dead = |link: &&Link| {
-            let due = if link.is_open {
-                link.pinged.map(|at| at + PONG_WITHIN)
-            } else {
-                Some(link.dialed + OPEN_WITHIN)
-            };
-            link.source.is_gateway() == is_gateway && due.is_some_and(|due| now >= due + self.slack)
-        };
+        let seems_dead =
+            |link: &&Link| link.source.is_gateway() == is_gateway && link.seems_dead(now, self.slack);
         let mut dead: Vec<_> = self.links.iter().filter(seems_dead).collect();
         dead.sort_by_key(|link| link.quiet_since);
-        let is_spared = now < dead.first()?.quiet_since + LONGEST_WAIT_KEPT_FOR;
+        let is_spared = !dead.first()?.is_expired(now);
         Some(dead.get(usize::from(is_spared))?.source)
     }
 

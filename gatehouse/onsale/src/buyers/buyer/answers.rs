@@ -11,6 +11,10 @@ use crate::buyers::sources::Source;
 
 impl Buyer {
     pub(in crate::buyers) fn receive(&mut self, cx: &mut Context, from: Source, response: Response) {
+        if let Source::Probe(gateway) = from {
+            self.search_at = Some(cx.now);
+            return self.links.note_probe_answered(cx, gateway);
+        }
         self.links.note_response(cx.now, from);
         let judged = match response {
             Response::Outcomes(proof) => self.outcomes(cx, from, &proof),
@@ -53,6 +57,8 @@ impl Buyer {
         }
         self.requests[index].withdraw_from(by);
         self.hedge_now(cx, index);
+        // Rule C9.
+        self.search_at = Some(cx.now);
         let request = &self.requests[index];
         if request.is_later_page() && request.waiting().next().is_none() && *why != Rejection::Overloaded {
             self.restart_paging(cx, index);

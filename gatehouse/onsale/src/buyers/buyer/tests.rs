@@ -21,6 +21,7 @@ const STEP: Duration = Duration::from_millis(10);
 enum Lie {
     /// It sends thousands of false outcomes in one message.
     Forges,
+    ForgesOnce,
     /// It answers every read from height 1.
     Repeats,
     /// It sends each page just in time.
@@ -82,14 +83,14 @@ impl Scene {
             (api::Request::Call(call), Some(Lie::SaysEarly)) => {
                 vec![Response::NotAccepted(call.id(), Rejection::NonceEarly { next: Nonce(0) })]
             }
-            (api::Request::Call(_), Some(Lie::Forges)) => {
+            (api::Request::Call(_), Some(Lie::Forges | Lie::ForgesOnce)) => {
                 let proof = self.prove(2, &outcome, usize::MAX);
                 let forge = |height| {
                     let mut forged = proof.clone();
                     forged.certificate.header.height = Height(height);
                     Response::Outcomes(forged)
                 };
-                (1000..20_000).map(forge).collect()
+                (1000..if lie == Some(Lie::Forges) { 20_000 } else { 1001 }).map(forge).collect()
             }
             (api::Request::Call(_), _) => vec![Response::Outcomes(self.prove(2, &outcome, usize::MAX))],
             (api::Request::Query(tag, Query { at, ranges, .. }), _) => {
@@ -176,6 +177,11 @@ struct Visit {
     lies: Vec<Option<Lie>>,
     /// A connection that a cut has caught stays dead, as it does for long under TCP's back-off.
     is_cut: bool,
+    /// The gateway to which the cut is confined, if any. A dial to it is tried again after 1, 3 and 7 s, as by TCP.
+    cut_from: Option<u16>,
+    /// By gateway, and then when each dial under way will open.
+    handshakes: Vec<Duration>,
+    opening: Vec<(Instant, Source)>,
     alive: Vec<Source>,
     dials: usize,
 }
@@ -185,7 +191,9 @@ impl Visit {
         fastrand::seed(seed);
         let (scene, now) = (Scene::new(), Instant::now());
         let buyer = Buyer::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
-        Self { scene, buyer, now, lies: vec![None; gateways], is_cut: false, alive: Vec::new(), dials: 0 }
+        let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
+        let (is_cut, cut_from, opening, alive, dials) = Default::default();
+        Self { scene, buyer, now, lies, is_cut, cut_from, handshakes, opening, alive, dials }
     }
 
     /// Makes that many more calls, and returns whether all have been answered within `time`.
@@ -199,6 +207,13 @@ impl Visit {
         }
         while (!self.buyer.requests.is_empty() || !cx.actions.is_empty()) && cx.now < until {
             cx.now += STEP;
+            if let Some(place) = self.opening.iter().position(|(due, _)| *due <= cx.now) {
+                let (_, source) = self.opening.remove(place);
+                if !self.is_cut {
+                    self.opening.retain(|(_, other)| *other != source);
+                    self.open(source, &mut cx);
+                }
+            }
             self.buyer.tick(&mut cx);
             self.buyer.close_idle(&mut cx);
             while !cx.actions.is_empty() {
@@ -210,20 +225,34 @@ impl Visit {
         self.buyer.requests.is_empty()
     }
 
+    fn open(&mut self, source: Source, cx: &mut Context) {
+        self.alive.push(source);
+        self.buyer.opened(cx, source);
+    }
+
     fn perform(&mut self, action: Action, cx: &mut Context) {
         match action {
-            Action::Connect(source) if source.is_gateway() => {
+            Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index))) => {
                 self.dials += 1;
-                if !self.is_cut {
-                    self.alive.push(source);
-                    self.buyer.opened(cx, source);
+                match self.handshakes[usize::from(index)] {
+                    _ if self.is_cut && self.cut_from.is_none() => {}
+                    _ if self.is_cut && self.cut_from == Some(index) => {
+                        self.opening.extend([1, 3, 7].map(|s| (cx.now + Duration::from_secs(s), source)))
+                    }
+                    Duration::ZERO => self.open(source, cx),
+                    time => self.opening.push((cx.now + time, source)),
                 }
             }
-            Action::Send(source @ Source::Gateway(index), request) if self.alive.contains(&source) => {
+            Action::Send(source @ (Source::Gateway(index) | Source::Probe(index)), request)
+                if self.alive.contains(&source) =>
+            {
                 let (_, responses) = self.scene.answer(request, self.lies[usize::from(index)]);
                 responses.into_iter().for_each(|response| self.buyer.receive(cx, source, response));
             }
-            Action::Close(source) => self.alive.retain(|other| *other != source),
+            Action::Close(source) => {
+                self.alive.retain(|other| *other != source);
+                self.opening.retain(|(_, other)| *other != source);
+            }
             _ => {}
         }
     }
@@ -241,6 +270,76 @@ fn a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition() {
 
         assert!(visit.call(0, Duration::from_secs(5)), "seed {seed}, after a cut of {cut_s} s");
     }
+}
+
+#[test]
+fn and_so_it_is_if_only_its_good_gateway_was_cut_off_and_the_others_swallow() {
+    for (seed, cut_s) in (0..).zip([9, 13, 21, 22, 30, 45, 130].repeat(8)) {
+        let mut visit = Visit::new(seed, 3 + seed as usize % 2);
+        visit.lies[1..].fill(Some(Lie::Swallows));
+        assert!(visit.call(1, Duration::from_secs(10)));
+        (visit.is_cut, visit.cut_from) = (true, Some(0));
+        visit.alive.retain(|source| *source != Source::Gateway(0));
+        assert!(!visit.call(1, Duration::from_secs(cut_s)));
+        visit.is_cut = false;
+
+        assert!(visit.call(0, Duration::from_secs(5)), "seed {seed}, after a cut of {cut_s} s");
+    }
+}
+
+#[test]
+fn a_buyer_lets_its_good_gateway_take_6_s_to_open_beside_one_that_swallows_and_one_that_never_opens() {
+    for seed in 0..40 {
+        let mut visit = Visit::new(seed, 3);
+        visit.lies[0] = Some(Lie::Swallows);
+        visit.handshakes = [0, 1000, 6].map(Duration::from_secs).to_vec();
+
+        assert!(visit.call(1, Duration::from_secs(15)), "seed {seed}");
+    }
+}
+
+#[test]
+fn and_beside_two_that_open_at_once_and_are_thrown_out_for_lying() {
+    for seed in 0..20 {
+        let mut visit = Visit::new(seed, 3);
+        visit.lies[1..].fill(Some(Lie::ForgesOnce));
+        visit.handshakes[0] = Duration::from_secs(6);
+
+        assert!(visit.call(1, Duration::from_secs(15)), "seed {seed}");
+    }
+}
+
+/// The limit is the wait of rule E3.
+#[test]
+fn and_beside_five_that_swallow() {
+    for seed in 0..40 {
+        let mut visit = Visit::new(seed, 6);
+        visit.lies[1..].fill(Some(Lie::Swallows));
+        visit.handshakes[0] = Duration::from_secs(6);
+
+        assert!(visit.call(1, Duration::from_secs(40)), "seed {seed}");
+    }
+}
+
+/// Bug 93.
+#[test]
+fn a_buyer_reaches_the_good_gateway_of_18_in_30_s_though_the_others_reject_its_call() {
+    for seed in 0..40 {
+        let mut visit = Visit::new(seed, 18);
+        visit.lies[1..].fill(Some(Lie::SaysEarly));
+
+        assert!(visit.call(1, Duration::from_secs(30)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_buyer_whose_18_gateways_all_reject_its_call_dials_each_of_them_about_once() {
+    let mut visit = Visit::new(0, 18);
+    visit.lies.fill(Some(Lie::SaysEarly));
+
+    assert!(!visit.call(1, Duration::from_secs(120)));
+
+    assert!(visit.dials <= 22, "{} dials", visit.dials);
 }
 
 /// Bug 93. The good gateway is another for each call, so the buyer soon has no dial left under rule C4.
