@@ -157,13 +157,17 @@ async fn a_false_pass_keeps_using_its_addresses_room_and_a_missing_one_is_report
 
 /// Four nodes, whose tenant may store so much, and a gateway that they name.
 async fn small_tenant(storage_bytes: usize) -> (Net, Front) {
-    small_tenant_with(storage_bytes, 1, true).await
+    small_tenant_with(storage_bytes, (1, 4), true).await
 }
 
-async fn small_tenant_with(storage_bytes: usize, subnets: u16, is_named: bool) -> (Net, Front) {
+async fn small_tenant_with(
+    storage_bytes: usize,
+    (subnets, nodes): (u16, u8),
+    is_named: bool,
+) -> (Net, Front) {
     let named_gateways = Vec::from_iter(is_named.then_some([127, 0, 0, 1].into()));
     let net = Net::of_any_size(tess_cluster::Options {
-        nodes: 4,
+        nodes,
         subnets,
         named_gateways,
         ..tess_cluster::Options::new(TESS)
@@ -227,11 +231,12 @@ async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcom
 /// Rule V7. The stranger's calls wait for a subnet that is paused, and then all get large replies. It sends enough through the
 /// gateway to pass that one's share, and fills the rest of the allowance directly, which is quicker.
 async fn serve_after_delayed_replies(is_named: bool) {
-    let (net, front) = small_tenant_with(16 << 20, 2, is_named).await;
+    // Of two nodes a gateway uses only one, so it cannot get round a refusal at a node that the stranger's calls have missed.
+    let (net, front) = small_tenant_with(16 << 20, (2, 2), is_named).await;
     let far = CellId { subnet: SubnetId(1), ..net.counter };
     let put = script(&[Op::Put(vec![1], vec![0; 16_000])]);
     net.pool.call(&user(u32::MAX - 1), net.counter, "run", &put).await.unwrap();
-    let suffer = |fault| net.cluster.apply(far.subnet, (0..4).map(NodeIndex).collect(), fault).unwrap();
+    let suffer = |fault| net.cluster.apply(far.subnet, (0..2).map(NodeIndex).collect(), fault).unwrap();
     let forward = probe::Message::run(decode(&encode(&far)).unwrap(), &[], 0);
     let delayed = script(&[Op::Add(1), Op::Forward(forward.then(&[Op::Add(1), Op::Get(vec![1])]))]);
     let (watcher, mut keys) = (user(u32::MAX - 2), 1_000..);
@@ -250,8 +255,8 @@ async fn serve_after_delayed_replies(is_named: bool) {
         eventually("the stranger's calls to be accepted", ask).await
     };
     suffer(Fault::Pause);
-    ask_until(128, &[&front.address]).await;
-    ask_until(1_100, &[0, 1, 2, 3].map(|index| &*net.addresses(index).api)).await;
+    ask_until(192, &[&front.address]).await;
+    ask_until(1_100, &[0, 1].map(|index| &*net.addresses(index).api)).await;
     suffer(Fault::Resume);
     eventually("the replies", async || (net.count(&watcher).await >= 2_200).then_some(())).await;
 
