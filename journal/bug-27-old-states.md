@@ -26,7 +26,7 @@ sharing and by the cache. The updates that had gathered in its sockets were pass
 
 **Fix.** A fetch serves only the readers who came before it was *sent*, or up to 400 ms later. Others wait for the next. A feed counts its
 state's age by block time: each proof puts off its expiry only by the block time since the one before, and to at most 5 s from now. An
-expired state is not sent. Neither rule uses the machine's date. A machine whose monotonic clock stops during the pause defeats both.
+expired state is not sent. A fetch that ends over 5 s after it was sent has timed out, even if it has an answer. Neither rule uses the machine's date. A machine whose monotonic clock stops during the pause defeats both.
 
 **Tests.** `a_gateway_that_wakes_from_a_pause_serves_no_old_state` pauses a real gateway, and without the fix gets old updates. Whether it also gets old reads is a
 race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_it` holds up the fetch instead.
@@ -34,4 +34,6 @@ race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_i
 **Cost.** Where a fetch takes over 400 ms, late readers wait for a second one. There is still only one at a time for each selection.
 
 **Independent attack.** For gateways: their limits count from when a proof came, so they serve a slow subnet whose newest certificate is 7 s old (see
-[bug 25](bug-25-requests-that-vanish.md)). A TypeScript client with a trusted time gets such reads marked as stale. By reading, no way past the two rules was found.
+[bug 25](bug-25-requests-that-vanish.md)). A TypeScript client with a trusted time gets such reads marked as stale. A real gateway was then paused for 4.5 to 7 s, with reads and subscriptions sent before, during and after. A new
+subscription whose first fetch was under way got a state 8.4 s old, since a feed counts its first proof's age from its arrival. The timeout above ends that, and the oldest update in the same run was then 5.8 s old: a gateway's 5 s
+come on top of the age that a state has when it is fetched. The test is `an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update`.

@@ -10,7 +10,7 @@ use tess_server::SessionId;
 
 use crate::budget::Permit;
 use crate::metrics::Counters;
-use crate::upstream::{Selection, Upstream};
+use crate::upstream::{READ_TIMEOUT, Selection, Upstream};
 use crate::window::Slot;
 
 /// Without other traffic the gateway would not learn of a newer height, so a proof is not kept for longer.
@@ -101,6 +101,8 @@ impl Reads {
         counters: &mut Counters,
     ) -> Option<Slot> {
         let ((fetch_sent, slot, readers), mut unserved) = (self.fetching.remove(&selection)?, Vec::new());
+        // The pool's timer misses an answer that was held up here, as by a pause. A new feed would count its age from now.
+        let result = if now < fetch_sent + READ_TIMEOUT { result } else { Err(Rejection::Unavailable) };
         for (reader, fetches) in readers {
             match result.as_ref().map(|proof| proof.certificate.header.height) {
                 Ok(_) if !reader.can_share(fetch_sent) => unserved.push((reader, fetches)),
@@ -154,5 +156,41 @@ impl Reads {
         counters.fetches += 1;
         upstream.fetch(selection.clone(), wanted.min(upstream.newest(selection.subnet)));
         self.fetching.insert(selection, (now, slot, readers));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::SecretKey;
+    use tess_protocol::{Addresses, Network, SubnetId, decode};
+
+    use super::*;
+    use crate::UpstreamConfig;
+    use crate::budget::{Budget, Used};
+    use crate::window::Window;
+
+    /// The gateway is paused after the pool has taken the answer, so the pool's timer does not end the fetch.
+    #[tokio::test]
+    async fn an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update() {
+        let addresses = |_| Addresses { peer: "127.0.0.1:1".into(), api: "127.0.0.1:1".into() };
+        let (network, _) = Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
+        let (upstream, _events) = Upstream::new(Arc::new(network), &UpstreamConfig::default()).unwrap();
+        let (session, subnet, now) = (SessionId::local(0), SubnetId(0), Instant::now());
+        let selection = Arc::new(Selection { subnet, ranges: Vec::new() });
+        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
+
+        let answers = [4, 7].map(|seconds| {
+            let (mut reads, mut counters) = (Reads::default(), Counters::default());
+            let permit = Budget::new(1, 100, 10).take(session.origin, &Used::default(), subnet, 1).unwrap();
+            let (purpose, height_min) = (Purpose::FirstUpdate, Height::GENESIS);
+            let reader = Reader { session, tag: 0, purpose, height_min, since: now, permit };
+            let occupy = || Window::<()>::new().occupy(session.origin, 0);
+            reads.read(now, selection.clone(), reader, occupy, &upstream, &mut counters);
+            let later = now + Duration::from_secs(seconds);
+            reads.fetched(later, selection.clone(), Ok(proof.clone()), &upstream, &mut counters);
+            reads.drain_served().next().unwrap().2.map(drop)
+        });
+
+        assert_eq!(answers, [Ok(()), Err(Rejection::Unavailable)]);
     }
 }
