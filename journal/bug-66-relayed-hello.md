@@ -13,4 +13,5 @@ a node of an older version whose hello has been rewritten.
 
 **Cost.** The handshake has changed, so nodes with and without this fix cannot link.
 
-**Independent attack.** By reading only, and nothing was found. The name is inside the handshake that both ends sign, and both refuse a link without it.
+**Independent attack.** Nothing was found. A relay between two nodes' links rewrote the network in TLS's first message as well as in the hellos, and then the caller's name in a hello. No message got through either way,
+and one did when it changed nothing.

@@ -15,4 +15,5 @@ proportion until they fit into the rest, and the node logs a warning if it had t
 **Cost.** Under a low limit there are fewer places for handshakes and for named gateways. The ports always get an eighth of the files, so a limit
 that is too low for a node's own links is still too low.
 
-**Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.
+**Independent attack.** Nothing was found beyond what this page admits. For 20 s, 750 addresses dialled a real node's API and peer ports and both ports of a gateway, which were paused three times so that dials came in bursts.
+With a limit of 1,024 files neither had over 786 open, and with 600 not over 362. Both answered afterwards. A gateway sets aside 512 files, so by reading, a limit near that leaves it next to no places.

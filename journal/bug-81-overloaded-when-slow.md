@@ -13,4 +13,5 @@ On the real nodes the longest call then took 10.6 s.
 
 **Cost.** Where a round takes over 267 ms, a call that really finds no room hears so later. The queue's bounds in bytes and in calls are the same.
 
-**Independent attack.** By reading only. The longer wait leaves the queue's bounds on calls and bytes as they were, and nothing was found.
+**Independent attack.** Eight other slow subnets took 240 calls each in the simulator: 13 nodes, delays of 0.3 to 3 s, slow disks, one slow node, and bare quorums. There were two refusals in all, in the first minute after
+a bare quorum's third node became 3 s slow, and none in any second minute. Nothing was changed.

@@ -12,6 +12,6 @@ the answer in its socket. A replica that was slow for 2 s, or said `Overloaded` 
 
 **Cost.** If a replica swallows a page, the gateway answers after 5 s and not 2. The shipped clients do not wait for that, since they have limits of their own (rules T1 and H6).
 
-**Independent attack.** It paused a real node under one gateway, and under two in a row. A source's `Unavailable` still became `HeightNotRetained`. A node that has just woken says that, and so does an inner gateway
-whose own page is late, so a second gateway undid the fix. That is now a case of the test. A gateway that has lost its link to the only replica with the height, or shuns it, still says `HeightNotRetained` at once.
+**Independent attack.** It paused a real node for 5.5 or 6 s under one gateway, and under two in a row. A source's `Unavailable` still became `HeightNotRetained`, for 8 pages of 12, and now does for none. A node that has just woken says that, and so does an inner gateway
+that has no answer. That is now a case of the test. A gateway that has lost its link to the only replica with the height, or shuns it, still says `HeightNotRetained` at once.
 That is true of what it can serve, and the client starts again.
