@@ -54,7 +54,7 @@ Ageing alone had been built, and failed: young stuck chains filled the pace as o
 
 **Tests.** `nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells`, `nor_do_stuck_chains_that_keep_coming`, `nor_do_those_of_more_cells_than_the_pace_has_places` and
 `nor_do_chains_that_need_a_subnet_that_is_only_slow` fail without the fix. `a_tenant_wins_no_longer_queue_by_having_many_cells` (139 calls with 600 cells, against 132 with one),
-`a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end` and `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` guard it.
+`a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end` and `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` guard it. It first showed in those tests, and has not been reproduced on real processes.
 
 **Cost.** It changes what a block does, but no stream. Each forward in another tenant's chain, and its answer, writes a row (table 26). The ledger has one more map, and a call that waits nine more bytes.
 A tenant with many cells can have up to 32 more calls forwarded in every two seconds though none is answered, beside the one in each block.
