@@ -54,9 +54,7 @@ impl Replica {
 
     /// To be called while the replica is not current.
     pub(super) fn run_catch_up(&mut self, now: Time) {
-        if !self.ledger.keep_batches(now, self.catch_up.target(), &mut self.batches.pool, &mut self.out) {
-            self.catch_up.give_up_target();
-        }
+        self.ledger.keep_batches(now, self.catch_up.target(), &mut self.batches.pool, &mut self.out);
         let finalized = self.consensus.finalized();
         let ahead = self.catch_up.poll(
             now,

@@ -333,6 +333,76 @@ fn a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted() {
     assert!(churn.sim.metric(3, "tess_snapshots_fetched_total") > 1, "the rot has not been met");
 }
 
+/// Node 3 returns to a busy subnet, and may spool only 16 KiB without getting a piece.
+fn returns_with_a_small_spool() -> Churn {
+    let rigging = Rigging { spooled_in_vain_bytes: Some(16 << 10), ..Rigging::default() };
+    let mut churn = Churn::with_links_of(480, 2_000, Setup { rigging, ..four_nodes() });
+    churn.sim.kill([3]);
+    churn.run_until(70 * SECOND, |_| false);
+    churn
+}
+
+/// Sends four calls of 16 KB.
+fn send_large_calls(sim: &mut Sim, cell: CellId) {
+    let mut args = [0u32; 4_000];
+    args[..4].copy_from_slice(&[0, 1, 4, 1]);
+    for _ in 0..4 {
+        let client = sim.new_client();
+        let call = sim.sign(&client, cell, "write", &encode(&args));
+        sim.send_to(1, call);
+    }
+}
+
+fn lose_pieces(sim: &mut Sim) {
+    sim.meddle(|sending| {
+        if let PeerMessage::Piece(_) = sending.message {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+}
+
+/// Bug 118. The calls after the newest pin are over the bound, and no newer pin can come without node 3.
+#[test]
+fn a_node_that_has_spooled_too_much_in_vain_still_finishes_its_download() {
+    let mut churn = returns_with_a_small_spool();
+    let cell = churn.cell;
+    lose_pieces(&mut churn.sim);
+    churn.sim.start([3]);
+    let end = churn.sim.now() + 8 * SECOND;
+    churn.run_until(20 * SECOND, |sim| {
+        send_large_calls(sim, cell);
+        sim.now() > end && sim.now().0 % 5_000_000 > 3_000_000
+    });
+
+    churn.sim.kill([0]);
+    churn.sim.meddle(|_| {});
+
+    comes_back(&mut churn.sim, 3, 5 * SECOND);
+    churn.sim.call::<()>(cell, "write", &[0u32, 1, 4, 1, 0]);
+}
+
+/// By the time that pieces come, the peers have let go of calls that the node did not spool.
+#[test]
+fn a_node_that_gets_no_piece_stops_spooling_and_returns_once_it_does() {
+    let mut churn = returns_with_a_small_spool();
+    // The node opens the same file, and takes its name away.
+    let (cell, spool) = (churn.cell, churn.sim.disk(3).open("spool").unwrap());
+    lose_pieces(&mut churn.sim);
+    churn.sim.start([3]);
+    churn.run_until(90 * SECOND, |sim| {
+        send_large_calls(sim, cell);
+        false
+    });
+    let (spooled, held) = (spool.size().unwrap(), churn.sim.metric(3, "tess_batches_held_bytes"));
+    assert!((16 << 10..2 << 20).contains(&spooled), "it has spooled {spooled} bytes");
+    assert!(held < 23 * 330_000, "it holds {held} bytes of batches");
+
+    churn.sim.meddle(|_| {});
+
+    let serves = churn.run_until(10 * SECOND, |sim| sim.status(3).unwrap().phase == Phase::Serving);
+    assert!(serves, "{}", churn.sim.describe());
+}
+
 /// What is left of bug 29. A certificate needs the returning node's share, and so its state, which takes its link 19 s to carry.
 #[test]
 #[should_panic(expected = "no call is answered until the download ends")]
