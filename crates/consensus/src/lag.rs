@@ -30,6 +30,7 @@ pub(crate) struct Lags {
     absent_after: Duration,
     nodes: Vec<Node>,
     of_quorum: Option<Duration>,
+    round_trip_of_quorum: Duration,
     of_slowest: Duration,
     lateness: Duration,
     lateness_of_quorum: Duration,
@@ -66,6 +67,7 @@ impl Lags {
             absent_after: idle_pace + ABSENT_AFTER,
             nodes: vec![Node::default(); committee.size],
             of_quorum: None,
+            round_trip_of_quorum: Duration::ZERO,
             of_slowest: Duration::ZERO,
             lateness: Duration::ZERO,
             lateness_of_quorum: Duration::ZERO,
@@ -98,6 +100,8 @@ impl Lags {
             lags
         };
         self.of_quorum = quickest_first(|node| node.lag(Duration::min)).get(self.quorum - 1).copied();
+        let round_trips = quickest_first(|node| node.round_trips[0].min(node.round_trips[1]).min(LAG_MAX));
+        self.round_trip_of_quorum = round_trips.get(self.quorum - 1).copied().unwrap_or_default();
 
         // This node's own lasting lag stays zero, since a pause of its own looks like a slow sync. It counts only where
         // no quorum can do without this node.
@@ -111,6 +115,11 @@ impl Lags {
 
     pub(crate) fn hears_quorum(&self) -> bool {
         self.of_quorum.is_some()
+    }
+
+    /// The round trip to the nearest quorum, or zero if none is heard. Whatever liars claim, f + 1 honest nodes are that near.
+    pub(crate) fn round_trip_of_quorum(&self) -> Duration {
+        self.round_trip_of_quorum
     }
 
     /// By how much the lag of f + 1 nodes exceeds the usual. One of them is honest, so liars cannot raise it.

@@ -238,6 +238,12 @@ impl Payloads for Pool<'_> {
         false
     }
 
+    fn set_notice(&mut self, _: Option<Duration>) {}
+
+    fn noticed_by(&self, _: &Block) -> Time {
+        Time(0)
+    }
+
     fn has_room(&self, _: Height) -> bool {
         self.has_room
     }
