@@ -55,6 +55,34 @@ fn liars_cannot_keep_confirmations_to_one_node() {
     assert!(longest < ms(400), "most honest nodes finalized nothing for {longest:?}");
 }
 
+/// The same with several slow nodes, and with nodes favoured at random in each round and step, by votes and by whole quorums.
+#[test]
+fn nor_can_they_keep_them_to_any_few() {
+    for seed in 0..4 {
+        let (mut net, mut dice) = (Net::busy(13), fastrand::Rng::with_seed(seed));
+        (0..dice.u8(1..4)).for_each(|_| net.processes[dice.usize(4..13)].sync_delay = ms(dice.u64(10..60)));
+        let favoured_max = dice.u64(1..5);
+        net.censor(move |from, to, message| {
+            let Some(Ballot { step, height, .. }) = ballot_of(message).filter(|_| from < 4 && to >= 4) else {
+                return from < 4 && matches!(message, Message::Report(_));
+            };
+            let is_favoured = fastrand::Rng::with_seed(seed << 40 | height.0 << 8 | to as u64).u64(0..9) < favoured_max;
+            step != Step::Notarize && is_favoured == (step == Step::Finalize)
+        });
+
+        let mut last = [(net.node(12).finalized(), net.now); 13];
+        for _ in 0..2000 {
+            net.run(ms(5));
+            for (node, last) in last.iter_mut().enumerate().skip(4) {
+                if net.node(node).finalized() > last.0 {
+                    *last = (net.node(node).finalized(), net.now);
+                }
+                assert!(net.now.since(last.1) < secs(1), "node {node} has finalized nothing for 1 s, with seed {seed}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_bare_quorum_goes_on_after_a_power_cut_at_any_moment_of_a_round() {
     for (moment, is_busy) in (0..130).step_by(5).flat_map(|it| [(it, false), (it, true)]) {
