@@ -66,7 +66,8 @@ fn nor_can_they_keep_them_to_any_few() {
             let Some(Ballot { step, height, .. }) = ballot_of(message).filter(|_| from < 4 && to >= 4) else {
                 return from < 4 && matches!(message, Message::Report(_));
             };
-            let is_favoured = fastrand::Rng::with_seed(seed << 40 | height.0 << 8 | to as u64).u64(0..9) < favoured_max;
+            let is_favoured =
+                fastrand::Rng::with_seed(seed << 40 | height.0 << 8 | to as u64).u64(0..9) < favoured_max;
             step != Step::Notarize && is_favoured == (step == Step::Finalize)
         });
 
@@ -77,7 +78,10 @@ fn nor_can_they_keep_them_to_any_few() {
                 if net.node(node).finalized() > last.0 {
                     *last = (net.node(node).finalized(), net.now);
                 }
-                assert!(net.now.since(last.1) < secs(1), "node {node} has finalized nothing for 1 s, with seed {seed}");
+                assert!(
+                    net.now.since(last.1) < secs(1),
+                    "node {node} has finalized nothing for 1 s, with seed {seed}"
+                );
             }
         }
     }
