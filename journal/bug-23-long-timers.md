@@ -18,18 +18,28 @@ pretend whatever resets it, and the end of a fault need not show. Nor can long a
 
 The age of a block follows no timer: it is 1 s, and as much more as f + 1 peers lag.
 
+**Fix, for calls.** Beside one honest node that was 5 s away, four liars could still raise that age, and ran a call 4 s before it was signed. A node cannot tell such a block from one that was slow, but it can tell
+when the block's calls existed, since a batch's id is their hash. So a block that is over 1.5 s old when it comes gets a first vote only if its maker had sent or acknowledged each batch of calls by that age (N9).
+A maker whose blocks may take so long names a batch only once its own notice has had time to arrive (A9). That goes from one honest node to another, so liars cannot spoil it. If they claim to be near, f + 1 honest nodes
+really are, and draw in the rest. If they claim to be far, calls wait for the notice, and no round fails.
+
+Two other rules were worked through, and not built. If slow makers dated their blocks ahead, liars could claim to be far to each first maker alone, and so split every round. If makers relied on a quorum's acknowledgements, a lying author could time
+its batch to have expired at the voters.
+
 **Tests.** In the simulator: `liars_cannot_leave_long_timers_behind_them`, `a_node_that_returns_at_its_fifth_try_clears_the_timers`,
 `lost_messages_leave_no_long_timers_beside_a_liar_that_claims_to_be_slow`, and the three of `after_outages::` that begin with `nor_can_they`. In `false_distances::`, the tests with a node one, two and five seconds
-away, and with only five near, show that bug 20 has not come back.
+away, and with only five near, show that bug 20 has not come back. There too, `liars_cannot_backdate_a_block_beside_a_node_that_is_five_seconds_away` fails without N9, and
+`a_subnet_whose_blocks_all_come_late_answers_calls_beside_a_liar_that_hides_its_batches` fails with N9 alone.
 
 **Cost.** With over f + 2 rounds unfinalized, each node sends each peer one more message a round. Beside liars who claim to be near, a distant maker's round is not finalized.
+Where a sync and a message take over 1 s together, a call may wait one more round, and no maker is blamed for leaving calls out. Each node remembers up to 2,048 ids for each peer. No format changes.
 
-**Limits.** With one honest node that really lags, four liars can raise the age of a block by that node's lag, and no further. That node cannot tell a backdated block from one that
-took so long to reach it, and its vote with theirs draws in the rest (N5). It must not refuse such blocks, or a subnet whose nodes are all that slow would stop. By keeping silent the same liars
-can make every block that old before it is final.
+**Limits.** Beside one honest node that really lags, four liars can still date a block back by that node's lag if it has no new calls. Timers then fire late, and a message from another subnet
+can run at a block time before it was sent. `false_distances::nor_can_they_backdate_one_that_has_no_calls` is expected to fail. Such a block, if it has no stream slices either, is the very one that its maker could have made at that date and sent slowly.
+Refusing those would stop a subnet whose nodes are all that slow (B9). Nor can any rule keep a block's date within 2 s of the moment when it becomes final there: the date is fixed before the votes are cast, and the
+quorum may become slower just then. For stream slices a rule is left to try. Their source's time bounds the block's, but a source whose clocks are ahead must not stop its neighbours, so the maker would have to leave those slices out.
 
-**Independent attack.** That limit breaks P14, so it has a test that is expected to fail: in `false_distances::liars_cannot_backdate_a_block_beside_a_node_that_is_five_seconds_away`, a call runs 4 s before it was signed.
-No rule can prevent it and keep P7. Each near node sees eight quick nodes and five that are 5 s away, one of which sends a block that is 4 s old. It sees the same if four of the quick ones are the liars, and the slow ones
-are honest and close together. Those five then see a quick quorum, with the liars, and must refuse old blocks, or liars could backdate on any healthy subnet. So only their own blocks can win, and the near node must accept them.
+**Independent attack.** The first found the call that ran before it was signed, and argued that no rule could prevent that and keep P7, since a near node must accept a slow block. A second reader found that this
+does not follow: the node must accept slow blocks, but need not accept new calls in them. That led to N9.
 The claim that an honest quorum ends an uncontested round was checked by reading, against restarts, missing batches and rule N8. It fails only where honest nodes disagree about the time, which takes half of the
 nodes to lie or have wrong clocks.

@@ -19,17 +19,22 @@ and each vote still waits for its mark and for the notarization that it rests on
 
 Makers still take turns, to choose among notarized parents. If every node took the lowest hash, liars could keep two branches alive by showing one late, and no round would be finalized.
 
-**Tests.** In the simulator: `hoarding::` (65 MiB after 20 minutes), `the_log_stops_growing_while_nothing_is_finalized`, and in `unfinalized::` two hours of an outage, and outages
+**Fix, for the end of an outage.** After seven hours the first call waited 10.5 s. Of that, 8 s went to executing 65,000 skip blocks, sixteen to each trip to the state worker, and most of the rest to rate limits.
+A skip block now changes nothing in the state but the row that holds the last block, so a node executes only the last of a series, and comes to the same root (rule H8). It still executes the newest 256 heights one by one,
+so that all nodes sign the same ones, and also an upgrade's stop and any block whose state it must pin. A peer is no longer charged for skip blocks that raise the tip (C2).
+
+**Tests.** In the simulator: `unfinalized::a_subnet_answers_within_5_s_after_seven_hours_of_an_outage`, `so_it_does_after_eighteen_hours`, `nodes_that_pass_over_different_skip_blocks_come_to_the_same_state`, `hoarding::` (65 MiB after 20 minutes), `the_log_stops_growing_while_nothing_is_finalized`, and in `unfinalized::` two hours of an outage, and outages
 with power cuts, wipes, old disks, rival branches and a finalization that is not certified. `a_gap_in_a_chain_is_filled_only_with_skip_blocks_and_only_if_it_is_short` tries false gaps.
 No seed has so long an outage, so 250 were run with one that begins after two rounds and keeps two blocks. All passed, and 90 of them filled a gap.
 
 **Cost.** None while blocks are being finalized. The log has a new kind of record and files named `transient-*`, and a chain may have gaps, so both formats change. After an outage the first final block is
-a skip block, so new calls wait one more round.
+a skip block, so new calls wait one more round. A skip block used to move due timers and held messages to their inboxes. The next block now does, so the rules of execution change.
 
 **Limits.** One notarization stays for each 8,192 heights, which is under 2 KB an hour. Without those, a peer could name a gap of any length, which takes a hash for each height to refute.
-When the outage ends, every block is built and executed after all, which takes about 200 bytes each for a while, and the time that [bug 21](bug-21-long-chains.md) gives.
-After about two hours that is over 5 s, which breaks P7: `unfinalized::a_subnet_answers_within_5_s_after_seven_hours_of_an_outage` is expected to fail, with 10 s. Executing a series of skip blocks
-in one step would shorten it, and has not been built. Only a skip block that spans many heights would end it.
+When the outage ends, every block is still built and hashed, which takes about 800 bytes and 7 µs a node in a debug build. The simulator charges nothing for that. It answers the first call after 2.7 s for
+seven hours of outage, 4.3 s for 22 hours, and 5.5 s for 43 hours. Adding the processor's time, **5 s holds for about 15 hours**, where it held for two. That sum was calculated: no real node has had such an outage.
+Longer ones break P7, so `unfinalized::a_subnet_answers_within_5_s_after_eight_days_of_an_outage` is expected to fail. A start during an outage also builds each block once.
+Only a skip block whose hash follows from its base and its height in one step would end that. The tree, the history, the ledger and the signer's proofs would all have to keep gaps for good, and that has not been built.
 A node without room still joins f + 1 votes (N5). So liars who use up the honest nodes' room one at a time can make one node hold 64 MiB for each of them.
 
 **Independent attack.** It found five faults, each now mended. Each failed a test or a seed first. None could fork a chain or make a node sign twice.
@@ -48,5 +53,11 @@ A node without room still joins f + 1 votes (N5). So liars who use up the honest
 
 A liar that shows each node another branch held an outage for two rounds at most, in 64 tries (`a_liar_cannot_keep_two_branches_of_an_outage_alive`). The work for false gaps, and backups and upgrades, were only read.
 
-A second reader read those repairs, and found no fault, but ran no new attack. A skip block that the ledger builds is taken only if a final block names its hash, so it cannot fork.
-While a node has a gap, one false answer can make it build 160,000 blocks at once, after which that peer is ignored for 6.5 s. That was calculated, not timed.
+A second reader attacked those repairs by running them. Sixty outages were ended amid eight power cuts or wipes each, with slow checkpoints (`the_end_of_an_outage_outlasts_power_cuts_at_any_moment` plays six), and none stalled.
+A skip block that the ledger builds is taken only if a final block names its hash, so it cannot fork. But building them had four faults, each now mended, and each with a test that failed first.
+
+- *Liars held up the thread that votes.* Any node in a download has a gap. Four false answers made it try 32 bases, which took 3.1 s, and they could be sent again once paid for. An answer now gets one try, of a base with
+  no more opinions than the subnet has nodes, and nothing is kept until the hash matches. The same four take 0.14 s, once in 1.6 s at most (`one_false_answer_costs_one_series_of_skip_blocks_beside_the_nodes_own`).
+- *So did honest peers.* Each that had pruned the gap made the node try its own blocks again: 0.6 s for twelve answers, and now 11 ms (`peers_that_have_pruned_the_gap_do_not_each_make_a_node_try_its_own_blocks`).
+- *A gap that was never filled.* Only the nearest four bases were tried, and a dead branch could hide the true one. All now take turns (`the_true_base_is_found_below_a_dead_branch`).
+- *One short chain built a whole outage,* if its quorum named a height far above its blocks. It is now dropped (`a_chain_that_stops_far_below_its_quorum_builds_no_skip_blocks`).

@@ -44,4 +44,4 @@ several checkpoints a second, and ended a lease once for want of slots for segme
 
 The spool was attacked later, and lost nothing. Only finalized blocks go there, and a block's batches go to the log before a vote for it or its execution, as before. The returning node came back after rot in the spool
 (`a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted`), after a full disk, and after a power cut of all nodes that one of the others did not survive. Each time it then made up the quorum, with every call.
-Rot costs it a second snapshot. With the bound of 1 GiB lowered to 16 KiB, a node that got no pieces for 25 s also came back. But one seed of fifty then did not, so that bound must stay well above what a download can spool before its first piece.
+Rot costs it a second snapshot. With the bound of 1 GiB lowered to 16 KiB, a node that got no pieces for 25 s also came back. But one seed of fifty then did not, which led to [bug 118](bug-118-spool-gives-up-for-ever.md).

@@ -11,3 +11,5 @@ never votes to confirm. The other honest nodes are one vote short. Rounds go on,
 **Test.** In `crates/consensus`, `confirming::liars_cannot_keep_confirmations_to_one_node`. The longest pause was 2.0 s, and is 85 ms. It was not run on real processes.
 
 **Cost.** A node that is late for a round sends a quorum, about 650 bytes with thirteen nodes, in place of one vote. A peer that has it already drops it unchecked. No format changes.
+
+**Independent attack.** `confirming::nor_can_they_keep_them_to_any_few` has up to three slow nodes, and liars who favour nodes at random in each round. Without the fix some node finalizes nothing for 1 s. With it none did, in 60 seeds.

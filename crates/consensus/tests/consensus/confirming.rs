@@ -55,7 +55,7 @@ fn liars_cannot_keep_confirmations_to_one_node() {
     assert!(longest < ms(400), "most honest nodes finalized nothing for {longest:?}");
 }
 
-/// The same with several slow nodes, and with nodes favoured at random in each round and step, by votes and by whole quorums.
+/// The same with several slow nodes, and with nodes favoured at random in each round.
 #[test]
 fn nor_can_they_keep_them_to_any_few() {
     for seed in 0..4 {
