@@ -53,10 +53,12 @@ A node without room still joins f + 1 votes (N5). So liars who use up the honest
 
 A liar that shows each node another branch held an outage for two rounds at most, in 64 tries (`a_liar_cannot_keep_two_branches_of_an_outage_alive`). The work for false gaps, and backups and upgrades, were only read.
 
-A second reader attacked those repairs by running them. Sixty outages were ended amid eight power cuts or wipes each, with slow checkpoints (`the_end_of_an_outage_outlasts_power_cuts_at_any_moment` plays six), and none stalled.
-A skip block that the ledger builds is taken only if a final block names its hash, so it cannot fork. But building them had four faults, each now mended, and each with a test that failed first.
+A second reader attacked those repairs by running them. Sixty outages were ended amid eight power cuts or wipes each, with slow checkpoints (`the_end_of_an_outage_outlasts_power_cuts_at_any_moment` plays five). One failed, as the first item below tells, and all pass now.
+A skip block that the ledger builds is taken only if a final block names its hash, so it cannot fork. But building them had five faults, each now mended, and each with a test that failed first.
 
-- *Liars held up the thread that votes.* Any node in a download has a gap. Four false answers made it try 32 bases, which took 3.1 s, and they could be sent again once paid for. An answer now gets one try, of a base with
+- *A gap took too long.* Peers that held its skip blocks served them like any others, 512 a second, so a node that the subnet needed had yet to cross 10,000 after 5 s. They now add a few from far down the series,
+  and the node builds the rest (`a_long_series_that_a_peer_holds_takes_only_a_few_answers`).
+- *Liars held up the thread that votes.* Any node in a download has a gap. Four false answers made it try 32 bases, which took 3.1 s, and they could be sent again once paid for. An answer now gets one failed try, of a base with
   no more opinions than the subnet has nodes, and nothing is kept until the hash matches. The same four take 0.14 s, once in 1.6 s at most (`one_false_answer_costs_one_series_of_skip_blocks_beside_the_nodes_own`).
 - *So did honest peers.* Each that had pruned the gap made the node try its own blocks again: 0.6 s for twelve answers, and now 11 ms (`peers_that_have_pruned_the_gap_do_not_each_make_a_node_try_its_own_blocks`).
 - *A gap that was never filled.* Only the nearest four bases were tried, and a dead branch could hide the true one. All now take turns (`the_true_base_is_found_below_a_dead_branch`).

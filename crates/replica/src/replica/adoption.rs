@@ -40,8 +40,8 @@ impl Replica {
             self.retention.expect(certificate);
             self.retention.need_checkpoint(block.height, &mut self.out);
         }
+        self.ledger.fill_gap(blocks.clone());
         self.ledger.fill_gap_with_skip_blocks(now, from, &blocks);
-        self.ledger.fill_gap(blocks);
     }
 
     /// Has consensus go on from a certified block, unless it is past that. The log's later records join that block.

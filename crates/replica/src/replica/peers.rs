@@ -59,7 +59,7 @@ impl Replica {
             PeerMessage::Certificate(certificate) => self.certifier.receive_certificate(from, certificate),
             PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
             PeerMessage::FetchBlocks(height) => {
-                out.tell(from, PeerMessage::Blocks(self.ledger.blocks_below(height)))
+                out.tell(from, PeerMessage::Blocks(self.ledger.blocks_to_serve_below(height)))
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
