@@ -129,12 +129,13 @@ async fn one_liar_cannot_have_a_block_finalized_whose_batch_nobody_holds() {
     let liar = thread::spawn(move || tess_node::serve(&config, &build, pipe.into()));
     writeln!(orders, "{}", serde_json::to_string(&Orders::default()).unwrap()).unwrap();
 
-    let (started, mut saved) = (Instant::now(), 0);
+    let (started, mut calls, mut saved) = (Instant::now(), 0, 0);
     while attempts.load(Ordering::Relaxed) < 5 && started.elapsed() < PATIENCE {
-        let Ok(receipt) = timeout(Duration::from_secs(10), net.add(&user(saved as u32), 1)).await else {
-            break;
-        };
-        saved = sum(&receipt);
+        // A call that is slow for another reason must not end the attack.
+        if let Ok(receipt) = timeout(Duration::from_secs(10), net.add(&user(calls), 1)).await {
+            saved = sum(&receipt);
+        }
+        calls += 1;
     }
     println!("{saved} calls saved in {:.0?}, and {attempts:?} attempts", started.elapsed());
     drop(orders);
