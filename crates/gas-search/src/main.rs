@@ -19,10 +19,12 @@ const NS_PER_GAS_MAX: f64 = 3.0;
 
 /// Searches for the modules and handlers that take most time for their gas.
 ///
-/// It fails if one takes over 3 ns for a unit of gas, with the state in memory.
+/// It fails if one takes over 3 ns for a unit of gas, with the state in memory. It then makes a second pass in which the
+/// disk is free, since a price that pays for no read could hide another that is too low.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask gas-search")]
 struct Args {
+    /// For all passes together
     #[arg(long, default_value_t = 300)]
     seconds: u64,
     #[arg(long, default_value_t = 0)]
@@ -54,22 +56,33 @@ enum Charge {
 
 fn main() -> Result<ExitCode> {
     let args = Args::parse();
-    tess_failpoints::set_only(args.without.map(|charge| match charge {
+    let without = args.without.map(|charge| match charge {
         Charge::Loading => Failpoint::FreeLoading,
         Charge::Depth => Failpoint::FreeDepth,
         Charge::OldValues => Failpoint::FreeOldValues,
-    }));
+    });
+    let passes: &[_] = if args.disk { &[None] } else { &[None, Some(Failpoint::FreeDisk)] };
+    let mut slowest = 0f64;
+    for free_disk in passes {
+        println!("{} the price of the disk:", if free_disk.is_some() { "Without" } else { "With" });
+        tess_failpoints::set_only(without.into_iter().chain(*free_disk));
+        slowest = slowest.max(pass(&args, Duration::from_secs(args.seconds) / passes.len() as u32)?);
+    }
+    println!("The slowest took {slowest:.2} ns for a unit of gas.");
+    Ok(if slowest > NS_PER_GAS_MAX && !args.disk { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Returns the most time that a unit of gas took.
+fn pass(args: &Args, search_for: Duration) -> Result<f64> {
     let storage = if args.disk { Storage::Disk } else { Storage::Memory };
-    let slowest = if let Some(recipe) = &args.recipe {
+    Ok(if let Some(recipe) = &args.recipe {
         let recipe: Recipe = serde_json::from_str(recipe).context("that is not a recipe")?;
         measure_each([recipe.attack("the recipe", 0)], storage)
     } else if args.attacks {
         measure_each(tess_hostile::attacks().into_iter().chain([tess_hostile::thousand_modules()]), storage)
     } else {
-        search(&args, storage)
-    };
-    println!("The slowest took {slowest:.2} ns for a unit of gas.");
-    Ok(if slowest > NS_PER_GAS_MAX && !args.disk { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        search(args, storage, search_for)
+    })
 }
 
 /// Returns the most time that a unit of gas took.
@@ -86,9 +99,9 @@ fn measure_each(attacks: impl IntoIterator<Item = Attack>, storage: Storage) -> 
 }
 
 /// Returns the most time that a unit of gas took.
-fn search(args: &Args, storage: Storage) -> f64 {
+fn search(args: &Args, storage: Storage, time: Duration) -> f64 {
     let (mut search, began, mut tried) = (Search::new(args.seed, storage, Statement::ALL), Instant::now(), 0);
-    while began.elapsed() < Duration::from_secs(args.seconds) {
+    while began.elapsed() < time {
         search.step();
         tried += 1;
     }
