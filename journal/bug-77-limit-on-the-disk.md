@@ -14,7 +14,7 @@ until the tenant's assured gas has paid for it (rule G11). Strain alone would no
 **Changed test.** `the_price_of_the_disk_has_a_limit_of_its_own` demanded the failure at 1,001 reads. The first test above replaces it, makes the same two calls, and demands that both succeed.
 
 **Cost.** It changes what a block does, and the row of usage has a new field. One message can again hold its block for as long as its reads take: about 1.5 s for 18,000 cold rows at 20 µs a read,
-and several times that on very deep paths ([bug 79](bug-79-one-message-waits-for-the-disk.md)). A tenant with the default quotas can so take at most a quarter of the time. Its owner's calls to its manager wait for the debt too, and so do other tenants' calls to it.
+and about three times that in the largest tries ([bug 79](bug-79-one-message-waits-for-the-disk.md)). A tenant with the default quotas can so take at most a quarter of the time. Its owner's calls to its manager wait for the debt too, and so do other tenants' calls to it.
 
 **Independent attack.** The manager took its turn among the tenant's cells, so a stranger who left a costly call with each of twenty kept the owner waiting for twenty debts. The manager now goes first once a debt
-is paid (`an_owner_waits_for_one_debt_at_most_to_reach_its_manager`). It cannot be exempt from debts, since it runs cells' code. Deep paths hold a block for over 5 s, which is bug 79.
+is paid (`an_owner_waits_for_one_debt_at_most_to_reach_its_manager`). It cannot be exempt from debts, since it runs cells' code. Deep paths held a block for over 5 s, which was bug 79.

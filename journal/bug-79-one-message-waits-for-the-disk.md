@@ -1,25 +1,26 @@
-# Bug 79: one message can hold its block for over 5 s of reads from the disk
+# Bug 79: one message could hold its block for over 5 s of reads from the disk
 
-This bug is open.
+**How it showed.** A tenant kept 1,170 paths of 256 branches each, none of them in memory, and one call read the key at the end of each. That is within a message's gas, and made 291,000 reads of the disk:
+5.8 s at 20 µs a read. The subnet answers no call until the block ends, which broke promise P7. The reads were counted, not timed.
 
-**How it showed.** A tenant keeps 1,170 paths of 256 branches each, none of them in memory, and one call reads the key at the end of each. That is within a message's gas, and makes 291,000 reads of the disk:
-5.8 s at 20 µs a read, and longer on a slower disk. The subnet answers no call until the block ends, which breaks promise P7. The reads were counted, not timed.
+**Cause.** The fix of [bug 77](bug-77-limit-on-the-disk.md) took away the limit on what one message may spend on the disk. Only its own gas bounds it, at 60 for a level of the trie, and each level took a read of its own.
+Reading ahead alone would not help. A tenant can scatter a path by rewriting it from the bottom up, one checkpoint at a time, or by hanging large values from it.
 
-**Cause.** The fix of [bug 77](bug-77-limit-on-the-disk.md) took away the limit on what one message may spend on the disk. Only its own gas bounds it now, at 60 for a level of the trie.
-The tenant pays afterwards (rule G11), so with the default quotas it can do this for a quarter of the time. A suspension cuts that to a 60th.
+**Fix.** Branches are written in *runs* (`crates/state/src/store/runs.rs`). A run is a branch, its larger child, that one's larger child and so on, up to 16, with their records end to end. A read of a branch
+also fetches the 1,815 bytes before it, and so the rest of its run. If a change cuts a run and leaves under 8 branches of it, those are written again with the new ones, provided that each has three fifths of its parent's bytes.
+So every further read on a path goes down eight levels, or leaves two fifths of the subtree behind. A path can be costly only because its trie is large, and no longer because of its shape.
 
-**Why it stays.** Any limit that follows what is in memory is bug 77 again, in which correct calls fail for good. That was worse than a delay which only an admitted tenant can cause.
+The records are the same as before, and only their order has changed. Old checkpoints are read as they are, no price has changed, and no message ends differently. Each record is still checked by itself, and is damaged only if
+it also fails when it is read alone. Saved branches are moved only by the checkpoints that may clean segments, and in the same way. A run that cannot be read is left where it is.
 
-**Tried, and undone.** A message that reached over 230,000 different nodes of the trie, warm or not, failed as `OutOfGas`. That cut the case above from 5.8 s to 4.4 s. It left 5.4 s on a node with a budget of 16 MiB,
-and over 5 s on any disk slower than 22 µs. A much lower limit would fail evenly spread keys, which by calculation reach 170,000 nodes in a cell of 16 GB.
+**Tried first, and undone.** A message that reached over 230,000 different nodes of the trie failed as `OutOfGas`. That left 4.4 s, and brought back the loss of [bug 3](bug-03-chains-cut-short.md): a stranger's deep keys
+could fail an answer handler that fitted its gas (`a_strangers_deep_keys_fail_no_answer_handler_that_fits_its_gas`).
 
-**Independent attack.** That limit brought back the loss of [bug 3](bug-03-chains-cut-short.md) in a narrow case. An answer handler that reads 1,000 rows with keys of 36 bytes fits its gas however deep the keys lie.
-With the limit, 256,000 small rows beside them made it fail, and nobody can make up for an answer handler that fails. The test puts those rows straight into the state; a stranger could store them wherever a cell lets callers choose the end of a key.
-Sparing answer handlers would not do, since a hostile tenant would then read in one. A failure for good is worse than 1.4 s of a delay that stayed open anyway, so the limit is gone.
-Deep keys can still use up the gas of a handler that reads more rows, or longer keys, at the prices in docs/cells.md.
+**Tests.** `unpaid::no_message_waits_5_s_for_the_disk` is the first case, which now makes 20,000 reads, or 0.4 s. In the state's `runs`, paths are written in every order with a checkpoint and a restart after each write, and
+must take at most 40 reads for 256 levels. Another test there changes lopsided tries at random between evictions, spills and power cuts, and checks every held version and the bound on reads.
 
-**Left to try.** A store that keeps a run of branches in one record, so that a deep path takes few reads. That changes no ending, but is a new format on the disk, and has not been built.
-Reading ahead in the present format would not do, since a tenant can scatter a path by rewriting it from the bottom up, one checkpoint at a time.
-A higher price for levels past 64 would fail handlers as the limit did, and paths of 64 levels would still allow about 240,000 reads.
+**Cost.** A read of a cold branch copies 2 KB instead of 120 bytes, and more often touches two pages. A checkpoint writes a few unchanged branches again beside a lopsided changed one, and may have to read them first.
 
-**Tests.** In `unpaid`, `no_message_waits_5_s_for_the_disk` is expected to fail. `a_strangers_deep_keys_fail_no_answer_handler_that_fits_its_gas` failed with the limit, and passes without it.
+**Limits.** A message can still look up some 15,000 rows, each with a few dependent reads. By calculation that is 170,000 reads for evenly spread keys in 16 GB, and 230,000 in the worst shape that fits the default quota of 32 GiB.
+Those are 3.4 and 4.6 s at the 20 µs that gas assumes, so the bound does not hold on a slower disk, nor where the memory cannot hold the top of such a trie. Paths that an earlier version scattered stay so until they are
+written again. The same goes for a cut made while the node was downloading a snapshot.

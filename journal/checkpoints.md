@@ -12,7 +12,7 @@ encodes 1 MiB at a time and the writer writes and syncs each part: **a median of
 worst** in some 1,800. That also bounds the buffer, and lets the disk set the pace. When unsaved nodes fill half the
 memory budget the parts are eight times larger, and one took 18 ms.
 
-Nodes are appended to segments, children first. The last part writes a manifest, to each of two files in turn, and only
+Nodes are appended to segments, children first, and branches in [runs](bug-79-one-message-waits-for-the-disk.md). The last part writes a manifest, to each of two files in turn, and only
 then removes segments. A leaf's checksum is its hash; a branch adds a CRC, since no hash covers its children's places.
 
 ## Cleaning
@@ -42,7 +42,7 @@ opening a state reads one node. A branch stays while another version holds one o
 back would make a second node for one record, and cleaning would move only one of them.
 
 With 4 GB of 1,000-byte rows, a budget of 256 MiB and keys drawn evenly: laying it out took 27 s, opening it 14 ms, and
-the process peaked at 355 MB. A get took 10 to 13 µs and a write 4 to 8, **from the page cache**. A cold get is one read
+the process peaked at 355 MB. A get took 10 to 13 µs and a write 4 to 8, **from the page cache**. A cold get is up to one read
 for each cold level, so a disk that has to seek will be slower by that many seeks. 25 GB has not been run.
 
 Damage is found when a node is read, and the only remedy is to start over and fetch everything. Keeping the nodes that

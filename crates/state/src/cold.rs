@@ -15,7 +15,7 @@ impl Trie {
     pub(crate) fn warm(&mut self, id: NodeId) -> Result<Option<Branch>, Error> {
         let place = self.nodes.place(id);
         self.records_read += 1;
-        let record = self.segments.read_checked(place, self.nodes[id].hash)?;
+        let record = self.segments.read_in_run(place, self.nodes[id].hash, &mut self.last_run)?;
         let body = match record {
             Record::Branch(position, children) => {
                 let children = children.map(|(hash, place)| self.nodes.add_cold(hash, place));

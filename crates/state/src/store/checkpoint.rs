@@ -6,6 +6,7 @@ use tess_failpoints::probe;
 use super::manifest::{SavedVersion, SegmentEntry};
 use super::part::{Checkpoint, Ending, Written};
 use super::record::{Place, Record};
+use super::runs::OpenRuns;
 use super::{Store, segments};
 use crate::arena::{NodeId, Status};
 use crate::snapshot::Draft;
@@ -36,6 +37,7 @@ pub enum Progress {
 pub(super) struct Job {
     goal: Goal,
     pending: Vec<Visit>,
+    runs: OpenRuns,
     /// The nodes in the part that is being written.
     in_part: Vec<NodeId>,
     /// Saved nodes in these segments are written again.
@@ -57,6 +59,11 @@ enum Goal {
 }
 
 impl Goal {
+    /// Whether saved nodes may be written again. Otherwise a saved parent could be left unaware of its child's new segment.
+    fn may_move_nodes(&self) -> bool {
+        matches!(self, Self::Version { is_alone: true, .. })
+    }
+
     fn roots(&self) -> Vec<NodeId> {
         match self {
             Self::Version { root, .. } => Vec::from_iter(*root),
@@ -68,8 +75,10 @@ impl Goal {
 
 enum Visit {
     Enter(NodeId),
-    /// Its children have places by now.
+    /// Its children have places by now, or are in open runs.
     Write(NodeId),
+    /// All under a root has been visited.
+    CloseRuns,
 }
 
 impl State {
@@ -207,11 +216,12 @@ impl State {
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let victims = self.idle_store()?.victims;
-        let victims = if matches!(goal, Goal::Version { is_alone: true, .. }) { victims } else { 0 };
+        let victims = if goal.may_move_nodes() { victims } else { 0 };
         probe!("checkpoint: segments are cleaned", victims != 0);
         let roots = goal.roots().into_iter();
-        let pending = roots.map(|root| Visit::Enter(self.trie.nodes.hold(root))).collect();
-        self.next_part(Job { goal, pending, in_part: Vec::new(), victims })
+        let pending =
+            roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
+        self.next_part(Job { goal, pending, runs: OpenRuns::default(), in_part: Vec::new(), victims })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -251,27 +261,33 @@ impl Job {
         bytes_max: usize,
     ) -> Result<Vec<u8>, Error> {
         let mut records = Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096));
+        let mut ready = Vec::new();
         while records.len() < bytes_max {
-            let id = match self.pending.pop() {
-                Some(Visit::Enter(id)) => {
-                    self.enter(trie, id)?;
-                    continue;
-                }
-                Some(Visit::Write(id)) => id,
+            match self.pending.pop() {
+                Some(Visit::Enter(id)) => self.enter(trie, id)?,
+                Some(Visit::Write(id)) => match trie.nodes[id].branch() {
+                    Some(branch) => {
+                        self.runs.add(trie, (id, branch.children), self.goal.may_move_nodes(), &mut ready)
+                    }
+                    None => ready.push(id),
+                },
+                Some(Visit::CloseRuns) => self.runs.close(&mut ready),
                 None => break,
-            };
-            let (nodes, start) = (&mut trie.nodes, records.len());
-            let children = if let Some(branch) = nodes[id].branch() {
-                let children = branch.children.map(|child| (nodes[child].hash, nodes.place(child)));
-                Record::write_branch(branch.position, children, &mut records);
-                &children.map(|(_, place)| place)[..]
-            } else {
-                Tip::whole(nodes.leaf(id)).write(&mut records);
-                &[]
-            };
-            nodes.set_place(id, Place::new(slot, offset + start as u64, records.len() - start, children));
-            nodes.set_status(id, Status::Writing);
-            self.in_part.push(id);
+            }
+            for id in ready.drain(..) {
+                let (nodes, start) = (&mut trie.nodes, records.len());
+                let children = if let Some(branch) = nodes[id].branch() {
+                    let children = branch.children.map(|child| (nodes[child].hash, nodes.place(child)));
+                    Record::write_branch(branch.position, children, &mut records);
+                    &children.map(|(_, place)| place)[..]
+                } else {
+                    Tip::whole(nodes.leaf(id)).write(&mut records);
+                    &[]
+                };
+                nodes.set_place(id, Place::new(slot, offset + start as u64, records.len() - start, children));
+                nodes.set_status(id, Status::Writing);
+                self.in_part.push(id);
+            }
         }
         Ok(records)
     }

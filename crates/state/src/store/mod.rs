@@ -12,6 +12,7 @@ mod manifest;
 mod part;
 mod record;
 mod recovery;
+mod runs;
 mod scrub;
 mod segments;
 
@@ -24,7 +25,7 @@ pub use part::{Checkpoint, Written};
 pub(crate) use record::{Place, Record};
 pub use recovery::Restored;
 pub use scrub::Scrub;
-pub(crate) use segments::Segments;
+pub(crate) use segments::{LastRun, Segments};
 
 use crate::Version;
 use checkpoint::Job;

@@ -16,6 +16,9 @@ pub(crate) const SLOTS: usize = 63;
 /// In a set of segments: part of the subtree has not been downloaded yet.
 const INCOMPLETE: u64 = 1 << SLOTS;
 
+/// The tag, the position, two children that are branches, and the checksum.
+pub(super) const BRANCH_BYTES_MAX: usize = 3 + 2 * 57 + 4;
+
 /// Where a node's record is, and a summary of the subtree under it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place {
@@ -65,6 +68,10 @@ impl Place {
 
     pub(crate) fn offset(self) -> u64 {
         self.at % (1 << 37)
+    }
+
+    pub(super) fn is_just_before(self, next: Self) -> bool {
+        self.slot() == next.slot() && self.offset() + self.length() as u64 == next.offset()
     }
 }
 
