@@ -9,7 +9,7 @@ use tess_disk::Disk;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, Height, NodeSet, encode};
 use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Setup, Sim, Weather};
+use tess_sim::{Lane, Setup, Sim, Weather};
 
 use crate::stories::{SECOND, assert_reached, comes_back};
 
@@ -268,6 +268,23 @@ fn offers_to(sim: &mut Sim, peer: usize) -> Vec<Height> {
     sim.inject(peer, 0, &PeerMessage::FetchSnapshots);
     sim.run_for(SECOND / 10);
     heights.take()
+}
+
+/// Rule J3. The node is still far behind once it has its snapshot, and executes its way past the next before that is fetched.
+#[test]
+fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
+    let mut churn =
+        Churn::with_links_of(8, ROWS / 2, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    churn.sim.kill([3]);
+    churn.run_until(40 * SECOND, |_| false);
+    churn.sim.start([3]);
+    assert!(churn.run_until(120 * SECOND, |sim| sim.metric(3, "tess_snapshots_fetched_total") > 0));
+    churn.sim.slow([3], Lane::State, SECOND / 4);
+
+    let serves = churn.run_until(150 * SECOND, |sim| sim.status(3).unwrap().phase == Phase::Serving);
+
+    let overtaken = tess_sim::take_probe_counts().get("catch-up: execution overtakes a download").copied();
+    assert_eq!((serves, overtaken), (true, Some(1)));
 }
 
 /// Bug 30. The bound is lowered so far that the calls of a few seconds pass it.
