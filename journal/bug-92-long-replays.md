@@ -1,4 +1,4 @@
-# Bug 92: a busy subnet replayed its logs for over 5 s after a power cut (open on slow disks)
+# Bug 92: a busy subnet replayed its logs for over 5 s after a power cut (open for work that needs no admission)
 
 **How it showed.** A tenant filled the blocks of four real processes with small writes, and all four were killed and restarted. They replayed about 120 blocks, and answered
 the first call after 8 to 13 s, on a busy machine. P7 allows 5 s. Nothing was lost, and no answer was wrong.
@@ -19,18 +19,38 @@ as many they took 6.1 and 3.2 s, though the node that was watched had only 10 an
 **Cost.** The launch's busiest subnet writes a checkpoint about every 4 s instead of every 30, and a checkpoint of scattered writes is not much smaller for coming
 sooner ([checkpoints](checkpoints.md), [growth](growth.md)). A subnet executes little more than 1.5 billion gas in the time that a quorum takes to write one, so slow disks now slow a busy subnet.
 
-**Limits.** The bound is in gas, so it is 5 s only on a machine that executes a unit in about a nanosecond, and writes a checkpoint in about eight seconds. A node that loses power again before its first checkpoint after a
-restart has up to 1.5 billion more to replay the next time.
+**Limits.** The bound is in gas, so it is 5 s only on a machine that executes a unit in about a nanosecond. And it is for n - f nodes. A subnet that also loses another node for good may need one of the f
+whose checkpoints were slow, and waits for that as in [bug 29](bug-29-finalizing-waits-for-a-download.md).
 
 **Independent attack.** The slowing had made a new bug. One node with slow checkpoints did not slow the subnet, but fell behind it, and went on slowly when another node crashed and it was needed.
 The subnet then answered nothing for 7 to 28 s. A slowed node with over two payloads waiting now executes each once it is 1.5 s old, and the same stories take under 3 s
 (`a_node_with_slow_checkpoints_keeps_up_and_can_make_up_the_quorum`). Slow nodes could then be pulled along in turn and never slow the subnet, so what ran beyond the limit before a checkpoint
 counts double towards the next slowing (`the_replay_is_as_short_when_checkpoints_are_unevenly_slow`). That costs a subnet with slow disks some more of its speed.
 
-**What is left.** Of 54 simulated power cuts with checkpoints of 5 to 8 s on over f nodes, 6 took over 5 s, and the worst 5.9 s. Before that change it was 12, and 9.4 s. With slower checkpoints the replay grows
-by a fifth of a second in each second: `the_replay_is_as_short_when_checkpoints_take_a_minute` is expected to fail. While no checkpoint ends, either the replay grows or the calls stop. A rate that falls as the
-replay grows, with blocks that shrink to match, would put that off for much longer, and has not been tried.
+**Second fix (rule H8).** Slowed execution still added a fifth of a second to the replay in each second. With checkpoints of 5 to 8 s on over f nodes, 6 of 54 simulated power cuts took over 5 s, and the worst 7.5 s.
+Now a slowed node tells its peers a rate, which halves with each block's gas by which its replay is over 3 billion. Once f + 1 nodes ask, every node holds its admission of calls to that. Blocks then shrink because fewer calls
+come, and what has been admitted is answered as soon as ever. The rest get `Overloaded`. Tenants share the rate as they do under any overload, so one tenant's costly calls do not keep out another's cheap ones.
 
-A second reader read the rule that lets a slowed node keep up, and found no fault. It changes when a block is executed, and not its result. No new attack on it was run.
+| Checkpoints take | Power cut after | First new certificate |
+|---|---|---|
+| 5 to 8 s, in the same 54 stories | 15 to 31 s | 3.7 s at worst |
+| a minute | 50 s | 4.2 s; 4.5 and 4.7 s after two more cuts, 5 s apart |
+| five minutes | 200 s | 5.0 s |
+| ten minutes | 400 s | 6.3 s |
+
+The tests are `the_replay_is_as_short_when_checkpoints_take_a_minute`, `..._when_just_over_f_nodes_have_slow_checkpoints`, `cheap_calls_are_answered_while_costly_ones_are_held_back_and_the_rate_returns_with_the_disks`,
+`a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow` and `an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain`.
+
+It costs a new message, `Slowed`, and much speed on slow disks. Ten seconds into the slowing a subnet admits about 20 million gas a second, and after 40 s 3.5 million, where it ran 225 million. Beside one honest node that is slowed,
+f liars can bring that about until its checkpoints catch up.
+
+The rule that lets a slowed node keep up was attacked with it, in 52 simulated stories of 4 to 13 nodes in which f crashed while others were slowed. Nothing stalled. A call to the flooded cell itself could be refused for 15 s, and for over 40 s without H8.
+
+**What is left.** Timers, chains of calls, other subnets' messages and liars' batches need no admission, and still add up to a fifth of a second in each second while over f nodes wait for a checkpoint.
+`the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint` is expected to fail. And as the table shows, calls alone pass the bound if a checkpoint takes over three minutes.
+
+**Tried, and not kept.** Makers also shrank each block's gas to the rate, and voters took such blocks while they knew of f + 1 slowed nodes. The chain's test then passed. But work that had been accepted now waited for the disk:
+with checkpoints of 40 s and 150 calls a second from another subnet, over 3,000 calls waited more than 5 s, and some more than 35 s. Without it none waited over 0.5 s. That breaks P7 with no power cut at all, which is worse.
+No rule avoids both. While no checkpoint ends, accepted work either waits or lengthens the replay.
 
 **On a quiet machine,** with all of these fixes, the first case kept P7 in its one run. [The record](promise-check.md#drills-and-cost) has what the fixes together cost a sale.

@@ -29,6 +29,11 @@ impl RateLimiter {
         self.per_second = per_second;
     }
 
+    /// The rate that was last set.
+    pub fn per_second(&self) -> u64 {
+        self.per_second
+    }
+
     /// Whether anything is left to spend.
     pub fn allows(&self, now: Time) -> bool {
         self.ready_at() <= now

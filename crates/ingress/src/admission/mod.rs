@@ -125,6 +125,11 @@ impl Admission {
         self.queue.set_period(period);
     }
 
+    /// Rule H8. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
+    pub fn set_ceiling(&mut self, gas_per_s: Option<u64>) {
+        self.queue.set_ceiling(gas_per_s);
+    }
+
     /// Accepts a call for a signature check. A refusal here is cheap, and changes nothing, so it may go by what the call
     /// claims. `alias` is present if the connection says that it passes the call on for a client of its own.
     pub fn offer(

@@ -69,6 +69,7 @@ impl Replica {
                 }
             }
             PeerMessage::Stalled => self.catch_up.receive_stalled(now, from),
+            PeerMessage::Slowed(rate) => self.slow_checkpoints.receive(now, from, rate),
             PeerMessage::Snapshots(offers) => {
                 self.retention
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));

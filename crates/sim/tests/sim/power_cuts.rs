@@ -1,14 +1,17 @@
 //! After a power cut of all nodes, any n - f resume by themselves. See `journal/serving-the-log.md`.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use tess_client::Receipt;
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height};
+use tess_protocol::manager::Quotas;
+use tess_protocol::{CellId, Height, TenantId, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Setup, Sim, Snapshots, Strategy, Ticket};
 
+use crate::neighbours::move_in;
 use crate::stories::{SECOND, comes_back, metric};
 
 /// A subnet of 13 that takes 20 calls a second.
@@ -252,9 +255,129 @@ fn the_replay_is_as_short_when_checkpoints_are_unevenly_slow() {
     }
 }
 
-/// What is left of bug 92. Slowed execution adds a fifth of a second to the replay in each second.
+/// Rule H8. Slowed execution alone would add a fifth of a second to the replay in each second.
 #[test]
-#[should_panic(expected = "the nodes are still replaying their logs")]
 fn the_replay_is_as_short_when_checkpoints_take_a_minute() {
     assert_replays_within_5_s(busy_with_slow_checkpoints(&[60; 4], 50).0);
+}
+
+/// Rule H8. The two fast nodes fill the blocks too. Without it, these replays took 5.2 to 7.5 s.
+#[test]
+fn the_replay_is_as_short_when_just_over_f_nodes_have_slow_checkpoints() {
+    for seconds in [17, 19, 25, 27] {
+        assert_replays_within_5_s(busy_with_slow_checkpoints(&[8, 8], seconds).0);
+    }
+}
+
+const CHEAP_CELL: &str = r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024))
+    (func (export "call:nothing") (result i64) (i64.const 1)))"#;
+
+/// Sends 800 costly calls a second, spread over these nodes. Returns the gas that node 3 has run in each second.
+fn flood(sim: &mut Sim, cell: CellId, nodes: Range<usize>, seconds: u64) -> u64 {
+    let before = sim.metric(3, "tess_gas_total");
+    for node in nodes.cycle().take(10 * seconds as usize) {
+        for _ in 0..80 {
+            let client = sim.new_client();
+            sim.send_to(node, sim.sign(&client, cell, "burn", &[]));
+        }
+        sim.run_for(SECOND / 10);
+    }
+    (sim.metric(3, "tess_gas_total") - before) / seconds
+}
+
+/// Four nodes with a costly cell, and another tenant's cheap one.
+fn two_tenants() -> (Sim, CellId, CellId) {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let [cheap, _] =
+        move_in(&mut sim, 0, TenantId(1), Quotas::default(), &wat::parse_str(CHEAP_CELL).unwrap());
+    let costly = sim.install_costly_cell(0);
+    (sim, costly, cheap)
+}
+
+/// Rule H8. Only two nodes of the four are slow, so the others must learn of it from them.
+#[test]
+fn cheap_calls_are_answered_while_costly_ones_are_held_back_and_the_rate_returns_with_the_disks() {
+    let (mut sim, costly, cheap) = two_tenants();
+    sim.slow(0..2, Lane::Checkpoint, 40 * SECOND);
+
+    for _ in 0..12 {
+        let calls = [(); 5].map(|()| {
+            let client = sim.new_client();
+            sim.begin_call(&client, cheap, "nothing", &())
+        });
+        flood(&mut sim, costly, 0..4, 3);
+        assert!(calls.iter().all(|call| matches!(call.answer(), Some(Ok(_)))), "{}", sim.describe());
+    }
+    let held_back = flood(&mut sim, costly, 0..4, 4);
+    sim.heal(0..2);
+    flood(&mut sim, costly, 0..4, 5);
+
+    let healed = flood(&mut sim, costly, 0..4, 2);
+    assert!(
+        (1_000_000..20_000_000).contains(&held_back) && healed > 300_000_000,
+        "{held_back}, then {healed}"
+    );
+}
+
+#[test]
+fn a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow() {
+    let (mut sim, costly, _) = two_tenants();
+    for _ in 0..6 {
+        (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Slowed(Some(0))));
+        assert!(flood(&mut sim, costly, 1..4, 1) > 300_000_000);
+    }
+}
+
+/// Begins a chain of calls that never ends, in which each step takes a million gas.
+fn begin_endless_chain(sim: &mut Sim, cheap: CellId) {
+    let forward = encode(&(
+        3u8,
+        CellId { tenant: TenantId::OPERATOR, number: 5, ..cheap },
+        "none",
+        [0u8; 0].to_vec(),
+        "again",
+        [0u8; 0].to_vec(),
+    ));
+    let text: String = forward.iter().map(|byte| format!("\\{byte:02x}")).collect();
+    let module = format!(
+        r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024)) (data (i32.const 0) "{text}")
+        (func (export "call:ring") (export "answer:again") (result i64) (local $turns i32)
+          (loop (drop (memory.grow (i32.const -1)))
+            (br_if 0 (i32.ne (i32.const 200) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
+          (i64.const {})))"#,
+        forward.len()
+    );
+    let (cell, client) = (sim.install(0, 5, &wat::parse_str(module).unwrap()), sim.new_client());
+    sim.send_to(0, sim.sign(&client, cell, "ring", &[]));
+}
+
+/// Rule H8. The chain takes the rate that the slowed nodes ask for to its lowest.
+#[test]
+fn an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain() {
+    let (mut sim, _, cheap) = two_tenants();
+    sim.slow(0..4, Lane::Checkpoint, 60 * SECOND);
+    begin_endless_chain(&mut sim, cheap);
+    sim.run_for(12 * SECOND);
+    crate::stories::assert_reached(&["ledger: calls are held back for slow checkpoints"]);
+
+    let mut calls = Vec::new();
+    for _ in 0..400 {
+        let client = sim.new_client();
+        calls.push(sim.begin_call(&client, cheap, "nothing", &()));
+        sim.run_for(SECOND / 100);
+    }
+
+    let are_answered = |_: &Sim| calls.iter().all(|call| matches!(call.answer(), Some(Ok(_))));
+    assert!(sim.run_until(5 * SECOND, are_answered), "{}", sim.describe());
+}
+
+/// What is left of bug 92. Work that needs no admission adds a fifth of a second to the replay in each second.
+#[test]
+#[should_panic(expected = "the nodes are still replaying their logs")]
+fn the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint() {
+    let (mut sim, _, cheap) = two_tenants();
+    sim.slow(0..4, Lane::Checkpoint, 60 * SECOND);
+    begin_endless_chain(&mut sim, cheap);
+    sim.run_for(30 * SECOND);
+    assert_replays_within_5_s(sim);
 }

@@ -1,0 +1,65 @@
+//! Rule H8. How few calls the subnet should admit while too many of its nodes wait for their checkpoints.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_failpoints::probe;
+use tess_protocol::{NodeIndex, Subnet, Time};
+
+use crate::PeerMessage;
+use crate::outbox::Outbox;
+
+/// A slowed node repeats its rate this often, and is believed for long enough that a few repeats may be lost.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+const LIFETIME: Duration = Duration::from_secs(2);
+
+/// Tells peers the rate that this node's replay allows, and finds the rate that f + 1 nodes ask for.
+///
+/// A restart needs n - f nodes, so f may have long replays. And f liars cannot lower the rate below an honest node's.
+pub(crate) struct SlowCheckpoints {
+    me: NodeIndex,
+    faults: usize,
+    own: Option<u64>,
+    /// The gas a second that each slowed node has last asked for, and when. This node is among them.
+    rates: BTreeMap<NodeIndex, (u64, Time)>,
+}
+
+impl SlowCheckpoints {
+    pub(crate) fn new(me: NodeIndex, subnet: &Subnet) -> Self {
+        Self { me, faults: subnet.faults(), own: None, rates: BTreeMap::new() }
+    }
+
+    pub(crate) fn set_own(&mut self, gas_per_s: Option<u64>) {
+        self.own = gas_per_s;
+    }
+
+    /// What comes in this node's own name is from a backup, which has no say.
+    pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, gas_per_s: Option<u64>) {
+        if from != self.me {
+            self.note(now, from, gas_per_s);
+        }
+    }
+
+    fn note(&mut self, now: Time, node: NodeIndex, gas_per_s: Option<u64>) {
+        self.rates.remove(&node);
+        self.rates.extend(gas_per_s.map(|rate| (node, (rate, now))));
+    }
+
+    /// Returns the subnet's rate, if it has one. A node that is catching up asks for none, since its replay is long anyway.
+    pub(crate) fn poll(&mut self, now: Time, is_serving: bool, out: &mut Outbox) -> Option<u64> {
+        let own = self.own.filter(|_| is_serving);
+        if own != self.rates.get(&self.me).map(|(rate, _)| *rate) || now >= self.deadline() {
+            self.note(now, self.me, own);
+            out.broadcast(PeerMessage::Slowed(own));
+        }
+        self.rates.retain(|_, (_, at)| now.since(*at) < LIFETIME);
+        let mut rates = Vec::from_iter(self.rates.values().map(|(rate, _)| *rate));
+        rates.sort_unstable();
+        probe!("ledger: calls are held back for slow checkpoints", rates.len() > self.faults);
+        rates.get(self.faults).copied()
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.rates.get(&self.me).map_or(Time::NEVER, |(_, at)| *at + REPEAT_INTERVAL)
+    }
+}
