@@ -32,6 +32,11 @@ that changes slowly ends further behind than it did, and has more to replay.
 **Limits.** While liars and a tenant together hold the sources at their bound, a node may wait up to n hours for its turn, and its download must fit in that hour:
 43 GB among four nodes, and 170 GB among thirteen. A restart loses the spool, so the node turns to a newer snapshot, and keeps what it has fetched.
 
+**A starved machine.** The test on real processes once failed with six times as many busy threads as cores. The first download took 55 s of the 120 s allowed. The node was then over 20 s behind, so it kept beginning downloads that
+its own execution overtook, and they took the state's thread from that execution. After one such download it now begins no other unless it has fallen further behind (J3,
+`a_node_whose_execution_has_overtaken_a_download_begins_no_other`). With the whole test held to two shared cores, the node served after 81 s before this and the fixes of bugs 79 and 92, and after 61 s with them, in one run each.
+The test still goes by the real clock, and needs about that much of a machine.
+
 **A control had to follow.** With `--control sources-do-not-take-turns`, seed 95 now recovered after 15 s: the node stayed with its snapshot until the liars stopped offering it.
 So that control also turns leases and that preference off. It plays only the seeds whose liars answer "gone", one in forty. Its test plays fifty of them, as many as the first 2,000 seeds have,
 chosen so that the liars are the first two nodes or more. About one in five of those shows the failure, so a change of timing cannot hide it.

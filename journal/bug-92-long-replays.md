@@ -44,7 +44,7 @@ The tests are `the_replay_is_as_short_when_checkpoints_take_a_minute`, `..._when
 It costs a new message, `Slowed`, and much speed on slow disks. Ten seconds into the slowing a subnet admits about 20 million gas a second, and after 40 s 3.5 million, where it ran 225 million. Beside one honest node that is slowed,
 f liars can bring that about until its checkpoints catch up.
 
-The rule that lets a slowed node keep up was attacked with it, in 52 simulated stories of 4 to 13 nodes in which f crashed while others were slowed. Nothing stalled. A call to the flooded cell itself could be refused for 15 s, and for over 40 s without H8.
+The rule that lets a slowed node keep up was attacked with it, in 42 simulated stories in which one node of four crashed while one or more of the others were slowed. No certificate came more than 1.5 s after the last. A call to the flooded cell itself could be refused for 15 s, and for over 40 s without H8.
 
 **What is left.** Timers, chains of calls, other subnets' messages and liars' batches need no admission, and still add up to a fifth of a second in each second while over f nodes wait for a checkpoint.
 `the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint` is expected to fail. And as the table shows, calls alone pass the bound if a checkpoint takes over three minutes.
