@@ -27,7 +27,7 @@ The subnet then answered nothing for 7 to 28 s. A slowed node with over two payl
 (`a_node_with_slow_checkpoints_keeps_up_and_can_make_up_the_quorum`). Slow nodes could then be pulled along in turn and never slow the subnet, so what ran beyond the limit before a checkpoint
 counts double towards the next slowing (`the_replay_is_as_short_when_checkpoints_are_unevenly_slow`). That costs a subnet with slow disks some more of its speed.
 
-**Second fix (rule H8).** Slowed execution still added a fifth of a second to the replay in each second. With checkpoints of 5 to 8 s on over f nodes, 6 of 54 simulated power cuts took over 5 s, and the worst 7.5 s.
+**Second fix (rule H9).** Slowed execution still added a fifth of a second to the replay in each second. With checkpoints of 5 to 8 s on over f nodes, 6 of 54 simulated power cuts took over 5 s, and the worst 7.5 s.
 Now a slowed node tells its peers a rate, which halves with each block's gas by which its replay is over 3 billion. Once f + 1 nodes ask, every node holds its admission of calls to that. Blocks then shrink because fewer calls
 come, and what has been admitted is answered as soon as ever. The rest get `Overloaded`. Tenants share the rate as they do under any overload, so one tenant's costly calls do not keep out another's cheap ones.
 
@@ -44,7 +44,7 @@ The tests are `the_replay_is_as_short_when_checkpoints_take_a_minute`, `..._when
 It costs a new message, `Slowed`, and much speed on slow disks. Ten seconds into the slowing a subnet admits about 20 million gas a second, and after 40 s 3.5 million, where it ran 225 million. Beside one honest node that is slowed,
 f liars can bring that about until its checkpoints catch up.
 
-The rule that lets a slowed node keep up was attacked with it, in 42 simulated stories in which one node of four crashed while one or more of the others were slowed. No certificate came more than 1.5 s after the last. A call to the flooded cell itself could be refused for 15 s, and for over 40 s without H8.
+The rule that lets a slowed node keep up was attacked with it, in 42 simulated stories in which one node of four crashed while one or more of the others were slowed. No certificate came more than 1.5 s after the last. A call to the flooded cell itself could be refused for 15 s, and for over 40 s without H9.
 
 **What is left.** Timers, chains of calls, other subnets' messages and liars' batches need no admission, and still add up to a fifth of a second in each second while over f nodes wait for a checkpoint.
 `the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint` is expected to fail. And as the table shows, calls alone pass the bound if a checkpoint takes over three minutes.

@@ -125,7 +125,7 @@ impl Admission {
         self.queue.set_period(period);
     }
 
-    /// Rule H8. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
+    /// Rule H9. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
     pub fn set_ceiling(&mut self, gas_per_s: Option<u64>) {
         self.queue.set_ceiling(gas_per_s);
     }

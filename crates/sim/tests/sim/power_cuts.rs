@@ -255,13 +255,13 @@ fn the_replay_is_as_short_when_checkpoints_are_unevenly_slow() {
     }
 }
 
-/// Rule H8. Slowed execution alone would add a fifth of a second to the replay in each second.
+/// Rule H9. Slowed execution alone would add a fifth of a second to the replay in each second.
 #[test]
 fn the_replay_is_as_short_when_checkpoints_take_a_minute() {
     assert_replays_within_5_s(busy_with_slow_checkpoints(&[60; 4], 50).0);
 }
 
-/// Rule H8. The two fast nodes fill the blocks too. Without it, these replays took 5.2 to 7.5 s.
+/// Rule H9. The two fast nodes fill the blocks too. Without it, these replays took 5.2 to 7.5 s.
 #[test]
 fn the_replay_is_as_short_when_just_over_f_nodes_have_slow_checkpoints() {
     for seconds in [17, 19, 25, 27] {
@@ -294,7 +294,7 @@ fn two_tenants() -> (Sim, CellId, CellId) {
     (sim, costly, cheap)
 }
 
-/// Rule H8. Only two nodes of the four are slow, so the others must learn of it from them.
+/// Rule H9. Only two nodes of the four are slow, so the others must learn of it from them.
 #[test]
 fn cheap_calls_are_answered_while_costly_ones_are_held_back_and_the_rate_returns_with_the_disks() {
     let (mut sim, costly, cheap) = two_tenants();
@@ -351,7 +351,7 @@ fn begin_endless_chain(sim: &mut Sim, cheap: CellId) {
     sim.send_to(0, sim.sign(&client, cell, "ring", &[]));
 }
 
-/// Rule H8. The chain takes the rate that the slowed nodes ask for to its lowest.
+/// Rule H9. The chain takes the rate that the slowed nodes ask for to its lowest.
 #[test]
 fn an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain() {
     let (mut sim, _, cheap) = two_tenants();
