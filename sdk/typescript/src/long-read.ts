@@ -1,10 +1,12 @@
 // A read of several pages, which only the source of its first page can finish. Rule H6 of docs/client-policy.md.
 
+import { compare } from "./bytes.ts";
 import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";
+import { keys, under } from "./keys.ts";
 import type { CellId } from "./network.ts";
-import { PagedRead, withRow, type CellRead } from "./paging.ts";
+import { PagedRead, withRow, type CellRead, type Progress } from "./paging.ts";
 import { bytesOf, PageQuery, Query, type Context } from "./reads.ts";
 import type { Source } from "./sources.ts";
 import type { Waiter } from "./transport.ts";
@@ -33,6 +35,9 @@ export class LongRead {
   #timer?: ReturnType<typeof setTimeout>;
   #pauseMs = 0;
   #lastPageMs = performance.now();
+  /** Rule H7. The read that has come furthest, even if it has been given up, and whether a new one may carry on from there. */
+  #furthest?: PagedRead;
+  #mayCarryOn: boolean;
   #resolve!: (read: CellRead) => void;
   #reject!: (error: unknown) => void;
 
@@ -40,7 +45,12 @@ export class LongRead {
     private readonly context: Context,
     private readonly cell: CellId,
     private readonly ranges: Selection[],
-  ) {}
+  ) {
+    const store = under(keys.stored(cell));
+    this.#mayCarryOn = ranges.every(
+      ({ start, end }) => compare(start, store.start) >= 0 && compare(end, store.end) <= 0,
+    );
+  }
 
   /** Fails with `Unanswered` when the signal fires, or when no page has come for `silenceMs`. */
   async run(signal: AbortSignal, silenceMs?: number): Promise<CellRead> {
@@ -85,13 +95,14 @@ export class LongRead {
     });
   }
 
-  /** One that has not had its turn, if it has a connection or may be dialled. */
+  /** One that has not had its turn, if it has a connection or may be dialled. Failing that, the turns begin again. */
   #nextSource(): Source | undefined {
     const [{ transport }, { subnet }] = [this.context, this.cell];
-    for (const { source } of this.#attempts) if (source) this.#tried.set(source, true);
-    const source = transport.next(subnet, this.#tried, 0);
-    if (!source) this.#tried.clear();
-    return source;
+    const next = () => {
+      for (const { source } of this.#attempts) if (source) this.#tried.set(source, true);
+      return transport.next(subnet, this.#tried, 0);
+    };
+    return next() ?? (this.#tried.clear(), next());
   }
 
   #start(source?: Source): Attempt {
@@ -115,10 +126,19 @@ export class LongRead {
       this.#tried.set(query.winner!, true);
       return read;
     };
-    const first = new Query(context, cell.subnet, withRow(cell, ranges), "Retained");
-    first.first = attempt.source;
-    const read = new PagedRead(cell, ranges, await page(first));
+    const begin = async (earlier?: Progress) => {
+      const first = new Query(context, cell.subnet, withRow(cell, earlier?.remaining ?? ranges), "Retained");
+      first.first = attempt.source;
+      return new PagedRead(cell, ranges, await page(first), earlier);
+    };
+    const earlier = this.#mayCarryOn ? this.#furthest?.progress : undefined;
+    let read = await begin(earlier);
+    if (earlier && earlier.seq !== read.result.seq) {
+      this.#mayCarryOn = false;
+      read = await begin();
+    }
     while (!read.isComplete) {
+      if (read.entryCount >= (this.#furthest?.entryCount ?? 0)) this.#furthest = read;
       const { remaining, result } = read;
       read.add(
         await page(new PageQuery(context, cell.subnet, remaining, result.stamp.height, attempt.source)),

@@ -20,20 +20,33 @@ export interface CellRead {
   ranges: Entry[][];
 }
 
+/** What is left of a selection, and where its entries go. */
+type Unfinished = Selection & { entries: Entry[] };
+
+/** How far a read had come, when its cell had run `seq` messages. */
+export interface Progress {
+  seq: number;
+  ranges: Entry[][];
+  unfinished: Unfinished[];
+  remaining: Selection[];
+}
+
 /** A read of one cell that may need more pages. */
 export class PagedRead {
   readonly result: CellRead;
-  /** What is left of each unfinished selection, and where its entries go. */
-  #unfinished: (Selection & { entries: Entry[] })[];
+  #unfinished: Unfinished[];
 
-  /** `first` answers `withRow(cell, selections)`. */
-  constructor(cell: CellId, selections: Selection[], first: Read) {
+  /**
+   * `first` answers `withRow(cell, selections)`, or `withRow(cell, earlier.remaining)` if the read carries on from an earlier one.
+   * Then it is sound only if both have the same `seq`, and the selections are within the cell's store.
+   */
+  constructor(cell: CellId, selections: Selection[], first: Read, earlier?: Progress) {
     const { stamp, isStale, pages } = first;
     const [row] = pages[0].entries;
     if (!row) throw new RangeError(`there is no cell ${cellName(cell)} at height ${stamp.height}`);
     const reader = new Reader(row.value);
-    this.#unfinished = selections.map((selection) => ({ ...selection, entries: [] }));
-    const ranges = this.#unfinished.map(({ entries }) => entries);
+    this.#unfinished = earlier?.unfinished ?? selections.map((selection) => ({ ...selection, entries: [] }));
+    const ranges = earlier?.ranges ?? this.#unfinished.map(({ entries }) => entries);
     this.result = { stamp, isStale, seq: reader.u64(), module: reader.take(32), ranges };
     this.add({ ...first, pages: pages.slice(1) });
   }
@@ -49,6 +62,17 @@ export class PagedRead {
       end,
       limit: limit - entries.length,
     }));
+  }
+
+  get entryCount(): number {
+    return this.result.ranges.reduce((sum, entries) => sum + entries.length, 0);
+  }
+
+  /** A copy, from which one other read can carry on. */
+  get progress(): Progress {
+    const copies = new Map(this.result.ranges.map((entries) => [entries, [...entries]]));
+    const unfinished = this.#unfinished.map((it) => ({ ...it, entries: copies.get(it.entries)! }));
+    return { seq: this.result.seq, ranges: [...copies.values()], unfinished, remaining: this.remaining };
   }
 
   /** Takes in the answer to `remaining`. */

@@ -1,0 +1,14 @@
+# Bug 124: a long read that lost its height began again, and missed the drill's limit
+
+**How it showed.** In `drill browsers`, one of 20 maps of 430 KiB took 12.1 s on a link of 1 Mbit/s, against a limit of 10. Another took 8.9 s, and the rest at most 6.6 s.
+
+**Cause.** Both were being read when the nodes began to lie, and each had a page refused with `HeightNotRetained`, which is allowed when the replica that keeps the height is faulty. The client then threw away all that it had, so a read could take twice its
+time. Earlier runs had shown 9.4 and 9.5 s. Since [bug 56](bug-56-dripping-pages.md) a rival read takes half of a slow link for 2 s, which probably took the double over the limit.
+
+**Fix** (rule H7 of [the client policy](../docs/client-policy.md#hedging)). A cell's store never changes while its `seq` stands still, and every first page shows `seq`. So a new try, or a rival, asks only for what is left after the furthest page so far. If
+`seq` is the same, the earlier pages are true of the new height too. If not, it starts from the beginning. Ranges outside the cell's store are never carried over. And once every source has had its turn as a rival, the turns begin again at once, where a trial was left out.
+
+**Tests.** The two named "a long read that loses its height ...". The second holds the other side: no value of an older state is returned. On a make-believe slow link, on which a read took 6.1 s, the height was also lost at nine different times. When its
+keeper refused, the slowest read took 11.2 s before and 6.8 s after. When it fell silent, they took 15.4 and 8.2 s.
+
+**Cost.** One page is wasted, once, if the cell has run a message. Such a read must still begin again, as must those of the Rust client and the driver's buyers.
