@@ -138,6 +138,19 @@ impl Log {
         self.commit().inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
     }
 
+    /// Reads back what has been synced and not pruned, a segment at a time. What cannot be read is left out.
+    pub fn records(&self) -> impl Iterator<Item = Bytes> {
+        let written = self.heights.keys().filter(|it| **it < self.pending.segment || self.file.is_some());
+        let frames = written.filter_map(|&segment| {
+            let file = self.disk.open(&name_of(self.prefix, segment)).ok()?;
+            Some(segment::decode(segment, &read_all(&*file).ok()?))
+        });
+        frames.flatten().filter_map(|(_, frame)| match frame {
+            Frame::Record { body, .. } => Some(body),
+            _ => None,
+        })
+    }
+
     /// Removes the closed segments whose records are all below this height.
     pub fn prune(&mut self, below: u64) -> io::Result<()> {
         self.check_health()?;

@@ -5,7 +5,7 @@ use tess_protocol::{Block, Certificate, NodeIndex, Time};
 
 use super::Replica;
 use crate::certifier::Repair;
-use crate::job::{Entry, Origin, Restored, StateTask};
+use crate::job::{Entry, LogTask, Origin, Restored, StateTask};
 
 impl Replica {
     /// Rule H2. No repair touches the disk, because this replica cannot always know that it is the wrong one.
@@ -88,6 +88,8 @@ impl Replica {
                 tracing::error!("{error}; answering nothing until then, and keeping its files");
                 self.lacks_state_of = self.lacks_state_of.max(Some(self.certifier.height()));
                 self.tallies.add("tess_states_distrusted_total", 1);
+                // Rule J1. Batches were freed in favour of pins, which are now gone. The peers' may be gone too.
+                self.out.log(LogTask::ReadBatches);
             }
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
         }
