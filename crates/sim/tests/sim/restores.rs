@@ -1,10 +1,14 @@
 //! A whole subnet goes back to a backup, while the subnet beside it remembers what has happened since (rule S8).
 
-use probe::{Message, Op};
+use probe::{Event, Message, Op, Record};
 use tess_client::Receipt;
+use tess_consensus::Message::Vote;
+use tess_consensus::Step;
+use tess_disk::Disk;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{REALIGN, Realign};
-use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, NodeSet, SubnetId, TenantId, Verdict, decode, encode};
+use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim, Ticket};
 
 use crate::stories::{SECOND, add_at, comes_back, metric};
@@ -118,4 +122,131 @@ fn streams_that_did_not_move_since_the_backup_need_no_operator() {
 
     assert_eq!((replies(&mut sim, &out), replies(&mut sim, &back)), (vec![2, 3], vec![1, 2]));
     assert!(!realign(&mut sim));
+}
+
+/// Calls that cross both ways, each of which has the far cell note its tag.
+struct Traffic {
+    cells: [CellId; 2],
+    dice: fastrand::Rng,
+    /// By tag.
+    calls: Vec<Ticket<Receipt>>,
+}
+
+impl Traffic {
+    fn run_for_up_to(&mut self, sim: &mut Sim, seconds: u32) {
+        let end = sim.now() + (seconds * SECOND).mul_f64(self.dice.f64());
+        while sim.now() < end {
+            let (from, tag, client) = (self.dice.usize(..2), self.calls.len() as u64, sim.new_client());
+            let to = decode(&encode(&self.cells[1 - from])).unwrap();
+            let script = vec![Op::Forward(Message::run(to, &[Op::Note(tag)], tag))];
+            self.calls.push(sim.begin_call(&client, self.cells[from], "run", &script));
+            sim.run_for(SECOND.mul_f64(self.dice.f64()));
+        }
+    }
+
+    /// Strikes either subnet, within the fault assumption.
+    fn strike(&mut self, sim: &mut Sim) {
+        let first = 4 * self.dice.usize(..2);
+        match self.dice.u8(..6) {
+            0 => sim.power_off(first..first + 4),
+            1 => sim.power_off([first + self.dice.usize(..4)]),
+            2 => sim.isolate(first..first + 4),
+            3 => sim.meddle(move |sending| {
+                let is_to_finalize =
+                    matches!(&sending.message, PeerMessage::Consensus(Vote(it)) if it.ballot.step == Step::Finalize);
+                if is_to_finalize && sending.from / 4 == first / 4 {
+                    sending.to = NodeSet::EMPTY;
+                }
+            }),
+            _ => {}
+        }
+        sim.start(0..8);
+    }
+}
+
+fn heal(sim: &mut Sim) {
+    sim.heal(0..8);
+    sim.meddle(|_| {});
+}
+
+/// What `tess backup` keeps: a checkpoint, and no log.
+fn checkpoint_files(disk: &impl Disk) -> Vec<(String, Vec<u8>)> {
+    let read = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (name, bytes)
+    };
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with("state-")).map(read).collect()
+}
+
+fn restore_amid_traffic(seed: u64) {
+    let mut sim = Sim::new(Setup { seed, subnets: 2, nodes: 4, real_signatures: false, ..Setup::default() });
+    let cells = [0, 1].map(|subnet| sim.install_probe(subnet, 1));
+    let mut traffic = Traffic { cells, dice: fastrand::Rng::with_seed(seed), calls: Vec::new() };
+    sim.let_client_give_up(false);
+    let installed = sim.status(0).unwrap().finalized.0;
+    while sim.metric(0, "tess_checkpoint_height") < installed {
+        traffic.run_for_up_to(&mut sim, 2);
+    }
+    let backup = checkpoint_files(&sim.disk(0));
+    for seconds in [10, 70] {
+        traffic.run_for_up_to(&mut sim, seconds / 10);
+        traffic.strike(&mut sim);
+        traffic.run_for_up_to(&mut sim, seconds);
+    }
+    let lost_height = sim.status(0).unwrap().notarized;
+
+    sim.kill(0..4);
+    sim.run_for(2 * SECOND);
+    for disk in (0..4).map(|node| sim.disk(node)) {
+        disk.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+        for (name, bytes) in &backup {
+            disk.open(name).and_then(|file| file.write_at(0, bytes).and_then(|()| file.sync())).unwrap();
+        }
+    }
+    sim.start(0..4);
+    sim.forget_history(RESTORED, sim.status(0).unwrap().executed.next());
+    let first_new = traffic.calls.len();
+    for _ in 0..3 {
+        traffic.run_for_up_to(&mut sim, 4);
+        heal(&mut sim);
+        (0..8).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+        realign(&mut sim);
+        traffic.strike(&mut sim);
+    }
+    heal(&mut sim);
+
+    sim.run_for(20 * SECOND);
+    let mut expected = Vec::new();
+    for (tag, call) in traffic.calls.iter().enumerate().skip(first_new) {
+        match call.answer() {
+            Some(Ok(Receipt { verdict: Verdict::Replied(_), .. })) => expected.push(tag as u64),
+            other => panic!("with seed {seed}, call {tag} ended in {other:?}\n{}", sim.describe()),
+        }
+    }
+    // The client has seen those heights.
+    while sim.status(0).unwrap().finalized <= lost_height {
+        sim.run_for(10 * SECOND);
+    }
+    let mut noted = Vec::new();
+    for cell in cells {
+        let mut rest = Some(KeyRange::under(keys::cell_data(cell, b"records")));
+        while let Some(range) = rest {
+            let read = sim.begin_read(&sim.operator(), cell.subnet, vec![range]);
+            let page = sim.wait(&read).pages.remove(0);
+            let records = page.entries.iter().map(|(_, value)| decode::<Record>(value).unwrap());
+            noted.extend(records.filter(|it| it.event == Event::Noted).map(|it| it.tag));
+            rest = page.rest;
+        }
+    }
+    noted.retain(|tag| *tag >= first_new as u64);
+    noted.sort_unstable();
+    assert_eq!(noted, expected, "with seed {seed}");
+}
+
+/// Slices are under way at the backup and at the loss, and either subnet may be in an outage or cut off when the other is restored.
+#[test]
+fn every_call_after_a_restore_amid_traffic_and_outages_runs_once() {
+    (0..6).for_each(restore_amid_traffic);
 }
