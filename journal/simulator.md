@@ -125,6 +125,19 @@ Seeds 9300000 to 9309999 all passed at `ed2aaaf`. The longest pause in finalizin
 
 Of seeds 10400000 to 10402499 at `3982250`, one failed. In 10402242 a client's backlog went to a liar, eight calls at a time; [overload.md](overload.md#seed-10402242) has the fix.
 
+## Ordeals
+
+A storm lasts 45 s at most, which is too short for an outage (N8), and its states are fetched at once. So the ways of recovering seldom met. `cargo xtask sim --ordeals` gives a subnet of 2 to 8
+nodes a state of 400 KB, often with a smaller memory budget, and late pieces. It then lays up to 15 faults over each other, each struck just after some node has begun or ended a download, found damage or written a checkpoint.
+
+| Struck | Faults |
+|---|---|
+| any nodes | votes to finalize or confirm, header shares, batches or pieces are lost; power cuts, also within a write or a start; rot in a row of each node's own; slow workers; pauses; partitions; an upgrade's stop |
+| at most f | lies; wipes; old disks; restores from a backup; damage anywhere; wrong roots |
+
+One trial in eight begins with the whole subnet restored. At the end a quorum is healed, and the usual audit follows. No node may report damage on a disk that was left alone. The healed quorum
+may pause for 15 s, not 5, since it may have to mend its states first; the search prints the longest pause.
+
 ## Not covered
 
 There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.

@@ -1,7 +1,7 @@
 use std::ops::ControlFlow;
 use std::thread::available_parallelism;
 
-use tess_sim::{search, search_uneven, trial};
+use tess_sim::{search, search_ordeals, search_uneven, trial};
 
 /// Each of these once failed. A change to the mix of faults gives a seed another history, so what they found is also
 /// told in `regressions.rs`.
@@ -55,5 +55,18 @@ fn so_do_subnets_of_any_size_with_nodes_at_different_distances() {
     assert!(
         findings.is_empty(),
         "replay with `cargo xtask sim --uneven --seeds 1 --first-seed SEED`: {findings:#?}"
+    );
+}
+
+#[test]
+fn so_do_subnets_that_are_struck_in_the_middle_of_their_recoveries() {
+    let mut findings = Vec::new();
+    search_ordeals(0..10, cores().min(4), |(_, result)| {
+        findings.extend(result.err());
+        ControlFlow::Continue(())
+    });
+    assert!(
+        findings.is_empty(),
+        "replay with `cargo xtask sim --ordeals --seeds 1 --first-seed SEED`: {findings:#?}"
     );
 }
