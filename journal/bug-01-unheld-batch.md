@@ -22,3 +22,4 @@ tables as they run, and every simulation compares each honest vote with that nod
 `juggling`'s seeds 29, 91 and 96. Every way in which the pool drops a batch was read against the vote: none lies between a block's check and its pin, since both
 are in one poll. A vote during a download (J10) logs its batches like any other.
 The stories were restaged for the vote to confirm. With the fix taken out again, all three still fail in the same way, and their controls pass.
+The one on real processes failed in only one run of four, since it ended the attack at the first call that took 10 s. It now goes on, and failed in three runs of three.
