@@ -28,26 +28,27 @@ The subnet then answered nothing for 7 to 28 s. A slowed node with over two payl
 counts double towards the next slowing (`the_replay_is_as_short_when_checkpoints_are_unevenly_slow`). That costs a subnet with slow disks some more of its speed.
 
 **Second fix (rule H9).** Slowed execution still added a fifth of a second to the replay in each second. With checkpoints of 5 to 8 s on over f nodes, 6 of 54 simulated power cuts took over 5 s, and the worst 7.5 s.
-Now a slowed node tells its peers a rate, which halves with each block's gas by which its replay is over 3 billion. Once f + 1 nodes ask, every node holds its admission of calls to that. Blocks then shrink because fewer calls
+Now a slowed node tells its peers a rate, which is that of slowed execution at first, and from a replay of 3.45 billion gas on halves with each 75 million. Once f + 1 nodes ask, every node holds its admission of calls to that. Blocks then shrink because fewer calls
 come, and what has been admitted is answered as soon as ever. The rest get `Overloaded`. Tenants share the rate as they do under any overload, so one tenant's costly calls do not keep out another's cheap ones.
 
 | Checkpoints take | Power cut after | First new certificate |
 |---|---|---|
 | 5 to 8 s, in the same 54 stories | 15 to 31 s | 3.7 s at worst |
-| a minute | 50 s | 4.2 s; 4.5 and 4.7 s after two more cuts, 5 s apart |
-| five minutes | 200 s | 5.0 s |
-| ten minutes | 400 s | 6.3 s |
+| 3 to 20 s, in 84 stories with twice the gas run | 11 to 31 s | 4.6 s at worst, against 9.8 s without H9 |
+| a minute | 50 s | 4.1 to 4.5 s; two more cuts, 5 s apart, add 0.3 s |
+| 200 s | 180 s | 4.9 s |
+| ten minutes | 400 s | 6.2 s |
 
 The tests are `the_replay_is_as_short_when_checkpoints_take_a_minute`, `..._when_just_over_f_nodes_have_slow_checkpoints`, `cheap_calls_are_answered_while_costly_ones_are_held_back_and_the_rate_returns_with_the_disks`,
 `a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow` and `an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain`.
 
-It costs a new message, `Slowed`, and much speed on slow disks. Ten seconds into the slowing a subnet admits about 20 million gas a second, and after 40 s 3.5 million, where it ran 225 million. Beside one honest node that is slowed,
+It costs a new message, `Slowed`, and much speed on slow disks. With checkpoints of 2 to 4 s a busy subnet ran 1 to 6% less gas, and with 5 s 15% less. Once a checkpoint is ten seconds late it admits under 20 million gas a second, and soon 3.5 million, where it ran 225 million. Beside one honest node that is slowed,
 f liars can bring that about until its checkpoints catch up.
 
 The rule that lets a slowed node keep up was attacked with it, in 42 simulated stories in which one node of four crashed while one or more of the others were slowed. No certificate came more than 1.5 s after the last. A call to the flooded cell itself could be refused for 15 s, and for over 40 s without H9.
 
 **What is left.** Timers, chains of calls, other subnets' messages and liars' batches need no admission, and still add up to a fifth of a second in each second while over f nodes wait for a checkpoint.
-`the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint` is expected to fail. And as the table shows, calls alone pass the bound if a checkpoint takes over three minutes.
+`the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint` is expected to fail. And as the table shows, calls alone pass the bound if a checkpoint takes over about two minutes.
 
 **Tried, and not kept.** Makers also shrank each block's gas to the rate, and voters took such blocks while they knew of f + 1 slowed nodes. The chain's test then passed. But work that had been accepted now waited for the disk:
 with checkpoints of 40 s and 150 calls a second from another subnet, over 3,000 calls waited more than 5 s, and some more than 35 s. Without it none waited over 0.5 s. That breaks P7 with no power cut at all, which is worse.
