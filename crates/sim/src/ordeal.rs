@@ -263,9 +263,9 @@ impl Ordeal {
         match fault {
             Fault::Outage => {
                 losses.borrow_mut().votes = Some(pick(rng, &[Step::Finalize, Step::Finalize, Step::Confirm]));
-                let rounds = pick(rng, &[20, 315, 330, 400]);
+                let rounds = pick(rng, &[20, 315, 330, 640]);
                 let end = sim.observer.finalized(STRUCK).plus(rounds);
-                self.run_until(120 * SECOND, |sim| sim.observer.notarized(STRUCK) >= end);
+                self.run_until(240 * SECOND, |sim| sim.observer.notarized(STRUCK) >= end);
             }
             Fault::NoCertificates => losses.borrow_mut().header_shares = true,
             Fault::NoPieces => losses.borrow_mut().loses_pieces = true,
