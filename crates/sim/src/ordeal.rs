@@ -31,6 +31,7 @@ use crate::{Finding, Lane, Passed, Sending, Setup, Sim, Strategy, Weather, strat
 const SECOND: Duration = Duration::from_secs(1);
 const STRUCK: SubnetId = SubnetId(0);
 const ROWS: usize = 200;
+const DEPTH: usize = 400;
 /// The healed quorum may have to mend its states, and to execute a long outage, before it votes.
 const PAUSE_MAX: Duration = Duration::from_secs(15);
 
@@ -169,6 +170,11 @@ fn row(number: usize) -> (Vec<u8>, Vec<u8>) {
     (format!("row {number:03}").into(), format!("the value of row {number:03}. ").repeat(100).into())
 }
 
+/// These keys make one path of the trie, and this one leaves it at that level.
+fn deep_key(level: usize) -> Vec<u8> {
+    [vec![0; level / 8], vec![0x80 >> (level % 8)]].concat()
+}
+
 /// Each node rots in a row of its own, so every row stays sound on most disks.
 fn rotting_row(node: usize) -> (Vec<u8>, Vec<u8>) {
     row(node * 20)
@@ -210,6 +216,8 @@ impl Ordeal {
             let script = Vec::from_iter((first..first + 5).map(row).map(|(key, value)| Op::Put(key, value)));
             sim.call::<()>(archive, "run", &script);
         }
+        let deep_keys = Vec::from_iter((0..DEPTH).map(|level| Op::Put(deep_key(level), Vec::new())));
+        deep_keys.chunks(100).for_each(|script| sim.call::<()>(archive, "run", &script.to_vec()));
         sim.install_costly_cell(0);
         sim.run_for(40 * SECOND);
         sim.save_disk(0..size);
@@ -414,6 +422,11 @@ impl Ordeal {
         let end = self.sim.elapsed() + limit;
         while self.sim.elapsed() < end && !is_done(&self.sim) {
             self.workload.act(&mut self.sim);
+            if self.rng.u8(..40) == 0 {
+                let put = Op::Put(deep_key(self.rng.usize(..DEPTH)), vec![self.rng.u8(..); 1_500]);
+                let client = self.sim.new_client();
+                self.sim.begin_call(&client, self.archive, "run", &vec![put]);
+            }
             if let Some(node) = self.rng.choice(&self.readers) {
                 let ranges =
                     vec![KeyRange::only(keys::cell_data(self.archive, &row(self.rng.usize(..ROWS)).0))];
