@@ -22,3 +22,4 @@ and a pin of that height cannot be served. Eight versions can still be over the 
 
 **Independent attack.** The lone node's test fails on the old programs, with 898 MiB to start against 94 to run. Rule H7 was read for a version that it frees too early: a certificate
 for one is ignored, and pinned, leased and retained ones stay. Nothing was found.
+Over a thousand [ordeals](simulator.md#ordeals) then restarted nodes, most with memory budgets of a megabyte or less, and none failed. They check that a node comes back, and not how much memory it takes.

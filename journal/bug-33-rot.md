@@ -13,11 +13,12 @@ states, and no restart helped, although every row was sound on three disks.
   the whole checkpoint, and makes a trie of it in which the unreadable records are missing. A download takes from that trie whatever is sound, and peers can
   fetch from it. One pass finds all the damage, so a disk with many bad records does not go out of service once for each.
   The node also reads its log's batches back, as at a start. It had freed them because its pins could be fetched instead (J1), and those are gone.
+  Whenever it turns to another snapshot, it fills that draft's holes from all its other drafts, since its sources may be damaged too.
 
 `tess_scrubbed_bytes_total` and `tess_damaged_records_total` count both, and damage raises `tess_states_distrusted_total` as before.
 
 **Tests.** In the simulator, `cold_states::disks_that_rot_one_after_another_do_not_stop_the_subnet`, `disks_that_rot_all_at_once_mend_each_other`,
-`disks_that_rot_all_at_once_under_load_mend_each_other_without_a_restart`,
+`disks_that_rot_all_at_once_under_load_mend_each_other_without_a_restart`, `disks_that_have_lost_the_same_rows_mend_each_other_too`,
 `a_node_finds_rot_by_itself_and_fetches_little_more_than_the_rotten_record` and `a_lone_node_reports_rot_and_goes_on`. In the state, `scrubs`.
 
 **Cost.** One or two megabytes of reads a second, so a pass over 25 GB takes about seven hours, and begins again at each start. A node that finds rot
@@ -33,6 +34,10 @@ that fails if each disk has lost a record that was written in the last minute an
 every record that is kept or served is checked against a certified root. A node goes out of service when its scrub finds rot, even if the subnet needs it just then and nobody reads that record.
 It now also casts no vote until it is mended (bug 29).
 
-A second attack ran code, and found a stall, now mended. If all nodes met damage while under load, they mended a checkpoint and could not execute on from it, since each had freed the
-batches after it. Only a restart would have read them from the logs. The new test failed first. Four real nodes with 40 flipped bits each in old segments mended each other. With 300 each, anywhere, beside a tenant who rewrote rows all over, they
-did so once and then not, and went round each other's incomplete checkpoints. We take that for the limit above, but did not trace the records. [Ordeals](simulator.md#ordeals) found nothing more.
+A second attack ran code, and found two ways in which a subnet whose nodes were all damaged at once stopped, though every record was sound somewhere. Each test failed before its fix.
+
+- *Until a restart.* Under load, the nodes mended a checkpoint and could not execute on from it, since each had freed the batches after it. This showed only in the simulator. In three tries, real nodes without the fix happened to get past it.
+- *For good.* If each peer had lost some record that a node had lost too, the node could complete no peer's checkpoint. It had fetched each such record from another peer, but for another root, and drafts did not share those.
+  It showed on four real nodes with 300 flipped bits each, in the second of two tries. With the fix they mended each other three times of three.
+
+[Ordeals](simulator.md#ordeals), which lay rot over outages, downloads, restores and power cuts, found nothing more.

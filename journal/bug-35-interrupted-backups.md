@@ -12,3 +12,5 @@ as `passed_over`. The next backup that succeeds clears the torn file away.
 **Cost.** None.
 
 **Independent attack.** `tess backup` was killed at each of its writes, syncs, removals and opens in turn, 161 times over three refreshes. Each time the folder could be verified, and the next backup mended it.
+With a state of 96 MB, which is spilled as it is fetched, eleven more backups were killed, and the last good one could be verified after each of the eight that were refreshes. Seven real nodes also got over a node that started on half a
+restore, a restore that was run again, and a backup and a restore in an outage of 350 rounds, each followed by a power cut.
