@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use tess_protocol::{CellId, TenantId};
-use tess_routing::{Router, Slot, Traffic};
+use tess_routing::{Slot, Traffic};
 
 use crate::runner::Runner;
 
@@ -114,8 +114,8 @@ impl Line {
 impl Scheduler {
     fn with_backlogs(traffic: &mut Traffic) -> Self {
         let mut scheduler = Self::default();
-        let router = traffic.router();
-        let laps = router.accounts().map(|(id, account)| Lap::after(router, id, account.usage.last_served));
+        let accounts = traffic.router().accounts();
+        let laps = accounts.map(|(id, account)| Lap::after(traffic, id, account.usage.last_served));
         let laps: Vec<_> = laps.filter_map(|lap| Some((lap.next?.tenant, lap))).collect();
         for (tenant, lap) in laps {
             scheduler.lines.insert(tenant, Line { lap, ..Line::default() });
@@ -140,7 +140,7 @@ impl Scheduler {
                 continue;
             }
             line.has_had_a_turn = true;
-            let Some(cell) = line.lap.advance(traffic.router()) else {
+            let Some(cell) = line.lap.advance(traffic) else {
                 return line.fresh.pop_front().or_else(|| line.cells.pop().map(|Reverse((_, _, slot))| slot));
             };
             traffic.usage_mut(tenant).last_served = cell.number;
@@ -193,16 +193,16 @@ struct Lap {
 }
 
 impl Lap {
-    fn after(router: &Router, tenant: TenantId, last: u32) -> Self {
-        let above = last.checked_add(1).and_then(|from| router.first_backlog(tenant, from..=u32::MAX));
-        Self { next: above.or_else(|| router.first_backlog(tenant, 0..=last)), last }
+    fn after(traffic: &Traffic, tenant: TenantId, last: u32) -> Self {
+        let above = last.checked_add(1).and_then(|from| traffic.first_with_work(tenant, from..=u32::MAX));
+        Self { next: above.or_else(|| traffic.first_with_work(tenant, 0..=last)), last }
     }
 
-    fn advance(&mut self, router: &Router) -> Option<CellId> {
+    fn advance(&mut self, traffic: &Traffic) -> Option<CellId> {
         let cell = self.next?;
-        let up_to = |end| router.first_backlog(cell.tenant, cell.number.checked_add(1)?..=end);
+        let up_to = |end| traffic.first_with_work(cell.tenant, cell.number.checked_add(1)?..=end);
         self.next = if cell.number > self.last {
-            up_to(u32::MAX).or_else(|| router.first_backlog(cell.tenant, 0..=self.last))
+            up_to(u32::MAX).or_else(|| traffic.first_with_work(cell.tenant, 0..=self.last))
         } else {
             up_to(self.last)
         };

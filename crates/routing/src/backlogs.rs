@@ -77,7 +77,7 @@ impl Router {
     }
 
     /// The first of these cells of the tenant that has a backlog.
-    pub fn first_backlog(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
+    pub(crate) fn first_backlog(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
         let cell = |number| CellId { subnet: self.here, tenant, number };
         let (first, _) = self.backlogs.cells.range(cell(*numbers.start())..).next()?;
         (*first <= cell(*numbers.end())).then_some(*first)
@@ -109,6 +109,13 @@ impl Router {
 }
 
 impl Traffic {
+    /// The first of these cells of the tenant that earlier blocks left with work: a backlog, or what was held or waited.
+    pub fn first_with_work(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
+        let cell = |number| CellId { subnet: self.router.here, tenant, number };
+        let due = self.due.range(cell(*numbers.start())..).next().filter(|it| **it <= cell(*numbers.end()));
+        due.copied().into_iter().chain(self.router.first_backlog(tenant, numbers)).min()
+    }
+
     /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
     pub fn is_light(&self, slot: Slot) -> bool {
         let cell = &self.cells[slot.0];

@@ -49,6 +49,8 @@ pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 pub const PACING_PERIOD: Duration = Duration::from_secs(1);
 /// But never more than this, since the calls that were answered may have cost far less than the next will.
 pub const PACED_CALLS_MAX: u64 = 256;
+/// How many old forwards are taken to be stuck, and left out of a pace. They may as well be queued at the next cell.
+pub const STUCK_CALLS_MAX: u64 = 256;
 
 /// How many cells of one chain may be waiting for an answer.
 pub const WAY_BACK_STEPS_MAX: usize = 16;

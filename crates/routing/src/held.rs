@@ -120,7 +120,7 @@ impl Traffic {
                 let Some(cell) = self.first_holding(tenant, kind, from) else { break };
                 from = u64::from(cell.number) + 1;
                 self.charge(tenant, LOOKUP_GAS);
-                self.open_cell(cell).into_iter().for_each(|slot| self.wake(slot));
+                self.open_cell(cell).into_iter().for_each(|slot| self.wake_as_backlog(slot));
             }
         }
     }

@@ -191,9 +191,15 @@ impl Traffic {
         }
     }
 
-    /// A cell that had nothing to do, and now has. The others with work are in [`Router::first_backlog`].
-    ///
-    /// [`Router::first_backlog`]: crate::Router::first_backlog
+    /// The same before any message has run, for work that earlier blocks left. Cells that are only woken come after all
+    /// that have backlogs, which may be never, and only a message in its inbox would make such a cell one of those.
+    pub(crate) fn wake_as_backlog(&mut self, slot: Slot) {
+        if !std::mem::replace(&mut self.cells[slot.0].is_awake, true) {
+            self.due.insert(self.id(slot));
+        }
+    }
+
+    /// A cell that had nothing to do, and now has. The others with work are in [`Traffic::first_with_work`].
     pub fn next_woken(&mut self) -> Option<Slot> {
         self.woken.pop_front()
     }

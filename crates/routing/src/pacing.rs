@@ -4,12 +4,13 @@
 //! They are therefore let in only as fast as they are answered, which keeps the queue that they make to about a second.
 //!
 //! A chain that is stuck beyond the next cell is not in that queue, but looks the same from here. So old forwards count
-//! only against the cells whose own are old. Recent ones count against all, so that more cells win no more room.
+//! only against the cells whose own are old. Recent ones count against all, so that more cells win no more room. So do
+//! old ones past a bound, or cells that took turns at being late could lengthen the queue for ever.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, SubnetId, TenantId, Time};
 
-use crate::bounds::{PACED_CALLS_MAX, PACING_PERIOD, VISITOR_MESSAGES};
+use crate::bounds::{PACED_CALLS_MAX, PACING_PERIOD, STUCK_CALLS_MAX, VISITOR_MESSAGES};
 use crate::layout::{self, Rows};
 use crate::waiting::Rank;
 use crate::{Router, Slot, Traffic, WayBack};
@@ -61,6 +62,8 @@ struct CellPace {
     forwards: Recent,
     /// Its part of the pace's recent forwards in flight.
     counted: Recent,
+    /// Its part of those that took room in the pace. It stops at [`STUCK_CALLS_MAX`], so one cell cannot fill the others' room.
+    placed: u64,
 }
 
 impl CellPace {
@@ -76,8 +79,10 @@ impl Router {
         let running = self.ledger.running;
         let Some(pace) = self.ledger.paces.get(&id) else { return true };
         let recent = self.ledger.recent_forwards.get(&id).map_or(0, |it| it.sum(running));
+        let placed = self.ledger.placed_forwards.get(&id).copied().unwrap_or(0);
+        let shared = recent.max(placed.saturating_sub(STUCK_CALLS_MAX));
         let [latest, before] = pace.answers.at(running);
-        (if is_late { pace.in_flight } else { recent })
+        (if is_late { pace.in_flight } else { shared })
             < PACED_CALLS_MAX.min(VISITOR_MESSAGES + latest.max(before))
     }
 }
@@ -117,6 +122,10 @@ impl Traffic {
         if !own.is_late(running) || self.router.has_pace_for(id, true) {
             own.counted.at_mut(running)[0] += 1;
             self.router.ledger.recent_forwards.entry(id).or_default().at_mut(running)[0] += 1;
+            if own.placed < STUCK_CALLS_MAX {
+                own.placed += 1;
+                *self.router.ledger.placed_forwards.entry(id).or_default() += 1;
+            }
         }
         own.forwards.at_mut(running)[0] += 1;
         own.in_flight += 1;
@@ -135,6 +144,7 @@ impl Traffic {
             if pace.in_flight == 0 {
                 ledger.paces.remove(&id);
                 ledger.recent_forwards.remove(&id);
+                ledger.placed_forwards.remove(&id);
             }
         }
         // Versions before 8 kept no such row.
@@ -148,6 +158,10 @@ impl Traffic {
                 let count = &mut recent.at_mut(running)[oldest];
                 *count = count.saturating_sub(1);
             }
+        }
+        if own.placed > own.in_flight {
+            own.placed -= 1;
+            ledger.placed_forwards.entry(id).and_modify(|placed| *placed = placed.saturating_sub(1));
         }
         if own.in_flight == 0 {
             self.state.delete(&key);

@@ -416,7 +416,11 @@ impl Traffic {
                 }
                 if self.has_ready(slot) {
                     self.router.ledger.may_have_room = true;
-                    self.wake(slot);
+                    // With no backlog to be kept behind, they keep the order of their turns.
+                    match self.router.first_backlog(tenant, 0..=u32::MAX) {
+                        Some(_) => self.wake_as_backlog(slot),
+                        None => self.wake(slot),
+                    }
                 }
             }
         }

@@ -436,3 +436,25 @@ fn timers_wait_for_the_tenant_to_be_resumed_and_keep_their_order() {
     net.wait(1);
     assert_eq!(net.tags(cell), [1, 2, 9]);
 }
+
+/// Bug 110. The other cells always have more work than a block has gas.
+#[test]
+fn what_was_held_for_a_cell_runs_though_its_tenants_other_cells_stay_busy() {
+    let mut net = Net::of(2);
+    let [near, far] = net.probes([0, 1]);
+    let busy = Vec::from_iter((3..13).map(|number| net.probe(0, SHOP, number)));
+    let call = net.send(ALICE, near, &[Forward(ask(far, &[Add(1)], 0))]);
+    net.block(0);
+    suspend(&mut net, 0, SHOP, 0);
+    (0..2).for_each(|_| net.round());
+    net.gas = 1;
+    resume(&mut net, 0);
+
+    for round in 0..100 {
+        net.gas = if round == 0 { 0 } else { 1_000_000 };
+        busy.iter().for_each(|cell| _ = net.send(round, *cell, &[Burn(300_000)]));
+        net.round();
+    }
+
+    assert_eq!(net.verdict(call), replied(&1u64));
+}

@@ -434,6 +434,40 @@ fn nor_do_stuck_chains_of_ever_new_cells() {
     assert_eq!(served, 100, "forwards between healthy subnets were slowed by a third");
 }
 
+/// Bug 42, as far as it is open. Only so many old forwards are taken to be stuck, since they may be a queue (bug 109).
+#[test]
+#[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
+fn nor_do_hundreds_of_stuck_chains_of_many_cells() {
+    let served =
+        served_beside(400, u32::MAX, 1, |round| if round <= 90 { 4 * round..4 * round + 4 } else { 0..0 });
+
+    assert_eq!(served, 100, "forwards between healthy subnets were slowed by a third");
+}
+
+/// The first cell has widened the pace as far as it goes when its chains begin to stick.
+#[test]
+fn one_cells_stuck_chains_never_fill_the_room_of_the_others() {
+    for rounds in 10..17 {
+        let mut net = Net::of(3);
+        net.subnets.iter_mut().for_each(|host| host.twin = None);
+        net.admit(RIVAL, Quotas::default());
+        let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+        let [first, other] = [1, 2].map(|number| net.probe(0, RIVAL, number));
+        net.cut_off.insert(2);
+        for round in 0..rounds + 10 {
+            let ops = if round < rounds { buy(healthy).to_vec() } else { through(healthy, slow).to_vec() };
+            (0..2).for_each(|_| _ = net.send(BOB, first, &[Flood(ask(wallet, &ops, 0), 100)]));
+            net.round();
+        }
+        (0..20).for_each(|_| net.round());
+
+        net.send(BOB, other, &[Flood(ask(wallet, &buy(healthy), 0), 100)]);
+        (0..15).for_each(|_| net.round());
+
+        assert_eq!(net.records(other).len(), 100, "after {rounds} rounds");
+    }
+}
+
 /// Bug 72 again. None of the rival's cells sends a second call before its first could be answered, so none need be late.
 #[test]
 fn a_tenant_wins_no_longer_queue_by_having_many_cells() {
@@ -865,8 +899,8 @@ fn paced_calls_that_version_7_left_go_on_and_leave_nothing_behind() {
     assert!(places.len() > 100 && !paces.is_empty());
 
     let Host { executor, state, .. } = &mut net.subnets[0];
-    // The ledger ends with a map of one entry.
-    ledger.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - (4 + 6 + 24)]));
+    // The ledger ends with two maps of one entry.
+    ledger.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - (4 + 6 + 24) - (4 + 6 + 8)]));
     places.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - 9]));
     paces.iter().for_each(|(key, _)| state.delete(key));
     executor.summary(state);
@@ -1050,4 +1084,42 @@ fn pairs(seed: u64) {
 #[test]
 fn messages_that_are_paced_or_held_keep_their_order_and_each_is_answered() {
     crate::stories::seeds().for_each(pairs);
+}
+
+/// Bug 109. Each of the rival's cells sends one flood, so none is late when it does. The section runs one call in a round.
+#[test]
+fn cells_that_take_turns_at_a_flood_make_no_endless_queue() {
+    let mut net = Net::of(2);
+    net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let [wallet, section] = net.probes([0, 1]);
+    let rivals = Vec::from_iter((1..=120).map(|number| net.probe(0, RIVAL, number)));
+    let buy = [Add(1), Forward(ask(section, &[Add(1)], 0))];
+
+    let queues = Vec::from_iter(rivals.into_iter().map(|rival| {
+        net.send(BOB, rival, &[Flood(ask(wallet, &buy, 0), 20)]);
+        (0..5).for_each(|_| round_with_one_answer(&mut net));
+        net.count(wallet) - net.count(section)
+    }));
+
+    assert!(queues[119] <= queues[99] && queues[99] < 700, "{queues:?}");
+}
+
+/// Bug 110. The shop's other cells always have more work than a block has gas, and no answer comes to give the wallet a turn.
+#[test]
+fn a_call_that_has_waited_runs_though_its_tenants_other_cells_stay_busy() {
+    let mut net = net_with_room(2, 1, 100);
+    let [wallet, section] = net.probes([0, 1]);
+    let busy = Vec::from_iter((3..13).map(|number| net.probe(0, SHOP, number)));
+    net.cut_off.insert(1);
+    let calls = [&buy(section)[..], &buy(section), &[]].map(|ops| net.send(ALICE, wallet, ops));
+    net.block(0);
+
+    net.gas = 1_000_000;
+    for round in 0..150 {
+        busy.iter().for_each(|cell| _ = net.send(round, *cell, &[Burn(300_000)]));
+        net.round();
+    }
+
+    assert_eq!(calls.map(|call| net.verdict(call)), [Verdict::Accepted, BUSY, replied(&())]);
 }
