@@ -30,3 +30,5 @@ The attempt traded a call that can be sent again for half of a deal, so it was n
 - It does not cover a rush with no fault. No saved promise forbids giving up the eighth there, and what speaks against it is the loss above.
 
 A tenant is never turned away while it has asked for little: by then at least 64 of its calls wait beside those in flight.
+
+Another reader checked the argument for the eighth, and it holds as far as it is claimed. For a rush with no fault there is no proof, only the attempt that failed.

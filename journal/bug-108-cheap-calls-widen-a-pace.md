@@ -14,3 +14,5 @@ The wait grows with the rate of the cheap calls and the cost of the others.
 **Cost.** It changes what a block does. One tenant forwards at most 256 of another's calls to a subnet in each round trip, which is about 1,000 a second. Chains within one tenant are not paced.
 
 **Limits.** Nothing shows what a call will cost before it has run. If a shop has a handler that takes a whole message's gas, 256 calls of it take 34 blocks.
+
+**Independent attack.** The bound held for one of the rival's cells, but not for several that took turns: [bug 109](bug-109-cells-take-turns-at-a-flood.md).

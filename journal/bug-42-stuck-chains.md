@@ -46,7 +46,7 @@ behind all the calls of the cell with the stuck chains. Of 100, 13 were served i
 
 **Cause.** A pace (rule Q10) counted every forward in flight as if it stood in the next cell's queue. And its line was in the order of arrival, so one cell's backlog was ahead of every other cell.
 
-**Fix.** Forwards that are over a second or two old count only against *late* cells, which are those that have such forwards themselves. The others count against all of the tenant's cells together, so more cells win no more room.
+**Fix.** Forwards that are over a second or two old count only against *late* cells, which are those that have such forwards themselves. The others count against all of the tenant's cells together, and so do old ones past the first 256 ([bug 109](bug-109-cells-take-turns-at-a-flood.md)).
 Calls of cells that are not late go past those of late ones, and the cells in a line take turns. The one call that goes on in every block is that which has waited longest, so a late cell is never shut out and circles cannot deadlock.
 The rule does not ask why a chain is stuck, so it also covers a subnet that is only slow.
 
@@ -56,10 +56,15 @@ Ageing alone had been built, and failed: young stuck chains filled the pace as o
 `nor_do_chains_that_need_a_subnet_that_is_only_slow` fail without the fix. `a_tenant_wins_no_longer_queue_by_having_many_cells` (139 calls with 600 cells, against 132 with one),
 `a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end` and `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` guard it. It first showed in those tests, and has not been reproduced on real processes.
 
-**Cost.** It changes what a block does, but no stream. Each forward in another tenant's chain, and its answer, writes a row (table 26). The ledger has one more map, and a call that waits nine more bytes.
-A tenant with many cells can have up to 32 more calls forwarded in every two seconds though none is answered, beside the one in each block.
+**Cost.** It changes what a block does, but no stream. Each forward in another tenant's chain, and its answer, writes a row (table 26). The ledger has two more maps, and a call that waits nine more bytes.
+A tenant with many cells can have up to 32 more calls forwarded in every two seconds though none is answered, until bug 109's bound, beside the one in each block.
 
 **What is left.** A cell that has made stuck chains is itself slowed to its turn at one call a block, in all that the shop forwards for it to that subnet. And a cell's first chains count for up to two seconds, so if
-*new* cells keep making stuck chains, more than about 20 a second, the others are slowed as before. `nor_do_stuck_chains_of_ever_new_cells` is expected to fail. The argument above covers both: such calls look alike here, so to serve the good ones
+*new* cells keep making stuck chains, more than about 20 a second, the others are slowed as before. So they are if several cells have about 290 stuck chains between them.
+`nor_do_stuck_chains_of_ever_new_cells` and `nor_do_hundreds_of_stuck_chains_of_many_cells` are expected to fail. The argument above covers all three: such calls look alike here, so to serve the good ones
 a rule must forward all, until the quota is full and the same calls wait. A notice from the next subnet, that a chain has gone on to one in trouble, would put that off until then. It was not built, because it would also let a whole quota of
 the other tenant's calls queue ahead of the shop's own at the far cell, which is [bug 72](bug-72-forwarded-floods.md).
+
+**Independent attack.** The rule let cells that took turns make a queue without end, which is bug 109. Random stories with ten cells of two tenants, leaps of time, and the cells' paces erased midway as an upgrade would leave them,
+found no panic, no replicas that differed, no call lost, doubled or out of order, and no row left behind. The argument holds, but shows only that such calls must wait once a quota is full. That they are slowed far sooner is a choice, made to
+protect the shop's own users. A later answer from the same next cell would prove that an old forward has left its queue (I1), and could raise the bound. That was not built, since an answer does not say which forward it is for.

@@ -16,3 +16,5 @@ in its 8 MiB, about 22,000. But those of 18 tenants could still fill the table, 
 **Independent attack.** Read. A dropped call cannot also have been accepted, and a node that knows of an outcome reports no rejection. The table was not shared by address until a second attack
 (`one_address_cannot_take_every_place_and_each_way_of_ending_a_wait_gives_its_place_back`, which fails without that).
 The harm was small: in the simulator, beside 30,000 early calls a second to 24 tenants, clients that send again were served within 0.4 s with that rule and without it.
+
+Another reader read that rule, and found that every way in which a wait ends gives its place back, and that the table cannot pass its size.

@@ -33,3 +33,5 @@ about five minutes a step (`nor_does_the_disk_give_a_suspended_tenants_endless_c
 A second attack found that not every chain that ends was answered. Cells were woken in the order of their numbers, and one step can use a renewal up. So an endless chain in a cell with a low number took every renewal of the overdraft, and another tenant's call
 through the next cell was never answered. Seven cells with costly steps did the same with the grace. Hence the turns, which cost four bytes of usage, and put one turn of such a tenant ahead of other tenants every 5 s.
 `an_endless_chain_does_not_take_every_renewal_of_the_overdraft` and `nor_do_a_few_busy_cells_take_every_renewal_of_the_grace` fail without them.
+
+A third attack found that steps which had been released never ran while the tenant's other cells stayed busy: [bug 110](bug-110-held-work-starved.md).

@@ -23,3 +23,6 @@ and whose owner and operator do nothing, are answered ever more slowly: a kiloby
 **Independent attack.** The three cases are all that there are, so every rule has one of the three faults. But this page used to say that the promises contradict each other, and that is true only with a condition. Running the step breaks P25, and holding
 it breaks X3 and X46. Failing it breaks no saved promise by itself, and is what rule Q5 first did: X43 is about calls in flight, not storage. It breaks P15 and P19 with Gatehouse as it is written, which bug 3 showed. A shop that set aside all its storage in
 each chain's first step would escape, but every other tenant would again lose half of a deal. That is worse than this bug, so it is no fix. Nor is a limit on what one chain may store, since the second test's chains have two steps each.
+
+Another reader checked the sums and the revised argument, and both hold. Deleting and storing again wins a tenant nothing, since it lowers the overdraft's base as far as it lowers the count of renewals. The second test's chains could be stopped
+where they begin, if subnets told each other of spent overdrafts. That would leave the endless chain, so it would not close the bug.

@@ -510,3 +510,12 @@ as it was for their tenant before. The recipe then takes 9 to 12 ns, and 14 runs
 
 An independent reader found all three controls as strict as they were. The search itself (`cargo xtask gas-search`) still counts the price of the disk, as a tenant pays it, so it can miss another price that is too low on large stores.
 The same reader found that the harness of `crates/consensus`, which now also counts payloads in the records of an outage, demands no less, and read [bug 86](bug-86-confirmation-kept-to-one-node.md)'s fix without finding a fault.
+
+## Stuck chains and renewals (bugs 42, 78 and 109)
+
+An independent reader, who wrote none of the first three, compared each with its earlier text.
+
+- `nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells` and `nor_do_stuck_chains_that_keep_coming` lost only `should_panic`: as strict.
+- `an_endless_chain_stops_storing_once_the_overdraft_is_spent` had its setup moved into a helper, unchanged: as strict.
+- `turmoil` also demands that no cell's pace is left: stricter.
+- That reader had `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` cut the ledger's new map off too, so that it still makes version 7's row. What it demands is unchanged.
