@@ -18,4 +18,5 @@ The Rust client has had a budget for each link. The driver's buyers drop a sourc
 **Cost.** A device that needs over 1.5 s for a proof hedges. A false proof that no request waits for is no longer reported as a lie.
 
 **Independent attack.** By reading, nothing was found. With five busy threads to a core, "... witnesses which nobody asked for" took 4.0 s of its 5, and with eight 4.9 s.
-Most of that was the scan for ids, which now looks at one byte first. One run with eight then took 3.7 s.
+Most of that was the scan for ids, which now looks at one byte first. One run with eight then took 3.7 s. The scan now looks at two bytes with nothing else in its loop, and the same case took 1.2 s. The slowest of these tests took 2.3 s, of which 1.85 s are the client's own timers.
+That one had also left the client hashing for 6 s after its call had ended; "and once that call has ended, the witness is hashed no further" shows that it now stops.

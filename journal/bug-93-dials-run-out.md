@@ -19,7 +19,7 @@ since a gateway that swallowed it may have recovered.
 
 - After 20 s a request goes on to the next gateway as soon as the last has turned it away. It still makes one dial at a time and one to each gateway, so gateways that are short of time slow it down to the old pace.
 - A gateway that says nothing must be given its time, and three connections cannot do that for any number in 30 s. So the default wait grows by 3.5 s for each listed gateway beyond three (rule E3). It begins anew after the nonce is read
-  and after `Accepted`, because a liar can give either at the last moment.
+  and after `Accepted`, because a liar can give either at the last moment. A hedge no longer cuts a gateway's turn short.
 
 The Rust client has a link to every gateway, but its waits doubled, so 17 silent ones outlasted its timeout too. It now shares what is left of the timeout between the gateways that it has yet to ask.
 
@@ -29,7 +29,7 @@ and all the others reject its call" that of H4. For the buyers it is `a_buyer_al
 `a_buyer_reaches_the_good_gateway_of_18_in_30_s_though_the_others_reject_its_call` and `a_call_reaches_the_good_gateway_of_13_before_its_timeout`.
 
 A script also made 300 clients call and then read past 3 to 18 gateways. One was good, and the others drew from 16 faults: silence, rejections, forgeries, old states, a bare or late `Accepted`, and connections that close, never open or answer
-only probes. The good one took up to 0.9 s to open and 1.2 s to answer. All 300 were answered within the default wait.
+only probes. The good one took up to 0.9 s to open and 1.2 s to answer. All 300 were answered within the default wait. An earlier run had one failure, probably because a hedge had cut a turn short.
 
 **Changed tests.** The first test above and the one of 18 gateways were expected failures, and now demand the reply. The first no longer counts dials. The other gives its 30 s as a signal, since the default wait has grown.
 

@@ -158,6 +158,10 @@ export class Transport {
     const isToldToWait = rejections !== undefined && (rejections >= 2 || this.isStalled(subnet));
     if (isToldToWait && !this.sources.isSmall && waitedMs < REPLICAS_AFTER_MS) return undefined;
     const source = this.#budget.waitMs(true) === 0 ? this.#toDial(subnet, tried, waitedMs) : undefined;
+    // Rule C9. The gateway that was dialled last has its whole turn before it must make room.
+    const isFull = [...this.#links.keys()].filter(isGateway).length >= this.sources.connectionsMax;
+    if (source && isGateway(source) && isFull && performance.now() < this.#searchFromMs)
+      return void (this.#lastDialed = source);
     if (source) this.#spendDial(source, subnet);
     return source;
   }

@@ -450,6 +450,13 @@ impl Links {
         } else {
             self.sources.gateways().iter().copied().find(|it| !self.has(*it))?
         };
+        // Rule C9. The gateway that was dialled last has its whole turn before it must make room.
+        let is_full = self.all().filter(|it| it.is_gateway()).count() >= LINKS_MAX;
+        let is_racing = !self.serving(subnet).any(|link| link.is_open);
+        if source.is_gateway() && is_full && !is_racing && cx.now < self.search_from {
+            self.last_dialed = Some(source);
+            return None;
+        }
         self.make_room(cx, subnet, source);
         self.dial(cx, source);
         Some(source)

@@ -184,6 +184,7 @@ struct Visit {
     opening: Vec<(Instant, Source)>,
     alive: Vec<Source>,
     dials: usize,
+    probes: usize,
 }
 
 impl Visit {
@@ -192,8 +193,8 @@ impl Visit {
         let (scene, now) = (Scene::new(), Instant::now());
         let buyer = Buyer::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
         let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
-        let (is_cut, cut_from, opening, alive, dials) = Default::default();
-        Self { scene, buyer, now, lies, is_cut, cut_from, handshakes, opening, alive, dials }
+        let (is_cut, cut_from, opening, alive, dials, probes) = Default::default();
+        Self { scene, buyer, now, lies, is_cut, cut_from, handshakes, opening, alive, dials, probes }
     }
 
     /// Makes that many more calls, and returns whether all have been answered within `time`.
@@ -234,6 +235,7 @@ impl Visit {
         match action {
             Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index))) => {
                 self.dials += 1;
+                self.probes += usize::from(source == Source::Probe(0));
                 match self.handshakes[usize::from(index)] {
                     _ if self.is_cut && self.cut_from.is_none() => {}
                     _ if self.is_cut && self.cut_from == Some(index) => {
@@ -318,6 +320,19 @@ fn and_beside_five_that_swallow() {
         visit.handshakes[0] = Duration::from_secs(6);
 
         assert!(visit.call(1, Duration::from_secs(40)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_gateway_that_takes_under_2_s_to_open_is_not_closed_before_then() {
+    for seed in 0..200 {
+        let mut visit = Visit::new(seed, 12);
+        visit.lies[1..].fill(Some(Lie::Swallows));
+        visit.handshakes[0] = Duration::from_millis(1900);
+
+        assert!(visit.call(1, Duration::from_secs(60)), "seed {seed}");
+
+        assert_eq!(visit.probes, 0, "seed {seed}");
     }
 }
 
