@@ -23,4 +23,4 @@ tables as they run, and every simulation compares each honest vote with that nod
 are in one poll. A vote during a download (J10) logs its batches like any other.
 The stories were restaged for the vote to confirm. With the fix taken out again, all three still fail in the same way, and their controls pass.
 The one on real processes failed in only one run of four, since it ended the attack at the first call that took 10 s. It now goes on, and failed in three runs of three.
-Over a thousand [ordeals](simulator.md#ordeals) then checked every honest vote against its log, through outages, downloads, rot and power cuts, and left a bare quorum to execute every block. None failed.
+Over a thousand [ordeals](simulator.md#ordeals) then checked every honest vote against its log, through outages, downloads, rot and power cuts, and left a bare quorum to execute every block. None lacked a batch.

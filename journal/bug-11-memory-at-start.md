@@ -18,8 +18,14 @@ of 64 MiB, and allow a start 128 MiB more than the run took, where they allowed 
 checkpoint taken away, so that at least 120 blocks are replayed on any machine.
 
 **Cost.** While memory is short, a certificate that comes over eight heights late finds its state gone. Reads then wait for a later one,
-and a pin of that height cannot be served. Eight versions can still be over the budget, if one block changes an eighth of it.
+and that height is not pinned. Eight versions can still be over the budget, if one block changes an eighth of it.
 
 **Independent attack.** The lone node's test fails on the old programs, with 898 MiB to start against 94 to run. Rule H7 was read for a version that it frees too early: a certificate
-for one is ignored, and pinned, leased and retained ones stay. Nothing was found.
-Over a thousand [ordeals](simulator.md#ordeals) then restarted nodes, most with memory budgets of a megabyte or less, and none failed. They check that a node comes back, and not how much memory it takes.
+for one is ignored, and pinned, leased and retained ones stay. That reading found nothing.
+
+A second attack, by [ordeals](simulator.md#ordeals), found that the rule had made a stall for good, now mended. A node pinned the height of a certificate that came for a state which it had freed, and offered it. Nodes that are short
+of memory do so together, as when many blocks become final at once. If the subnet then needed a node that had no state, that node asked for the one snapshot for ever, and without it no later pin could come.
+The state's worker now reports such heights, and the pin moves to the newest certified state that is held.
+`cold_states::a_node_that_is_short_of_memory_offers_a_state_that_it_still_has` failed first, with one node of four down and one wiped. It has not been run on real processes.
+
+By reading, a state that rule J2 is to pin can be freed in the same way, if it lies among over 256 empty blocks that wait to be executed. That pin is then withdrawn. No run has shown a node to wait for it.

@@ -24,4 +24,4 @@ double's check that a maker is shown the chain from its first block now applies 
 **Limits.** The time to recover still grows with the outage, since each block is fetched and executed: about 0.15 s for each thousand blocks in the simulator. Past 320 there are only skip blocks, which cost far less ([bug 24](bug-24-hoarded-batches.md)).
 
 **Independent attack.** Nodes that caught up beside a liar who claimed to be slow were not left with a long backoff. The runs were otherwise only read, and nothing was found.
-Over a thousand [ordeals](simulator.md#ordeals) were then run, most with an outage that begins after twelve rounds. They laid wipes, restores, rot, liars and power cuts over it, and none failed.
+Over a thousand [ordeals](simulator.md#ordeals) were then run, most with an outage that begins after twelve rounds. They laid wipes, restores, rot, liars and power cuts over it. The one that failed was [bug 11](bug-11-memory-at-start.md)'s.

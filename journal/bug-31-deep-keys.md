@@ -14,4 +14,4 @@ The first case was run again on four real processes, with a round trip of 30 ms 
 **Cost.** An older node would take such an outline for false, so this is a change of the protocol.
 
 **Independent attack.** The reproducer fails on the old code. An outline of the new shape was read for what a liar can make of it: its branches are counted, and so are the donors' nodes that it makes the asker read. Nothing was found.
-Several hundred [ordeals](simulator.md#ordeals) then kept changing a path 400 levels deep, beside late pieces, liars, rot and power cuts. Every healed node caught up.
+Several hundred [ordeals](simulator.md#ordeals) then kept changing a path 400 levels deep, beside late pieces, liars, rot and power cuts. No node waited for that path.

@@ -14,4 +14,4 @@ sends each batch once, however often a block was repeated, since an answer of ov
 **Cost.** A node that gets old blocks slowly from honest peers now fetches a snapshot beside them, and takes whichever gets there first.
 
 **Independent attack.** The reproducer fails on the old code, with 68.9 s against 1.8 s. The rule was only read besides: a liar must now bring execution forward at eight times real time to keep a node from its snapshot, which soon leaves it nothing to hand over.
-Over a thousand [ordeals](simulator.md#ordeals) then kept batches or pieces from some nodes, at times beside liars, and every healed node caught up. None of those liars aims at this rule.
+Over a thousand [ordeals](simulator.md#ordeals) then kept batches or pieces from some nodes, at times beside liars. No node waited for old batches, but none of those liars aims at this rule.

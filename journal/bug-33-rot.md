@@ -40,4 +40,4 @@ A second attack ran code, and found two ways in which a subnet whose nodes were 
 - *For good.* If each peer had lost some record that a node had lost too, the node could complete no peer's checkpoint. It had fetched each such record from another peer, but for another root, and drafts did not share those.
   It showed on four real nodes with 300 flipped bits each, in the second of two tries. With the fix they mended each other three times of three.
 
-[Ordeals](simulator.md#ordeals), which lay rot over outages, downloads, restores and power cuts, found nothing more.
+[Ordeals](simulator.md#ordeals), which lay rot over outages, downloads, restores and power cuts, found only a stall that was [bug 11](bug-11-memory-at-start.md)'s.
