@@ -20,7 +20,7 @@ The age of a block follows no timer: it is 1 s, and as much more as f + 1 peers 
 
 **Fix, for calls.** Beside one honest node that was 5 s away, four liars could still raise that age, and ran a call 4 s before it was signed. A node cannot tell such a block from one that was slow, but it can tell
 when the block's calls existed, since a batch's id is their hash. So a block that is over 1.5 s old when it comes gets a first vote only if its maker had sent or acknowledged each batch of calls by that age (N9).
-A maker whose blocks may take so long names a batch only once its own notice has had time to arrive (A9). That goes from one honest node to another, so liars cannot spoil it. If they claim to be near, f + 1 honest nodes
+A maker whose disk is slow gives that notice without waiting for the disk. One whose network is slow names a batch only once its own notice has had time to arrive (A9). That goes from one honest node to another, so liars cannot spoil it. If they claim to be near, f + 1 honest nodes
 really are, and draw in the rest. If they claim to be far, calls wait for the notice, and no round fails.
 
 Two other rules were worked through, and not built. If slow makers dated their blocks ahead, liars could claim to be far to each first maker alone, and so split every round. If makers relied on a quorum's acknowledgements, a lying author could time
@@ -29,10 +29,12 @@ its batch to have expired at the voters.
 **Tests.** In the simulator: `liars_cannot_leave_long_timers_behind_them`, `a_node_that_returns_at_its_fifth_try_clears_the_timers`,
 `lost_messages_leave_no_long_timers_beside_a_liar_that_claims_to_be_slow`, and the three of `after_outages::` that begin with `nor_can_they`. In `false_distances::`, the tests with a node one, two and five seconds
 away, and with only five near, show that bug 20 has not come back. There too, `liars_cannot_backdate_a_block_beside_a_node_that_is_five_seconds_away` fails without N9, and
-`a_subnet_whose_blocks_all_come_late_answers_calls_beside_a_liar_that_hides_its_batches` fails with N9 alone.
+`a_subnet_whose_blocks_all_come_late_answers_calls_beside_a_liar_that_hides_its_batches` fails with N9 alone. `slow_disks_do_not_make_batches_queue_for_their_notices` and
+`the_blocks_of_a_maker_that_is_slow_only_to_send_are_not_refused` fail with the first form of A9 (see below).
 
 **Cost.** With over f + 2 rounds unfinalized, each node sends each peer one more message a round. Beside liars who claim to be near, a distant maker's round is not finalized.
-Where a sync and a message take over 1 s together, a call may wait one more round, and no maker is blamed for leaving calls out. Each node remembers up to 2,048 ids for each peer. No format changes.
+A block that waits 100 ms for the disk costs one more message to each peer. Where a quorum's round trip is over 1.4 s, a call may wait a round or two more, and no maker is blamed for leaving calls out.
+A lost notice can cost a round. On slow simulated subnets calls wait 4 to 15% longer on average than without N9, and 57% longer on the worst. Each node remembers up to 2,048 ids for each peer. No format changes.
 
 **Limits.** Beside one honest node that really lags, four liars can still date a block back by that node's lag if it has no new calls. Timers then fire late, and a message from another subnet
 can run at a block time before it was sent. `false_distances::nor_can_they_backdate_one_that_has_no_calls` is expected to fail. Such a block, if it has no stream slices either, is the very one that its maker could have made at that date and sent slowly.
@@ -43,3 +45,13 @@ quorum may become slower just then. For stream slices a rule is left to try. The
 does not follow: the node must accept slow blocks, but need not accept new calls in them. That led to N9.
 The claim that an honest quorum ends an uncontested round was checked by reading, against restarts, missing batches and rule N8. It fails only where honest nodes disagree about the time, which takes half of the
 nodes to lie or have wrong clocks.
+
+A third reader ran 370 slow subnets of 4 to 13 nodes under load, with and without N9 and A9: slow disks, sudden and one-way delays, jitter, loss, skewed clocks, and liars with drawn strategies or false distances. It found two faults in A9, both mended.
+
+- *Calls starved on slow disks.* A9 made a maker with a slow disk wait for its own acknowledgements, which go out once a round and cover a few batches of each author. Batches are sealed far more often, so they queued and expired. With syncs of 1.5 s and ten
+  calls a second, the longest wait grew from 9 s to 53 s, and with slower disks clients gave up. The maker now announces the block's batches while it syncs, and that wait is 12 s.
+- *A maker that was slow only to send* took half of its round trip for the way out, and lost eight blocks of nine. All of the round trip now counts.
+
+With those mended, none of the 197 subnets that were run again stalled. Where 30% of messages are lost and the rest take seconds, clients gave up with or without N9, but more of them with it (214 for 78 in the worst case).
+That reader also checked the argument under *Limits*. It holds, and most plainly at the lagging node: all its peers look slow to it, so B9 makes it accept old blocks, and its vote and the liars' are the f + 1 that the rest must join (N5).
+It does not cover blocks with stream slices, as the page says.

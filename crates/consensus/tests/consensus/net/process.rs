@@ -240,6 +240,8 @@ impl Payloads for Pool<'_> {
 
     fn set_notice(&mut self, _: Option<Duration>) {}
 
+    fn announce(&mut self, _: &Block) {}
+
     fn noticed_by(&self, _: &Block) -> Time {
         Time(0)
     }
