@@ -519,3 +519,11 @@ An independent reader, who wrote none of the first three, compared each with its
 - `an_endless_chain_stops_storing_once_the_overdraft_is_spent` had its setup moved into a helper, unchanged: as strict.
 - `turmoil` also demands that no cell's pace is left: stricter.
 - That reader had `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` cut the ledger's new map off too, so that it still makes version 7's row. What it demands is unchanged.
+
+## Outages and late blocks (bugs 1, 23 and 24)
+
+An independent reader, who wrote none of these changes, compared each with its earlier text.
+
+- `lost_batches` on real processes no longer ends its attack when one call takes 10 s. The attack's own bounds and the assertion are unchanged, so it can only last longer: stricter.
+- The tests of a call that is dated back, and of seven hours of an outage, lost only `should_panic`. The first had its staging moved into a helper, unchanged: as strict.
+- The time after which nextest ends `long_tree` and `weak_makers` had been raised from 1,200 s to 3,600 s. That is a fault test's limit, and the slowest had taken 119 s on a busy machine, so it is **put back**. They still start early.
