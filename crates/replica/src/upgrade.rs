@@ -63,6 +63,11 @@ impl DiskVersion {
         }
     }
 
+    /// Whether this is a stop that the disk has not promised, on a log that this release wrote and will keep.
+    pub(crate) fn is_new_stop(&self, stop_at: Option<Time>) -> bool {
+        stop_at.is_some() && stop_at != self.stop_at && self.version == Some(PROTOCOL_VERSION.into())
+    }
+
     /// Marks the disk as this release's, with the stop that is now configured. `checkpointed` is the time of the
     /// checkpoint's block. The steps are in an order that a crash may cut anywhere.
     pub(crate) fn claim(

@@ -199,3 +199,23 @@ fn a_node_that_is_wiped_at_a_stop_finalizes_nothing_above_it_and_helps_to_go_on(
 
     assert_eq!(add(&mut sim, cell, 1), 6);
 }
+
+/// Clocks that ran ahead have dated the chain past the stop, and no checkpoint has those blocks yet. The next release would discard them.
+#[test]
+fn a_stop_that_the_log_has_passed_is_refused() {
+    let mut sim = Sim::subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    sim.skew(0..4, 60 * SECOND);
+    assert_eq!([1, 2, 3].map(|_| add(&mut sim, cell, 1)), [1, 2, 3]);
+    let saved = sim.status(0).unwrap().certificate.unwrap().header.height;
+    sim.unskew(0..4);
+
+    sim.stop_for_upgrade(0..4, Some(sim.now() + 11 * SECOND));
+    sim.run_for(20 * SECOND);
+
+    for node in (0..4).filter(|node| sim.metric(*node, "tess_stopped_for_upgrade") == 1) {
+        let stop = sim.metric(node, "tess_checkpoint_height");
+        assert!(stop >= saved.0, "X36: node {node} has stopped at {stop}, below the saved height {saved}");
+    }
+    assert_eq!(add(&mut sim, cell, 1), 4);
+}
