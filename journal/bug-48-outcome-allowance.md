@@ -16,8 +16,9 @@ while the allowance is full (rule O5). By then the stranger holds too much to be
 
 If the stranger's calls came through a gateway, it was the gateway that held too much, and its other users were refused for 90 s. So a gateway sends each call as `CallFor`, with an *alias* for its client's address. A node lets an alias
 hold a quarter of its gateway's share, and charges what it holds beyond that to the alias alone. An alias counts only at the address that gave it, so nobody can use up another's. A gateway makes them with a secret key, and believes
-its clients' own aliases only if their address is reserved. An address that invents aliases gains nothing: once it is over its share, the aliases must stay under three quarters of it, and three that each take a fifth of what is free
-get 49% of the allowance, where an address without any gets 50%. An alias answers for calls that wait for another subnet only where its address does, so bug 41 stays fixed.
+its clients' own aliases only if their address is reserved. A reserved address that gives none may be a load balancer, so each of its calls gets its own. Gateways that stand in front of a gateway
+use the address's digest, which is the same at all of them, so an address has two aliases at most at the inner one: one for coming directly, and one for them all. An address that invents aliases gains nothing: once it is over its share, the aliases must stay under three quarters of it, and three that each take a fifth of what is free
+get 49% of the allowance, where an address without any gets 50%. An alias answers for calls that wait only as its address does, so bug 41 stays fixed.
 
 **Tests.** In the simulator: `one_address_cannot_keep_a_tenants_outcome_allowance_full`, `nor_the_users_of_a_cell_that_gives_large_replies_out`, and `nor_does_a_burst_of_calls_for_large_replies`, in which
 the users want large replies too and the stranger also uses early calls. `nor_do_calls_for_large_replies_that_wait_for_another_subnet` delays the replies.
@@ -38,13 +39,25 @@ The rows of usage and of marks each have a new field, and the top byte of a rece
 A liar can bring a tenant to twice its allowance, where early calls are turned away, so that a client whose calls arrive out of order must send them again.
 
 The socket has a tenth kind of request, which adds 5 bytes to each call from a gateway. A new gateway can pass no call to an old node, so gateways are upgraded last. Clients need not know it. Nodes learn which calls through
-a gateway came from one address, but nothing about the address. While the allowance is full, a gateway's client may have three calls under way at each node, with the figures above.
+a gateway came from one address, but nothing about the address. An inner gateway learns 16 bits of it, and one pair in 65,536 of its outer gateways' clients shares an alias. While the allowance is full, a gateway's client may have three calls under way at each node, with the figures above.
 
-**Limits.** Three addresses behind one gateway can still shut out its other users for 90 s, since a node cannot tell them from one address that invents aliases. So can a gateway's honest users, if they hold more than its share of what
-a stranger has left.
+**Still open.** Three addresses behind one gateway can still shut out its other users for 90 s, since a node cannot tell them from one address that invents aliases. So can a gateway's honest users, if they hold more than its share of what
+a stranger has left. `nor_do_three_strangers_shut_out_those_who_share_their_gateway` is expected to fail. Believing more aliases would let one address invent them and take more than half.
+A second account for what is taken from the parts would raise the number of addresses that are needed, and was not built: any fixed room can be taken by enough of them.
 
 Many addresses together can use up the parts. So can one, beside a liar, if its calls stay unanswered for many minutes. A cell whose calls are on trial (rule Q7) gets nothing from the parts.
 
 **Independent attack.** It showed that one lying node of four shut a cell's users out within 15 s, and added rule O5. An attack on that rule stored early calls while the allowance was empty, and then let them go
 through the liar's part with calls that had small replies. That reached 4.8 times the allowance, and only the 8 MiB of early calls bounded it. Now they take the part too: see
 `nor_can_a_liar_pass_its_part_with_early_calls_that_it_has_stored` and `an_early_call_that_finds_the_part_full_is_dropped_aloud_and_keeps_its_nonce`.
+
+An attack on the aliases found three faults that they had brought, and each is fixed.
+
+- An alias did not answer for calls that had waited in an inbox for over 2 s, and its excess was forgiven its address. With admission driven alone, an address with two aliases took the whole allowance at one node: 1,024 calls, against 205 without
+  (`aliases_get_an_address_no_more_calls_that_wait_in_an_inbox`). Steady costly calls in the simulator did not show it.
+- All who came through a reserved load balancer had one alias. On real processes they were refused after 220 large replies, under half of their gateway's share
+  (`a_crowd_behind_a_reserved_load_balancer_is_not_held_to_the_share_of_one_alias`).
+- One address got an alias for each outer gateway, and through three it shut out the inner one's users (`nor_by_coming_through_three_gateways_that_stand_in_front_of_one`). It still can if the inner one has not reserved their addresses.
+
+Through two real gateways in a row, these were served as before: a call of the largest size, a good pass, and with the least allowance 24 calls in reverse order, 100 at once and 28 of the largest replies for one address.
+An alias is forgotten with its last call. The fuzzers' samples now include `CallFor`.

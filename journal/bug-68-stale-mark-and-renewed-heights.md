@@ -34,6 +34,9 @@ A named one counts as three. If it lies, a reader elsewhere keeps two. If it is 
 victim's name. The third added an origin's count to a digest's, and judged the named and the unnamed apart. One address then held 15 heights, and took one from a reader with two. It could also renew a height for a fifth reader, who was not
 remembered, so that the height counted against nobody. Now the last reader is always remembered.
 
+The present rule was run with crowds of 1 to 16 behind a named and an unnamed gateway, against one address that came directly, through theirs or through another. A crowd lost a height to an address with several only from 13 readers on, or 9 if its gateway
+was not named, and never through its own gateway. It then keeps at least half, and the address has at most half, which is all that is promised. So these limits have no expected failure.
+
 ## The stale mark
 
 **How it showed.** By reading: `tess read` dropped `is_stale`, and a Rust subscription that fell silent was never marked, though promises.md says that both are.

@@ -527,3 +527,12 @@ An independent reader, who wrote none of these changes, compared each with its e
 - `lost_batches` on real processes no longer ends its attack when one call takes 10 s. The attack's own bounds and the assertion are unchanged, so it can only last longer: stricter.
 - The tests of a call that is dated back, and of seven hours of an outage, lost only `should_panic`. The first had its staging moved into a helper, unchanged: as strict.
 - The time after which nextest ends `long_tree` and `weak_makers` had been raised from 1,200 s to 3,600 s. That is a fault test's limit, and the slowest had taken 119 s on a busy machine, so it is **put back**. They still start early.
+
+## Gateways' aliases and renewed heights
+
+An independent reader compared each with its earlier text.
+
+- `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway` sent the stranger's calls and the user's plainly from one address, which no node could tell apart. They now have two aliases, as a gateway gives them, and it runs with the gateway named and not.
+  Workload, times and demand are the same, and tests on real processes show that a gateway does give them: allowed. What is left of [bug 48](bug-48-outcome-allowance.md) has a new expected failure.
+- `nor_from_a_reader_who_holds_two_heights` lost only `should_panic`, and `a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must_wait` gained a case: as strict.
+- That reader added one call, sent as `CallFor`, to each round of the fuzzers' traffic, and gave the tests of delayed replies on real processes a variant with outer gateways. Neither changes what an existing test demands.

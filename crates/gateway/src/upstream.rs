@@ -62,6 +62,7 @@ pub(crate) struct Upstream {
     /// The same pool, with a shorter timeout.
     reads: ConnectionPool,
     events: mpsc::UnboundedSender<Event>,
+    is_gateways: bool,
 }
 
 impl Upstream {
@@ -79,7 +80,13 @@ impl Upstream {
         let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
         let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
         let (events, receiver) = mpsc::unbounded_channel();
-        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events }, receiver))
+        let is_gateways = !config.gateways.is_empty();
+        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events, is_gateways }, receiver))
+    }
+
+    /// Whether its sources are other gateways.
+    pub(crate) fn is_gateways(&self) -> bool {
+        self.is_gateways
     }
 
     pub(crate) fn network(&self) -> &Network {

@@ -13,7 +13,7 @@ use crate::{
 /// Chosen by the client, to match a response to its request.
 pub type Tag = u32;
 
-/// Chosen by a gateway, to tell its clients' addresses apart. It means nothing beyond that gateway.
+/// Chosen by a gateway, to tell its clients' addresses apart. At a node it means nothing beyond that gateway.
 pub type Alias = u32;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -166,9 +166,9 @@ impl OutcomeShares {
         let all =
             if self.is_node && !origin.is_named { self.under_way[&holder.tenant] } else { holding.under_way };
         let may_be_large = !origin.is_named && (is_full || self.large_cells.contains(&call.cell()));
-        let delayed = if may_be_large { holding.delayed } else { holding.delayed.min(room.waiting) };
+        let delayed = |of: &Holding| if may_be_large { of.delayed } else { of.delayed.min(room.waiting) };
         let (share, gap) = (free / self.parts, if holding.awaits(call) { GAP_CALLS } else { 0 });
-        let calls = (holding.under_way + delayed + all).saturating_sub(2 * gap);
+        let calls = (holding.under_way + delayed(holding) + all).saturating_sub(2 * gap);
         let has_room = holding.held_bytes + calls * CALL_BYTES < share;
         if alias.is_none() {
             return has_room;
@@ -176,7 +176,7 @@ impl OutcomeShares {
 
         let alias_share = share / ALIAS_DIVISOR;
         let has_alias_room = self.holdings.get(&Holder { alias, ..holder }).is_none_or(|own| {
-            let calls = own.under_way + if may_be_large { own.delayed } else { 0 };
+            let calls = own.under_way + delayed(own);
             own.held_bytes + calls.saturating_sub(gap) * CALL_BYTES < alias_share
         });
         let largest = self.aliases.range((holder, 0, 0)..=(holder, u64::MAX, Alias::MAX)).rev();
@@ -274,4 +274,45 @@ pub enum CallProgress {
     Ended {
         counted_bytes: u64,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::SecretKey;
+    use tess_protocol::{Call, NetworkId, SubnetId};
+
+    use super::*;
+
+    /// A call that waits in an inbox keeps room for the largest reply, however long ago it was accepted.
+    #[test]
+    fn aliases_get_an_address_no_more_calls_that_wait_in_an_inbox() {
+        let (tenant, origin) = (TenantId(1), Origin { address: 1, is_named: false });
+        let (cell, key) = (CellId { subnet: SubnetId(0), tenant, number: 1 }, SecretKey::from_seed([1; 32]));
+        let network = NetworkId(Default::default());
+        let sign = |nonce| Call { network, cell, nonce: Nonce(nonce), method: "", args: &[] }.sign(&key);
+        let calls = Vec::from_iter((0..3_000).map(|nonce| sign(nonce).unwrap()));
+        let taken = |alias: fn(u32) -> Option<Alias>| {
+            let (mut shares, mut now, mut waiting) = (OutcomeShares::new(4), Time::default(), 0);
+            for (number, call) in (0..).zip(&calls) {
+                now = now + Duration::from_millis(20);
+                let room = OutcomeRoom { allowance: 16 << 20, used_bytes: 0, waiting, part_bytes: 0 };
+                shares
+                    .follow([(tenant, OutcomeRoom { used_bytes: waiting * CALL_BYTES, ..room })].into_iter());
+                if shares.allows(now, call, origin, alias(number)) {
+                    shares.take(now, call, origin, alias(number));
+                    shares.note(now, call.id(), CallProgress::Accepted);
+                    waiting += 1;
+                }
+            }
+            shares.expire(now + OUTCOME_LIFETIME);
+            shares.expire(now + 2 * OUTCOME_LIFETIME);
+            assert!(shares.holdings.is_empty() && shares.aliases.is_empty(), "an alias is remembered");
+            waiting
+        };
+
+        let honest = taken(|_| None);
+        let invented = [|_| Some(0), |it| Some(it % 2), |it| Some(it / 300), Some].map(taken);
+
+        assert!(invented.iter().all(|calls| *calls <= honest), "{invented:?} against {honest}");
+    }
 }

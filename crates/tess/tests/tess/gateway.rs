@@ -230,9 +230,16 @@ async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcom
 
 /// Rule V7. The stranger's calls wait for a subnet that is paused, and then all get large replies. It sends enough through the
 /// gateway to pass that one's share, and fills the rest of the allowance directly, which is quicker.
-async fn serve_after_delayed_replies(is_named: bool) {
+/// With `outer` gateways in front of that one, the stranger uses them all, and the users the first.
+async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
     // Of two nodes a gateway uses only one, so it cannot get round a refusal at a node that the stranger's calls have missed.
     let (net, front) = small_tenant_with(16 << 20, (2, 2), is_named).await;
+    let inner = (outer > 0)
+        .then(|| Front::start(&net, |config| config.listen.reserved = vec![[127, 0, 0, 1].into()]));
+    let fronts = match &inner {
+        Some(inner) => Vec::from_iter((0..outer).map(|_| inner.another_in_front(&net))),
+        None => vec![front],
+    };
     let far = CellId { subnet: SubnetId(1), ..net.counter };
     let put = script(&[Op::Put(vec![1], vec![0; 16_000])]);
     net.pool.call(&user(u32::MAX - 1), net.counter, "run", &put).await.unwrap();
@@ -255,26 +262,47 @@ async fn serve_after_delayed_replies(is_named: bool) {
         eventually("the stranger's calls to be accepted", ask).await
     };
     suffer(Fault::Pause);
-    ask_until(192, &[&front.address]).await;
+    ask_until(192 * fronts.len() as u64, &Vec::from_iter(fronts.iter().map(|it| &*it.address))).await;
     ask_until(1_100, &[0, 1].map(|index| &*net.addresses(index).api)).await;
     suffer(Fault::Resume);
     eventually("the replies", async || (net.count(&watcher).await >= 2_200).then_some(())).await;
 
     for client in (0..10).map(user) {
         let call = client.sign(net.id(), net.counter, "run", &script(&[Op::Get(vec![1])])).unwrap();
-        let receipt = tokio::time::timeout(Duration::from_secs(40), front.pool.send(&client, call)).await;
+        let receipt = tokio::time::timeout(Duration::from_secs(40), fronts[0].pool.send(&client, call)).await;
         assert!(matches!(receipt, Ok(Ok(_))), "a user is shut out with the stranger: {receipt:?}");
     }
 }
 
 #[tokio::test]
 async fn nor_can_it_shut_the_gateways_other_users_out_with_replies_that_are_delayed() {
-    serve_after_delayed_replies(true).await;
+    serve_after_delayed_replies(true, 0).await;
 }
 
 #[tokio::test]
 async fn nor_those_of_a_gateway_that_the_nodes_have_not_named() {
-    serve_after_delayed_replies(false).await;
+    serve_after_delayed_replies(false, 0).await;
+}
+
+#[tokio::test]
+async fn nor_by_coming_through_three_gateways_that_stand_in_front_of_one() {
+    serve_after_delayed_replies(true, 3).await;
+}
+
+/// Rule V7. Over both nodes the gateway's share comes to about 520 of the largest replies, and one alias's to 220.
+#[tokio::test]
+async fn a_crowd_behind_a_reserved_load_balancer_is_not_held_to_the_share_of_one_alias() {
+    let (net, _) = small_tenant_with(16 << 20, (1, 2), true).await;
+    let front = Front::start(&net, |config| config.listen.reserved = vec![[127, 0, 0, 1].into()]);
+    let (put, get) = (script(&[Op::Put(vec![1], vec![0; 16_000])]), script(&[Op::Get(vec![1])]));
+    net.pool.call(&user(u32::MAX - 1), net.counter, "run", &put).await.unwrap();
+
+    for first in (0..300).step_by(20) {
+        let ask = async |number| front.pool.call(&user(number), net.counter, "run", &get).await;
+        let replies = try_join_all((first..first + 20).map(ask));
+        let replies = tokio::time::timeout(Duration::from_secs(50), replies).await;
+        assert!(matches!(replies, Ok(Ok(_))), "the crowd is refused after {first} replies");
+    }
 }
 
 /// Rule V6.
