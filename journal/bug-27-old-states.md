@@ -37,3 +37,4 @@ race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_i
 [bug 25](bug-25-requests-that-vanish.md)). A TypeScript client with a trusted time gets such reads marked as stale. A real gateway was then paused for 4.5 to 7 s, with reads and subscriptions sent before, during and after. A new
 subscription whose first fetch was under way got a state 8.4 s old, since a feed counts its first proof's age from its arrival. The timeout above ends that, and the oldest update in the same run was then 5.8 s old: a gateway's 5 s
 come on top of the age that a state has when it is fetched. The test is `an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update`.
+The timeout is as long as the pool's own, so it ends no fetch that was merely slow. Through a real gateway, a read that its node held for 3 s was answered. At 4.5 and 5.5 s it got `Unavailable`, and a later one was answered.

@@ -15,3 +15,4 @@ the answer in its socket. A replica that was slow for 2 s, or said `Overloaded` 
 **Independent attack.** It paused a real node for 5.5 or 6 s under one gateway, and under two in a row. A source's `Unavailable` still became `HeightNotRetained`, for 8 pages of 12, and now does for none. A node that has just woken says that, and so does an inner gateway
 that has no answer. That is now a case of the test. A gateway that has lost its link to the only replica with the height, or shuns it, still says `HeightNotRetained` at once.
 That is true of what it can serve, and the client starts again.
+A further reading found that a liar gains nothing by saying `Unavailable`, since it could already swallow the page.
