@@ -15,3 +15,5 @@ let go of the batches that it left out meanwhile, it fetches a second snapshot (
 `a_node_that_gets_no_piece_stops_spooling_and_returns_once_it_does`. Both fail with the old rule, under which the second wrote over 64 MiB.
 
 **Cost.** A stuck node keeps its 1 GiB of disk, and may finish a snapshot that is too old to lead on from. No format changes.
+
+**Independent attack.** A reader ran both tests and read the rule, but staged nothing new. Both a true piece and an executed block end the pause, and choosing another snapshot does not depend on the spool, so it saw no way to stay paused while peers serve pieces.

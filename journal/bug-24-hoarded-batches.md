@@ -63,3 +63,6 @@ A skip block that the ledger builds is taken only if a final block names its has
 - *So did honest peers.* Each that had pruned the gap made the node try its own blocks again: 0.6 s for twelve answers, and now 11 ms (`peers_that_have_pruned_the_gap_do_not_each_make_a_node_try_its_own_blocks`).
 - *A gap that was never filled.* Only the nearest four bases were tried, and a dead branch could hide the true one. All now take turns (`the_true_base_is_found_below_a_dead_branch`).
 - *One short chain built a whole outage,* if its quorum named a height far above its blocks. It is now dropped (`a_chain_that_stops_far_below_its_quorum_builds_no_skip_blocks`).
+
+A third reader attacked rule H8, and found nothing. With outages that begin after two rounds, and series that are passed over two heights below the newest, 120 seeds and 230 ordeals passed, in which nodes took some 11,000 such steps.
+`an_upgrades_stop_among_skip_blocks_is_not_passed_over` puts a stop at the first skip block of a series and at the 1,500th, also amid power cuts. That reader only read the five repairs above for ways to make a node build blocks without paying, and saw none.
