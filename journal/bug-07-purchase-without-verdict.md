@@ -16,5 +16,5 @@ demand "Unknown" and the true state of the account, and check the tickets and th
 
 **Cost.** A buyer who comes back after more than 90 s is told what is in their account, and no longer what became of the purchase.
 
-**Independent attack.** By reading only, and nothing was found: `done` and `refused` are set in one place, from a verified outcome. A rejection of any kind leaves
+**Independent attack.** Nothing was found. The test "no lie that all three gateways tell gives a purchase a verdict, ..." runs 21 lies against the shop. By reading, `done` and `refused` are set in one place, from a verified outcome. A rejection of any kind leaves
 the receipt waiting, and the same bytes are sent again. The two changed tests were checked ([changed-tests.md](changed-tests.md)).

@@ -14,3 +14,6 @@ and its next hedge goes to enough replicas to make f + 1. `Overloaded` still cou
 **Tests.** `after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s` and `and_so_does_one_that_waits_for_its_last_verdict_within_5_s`, each over 78 lengths of outage.
 
 **Cost.** A call that has lost a copy, and is then slow, goes to up to f more replicas at once, within the budget for wide hedges.
+
+**Independent attack.** The model counted the copies of 20 calls, accepted or not, in stalls of 50 s. Up to four replicas were paused, five dead, or two lost their links twice a second, and the rest said `Unavailable` after up to 3 s. After 20 s no mix drew more than 8 copies
+of a call in 10 s, against 7 when all refuse at once. Nothing was found.

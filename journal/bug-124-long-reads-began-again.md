@@ -12,3 +12,9 @@ time. Earlier runs had shown 9.4 and 9.5 s. Since [bug 56](bug-56-dripping-pages
 keeper refused, the slowest read took 11.2 s before and 6.8 s after. When it fell silent, they took 15.4 and 8.2 s.
 
 **Cost.** One page is wasted, once, if the cell has run a message. Such a read must still begin again, as must those of the Rust client and the driver's buyers.
+
+**Independent attack.** Only a handler writes to a cell's store, and every run that commits counts in `seq`, an upgrade's too. No cell is deleted once it exists, and nonces, logs and outcomes lie outside the store. In simulated time, about 4,000 long reads of up to three
+ranges, with and without limits, met lost heights, cells that changed, and gateways that served old states, other heights, false proofs or only first pages. Each ended, none went back, and each had exactly the rows of its height. Without the check of `seq`, 34 of 512 were wrong.
+
+One hole was found. A subnet that is restored from a backup gives the same `seq` to other messages, and a watch's read waits for ever, so it could join rows of both histories. A read now carries on only within 60 s of block time, and the third test of that name
+shows it. A restore is outside the promises, and one that is over within that minute is still not told apart.

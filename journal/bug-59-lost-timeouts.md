@@ -13,3 +13,4 @@ job has its deadline in the dispatcher, and the driver's buyers never stop waiti
 **Cost.** None.
 
 **Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.
+Later, in simulated time, three in ten of some 10,000 calls and reads had a signal of up to 30 s, beside bad gateways and other calls that waited for a nonce. None outlasted it.

@@ -45,3 +45,6 @@ the handshakes of those who have left. The end of a cut costs two handshakes. A 
 **Limits.** There is one probe at a time, so gateways that are dead share them. Each other dead one adds up to 3.5 s to the 5, or 10.5 s if it has no connection. A second cut, before the new connection has given an answer, lasts up to 20 s.
 
 **Independent attack.** It was made on the first fix, and found the two faults above: the cut beside two liars was answered after 20.4 s, and a good gateway whose handshakes take 6 s was reached after 24 to 27 s in four runs of six.
+
+A second attack, on the probes, ran 4,350 clients in simulated time against 18 kinds of fault. Every request with one prompt good gateway was answered, every caller's signal ended its wait at once, no verdict was false, and no timer, dial or socket outlasted
+the client. It found [bug 125](bug-125-more-connections-and-dials.md), and real sockets showed [bug 126](bug-126-sockets-that-lingered.md).

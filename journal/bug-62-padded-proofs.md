@@ -19,3 +19,4 @@ TypeScript client accepts padding, which costs only its own link.
 
 **Independent attack.** The prover and `useful_bytes` were compared by reading, for ranges that overlap, are inverted or have a limit of zero, and for a page that fills in an early range. The
 prover counts at least what the verifier does, so it never stops later, and reads and updates are both proved with the verifier's own limits. No way to have an honest replica accused was found.
+Later, 3,000 random reads of shallow and deep keys, with values of up to 60 KB, were each answered honestly and with two wider proofs. No honest proof was refused, and none that was accepted was over 4,561 bytes longer than the honest one.

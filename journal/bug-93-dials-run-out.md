@@ -34,7 +34,7 @@ only probes. The good one took up to 0.9 s to open and 1.2 s to answer. All 300 
 **Changed tests.** The first test above and the one of 18 gateways were expected failures, and now demand the reply. The first no longer counts dials. The other gives its 30 s as a signal, since the default wait has grown.
 
 **Cost.** After 20 s of a stall, or while its last verdict is slow, a request visits every listed gateway once. With 20 gateways that is about 20 dials where it was 5, and in a stall they now come within a few seconds. No drill has a stall that
-long. A client can have six connections, not three. With 18 gateways the default wait is 82 s, and a call can have it three times.
+long. A client can have six connections and a probe, not three. With 18 gateways the default wait is 82 s, and a call can have it three times.
 
 **What is left.** With three or more bad gateways, a good one has only its turn of 2 to 3.5 s. If it needs longer to answer, or is itself in trouble just then, the client comes back to it only under C4, which takes up to a minute for each
 gateway. The replicas are asked meanwhile, but not for 2 minutes if two gateways report a stall. So the default wait can end as unknown, and the call must be sent again. One that is slow only to open is found by probes ([bug 60](bug-60-silent-partition.md)),
@@ -46,3 +46,6 @@ every client that meets swallowers by as much. They were not built.
 
 **Independent attack.** It was made before the rules for many gateways, and found the need for them. With three gateways, 36 clients made 2,739 calls, reads and watches at once while the good gateway changed, and the other two drew one of
 nine faults each time. All were answered, the slowest in 6.1 s. Real gateways and replicas answered 200 pings in 11 ms.
+
+A second attack found that every new request in a stall hurried through all the gateways again, which is fixed, and that these rules break the promise of three connections ([bug 125](bug-125-more-connections-and-dials.md)). The argument that no rule serves every slowness
+holds for a wait of fixed length. The expected failure was not reliable ([changed-tests.md](changed-tests.md)).

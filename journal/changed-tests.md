@@ -536,3 +536,14 @@ An independent reader compared each with its earlier text.
   Workload, times and demand are the same, and tests on real processes show that a gateway does give them: allowed. What is left of [bug 48](bug-48-outcome-allowance.md) has a new expected failure.
 - `nor_from_a_reader_who_holds_two_heights` lost only `should_panic`, and `a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must_wait` gained a case: as strict.
 - That reader added one call, sent as `CallFor`, to each round of the fuzzers' traffic, and gave the tests of delayed replies on real processes a variant with outer gateways. Neither changes what an existing test demands.
+
+## The clients' probes and waits (bugs 60, 93, 123 and 124)
+
+An independent reader, who wrote none of the first three, compared each with its earlier text.
+
+- The former expected failures of bugs 60 and 93 demand the right result with the same workloads and limits. That of 93 gives its 30 s as a signal, since the default wait has grown: as strict.
+- The make-believe gateways and the buyers' `Visit` gained slow handshakes, partial cuts and probes, and count a probe as a dial. Their defaults are unchanged: as strict.
+- `and_beside_five_that_swallow` had its limit raised from 30 to 40 s before it was first committed, after one of its seeds took 30.14 s. The 40 s is rule E3's wait for six gateways, so it is what the client promises now, but it is **looser** than the 30 s that was once every call's wait.
+  Of 600 seeds, 8 took over 30 s and the slowest 33.1 s. Time is simulated, and no test that existed was changed: allowed.
+- The expected failure "is answered by the one good gateway of 8, ..." found the bug gone in two runs of four. When that gateway's turn lasted 3 s, it was pinged just as it was closed, so it was probed and dialled again. The reader made it speak every second, as the test meant it to, and
+  runs four clients, of which one must go unanswered. Its slowness and the wait are unchanged.

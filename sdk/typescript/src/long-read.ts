@@ -15,6 +15,8 @@ import type { Selection } from "./wire.ts";
 /** How long a read runs alone, and then how long each rival has to show that its source is faster. */
 const TRIAL_MS = 2000;
 const RESTART_MS = 200;
+/** Rule H7. A subnet that is restored from a backup gives the same `seq` to other messages, but that takes it longer than this. */
+const CARRIED_ON_WITHIN_US = 60_000_000;
 
 /** One try at all the pages. */
 interface Attempt {
@@ -133,7 +135,8 @@ export class LongRead {
     };
     const earlier = this.#mayCarryOn ? this.#furthest?.progress : undefined;
     let read = await begin(earlier);
-    if (earlier && earlier.seq !== read.result.seq) {
+    const { seq, stamp } = read.result;
+    if (earlier && (seq !== earlier.seq || stamp.timeUs - earlier.stamp.timeUs > CARRIED_ON_WITHIN_US)) {
       this.#mayCarryOn = false;
       read = await begin();
     }

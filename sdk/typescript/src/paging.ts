@@ -26,6 +26,7 @@ type Unfinished = Selection & { entries: Entry[] };
 /** How far a read had come, when its cell had run `seq` messages. */
 export interface Progress {
   seq: number;
+  stamp: Stamp;
   ranges: Entry[][];
   unfinished: Unfinished[];
   remaining: Selection[];
@@ -72,7 +73,8 @@ export class PagedRead {
   get progress(): Progress {
     const copies = new Map(this.result.ranges.map((entries) => [entries, [...entries]]));
     const unfinished = this.#unfinished.map((it) => ({ ...it, entries: copies.get(it.entries)! }));
-    return { seq: this.result.seq, ranges: [...copies.values()], unfinished, remaining: this.remaining };
+    const { seq, stamp } = this.result;
+    return { seq, stamp, ranges: [...copies.values()], unfinished, remaining: this.remaining };
   }
 
   /** Takes in the answer to `remaining`. */

@@ -24,6 +24,7 @@ const NO_SUBNET = 0xffff;
 /** Rule C9. */
 const SEARCH_GAP_MS = { fixed: 1500, jittered: 1000 };
 const LONGEST_WAIT_KEPT_MS = 20_000;
+const HURRY_AGAIN_AFTER_MS = 600_000;
 /** Rule C10. An honest gateway gives up on a handshake that has waited for longer. */
 const HANDSHAKE_MS_MAX = 10_000;
 
@@ -88,6 +89,8 @@ export class Transport {
   #lastDialed?: Source;
   /** Rule C9. When a search may next dial. */
   #searchFromMs = 0;
+  /** Rule C9. When each source may next be dialled sooner than that, or every new request in a stall would rush through them all. */
+  readonly #hurryFromMs = new Map<Source, number>();
   /** Rule C10. The sources that have said nothing since they were dialled or pinged, in their turn to be probed. */
   readonly #unheard = new Set<Source>();
   #probe?: Probe;
@@ -199,7 +202,10 @@ export class Transport {
     const [, newest] = [...this.#links].findLast(([source]) => linked.includes(source)) ?? [];
     const isTurnedAway = newest?.hasSpoken && newest.attempts.size === 0;
     const hurries = untried && isTurnedAway && ownWaitMs >= REPLICAS_AFTER_MS;
-    if (performance.now() < this.#searchFromMs && !hurries) return undefined;
+    if (performance.now() < this.#searchFromMs) {
+      if (!hurries || performance.now() < (this.#hurryFromMs.get(untried) ?? 0)) return undefined;
+      this.#hurryFromMs.set(untried, performance.now() + HURRY_AGAIN_AFTER_MS);
+    }
 
     const expired = dead && this.#isExpired(dead) ? dead : undefined;
     const source = untried ?? (hasRoom || dead ? unlinked.at(0) : undefined) ?? expired;
