@@ -9,6 +9,8 @@ It keeps its nonce, has changed nothing, and may be sent again. A rush with no f
 
 **Tests.** `no_call_is_turned_away_while_the_quota_has_room` and `nor_while_the_cells_own_quota_has_room` are expected to fail.
 
+**Fix and cost.** There is no fix, and so no cost.
+
 **Why it is left.** Let calls keep coming to a cell whose chains are stuck. Each must be sent, kept or turned away. If all are kept, memory has no bound (X49). If none is turned away below the
 tenant's quota, then in the end they are sent until it is full, and the tenant's other cells must either pass it (P25) or wait for a subnet that they do not need (B15). So one of those promises must give way, and
 this is the one breach that a client can mend by trying again.

@@ -1,6 +1,6 @@
 # Bug 69: `drill weak-makers` did not fill its blocks
 
-**How it showed.** On a quiet machine the drill's blocks were 47% full, against 90%. So the brief's first failure under load was not being tested with blocks of 2 MB.
+**How it showed.** On a quiet machine the drill's blocks were 47% full, against 90%. So the failure of top makers under load was not being tested with blocks of 2 MB.
 
 **Cause.** The test was wrong. Its load was sized for rounds of 120 ms, and they now take 50. At that pace full blocks take 38 MB a second, and the drill's links carry 25. Nor can callers fill blocks
 at a slower pace, because admission is built to keep batches from waiting: a node may have 384 KiB unfinalized (A2), and it admits less as that waits longer (V3).

@@ -23,7 +23,7 @@ that know nothing of the protocol.
   same text, and no kind may come or go. Node 0's log must replay to the same roots. A node that only listens to the messages must
   rank, finalize and certify alike, which would have caught the beacon's change.
 
-The recorder never overwrites the recording of the current version, so the only way on is `cargo xtask raise-version`.
+The recorder never makes a second recording for a version that `versions.txt` lists ([bug 38](bug-38-one-version-one-format.md)), so the only way on is `cargo xtask raise-version`.
 
 It does not see a change to when a node votes, to what it refuses to vote for, or to execution that the story does not reach.
 Those still need the author to raise the version. It also raises a false alarm when a message's field is renamed.
@@ -52,3 +52,19 @@ could be replayed, or passed off as proof of equivocation, so the version is in 
 An upgrade keeps the checkpoint, so a release must read the rows that the last one wrote. Version 4 added fields to two kinds of row, and as
 first written it would have stopped at the first old one, after discarding the log. The test of upgrades did not notice, because it makes a
 folder look older by renaming its mark. A field that is added now goes at the end of its row, and reads as its default if it is absent.
+
+## What version 8 changed
+
+| Part | Change | Bugs |
+|---|---|---|
+| voting | A block that comes late needs notice of its calls (rules N9 and A9) | [23](bug-23-long-timers.md) |
+| messages | `Slowed` is new (H9) | [92](bug-92-long-replays.md) |
+| what a block does | A skip block changes only the row of the last block (H8) | [24](bug-24-hoarded-batches.md) |
+| | A pace is bounded, and counts old forwards against the cells that began them (Q10) | [42](bug-42-stuck-chains.md), [108](bug-108-cheap-calls-widen-a-pace.md), [109](bug-109-cells-take-turns-at-a-flood.md) |
+| | Cells take turns at a renewal, and renewals of an overdraft grow rarer (Q9) | [70](bug-70-chains-held-by-a-suspension.md), [78](bug-78-endless-chains-store-for-ever.md) |
+| | A subnet that an overdraft waits for is probed (Q6) | [106](bug-106-buys-failed-in-a-long-outage.md) |
+| | Work that was held or has waited gets a turn among the backlogs (G2) | [110](bug-110-held-work-starved.md) |
+| rows | Table 26 is new. The ledger, a tenant's usage and a call that waits have new fields at their ends | 42, 70, 78, 109 |
+| the client API | `CallFor` is a new request. Gateways send it for every call, so they are upgraded after the nodes | [48](bug-48-outcome-allowance.md) |
+
+Streams are as they were. A checkpoint's records are too, but in another order ([bug 79](bug-79-one-message-waits-for-the-disk.md)), and old checkpoints are read as they are.
