@@ -287,6 +287,32 @@ fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
     assert_eq!((serves, overtaken), (true, Some(1)));
 }
 
+/// Bug 113. The first download was aimed from the empty state, whose time is decades back. The node then executes more
+/// slowly than the subnet, so only snapshots can keep it near.
+#[test]
+fn but_it_does_once_it_falls_further_behind_however_far_ahead_the_first_was() {
+    let mut churn = Churn::new(2_000, four_nodes());
+    churn.run_until(8 * SECOND, |_| false);
+    churn.sim.meddle(|sending| {
+        if matches!(sending.message, PeerMessage::FetchPiece(_)) {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    churn.sim.slow([3], Lane::State, 2 * SECOND);
+    churn.sim.wipe([3]);
+    let mut is_overtaken = false;
+    assert!(churn.run_until(60 * SECOND, |_| {
+        is_overtaken |=
+            tess_sim::take_probe_counts().contains_key("catch-up: execution overtakes a download");
+        is_overtaken
+    }));
+    churn.sim.meddle(|_| {});
+
+    let fetches = churn.run_until(60 * SECOND, |sim| sim.metric(3, "tess_snapshots_fetched_total") > 0);
+
+    assert!(fetches, "it only falls further behind\n{}", churn.sim.describe());
+}
+
 /// Bug 30. The bound is lowered so far that the calls of a few seconds pass it.
 #[test]
 fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
