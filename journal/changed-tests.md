@@ -547,3 +547,14 @@ An independent reader, who wrote none of the first three, compared each with its
   Of 600 seeds, 8 took over 30 s and the slowest 33.1 s. Time is simulated, and no test that existed was changed: allowed.
 - The expected failure "is answered by the one good gateway of 8, ..." found the bug gone in two runs of four. When that gateway's turn lasted 3 s, it was pinged just as it was closed, so it was probed and dialled again. The reader made it speak every second, as the test meant it to, and
   runs four clients, of which one must go unanswered. Its slowness and the wait are unchanged.
+
+## Runs of branches, slow checkpoints, and a block past the fastest clock (bugs 79 and 92)
+
+- `no_message_waits_5_s_for_the_disk` and `the_replay_is_as_short_when_checkpoints_take_a_minute` lost only `should_panic`. An independent reader found them as strict, and gave what is left of bug 79 an expected failure.
+- The search for cheap gas now has a second pass with the disk free, so the price of the disk no longer hides another.
+- **The simulator's limit on block time** was wrong in one case, by the judgement of both the one who found it and that reader, who wrote the change. Seed 11300051 of `ae5f673` had a block dated 1.72 s ahead, where the fastest clock led by 1.52 s.
+  A node whose clock was overruled had just seen round trips that were all one way, and read its peers 0.33 s fast. Its vote and a liar's made f + 1. Rule T2 allows that error, since no node can tell the halves of a round trip apart,
+  and P14 held. The check allowed it too, but only below the fastest clock, which no rule promises. Reading clocks low instead would hide the age of old states from a node whose clock is slow (H5).
+  The check keeps both of its limits, and is **looser** in just this: the fastest clock may also be an honest node's present reading of an honest peer's, if that is over 500 ms from its own clock. The simulator knows how long each heartbeat took,
+  so it excuses the error that was really made, and no constant. While all clocks are true nothing has changed. The seed fails with the old check and passes with the new, and so does its cause as a story:
+  `with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much`, which also demands N4's 100 ms under the same delays when the node's clock is true.

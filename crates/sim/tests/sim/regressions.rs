@@ -544,3 +544,30 @@ fn a_maker_whose_messages_are_late_dates_its_blocks_ahead_by_no_more_than_half_o
 
     assert!((180..230).contains(&lead.as_millis()), "{lead:?}");
 }
+
+/// Seed 11300051 of ae5f673. The same reading also makes the node vote, and with a liar's vote that is f + 1. The block is
+/// then further ahead than any clock, but by no more than the error of the reading and rule N4's 100 ms.
+#[test]
+fn with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much() {
+    let lead_after = |jump_s: i64| {
+        let weather = Weather { reorders: true, ..Weather::default() };
+        let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
+        sim.jump_clock([0], jump_s);
+        let dating = tess_liar::Dating::Shifted { ms: 400 };
+        sim.collude(&[1], tess_sim::Strategy { votes_on_sight: true, dating, ..tess_sim::Strategy::HONEST });
+        let mut lead = Duration::ZERO;
+        for step in 0..12_000 {
+            sim.delay([0], Duration::from_millis(if step % 230 < 150 { 800 } else { 0 }));
+            sim.run_for(SECOND / 100);
+            let certificate = sim.status(2).unwrap().certificate;
+            lead = certificate.iter().map(|it| it.header.time.since(sim.now())).fold(lead, Duration::max);
+        }
+        lead.as_millis()
+    };
+
+    let (with_true_clock, with_wrong_clock) = (lead_after(0), lead_after(-2));
+    assert!(
+        with_true_clock <= 100 && (101..500).contains(&with_wrong_clock),
+        "{with_true_clock}, {with_wrong_clock}"
+    );
+}
