@@ -1,4 +1,4 @@
-# Bug 79: one message could hold its block for over 5 s of reads from the disk
+# Bug 79: one message could hold its block for over 5 s of reads from the disk (open for slow disks)
 
 **How it showed.** A tenant kept 1,170 paths of 256 branches each, none of them in memory, and one call read the key at the end of each. That is within a message's gas, and made 291,000 reads of the disk:
 5.8 s at 20 µs a read. The subnet answers no call until the block ends, which broke promise P7. The reads were counted, not timed.
@@ -25,3 +25,11 @@ With 300,000 evenly spread rows, of which 2,000 changed between checkpoints, it 
 **Limits.** A message can still look up some 15,000 rows, each with a few dependent reads. By calculation that is 170,000 reads for evenly spread keys in 16 GB, and 230,000 in the worst shape that fits the default quota of 32 GiB.
 Those are 3.4 and 4.6 s at the 20 µs that gas assumes, so the bound does not hold on a slower disk, nor where the memory cannot hold the top of such a trie. Paths that an earlier version scattered stay so until they are
 written again. The same goes for a cut made while the node was downloading a snapshot.
+
+**What is left.** No promise asks for a disk as quick as gas assumes, so the bug is open for slower ones. `nor_for_a_disk_that_is_slower_than_gas_assumes` is expected to fail: one call looks up 14,000 evenly spread keys in 200 MB,
+with 16 MiB of memory, and makes 35,000 reads, which is 7 s at 200 µs. A cell can make each key depend on the last value, so the reads cannot be made side by side. A lower limit on one message's reads would only move the
+threshold, and fails messages that fit their gas (above). What has not been tried is to let one message run on through several blocks.
+
+**Independent attack.** It found no lost or wrong state. `runs_move_beside_cleaning_leases_downloads_and_rolling_back_and_no_version_is_harmed` mixes checkpoints, cleaning, old versions that are held for long, spills, downloads
+that share nodes with the state, rolling back, and power cuts inside a part, under four memory budgets. It was also run for 70 seeds of 10,000 steps. It fails at once if moved branches are not marked as unsaved, but 26 seeds did not notice when branches were moved beside a download, so that guard rests on reading. The rest was read, not run: a rotten or unreadable neighbour only makes a record be read alone,
+and a checkpoint writes at most seven unchanged branches for a changed one.

@@ -55,3 +55,7 @@ with checkpoints of 40 s and 150 calls a second from another subnet, over 3,000 
 No rule avoids both. While no checkpoint ends, accepted work either waits or lengthens the replay.
 
 **On a quiet machine,** with all of these fixes, the first case kept P7 in its one run. [The record](promise-check.md#drills-and-cost) has what the fixes together cost a sale.
+
+**Independent attack on H9.** It found no way to shut anyone out. With one checkpoint that never ends, a liar that asks for no calls at all, and strangers who flood the operator's own tenant, the operator and another tenant were answered within 4 s,
+and the rate was back 3 s after the lie (`under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with_the_lie`). A call that uses all of a message's gas is admitted too (`so_is_a_call_that_costs_far_more_than_the_rate_allows`).
+The cost above is real: while one honest node's checkpoint hangs, f liars can keep the whole subnet at the lowest rate.

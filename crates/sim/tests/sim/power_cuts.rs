@@ -328,6 +328,57 @@ fn a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow() 
     }
 }
 
+/// Rule H9 at its worst: one node's checkpoint never ends, a liar asks for no calls at all, and strangers flood the
+/// operator's own tenant.
+#[test]
+fn under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with_the_lie() {
+    let (mut sim, costly, cheap) = two_tenants();
+    sim.kill([0]);
+    sim.slow([1], Lane::Checkpoint, 600 * SECOND);
+    let lie_for = |sim: &mut Sim, seconds: u64| {
+        let gas = (0..seconds).map(|_| {
+            (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Slowed(Some(0))));
+            flood(sim, costly, 1..4, 1)
+        });
+        gas.sum::<u64>() / seconds
+    };
+    lie_for(&mut sim, 15);
+
+    for _ in 0..4 {
+        let (operator, client) = (sim.operator(), sim.new_client());
+        let calls =
+            [sim.begin_call(&operator, costly, "burn", &()), sim.begin_call(&client, cheap, "nothing", &())];
+        let gas = lie_for(&mut sim, 4);
+        assert!((1_000_000..20_000_000).contains(&gas), "{gas}");
+        assert!(calls.iter().all(|call| matches!(call.answer(), Some(Ok(_)))), "{}", sim.describe());
+    }
+
+    flood(&mut sim, costly, 1..4, 3);
+    assert!(flood(&mut sim, costly, 1..4, 4) > 150_000_000, "slowed execution runs 225 million");
+}
+
+/// Rule H9. Each call runs out of gas, which takes several seconds of the lowest rate.
+#[test]
+fn so_is_a_call_that_costs_far_more_than_the_rate_allows() {
+    let (mut sim, costly, _) = two_tenants();
+    let module = r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024))
+        (func (export "call:toil") (result i64) (local $turns i32)
+          (loop (drop (memory.grow (i32.const -1)))
+            (br_if 0 (i32.ne (i32.const 7000) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
+          (i64.const 1)))"#;
+    let [heavy, _] = move_in(&mut sim, 0, TenantId(2), Quotas::default(), &wat::parse_str(module).unwrap());
+    sim.slow(0..2, Lane::Checkpoint, 600 * SECOND);
+    flood(&mut sim, costly, 0..4, 20);
+
+    for _ in 0..6 {
+        let client = sim.new_client();
+        let call = sim.begin_call(&client, heavy, "toil", &());
+        let gas = flood(&mut sim, costly, 0..4, 4);
+        assert!(gas < 30_000_000, "{gas}");
+        assert!(matches!(call.answer(), Some(Ok(_))), "{}", sim.describe());
+    }
+}
+
 /// Begins a chain of calls that never ends, in which each step takes a million gas.
 fn begin_endless_chain(sim: &mut Sim, cheap: CellId) {
     let forward = encode(&(

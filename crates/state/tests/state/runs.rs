@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use tess_disk::{Disk, File, MemoryDisk};
-use tess_state::{Progress, State};
+use tess_state::{Checkpoint, Download, Progress, Received, State};
 
 use crate::model::*;
 
@@ -215,4 +215,139 @@ fn rot_in_a_run_that_would_be_moved_does_not_fail_the_checkpoint() {
         rotted += usize::from(state.health().is_err());
     }
     assert!(rotted > 20, "the rot was found only {rotted} times");
+}
+
+/// A state that does all that a replica's does, in any order, beside a model of each version that it holds.
+struct Rough {
+    rng: Rng,
+    disk: MemoryDisk,
+    budget: usize,
+    state: State,
+    version: u64,
+    floor: u64,
+    held: BTreeMap<u64, Model>,
+    /// The version that is durable, and the one that is being saved.
+    saved: BTreeMap<u64, Model>,
+    part: Option<Checkpoint>,
+    download: Option<(Download, State, Model)>,
+}
+
+impl Rough {
+    fn new(seed: u64) -> Self {
+        let (disk, budget) = (MemoryDisk::new(), [0, 60_000, 400_000, ROOMY][seed as usize % 4]);
+        let (mut state, held) = (open(&disk, budget).0, BTreeMap::from([(0, Model::new())]));
+        state.commit(0).unwrap();
+        save(&mut state, 0);
+        let (rng, saved) = (Rng::with_seed(seed), held.clone());
+        Self { rng, disk, budget, state, version: 0, floor: 0, held, saved, part: None, download: None }
+    }
+
+    fn step(&mut self) {
+        let any = *self.held.keys().nth(self.rng.usize(..self.held.len())).unwrap();
+        let newest = *self.held.last_key_value().unwrap().0;
+        match self.rng.u32(..200) {
+            0..50 => self.execute(newest),
+            // The oldest stay for long, as leased states do.
+            50..100 if any != newest && self.held.len() > 6 => {
+                if self.held.keys().nth(1) < Some(&any) || self.rng.u8(..16) == 0 {
+                    self.state.release(any);
+                    self.held.remove(&any);
+                }
+            }
+            100..130 if self.part.is_none() && any > self.floor => {
+                self.floor = any;
+                self.saved.insert(any, self.held[&any].clone());
+                self.part = Some(begin_saving(&mut self.state, any));
+            }
+            130..134 if self.part.is_none() => {
+                self.part = self.state.spill(self.held.keys().copied()).unwrap();
+            }
+            134..138 => self.state.close_unused_segments(),
+            138..140 => assert_holds(&mut self.state, any, &self.held[&any]),
+            140 if any >= self.floor => {
+                self.state.roll_back(any).unwrap();
+                self.held.split_off(&(any + 1));
+            }
+            141 if self.rng.bool() => self.aim_download(newest),
+            142 if self.rng.u8(..4) == 0 => self.download = None,
+            143 if self.rng.u8(..4) == 0 => self.cut_power(),
+            144..160 => self.fetch(),
+            _ => self.write(),
+        }
+    }
+
+    fn execute(&mut self, newest: u64) {
+        let mut model = self.held[&newest].clone();
+        change_combs(&mut self.state, &mut model, &mut self.rng);
+        self.version += 1;
+        self.state.commit(self.version).unwrap();
+        self.held.insert(self.version, model);
+        self.download.take_if(|(download, ..)| download.version() <= self.version);
+    }
+
+    fn write(&mut self) {
+        let Some(part) = self.part.take() else { return };
+        match self.state.checkpointed(part.write().unwrap()).unwrap() {
+            Progress::More(part) => self.part = Some(part),
+            Progress::Durable(version) => self.saved.retain(|saved, _| *saved >= version),
+            Progress::Done => {}
+        }
+    }
+
+    fn aim_download(&mut self, newest: u64) {
+        let (mut model, version) = (self.held[&newest].clone(), self.version + 200);
+        (0..4).for_each(|_| change_combs(&mut State::in_memory(), &mut model, &mut self.rng));
+        let (server, root) = state_of(&model, version);
+        let mut download = self.download.take().map_or(Download::new(version, root), |(it, ..)| it);
+        download.retarget(version, root);
+        self.download = Some((download, server, model));
+    }
+
+    fn fetch(&mut self) {
+        let Some((download, server, _)) = &mut self.download else { return };
+        for request in download.requests(&mut self.state, 3) {
+            assert_eq!(download.receive(&mut self.state, server.serve(&request)), Received::True);
+        }
+        if let Some((download, _, model)) = self.download.take_if(|(download, ..)| download.is_complete()) {
+            (self.version, self.floor) = (download.version(), download.version());
+            download.finish_keeping(&mut self.state, |old| old % 2 == 0).unwrap();
+            self.held.retain(|old, _| old % 2 == 0);
+            self.held.insert(self.version, model);
+        } else if let Some((download, ..)) = self.download.as_mut().filter(|_| self.part.is_none()) {
+            self.part = download.spill(&mut self.state).unwrap();
+        }
+    }
+
+    /// It falls at any step of the part that is being written.
+    fn cut_power(&mut self) {
+        self.held.iter().for_each(|(version, model)| assert_holds(&mut self.state, *version, model));
+        self.disk.fail_after(self.rng.u64(..8));
+        _ = self.part.take().map(Checkpoint::write);
+        self.disk.repair();
+        self.disk.power_cut(self.rng.u64(..));
+        let (state, version) = open(&self.disk, self.budget);
+        let damage = state.damage_at_open();
+        assert!(damage.iter().all(|it| it.contains("manifest")), "more than a torn manifest: {damage:?}");
+        (self.state, self.floor, self.download) = (state, version.unwrap(), None);
+        self.saved.retain(|version, _| *version == self.floor);
+        self.held = self.saved.clone();
+        assert_holds(&mut self.state, self.floor, &self.held[&self.floor]);
+    }
+}
+
+#[test]
+fn runs_move_beside_cleaning_leases_downloads_and_rolling_back_and_no_version_is_harmed() {
+    for seed in 0..4 {
+        let mut rough = Rough::new(seed);
+        (0..4_000).for_each(|_| rough.step());
+        rough.cut_power();
+    }
+    let reached = tess_failpoints::take_probe_counts();
+    for probe in [
+        "checkpoint: segments are cleaned",
+        "checkpoint: an old version is spilled",
+        "checkpoint: a version is saved during a download",
+    ] {
+        assert!(reached.contains_key(probe), "never reached: {probe}");
+    }
 }
