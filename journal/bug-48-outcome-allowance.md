@@ -14,7 +14,7 @@ That left the cells that do give them. A lying node can fill the allowance at an
 must not count, or a subnet that is cut off would stop calls that do not need it ([bug 41](bug-41-outcome-room-of-unanswered-calls.md)). So each author has a part beyond the allowance, which only its own calls can use, and only
 while the allowance is full (rule O5). By then the stranger holds too much to be let in, and honest nodes' parts go to the others.
 
-If the stranger's calls came through a gateway, it was the gateway that held too much, and its other users were refused for 90 s. So a gateway sends each call as `CallFor`, with an *alias* for its client's address. A node lets an alias
+If the stranger's calls came through a gateway, it was the gateway that held too much, and its other users were refused for 90 s. So a gateway sends each call to a small tenant as `CallFor`, with an *alias* for its client's address. A node lets an alias
 hold a quarter of its gateway's share, and charges what it holds beyond that to the alias alone. An alias counts only at the address that gave it, so nobody can use up another's. A gateway makes them with a secret key, and believes
 its clients' own aliases only if their address is reserved. A reserved address that gives none may be a load balancer, so each of its calls gets its own. Gateways that stand in front of a gateway
 use the address's digest, which is the same at all of them, so an address has two aliases at most at the inner one: one for coming directly, and one for them all. An address that invents aliases gains nothing: once it is over its share, the aliases must stay under three quarters of it, and three that each take a fifth of what is free
@@ -38,7 +38,8 @@ about 75 and 32 of the largest replies in 90 s. Those figures grow with the stor
 The rows of usage and of marks each have a new field, and the top byte of a receipt's number names the part. A part is small: with those figures it holds 39 of the largest replies.
 A liar can bring a tenant to twice its allowance, where early calls are turned away, so that a client whose calls arrive out of order must send them again.
 
-The socket has a tenth kind of request, which adds 5 bytes to each call from a gateway. A new gateway can pass no call to an old node, so gateways are upgraded last. Clients need not know it. Nodes learn which calls through
+The socket has a tenth kind of request, which adds 5 bytes to a call from a gateway. At first it was sent for every call, which broke a proxy that knew only the older requests. Now calls go on as they came
+if the gateway has read that their tenant has 8 GiB or more (`calls_have_aliases_unless_their_tenant_is_known_to_have_ample_room`), so a quota that is lowered takes 5 s to bring aliases. A new gateway can pass no other call to an old node, so gateways are upgraded last. Clients need not know it. Nodes learn which calls through
 a gateway came from one address, but nothing about the address. An inner gateway learns 16 bits of it, and one pair in 65,536 of its outer gateways' clients shares an alias. While the allowance is full, a gateway's client may have three calls under way at each node, with the figures above.
 
 **Still open.** Three addresses behind one gateway can still shut out its other users for 90 s, since a node cannot tell them from one address that invents aliases. So can a gateway's honest users, if they hold more than its share of what

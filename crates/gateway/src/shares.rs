@@ -24,6 +24,8 @@ pub(crate) struct Shares {
     started: Instant,
     next_read: Instant,
     outcomes: OutcomeShares,
+    /// The tenants whose allowances for outcomes cannot run short.
+    ample: HashSet<TenantId>,
     /// With their owners, whose keys take no place.
     short_of_keys: HashMap<TenantId, PublicKey>,
     /// The first calls to those tenants that are under way or were accepted, each with when it stops counting.
@@ -32,8 +34,15 @@ pub(crate) struct Shares {
 
 impl Shares {
     pub(crate) fn new(now: Instant) -> Self {
-        let (short_of_keys, new_keys) = Default::default();
-        Self { started: now, next_read: now, outcomes: OutcomeShares::of_gateway(), short_of_keys, new_keys }
+        let (ample, short_of_keys, new_keys) = Default::default();
+        Self {
+            started: now,
+            next_read: now,
+            outcomes: OutcomeShares::of_gateway(),
+            ample,
+            short_of_keys,
+            new_keys,
+        }
     }
 
     fn time(&self, now: Instant) -> Time {
@@ -63,9 +72,16 @@ impl Shares {
             Some((id(key).filter(|id| short.contains(id))?, decode::<Tenant>(terms).ok()?.owner))
         });
         self.short_of_keys = owners.collect();
-        self.outcomes.follow(tenants.entries.iter().filter_map(|(key, terms)| {
-            Some((id(key)?, OutcomeRoom::unused(&decode::<Tenant>(terms).ok()?.quotas).if_scarce()?))
+        let rooms = Vec::from_iter(tenants.entries.iter().filter_map(|(key, terms)| {
+            Some((id(key)?, OutcomeRoom::unused(&decode::<Tenant>(terms).ok()?.quotas).if_scarce()))
         }));
+        self.ample = rooms.iter().filter(|(_, room)| room.is_none()).map(|(id, _)| *id).collect();
+        self.outcomes.follow(rooms.into_iter().filter_map(|(id, room)| Some((id, room?))));
+    }
+
+    /// Whether nodes may have a use for aliases. If not, calls are passed on as they came, and say nothing of their addresses.
+    pub(crate) fn needs_aliases(&self, tenant: TenantId) -> bool {
+        !self.ample.contains(&tenant)
     }
 
     /// Counts a call against its address. Returns false, and counts nothing, if that has had its share.
@@ -138,5 +154,22 @@ mod tests {
         });
 
         assert_eq!(taken, [10, NEW_KEYS_MAX]);
+    }
+
+    #[test]
+    fn calls_have_aliases_unless_their_tenant_is_known_to_have_ample_room() {
+        let (mut shares, id) = (Shares::new(Instant::now()), TenantId(1));
+        let mut needs_aliases_with = |storage_bytes| {
+            let quotas = Quotas { storage_bytes, ..Quotas::default() };
+            let tenant =
+                Tenant { name: "shop".into(), owner: SecretKey::from_seed([1; 32]).public(), quotas };
+            let page = |entries| Page { entries, rest: None };
+            let terms = vec![(keys::tenant(id).into(), encode(&tenant).into())];
+            shares.follow(&[page(Vec::new()), page(Vec::new()), page(terms)]);
+            [id, TenantId(2)].map(|id| shares.needs_aliases(id))
+        };
+
+        assert_eq!(needs_aliases_with(Quotas::default().storage_bytes), [false, true]);
+        assert_eq!(needs_aliases_with(16 << 20), [true, true]);
     }
 }

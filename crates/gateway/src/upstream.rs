@@ -107,7 +107,7 @@ impl Upstream {
         session: SessionId,
         call: SignedCall,
         pass: Option<Bytes>,
-        alias: Alias,
+        alias: Option<Alias>,
         cancel: CancelToken,
     ) {
         let (events, id, subnet) = (self.events.clone(), call.id(), call.cell().subnet);

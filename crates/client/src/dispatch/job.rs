@@ -29,7 +29,7 @@ pub enum Job {
     Relay {
         call: SignedCall,
         pass: Option<Bytes>,
-        alias: Alias,
+        alias: Option<Alias>,
         cancel: CancelToken,
         listener: OutcomeListener,
     },
@@ -106,7 +106,7 @@ pub(super) enum Work {
 /// Who waits for a call.
 pub(super) enum Caller {
     Client { client: Client, done: Done<Receipt> },
-    Relay { pass: Option<Bytes>, alias: Alias, cancel: CancelToken, listener: OutcomeListener },
+    Relay { pass: Option<Bytes>, alias: Option<Alias>, cancel: CancelToken, listener: OutcomeListener },
 }
 
 /// A job, and what has been tried for it.
@@ -271,7 +271,7 @@ impl Work {
             at => Request::Query(tag, Query { subnet, at, ranges: ranges.clone() }),
         };
         match self {
-            Self::Call { call, caller: Caller::Relay { pass, alias, .. }, .. } => {
+            Self::Call { call, caller: Caller::Relay { pass, alias: Some(alias), .. }, .. } => {
                 Request::CallFor(call.clone(), pass.clone(), *alias)
             }
             Self::Call { call, .. } => match self.pass() {
