@@ -321,7 +321,7 @@ impl Traffic {
             self.cells[slot.0].row.message_gas = self.usage_mut(id.tenant).message_gas;
         }
         let row = &self.cells[slot.0].row;
-        self.state.write(&keys::cell(id), row);
+        self.state.write_long(&keys::cell(id), row);
         self.router.backlogs.update(id, row);
     }
 }

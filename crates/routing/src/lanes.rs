@@ -127,9 +127,9 @@ impl Traffic {
         lanes.retain(|_, used| *used != LaneBytes::default());
         if lanes.is_empty() {
             self.router.lanes.remove(&peer);
-            self.state.delete(&layout::lanes(peer));
+            self.state.delete_long(&layout::lanes(peer));
         } else {
-            self.state.write(&layout::lanes(peer), lanes);
+            self.state.write_long(&layout::lanes(peer), lanes);
         }
     }
 }

@@ -4,8 +4,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
-use tess_protocol::{CellId, SubnetId, TenantId, Time, decode};
-use tess_state::State;
+use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
+use tess_state::{State, VALUE_BYTES_MAX};
 
 use crate::bounds::ROW_OVERHEAD_BYTES;
 use crate::outcomes::append;
@@ -27,6 +27,7 @@ const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
 const WARM_NODES: u8 = 32;
+const RESTS: u8 = 33;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -136,6 +137,11 @@ pub(crate) fn lane_queues(peer: SubnetId) -> Vec<u8> {
     of_lanes(peer, 2)
 }
 
+/// Under it, [`numbered`] from 0, are the parts of a long row after the first. No such prefix begins another.
+fn rest_of(key: &[u8]) -> Vec<u8> {
+    encode(&(PRIVATE, RESTS, key))
+}
+
 fn of_lanes(peer: SubnetId, part: u8) -> Vec<u8> {
     let [high, low] = peer.0.to_be_bytes();
     vec![PRIVATE, LANES, high, low, part]
@@ -174,20 +180,40 @@ pub trait Rows {
     /// The first row under `prefix`, with its key.
     fn first<T: BorshDeserialize>(&mut self, prefix: Vec<u8>) -> Option<(Vec<u8>, T)>;
 
+    /// Not for long rows.
     fn read_all<T: BorshDeserialize>(&mut self, prefix: Vec<u8>, visit: impl FnMut(&[u8], T));
 
-    /// Returns the row's [`row_bytes`].
+    /// Returns the row's [`row_bytes`]. It must fit in one value whatever happens, or else every replica stops.
     fn write(&mut self, key: &[u8], row: &impl BorshSerialize) -> u64;
+
+    /// For a row that may outgrow one value, as any may that has an entry for each tenant. What does not fit under its key
+    /// goes in further values, which [`Rows::read`] and [`Rows::first`] join.
+    fn write_long(&mut self, key: &[u8], row: &impl BorshSerialize);
+
+    fn delete_long(&mut self, key: &[u8]);
 }
 
 impl Rows for State {
     fn read<T: BorshDeserialize>(&mut self, key: &[u8]) -> Option<T> {
-        self.get(key).map(decode_row)
+        let value = self.get(key)?;
+        if value.len() < VALUE_BYTES_MAX {
+            return Some(decode_row(value));
+        }
+        let (mut whole, rest) = (value.to_vec(), KeyRange::under(rest_of(key)));
+        self.scan(&rest.start, &rest.end, |_, part| {
+            whole.extend(part);
+            true
+        });
+        // If the disk has failed meanwhile, parts are missing.
+        self.health().is_ok().then(|| decode_row(&whole))
     }
 
     fn first<T: BorshDeserialize>(&mut self, prefix: Vec<u8>) -> Option<(Vec<u8>, T)> {
         let range = KeyRange::under(prefix);
-        self.next(&range.start, &range.end).map(|(key, value)| (key.to_vec(), decode_row(value)))
+        let (key, value) = self.next(&range.start, &range.end)?;
+        let key = key.to_vec();
+        let row = if value.len() < VALUE_BYTES_MAX { decode_row(value) } else { self.read(&key)? };
+        Some((key, row))
     }
 
     fn read_all<T: BorshDeserialize>(&mut self, prefix: Vec<u8>, mut visit: impl FnMut(&[u8], T)) {
@@ -200,6 +226,30 @@ impl Rows for State {
 
     fn write(&mut self, key: &[u8], row: &impl BorshSerialize) -> u64 {
         row_bytes(key, self.put_with(key, |value| append(row, value)))
+    }
+
+    fn write_long(&mut self, key: &[u8], row: &impl BorshSerialize) {
+        delete_rest(self, key);
+        let mut rest = Vec::new();
+        self.put_with(key, |value| {
+            append(row, value);
+            rest = value.split_off(value.len().min(VALUE_BYTES_MAX));
+        });
+        for (part, number) in rest.chunks(VALUE_BYTES_MAX).zip(0..) {
+            self.put(&numbered(rest_of(key), number), part);
+        }
+    }
+
+    fn delete_long(&mut self, key: &[u8]) {
+        delete_rest(self, key);
+        self.delete(key);
+    }
+}
+
+fn delete_rest(state: &mut State, key: &[u8]) {
+    if state.get(key).is_some_and(|value| value.len() == VALUE_BYTES_MAX) {
+        let rest = KeyRange::under(rest_of(key));
+        state.delete_range(&rest.start, &rest.end);
     }
 }
 
@@ -219,4 +269,37 @@ pub(crate) fn added_field<T: BorshDeserialize + Default>(row: &mut impl Read) ->
 /// Skips an added field that is no longer used. It keeps its place, since later fields follow it.
 pub(crate) fn retired_field<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
     added_field::<T>(row).map(|_| T::default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_row_reads_back_whole_and_leaves_nothing_behind() {
+        const MAX: usize = VALUE_BYTES_MAX;
+        let row_of = |bytes: usize| Vec::from_iter((4..bytes).map(|index| (index % 251) as u8));
+        let (mut state, mut version) = (State::in_memory(), 0);
+        let mut root = |state: &mut State| {
+            version += 1;
+            state.commit(version).unwrap()
+        };
+        // Its key begins with the other's.
+        state.write_long(b"row\0", &row_of(MAX + 9));
+        let without = root(&mut state);
+        for bytes in [9, MAX - 1, MAX, MAX + 1, 3 * MAX + 1, 2 * MAX, MAX + 1, MAX, 2 * MAX, 9, 2 * MAX] {
+            let row = row_of(bytes);
+            state.write_long(b"row", &row);
+            assert!(state.read(b"row") == Some(row.clone()), "{bytes}");
+            assert!(state.first(b"r".into()) == Some((b"row".into(), row.clone())), "{bytes}");
+            if bytes <= MAX {
+                let mut plain = State::in_memory();
+                plain.write_long(b"row\0", &row_of(MAX + 9));
+                plain.write(b"row", &row);
+                assert_eq!(root(&mut state), root(&mut plain), "{bytes}");
+            }
+        }
+        state.delete_long(b"row");
+        assert_eq!(root(&mut state), without);
+    }
 }
