@@ -26,7 +26,7 @@ Nothing is refused and no gas changes. None of the four counts as a tenant's sto
 - `a_subnet_goes_on_with_more_paces_in_flight_than_one_value_holds` is the case above, through real calls. Every call gets its answer, and table 33 is empty at the end.
 - `a_cell_may_have_messages_waiting_from_every_tenant`, `every_tenant_may_have_messages_in_one_stream` and `a_mark_may_name_every_author_for_many_tenants` drive routing alone.
 
-`a_long_row_reads_back_whole_and_leaves_nothing_behind` tries the sizes on both sides of the limit. The bug was not run on real processes.
+`a_long_row_reads_back_whole_and_leaves_nothing_behind` tries the sizes on both sides of the limit, and `values_of_the_largest_size_are_downloaded_and_saved` takes full values through a snapshot and a checkpoint. The bug was not run on real processes.
 
 **Cost.** Table 33 is new, and each write of such a row looks its key up once more. A long row is still written whole by each block that touches it, which for the ledger is every block, and no gas is charged for its length.
 So very many paces make blocks slower. That was not measured.

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Checkpoint, Download, Error, Received, SnapshotResponse, State, Version};
+use tess_state::{Checkpoint, Download, Error, Received, SnapshotResponse, State, VALUE_BYTES_MAX, Version};
 
 use crate::model::*;
 
@@ -382,4 +382,13 @@ fn versions_that_are_kept_outlast_downloads_and_later_checkpoints() {
         disk.power_cut(seed);
         assert_holds(&mut open(&disk, 1 << 20).0, version, &model);
     }
+}
+
+#[test]
+fn values_of_the_largest_size_are_downloaded_and_saved() {
+    let (disk, mut model) = (MemoryDisk::new(), rows(1_000, &mut Rng::with_seed(0)));
+    model.extend((0..5).map(|part| (vec![5, 33, part], vec![part; VALUE_BYTES_MAX])));
+    let (mut client, _) = Scene::new(model.clone(), open(&disk, 1 << 20).0).finish();
+    save(&mut client, 1);
+    assert_holds(&mut open(&disk, 1 << 20).0, 1, &model);
 }
