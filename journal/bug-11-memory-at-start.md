@@ -28,4 +28,9 @@ of memory do so together, as when many blocks become final at once. If the subne
 The state's worker now reports such heights, and the pin moves to the newest certified state that is held.
 `cold_states::a_node_that_is_short_of_memory_offers_a_state_that_it_still_has` failed first, with one node of four down and one wiped. It has not been run on real processes.
 
-By reading, a state that rule J2 is to pin can be freed in the same way, if it lies among over 256 empty blocks that wait to be executed. That pin is then withdrawn. No run has shown a node to wait for it.
+A third attack found two holes in that, both mended. Each test failed first, and neither hole was run on real processes.
+
+- *A stall for good, in 1 of 500 seeds.* The pin went back to a held state, but the batches after that had been freed in favour of the pins that were gone. The wiped node fetched the state, and could not execute on.
+  A node now keeps the batches after the newest certified state that it holds (`and_it_still_has_the_batches_after_that_state`). While certificates come too late, that takes more memory.
+- *A lost pin.* A state that rule J2 was to pin was freed, because sixteen empty blocks were handed to execution with it. Only four are now (`nor_does_it_free_a_state_that_it_must_pin_again`).
+  A stall would need every live node to lose its pin, and no run showed one.

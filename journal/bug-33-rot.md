@@ -13,7 +13,8 @@ states, and no restart helped, although every row was sound on three disks.
   the whole checkpoint, and makes a trie of it in which the unreadable records are missing. A download takes from that trie whatever is sound, and peers can
   fetch from it. One pass finds all the damage, so a disk with many bad records does not go out of service once for each.
   The node also reads its log's batches back, as at a start. It had freed them because its pins could be fetched instead (J1), and those are gone.
-  Whenever it turns to another snapshot, it fills that draft's holes from all its other drafts, since its sources may be damaged too.
+  Whenever it turns to another snapshot, it fills that draft's holes from all its other drafts, since its sources may be damaged too. That draft replaces any earlier one of its root,
+  and it asks for its holes from a different one on each time.
 
 `tess_scrubbed_bytes_total` and `tess_damaged_records_total` count both, and damage raises `tess_states_distrusted_total` as before.
 
@@ -41,3 +42,7 @@ A second attack ran code, and found two ways in which a subnet whose nodes were 
   It showed on four real nodes with 300 flipped bits each, in the second of two tries. With the fix they mended each other three times of three.
 
 [Ordeals](simulator.md#ordeals), which lay rot over outages, downloads, restores and power cuts, found only a stall that was [bug 11](bug-11-memory-at-start.md)'s.
+
+A third attack lost up to 143 rows, each on all disks but one, from checkpoints that had different keys. In 3 of 11 seeds the nodes took turns at each other for ever, for two reasons. Each turn began a new draft, so once
+there were sixteen, what the last turn had gained was given up as the least. And a source stops at the first record that it lacks, which was the same in every turn. `so_do_disks_that_must_take_many_turns_at_it` failed first.
+Mending that much takes up to a minute in the simulator, and was not run on real processes. Reading the batches back held under power cuts and late pieces.

@@ -519,6 +519,7 @@ An independent reader, who wrote none of the first three, compared each with its
 - `an_endless_chain_stops_storing_once_the_overdraft_is_spent` had its setup moved into a helper, unchanged: as strict.
 - `turmoil` also demands that no cell's pace is left: stricter.
 - That reader had `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` cut the ledger's new map off too, so that it still makes version 7's row. What it demands is unchanged.
+  A second reader checked that: the 18 bytes are the new map's length and its one entry, so the row is version 7's as before, and the test is as strict.
 
 ## Outages and late blocks (bugs 1, 23 and 24)
 

@@ -1123,3 +1123,56 @@ fn a_call_that_has_waited_runs_though_its_tenants_other_cells_stay_busy() {
 
     assert_eq!(calls.map(|call| net.verdict(call)), [Verdict::Accepted, BUSY, replied(&())]);
 }
+
+/// Bug 110, as far as it is open. Each block is used up by one message that has just come, so the shop never has a backlog.
+#[test]
+#[should_panic(expected = "calls that need wait no longer got no turn")]
+fn and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block() {
+    let mut net = net_with_room(3, 1, 1_000);
+    let [wallet, section, sink, source] = net.probes([0, 1, 0, 2]);
+    let senders = Vec::from_iter((10..20).map(|number| net.probe(2, SHOP, number)).chain([source]));
+    net.cut_off.insert(1);
+    let calls = [&buy(section)[..], &buy(section), &[]].map(|ops| net.send(ALICE, wallet, ops));
+    net.block(0);
+
+    net.gas = 1_000_000;
+    for (round, sender) in (0..150).zip(senders.iter().cycle()) {
+        net.send(round, *sender, &[Send(ask(sink, &[Burn(1_300_000)], 0))]);
+        net.round();
+    }
+
+    let verdicts = calls.map(|call| net.verdict(call));
+    assert!(
+        verdicts == [Verdict::Accepted, BUSY, replied(&())],
+        "calls that need wait no longer got no turn"
+    );
+}
+
+/// Bug 110, as far as it is open. The pace is full of stuck chains, so only the one call of each block goes on (rule Q10). That
+/// goes to the two wallets in turn, and the shop's lap comes to them in every second block.
+#[test]
+#[should_panic(expected = "a wallet's paced calls got no turn")]
+fn and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs() {
+    let mut net = Net::of(3);
+    net.admit(RIVAL, Quotas::default());
+    let [healthy, slow] = net.probes([1, 2]);
+    let wallets = [20, 21].map(|number| net.probe(0, SHOP, number));
+    let busy = Vec::from_iter((30..36).map(|number| net.probe(0, SHOP, number)));
+    let rival = net.probe(0, RIVAL, 1);
+    net.cut_off.insert(2);
+    for wallet in wallets {
+        net.send(BOB, rival, &[Flood(ask(wallet, &through(healthy, slow), 0), 100)]);
+    }
+    net.round();
+
+    net.gas = 1_000_000;
+    let [before, after] = [0..20, 20..120].map(|rounds| {
+        for round in rounds {
+            busy.iter().for_each(|cell| _ = net.send(round, *cell, &[Burn(300_000)]));
+            net.round();
+        }
+        wallets.map(|wallet| net.count(wallet))
+    });
+
+    assert!(after[0] > before[0] && after[1] > before[1], "a wallet's paced calls got no turn");
+}

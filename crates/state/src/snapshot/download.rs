@@ -166,6 +166,12 @@ impl Download {
             } else {
                 state.health().and_then(|()| state.start_draft(self.root)).ok()
             };
+            // Rule J11. A damaged source stops at the first want that it lacks, so that must not be the same in each turn.
+            if let Some(wants) = self.wants.as_mut().filter(|_| state.salvaged.is_some()) {
+                let scattered = (self.next_number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+                let first = scattered.checked_rem(wants.len()).unwrap_or(0);
+                wants.rotate_left(first);
+            }
         }
     }
 }
