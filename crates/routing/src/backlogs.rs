@@ -57,7 +57,7 @@ impl Backlogs {
         if row.stored() == 0 && !self.cells.contains_key(&cell) {
             return;
         }
-        // Rule Q10. Those are paced where they come in. If they counted, another tenant could keep the cell's clients out.
+        // Rules I5 and Q10 bound those where they come in. If they counted, another tenant could keep the cell's clients out.
         let own = row.stored().saturating_sub(row.waiting_for_others.into());
         let gas = own * row.message_gas.get();
         let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
@@ -123,8 +123,9 @@ impl Traffic {
             let has_used_none = cell.row.has_large_outcome_until <= self.router.ledger.running;
             account.has_room_for_outcomes() || (has_used_none && account.has_reserve_for_outcomes())
         };
-        cell.waiting() < LIGHT_MESSAGES
-            && cell.waiting() * cell.row.message_gas.get() < LIGHT_GAS
+        let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
+        own < LIGHT_MESSAGES
+            && own * cell.row.message_gas.get() < LIGHT_GAS
             && self.router.account(cell.id.tenant).is_some_and(has_room_for_outcomes)
     }
 

@@ -43,7 +43,7 @@ pub struct CellRow {
     /// Its forwards in chains that other tenants began, which count against none of its quotas (rule Q1).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) unanswered_for_others: Unanswered,
-    /// How many of the messages in its inbox its own tenant has forwarded in such chains (rule Q10).
+    /// How many of the messages in its inbox are part of such chains (rules G5 and U8).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) waiting_for_others: u32,
 }
@@ -78,10 +78,9 @@ impl OpenCell {
     }
 }
 
-/// Whether it is a call from the cell's own tenant, in a chain that another began.
-fn is_forwarded_for_another(Message { to, body, way_back }: &Message) -> bool {
-    matches!(body, Body::Call { from, .. } if from.tenant == to.tenant)
-        && way_back.origin_other_than(to.tenant).is_some()
+/// Whether it is a call or an answer in a chain that another tenant began.
+fn is_for_another(message: &Message) -> bool {
+    message.way_back.origin_other_than(message.to.tenant).is_some()
 }
 
 impl Traffic {
@@ -179,7 +178,7 @@ impl Traffic {
     pub(crate) fn enqueue(&mut self, slot: Slot, message: Message) {
         self.usage_mut(message.to.tenant).waiting += 1;
         let cell = &mut self.cells[slot.0];
-        cell.row.waiting_for_others += u32::from(is_forwarded_for_another(&message));
+        cell.row.waiting_for_others += u32::from(is_for_another(&message));
         self.arrivals.push(&mut cell.arrivals, message);
         cell.is_changed = true;
         self.wake(slot);
@@ -221,9 +220,9 @@ impl Traffic {
             self.state.delete(&key);
             message
         };
-        // Version 6 did not count them.
+        // Earlier versions counted only some of them, or none.
         cell.row.waiting_for_others =
-            cell.row.waiting_for_others.saturating_sub(is_forwarded_for_another(&message).into());
+            cell.row.waiting_for_others.saturating_sub(is_for_another(&message).into());
         cell.is_changed = true;
         let usage = self.usage_mut(message.to.tenant);
         usage.waiting = usage.waiting.saturating_sub(1);

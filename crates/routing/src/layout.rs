@@ -62,7 +62,7 @@ pub(crate) fn inboxes() -> Vec<u8> {
     vec![PRIVATE, INBOXES]
 }
 
-pub(crate) fn inbox(cell: CellId) -> Vec<u8> {
+pub fn inbox(cell: CellId) -> Vec<u8> {
     let mut key = of_tenant(INBOXES, cell.tenant);
     key.extend(cell.number.to_be_bytes());
     key
