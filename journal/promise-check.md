@@ -354,3 +354,67 @@ Each ran once, with the machine to itself. The first row is of protocol version 
 | `guard4`, `guard13` and `bigreplay` of the outside check, side by side | no violation. Their misses above were on a busy machine, and stand |
 
 The other drills, the whole gauntlet and a large search of seeds have not been run on version 7.
+
+## A seventh check, on protocol version 8
+
+The same outside check, against the same saved list, with fourteen more runs. All 85 were played once, on one release build, ten at a time, at a load average of 20 to 79 on 32 cores. The build was of the commit
+"Refuse a stop that the log has passed…", with the protocol version raised to 8 by hand. **Later commits are not covered**, and they include changes to routing, aliases, pins, large rows and the TypeScript client.
+
+**No run forked, lost a saved call, gave a wrong answer, lost money, had a node crash, or said `busy` undeservedly.** They saved 639,000 calls among 7,100 faults and repairs, and 77 passed. The checker caught all 31 of its controls.
+The only errors in the nodes' logs were in `damage1`, `rot4` and `misc4`, which plant them. **It found one new bug**, [114](bug-114-anothers-answers-close-a-cell.md).
+
+A sale under chaos, and the trials `squeeze`, `rush`, `gift-chains` and `seat-14c`, passed the project's own checker on that build, with nothing unanswered. The buyers of `rush` waited 817% of the target.
+
+### What is new
+
+| Runs | What they do | On version 7 |
+|---|---|---|
+| `up7`, `up7full`, `up7big` | Upgrades from a real build of version 7, like those from 5 and 6. In the nine, 84 to 229 calls were accepted and unanswered at the stop | |
+| `aliases` | True and forged calls as `CallFor`. A stranger with invented aliases gets delayed large replies, through a user's gateway and directly (bug 48) | fails only because it has no `CallFor` |
+| `heights` | One address renews heights directly, for invented readers and through two gateways, beside readers who hold three and two (bug 68) | passed |
+| `backdate` | Four liars of 13, beside an honest node that is 5 s away (bug 23) | flagged only as below |
+| `uneven7` | Slow nodes that differ, with and without f of them. A call sent to any one must be answered (rules N9 and A9). They took 15 to 26 s | not run |
+| `floods`, `floods2`, `floods3` | A rival's 60 cells flood a shop's front cell in turns, and then its other cells are flooded too (bugs 109 and 110). The second has costlier calls, and the third three times as many | `floods` passed |
+| `stuck` | One cell's chains are stuck beyond a healthy subnet, and its sibling's must go on (bug 42) | passed |
+| `slowcp` | Checkpoints that take 7 and 30 s under load, each followed by a power cut (bug 92) | passed |
+| `longread` | The TypeScript client reads 900 KB while sources lose its heights and all rows are rewritten (bug 124). Its sockets are counted while all sources are silent | not run |
+| `secrets` | Modes of secret files, secrets in logs and errors, noise at the admin and peer ports, and strings of the lying code in `tess` | not run |
+
+So the six that ran on version 7 **do not show the bugs that they are named for**. They guard the promises under those kinds of request and fault, and are no evidence for the fixes.
+
+Three things in the check changed. No limit or seed did, and no second reader has checked these.
+
+- `rush2` and `rival2` begin with a burst of four times the quota. `rush2` now catches bug 39 on version 5, with 102 calls told `busy` while no subnet was in trouble.
+- The check was wrong to flag `up6big`. A release must leave a refused folder's log and checkpoint as they are, and a replaced manifest is neither. It may now remove the older of two whole manifests, which happened twice.
+  The newer one and every other file must still stay to the byte.
+- An update is judged by when it was sent, if an injected delay of over 2 s held it. That came after `backdate` had failed.
+
+### Every run
+
+| Passed |
+|---|
+| `calm`, `probes`, `net`, `outages`, `clocks`, `clk13`, `skew7`, `clkchaos`, `hops`, `cont3`, `down1`, `down7`, `strag4`, `rot4`, `rot7`, `rot13`, `far`, `damage1`, `misc4`, `idle1`, `over1`, `big4`, `thin7`, `starve4`, `term6`, `stop2`, `replay4`, `black1`, `relay4` |
+| `chaos1`, `chaos13`, `chaos13b`, `realchaos`, `lies13`, `liars5`, `liars7`, `lw7`, `fast4`, `fastl4` |
+| `modules`, `deep`, `bank`, `early13`, `status`, `tickets4`, `tickets13`, `bigreplay`, `uncert`, `passes`, `cli`, `backup`, `ts` |
+| `up5`, `up6` and `up7`, each also `full` and `big`; `rush2`, `rival2`, `rivalchaos`, `held`, `cold`, `unfin4`, `unfin7`, `retained` |
+| `aliases`, `heights`, `floods`, `floods2`, `stuck`, `slowcp`, `longread`, `secrets` |
+
+| Failure | Load | What was seen | Cause |
+|---|---|---|---|
+| X45: `floods3` | 53 to 67 | Every call to the shop's front cell got `Overloaded`, for the 20 s that each of five users tried. Its inbox held 71 to 95 messages | bug 114, since fixed. This check did not try the fix |
+| B9, P7: `guard4`, `guard13` | 44 to 67 | no answer for 5.8 and 5.5 s, while a needed node fetched over 100 MB | bug 29 |
+| B8, X9: `delay4`, `disks4`, `slow3`, `uneven7` | 27 to 59 | states over 5 s old on slow subnets, 3,845, 1,813, 238 and 347 times | bug 94 |
+| `backdate` | 41 | four updates from the distant node seemed 7.5 to 9 s old | the check's mistake. The injected 5 s also delays what a node tells its clients, and these were under 4.1 s old when sent. The mended checker finds nothing in the same record |
+
+While they were being written, nine of the new runs were tried on an earlier commit, "Give each gateway its whole turn…". Seven passed, and `backdate` and `uneven7` were flagged as above. In `floods` a user waited 19.7 s there, against a limit of 20.
+A second run of it, to keep its record, failed and first showed bug 114. `floods2` and `floods3` were added because `floods` did not fill the shop's capacity on the build above.
+
+| Verdict | Promises |
+|---|---|
+| **broken** | B9, P7; B8 and X9 on slow subnets; X45 |
+| kept | B1 to B7, B10 to B12; P1 to P6, P8 to P20, P22 to P24, P26, P27; X1 to X8, X10 to X15, X18, X22, X23, X25 to X28, X30 to X32, X34, X36, X39 to X42, X44 |
+| kept in the part that was tried | B13 to B15; P21 (five traces), P25; X16, X17, X19, X20, X29, X33, X35, X37, X38, X43, X46, X47, X49 to X51, X52 (noise only), X55, X56 |
+| not shown broken here, but known to be | X21. One client kept three sockets to gateways through 20 s of silence, but see [bug 125](bug-125-more-connections-and-dials.md). Dials were not counted |
+| not checked | X24, X48, X53, X54, X57; the speed targets |
+
+B11 and P15 to P17 were judged by the project's own checker, and not by the outsider's. *Kept* means that these runs saw no breach. They did not attack what is left of the README's other known issues, which break some of these promises.
