@@ -34,3 +34,6 @@ A third attack found two holes in that, both mended. Each test failed first, and
   A node now keeps the batches after the newest certified state that it holds (`and_it_still_has_the_batches_after_that_state`). While certificates come too late, that takes more memory.
 - *A lost pin.* A state that rule J2 was to pin was freed, because sixteen empty blocks were handed to execution with it. Only four are now (`nor_does_it_free_a_state_that_it_must_pin_again`).
   A stall would need every live node to lose its pin, and no run showed one.
+
+A fourth attack measured the memory that those batches take, under 80 KB of calls a second for 150 s and with no memory budget. Whether all certificates came up to 4 s late, or one node's up to 35 heights late, no sample was over 1.9 MB, and none grew.
+A node that gets no certificate at all frees nothing, with any budget ([bug 134](bug-134-no-certificates.md)). The limit of four blocks was only read: it ends with the block that is to be pinned.

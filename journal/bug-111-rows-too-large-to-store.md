@@ -30,3 +30,6 @@ Nothing is refused and no gas changes. None of the four counts as a tenant's sto
 
 **Cost.** Table 33 is new, and each write of such a row looks its key up once more. A long row is still written whole by each block that touches it, which for the ledger is every block, and no gas is charged for its length.
 So very many paces make blocks slower. That was not measured.
+
+**Independent attack.** Nothing was found. The first test now also fetches the state with the long ledger as a snapshot, runs a stray block on it and rolls that back, and that replica must agree on every later block.
+By reading, none of the four rows is given to `read_all` or to a stream's witness, prefetching decodes nothing, and both clients decode only the start of a cell's row. No client was run against a row that long.

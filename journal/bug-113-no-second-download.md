@@ -11,3 +11,5 @@ stood when the download began. The empty state is dated 1970, so no snapshot was
 **Test.** `leases::but_it_does_once_it_falls_further_behind_however_far_ahead_the_first_was`. The test of the earlier change, just before it, is unchanged.
 
 **Cost.** A node that overtakes one download and then loses ground may begin another that it overtakes too.
+
+**Independent attack.** Nothing was found. A wiped node whose state's thread was slowed by 1 to 3 s got no pieces for 20 to 110 s, and overtook up to two downloads. In all four runs it had a snapshot within 52 s of the pieces coming again.

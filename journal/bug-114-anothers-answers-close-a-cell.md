@@ -18,3 +18,9 @@ On real processes the front cell's users now wait 2 to 4 s, with as many message
 **Cost.** It changes what a block does, and no format. A call that used to be refused now waits behind the other tenants' messages, as it does when its tenant is not congested.
 
 **Limits.** An answer to a chain that the cell's own tenant began is its own load, whoever gave it. So is whatever a cell sends, or sets a timer for, while it runs another tenant's call.
+
+**Independent attack.** Seven kinds of flood, with forwards to the cell itself and round through other cells, subnets and the rival, kept the row's count equal to the inbox's after every round. No inbox passed 186 messages.
+
+**What is left.** A rival's *costly* messages still close the cell while its tenant is congested, for as long as both floods last. They are not counted, but they set what each of the cell's own is expected to cost. So one cheap call of a user
+is over U8's 32nd of a block, and it waits behind the rival's. Beside calls of 15,000,000 gas, 94 of 100 users were refused, and 99 beside chains that came back to the cell for 5,000,000. Beside calls of 2,000,000 none was in that run, though 5 of 20 were in one with a shorter start.
+The expected failure is `nor_do_another_tenants_costly_calls_close_it`. A fix is left to try, and has not been built: a second estimate in the cell's row, of its own messages alone, for U8 and G5.

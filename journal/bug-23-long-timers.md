@@ -55,3 +55,6 @@ A third reader ran 370 slow subnets of 4 to 13 nodes under load, with and withou
 With those mended, none of the 197 subnets that were run again stalled. Where 30% of messages are lost and the rest take seconds, clients gave up with or without N9, but more of them with it (214 for 78 in the worst case).
 That reader also checked the argument under *Limits*. It holds, and most plainly at the lagging node: all its peers look slow to it, so B9 makes it accept old blocks, and its vote and the liars' are the f + 1 that the rest must join (N5).
 It does not cover blocks with stream slices, as the page says.
+
+A later reader attacked the notice that goes out while a block waits for the disk. In 14 bare quorums with mixed syncs of up to 2.2 s, delays of up to 750 ms and a power cut, the longest wait of a call was 3 to 59 s.
+Three of the slowest were run for 400 s before and after the cut. Their longest waits were 29 to 74 s, and exactly the same when N9 refused nothing and no block waited for its notice, so the rule is not their cause.

@@ -46,3 +46,5 @@ A second attack ran code, and found two ways in which a subnet whose nodes were 
 A third attack lost up to 143 rows, each on all disks but one, from checkpoints that had different keys. In 3 of 11 seeds the nodes took turns at each other for ever, for two reasons. Each turn began a new draft, so once
 there were sixteen, what the last turn had gained was given up as the least. And a source stops at the first record that it lacks, which was the same in every turn. `so_do_disks_that_must_take_many_turns_at_it` failed first.
 Mending that much took up to 90 s in the simulator, and was not run on real processes. Reading the batches back held under power cuts and late pieces.
+
+A fourth attack lost 40 to 143 rows in the same way, on 4 to 7 nodes, and cut a node's power six times in the half minute after they were asked for. All six seeds were mended and answered.

@@ -62,3 +62,6 @@ An attack on the aliases found three faults that they had brought, and each is f
 
 Through two real gateways in a row, these were served as before: a call of the largest size, a good pass, and with the least allowance 24 calls in reverse order, 100 at once and 28 of the largest replies for one address.
 An alias is forgotten with its last call. The fuzzers' samples now include `CallFor`.
+
+Another reader only read those mends, and the rule that sends aliases only for tenants that may run short. One weakness, which was not run: an outer gateway's alias is a 16-bit digest with no key, so a stranger who has
+very many addresses can pick one that shares a chosen user's alias. That is less than what three addresses can do already.

@@ -548,6 +548,8 @@ An independent reader, who wrote none of the first three, compared each with its
   Of 600 seeds, 8 took over 30 s and the slowest 33.1 s. Time is simulated, and no test that existed was changed: allowed.
 - The expected failure "is answered by the one good gateway of 8, ..." found the bug gone in two runs of four. When that gateway's turn lasted 3 s, it was pinged just as it was closed, so it was probed and dialled again. The reader made it speak every second, as the test meant it to, and
   runs four clients, of which one must go unanswered. Its slowness and the wait are unchanged.
+  A second independent reader checked that change. The old test was wrong, since it demanded that a race always be lost. The new one is **as strict** about the product: every fix that gets all four clients their answer turns it red,
+  and a loss counts only if the call ends as unknown after the good gateway has had it. It would not notice a fix that helps only some clients. It passed in the one run made, on a busy machine.
 
 ## Runs of branches, slow checkpoints, and a block past the fastest clock (bugs 79 and 92)
 
@@ -559,3 +561,7 @@ An independent reader, who wrote none of the first three, compared each with its
   The check keeps both of its limits, and is **looser** in just this: the fastest clock may also be an honest node's present reading of an honest peer's, if that is over 500 ms from its own clock. The simulator knows how long each heartbeat took,
   so it excuses the error that was really made, and no constant. While all clocks are true nothing has changed. The seed fails with the old check and passes with the new, and so does its cause as a story:
   `with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much`, which also demands N4's 100 ms under the same delays when the node's clock is true.
+
+## Long rows (bug 111)
+
+- `a_subnet_goes_on_with_more_paces_in_flight_than_one_value_holds` now also takes its second replica through a snapshot and a rollback. It demands all that it did before.

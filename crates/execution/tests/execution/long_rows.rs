@@ -5,7 +5,7 @@ use tess_crypto::Hash;
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{Block, CellId, Failure, SubnetId, TenantId, Verdict, encode, keys};
 use tess_routing::{Body, Message, Request, Router, Traffic, WayBack};
-use tess_state::{State, VALUE_BYTES_MAX};
+use tess_state::{Download, State, VALUE_BYTES_MAX};
 
 use crate::net::*;
 
@@ -34,6 +34,7 @@ fn a_subnet_goes_on_with_more_paces_in_flight_than_one_value_holds() {
     }
     assert_eq!(net.entries(0, vec![keys::PRIVATE, 0])[0].1.len(), VALUE_BYTES_MAX);
     assert_eq!(net.entries(0, RESTS.into()).len(), 1);
+    replace_twin_by_snapshot_and_roll_it_back(&mut net);
     assert_eq!(net.run(cells[0], &[Op::Add(1)]), replied(&1u64));
 
     let others = usize::from((TENANTS - 1) * PEERS);
@@ -48,6 +49,25 @@ fn a_subnet_goes_on_with_more_paces_in_flight_than_one_value_holds() {
     }
     assert!(matches!(net.run(cells[0], &[]), Verdict::Replied(_)));
     assert_eq!(net.entries(0, RESTS.into()), []);
+}
+
+/// Subnet 0's twin, which must agree with it on every later block, also runs a block of its own and takes that back.
+fn replace_twin_by_snapshot_and_roll_it_back(net: &mut Net) {
+    let mut stray = net.make_block(0);
+    stray.block.time = stray.block.time + BLOCK_INTERVAL;
+    let host = &mut net.subnets[0];
+    let (height, (executor, state)) = (host.summary.block.height.0, host.twin.as_mut().unwrap());
+    *state = State::in_memory();
+    let mut download = Download::new(height, host.state.root(height).unwrap());
+    while !download.is_complete() {
+        for request in download.requests(state, 4) {
+            download.receive(state, host.state.serve(&request));
+        }
+    }
+    download.finish(state).unwrap();
+    assert_eq!(executor.summary(state), host.summary);
+    executor.execute(state, &stray).unwrap();
+    state.roll_back(height).unwrap();
 }
 
 /// One block of routing alone, on subnet 0 of two, by a router that knows only what the state holds.
