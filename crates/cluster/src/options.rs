@@ -23,6 +23,9 @@ pub struct Options {
     /// ports each after its nodes'. [`crate::Gateway::start_listed`] starts them.
     pub gateways: u8,
     /// Whether a new network's keys come from a ceremony between processes. If not, they are dealt.
+    /// With a ceremony nobody ever holds a whole key. It is off because dealing is quicker, and one user runs all of a
+    /// local network anyway; a ceremony of 2 x 13 nodes took 1.3 s. Turn it on to test the founding. The gain was not
+    /// measured. See journal/key-generation.md.
     pub ceremony: bool,
 
     /// Between any two nodes, and between a client and a node. The nodes add all of it.
@@ -34,8 +37,13 @@ pub struct Options {
     /// The addresses that nodes take for their gateways'.
     pub named_gateways: Vec<std::net::IpAddr>,
     /// Whether nodes serve metrics and probes, on the port after their API's.
+    /// It is off as it is in a node, since the port asks for no password. Turn it on to read metrics or take backups.
+    /// There is no gain in speed to measure, and no journal entry covers it.
     pub admin: bool,
     /// Whether [`crate::Fault::Kill`] begins with SIGTERM, as an operator's restart does.
+    /// That tests an orderly stop. It is off because a crash is the harder case, so turn it on only to rehearse a
+    /// rolling restart. There is no gain in speed to measure, and no journal entry covers it; see `ceremony` in
+    /// docs/drills.md.
     pub kills_politely: bool,
     /// Starts only this host's nodes. Faults on the others are left to their own launchers.
     pub only_host: Option<String>,

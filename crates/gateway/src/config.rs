@@ -19,6 +19,9 @@ pub struct Config {
     #[serde(default = "default_drain_s")]
     pub drain_s: u16,
     pub listen: Listen,
+    /// Hides clients' requests from the network; answers are verified either way. It is off because it needs a
+    /// certificate. Turn it on when clients come over a public network, or from an https page. The gain was not
+    /// measured. A handshake costs about 290 µs: see journal/gateway.md.
     pub api_tls: Option<ApiTls>,
     #[serde(default)]
     pub upstream: UpstreamConfig,
@@ -33,7 +36,13 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct Listen {
     pub api: String,
+    /// Serves metrics and probes. It is off because it asks for no password. Turn it on for every gateway that is
+    /// monitored, at an address that only your own machines reach. The gain was not measured, and no journal entry
+    /// covers the choice; journal/gateway.md has what else an operator sees.
     pub admin: Option<String>,
+    /// These addresses have places of their own, and are not held to eight uncached reads for each round trip. The list
+    /// is empty because they may take half of whatever is short. Name the gateways that stand in front of this one. The
+    /// gain was not measured by itself. See journal/accounts.md.
     #[serde(default)]
     pub reserved: Vec<IpAddr>,
     #[serde(default = "default_handshake_queue")]
@@ -44,7 +53,14 @@ pub struct Listen {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct UpstreamConfig {
+    /// Gateways that ask the same two share those two's sockets to the replicas, and their caches. The list is empty
+    /// because that adds a hop, and needs more processes. Fill it when more than a few gateways run on one machine. The
+    /// gain was not measured by itself. See journal/gateway.md.
     pub gateways: Vec<String>,
+    /// Skips the check of upstream gateways' proofs, which is a pairing for each height of each subnet. For 16 gateways
+    /// and two subnets that is 0.8 of a core, or 44 µs an event; this was calculated, and not measured. It is off
+    /// because a lying upstream could then have this gateway pass on false proofs, which its clients would refuse. Turn
+    /// it on only behind your own gateways. See journal/gateway.md.
     pub trusted: bool,
 }
 

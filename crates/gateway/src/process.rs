@@ -38,6 +38,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
     /// Stop when standard input ends, as it does when the launcher dies (for local networks)
+    // This leaves no gateway behind when its launcher dies. It is off because a service has no standard input, and
+    // would stop at once. Only launchers of local networks should pass it. There is no gain in speed to measure, and no
+    // journal entry covers it.
     #[arg(long)]
     pub supervised: bool,
 }

@@ -27,9 +27,15 @@ pub struct Config {
     pub memory_budget_mib: usize,
     pub module_cache: Option<PathBuf>,
     /// In seconds since the Unix epoch.
+    /// With it, all nodes end at the same block, which a change of protocol version needs. It is off because the subnet
+    /// then executes nothing more, so set it only for such an upgrade. There is no gain in speed to measure. See
+    /// journal/versions.md.
     pub stop_at: Option<u64>,
     #[serde(default)]
     pub listen: Listen,
+    /// Hides clients' requests from the network; answers are verified either way. It is off because it needs a
+    /// certificate. Turn it on when clients come over a public network, or from an https page. The gain was not
+    /// measured. Its cost is known only for gateways: see journal/gateway.md.
     pub api_tls: Option<ApiTls>,
     #[serde(default)]
     pub pace: Pace,
@@ -42,8 +48,15 @@ pub struct Config {
 pub struct Listen {
     pub peer: Option<String>,
     pub api: Option<String>,
+    /// Serves metrics, probes and `tess backup`. It is off because it asks for no password. Turn it on for every node
+    /// that is monitored or backed up, at an address that only your own machines reach. The gain was not measured, and
+    /// no journal entry covers the choice; journal/bug-35-interrupted-backups.md is about the backups.
     pub admin: Option<String>,
     pub clients_max: NonZero<usize>,
+    /// These addresses have connections that no stranger can evict, and go first when the node is short of time. The
+    /// list is empty because only the operator knows whom to trust with that. Name your own gateways whenever you run
+    /// any. The gain was not measured by itself. See journal/accounts.md and
+    /// journal/bug-68-stale-mark-and-renewed-heights.md.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<IpAddr>,
 }

@@ -69,6 +69,9 @@ struct Globals {
     #[arg(long, global = true, env = "TESS_TIMEOUT", default_value_t = 20, value_name = "SECONDS")]
     timeout: u32,
     /// Use only the gateways that the network file lists [default: only if no node can be reached]
+    // This saves the second in which `tess` tries the nodes, and tries the path that browsers take. It is off because a
+    // new client learns how fresh a state is from 2f + 1 replicas, but from only two gateways. Turn it on where the
+    // nodes cannot be reached, or to test the gateways. The gain was not measured. See journal/gateway.md.
     #[arg(long, global = true, env = "TESS_VIA_GATEWAYS")]
     via_gateways: bool,
     /// Print results and errors as JSON, one object a line

@@ -36,6 +36,9 @@ pub(crate) struct Args {
     #[arg(long)]
     all: bool,
     /// Upgrade even if the new module would misread what the old one has stored, or its timers and calls in flight
+    // This allows an upgrade that the comparison of stored types refuses. It is off because such an upgrade can falsify
+    // data in silence. Use it when the bytes are known to mean the same, as after renaming a field, or when the old
+    // data does not matter. There is no gain in speed to measure. See journal/bug-16-silent-failures.md.
     #[arg(long)]
     force: bool,
 }

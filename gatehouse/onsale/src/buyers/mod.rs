@@ -54,10 +54,14 @@ pub struct Setup {
     /// When a sixth of the gateways are faulty, in microseconds of the trace.
     pub faults_us: Option<Range<u64>>,
     /// Whether the gateways are of the test build even without `faults_us`.
+    /// They can then be given faults by hand. It is off so that a sale measures the real program. Turn it on in a drill
+    /// that strikes gateways itself. There is no gain in speed to measure. See journal/storms.md.
     pub can_lie: bool,
     /// Turning this off shows that a crowd can collapse its gateways.
     pub handshake_queue: bool,
     /// Whether replicas refuse buyers, as at launch size they must refuse most.
+    /// Buyers then cannot escape their gateways. It is off because the client policy lets them go on to the replicas.
+    /// Turn it on to judge the gateways alone. There is no gain in speed to measure. See journal/storms.md.
     pub replicas_refuse: bool,
     /// The buyers' round trip to the gateways, if it is not the world's.
     pub rtt_ms: Option<u64>,
@@ -70,6 +74,8 @@ pub struct Behaviour {
     /// Turning this off shows that the report's freshness can fail.
     pub checks_freshness: bool,
     /// Whether each request dials as it likes.
+    /// This shows whether gateways recover without their buyers' help. It is off because it breaks the client policy:
+    /// such buyers dialled 2.0 to 2.5 times each, against 1.6. Turn it on only in a drill. See journal/storms.md.
     pub redials: bool,
 }
 
