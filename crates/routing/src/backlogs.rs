@@ -59,7 +59,7 @@ impl Backlogs {
         }
         // Rules I5 and Q10 bound those where they come in. If they counted, another tenant could keep the cell's clients out.
         let own = row.stored().saturating_sub(row.waiting_for_others.into());
-        let gas = own * row.message_gas.get();
+        let gas = own * row.own_gas();
         let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
         let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
         *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
@@ -125,7 +125,7 @@ impl Traffic {
         };
         let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
         own < LIGHT_MESSAGES
-            && own * cell.row.message_gas.get() < LIGHT_GAS
+            && own * cell.row.own_gas() < LIGHT_GAS
             && self.router.account(cell.id.tenant).is_some_and(has_room_for_outcomes)
     }
 

@@ -29,6 +29,7 @@ pub struct CellRow {
     /// The numbers of the stored messages are `front..back`.
     front: u64,
     back: u64,
+    /// Of all its messages, whoever began their chains (rule I5).
     pub(crate) message_gas: GasEstimate,
     pub(crate) unanswered: Unanswered,
     /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
@@ -46,11 +47,26 @@ pub struct CellRow {
     /// How many of the messages in its inbox are part of such chains (rules G5 and U8).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) waiting_for_others: u32,
+    /// Of the messages that are in no such chain. `None` until it runs one that is, since `message_gas` is the same until then.
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    own_message_gas: Option<GasEstimate>,
 }
 
 impl CellRow {
     pub(crate) fn stored(&self) -> u64 {
         self.back - self.front
+    }
+
+    /// Rules G5 and U8. What each message of the cell's own load is expected to take. Another tenant has no say in it, or
+    /// its costly calls would make one cheap call of a client count as a load.
+    pub(crate) fn own_gas(&self) -> u64 {
+        self.own_message_gas.unwrap_or(self.message_gas).get()
+    }
+
+    /// Rules U2 and U7. The same for a client's call. Only gas bounds what those rules accept, so other tenants' messages
+    /// stand in until the cell has run one of its own.
+    pub(crate) fn call_gas(&self) -> u64 {
+        if self.own_gas() > 0 { self.own_gas() } else { self.message_gas.get() }
     }
 }
 
@@ -110,6 +126,7 @@ impl Traffic {
             visitors: BTreeMap::new(),
             unanswered_for_others: Unanswered::default(),
             waiting_for_others: 0,
+            own_message_gas: None,
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -233,8 +250,13 @@ impl Traffic {
     /// Counts a message that is about to be run or refused in the cell's `seq`.
     pub fn begin(&mut self, slot: Slot, message: &Message) {
         self.cells[slot.0].messages_run += 1;
-        self.row_mut(slot).summary.seq += 1;
         let origin = message.way_back.origin_other_than(message.to.tenant);
+        let row = self.row_mut(slot);
+        if origin.is_some() && row.own_message_gas.is_none() {
+            // A cell that has yet to run has only its tenant's average, which none of its own messages may soon correct.
+            row.own_message_gas = Some(if row.summary.seq > 0 { row.message_gas } else { GasEstimate::default() });
+        }
+        row.summary.seq += 1;
         self.runs_anothers_chain = origin.is_some();
         if let Body::Answer { from, .. } = &message.body {
             self.vacate(slot, from.subnet, &message.way_back);
@@ -248,13 +270,16 @@ impl Traffic {
         self.row_mut(slot).summary.seq -= 1;
     }
 
-    /// Notes what the message cost in all, so that the cost of a backlog can be foreseen.
+    /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be foreseen.
     pub fn note_cost(&mut self, slot: Slot, gas: u64) {
         let cell = &mut self.cells[slot.0];
         cell.gas_used += gas;
         cell.row.message_gas.note(gas);
+        if !self.runs_anothers_chain {
+            cell.row.own_message_gas.iter_mut().for_each(|estimate| estimate.note(gas));
+            self.usage_mut(self.id(slot).tenant).message_gas.note(gas);
+        }
         let usage = self.usage_mut(self.id(slot).tenant);
-        usage.message_gas.note(gas);
         usage.peak_gas = usage.peak_gas.max(gas);
         let running = self.router.ledger.running;
         self.account(self.id(slot).tenant).note_debt(gas, running);
