@@ -87,6 +87,8 @@ struct Scheduler {
     someone_is_waiting: bool,
     /// Breaks ties between cells: first come, first served.
     arrivals: u64,
+    /// If the turn that is under way is one of a lap, the gas that the block had used before it.
+    gas_before_lap_turn: Option<u64>,
 }
 
 /// One tenant's cells that have work. Each is either ahead in the lap, or listed, or running.
@@ -143,13 +145,17 @@ impl Scheduler {
             let Some(cell) = line.lap.advance(traffic) else {
                 return line.fresh.pop_front().or_else(|| line.cells.pop().map(|Reverse((_, _, slot))| slot));
             };
-            traffic.usage_mut(tenant).last_served = cell.number;
+            self.gas_before_lap_turn = Some(traffic.gas_used());
             return traffic.open_cell(cell);
         }
     }
 
     fn end_turn(&mut self, traffic: &mut Traffic, slot: Slot) {
-        let tenant = traffic.id(slot).tenant;
+        let CellId { tenant, number, .. } = traffic.id(slot);
+        // A cell whose room was taken by those ahead of it has run nothing, and is ahead of them in the next lap.
+        if self.gas_before_lap_turn.take().is_some_and(|gas| gas < traffic.gas_used()) {
+            traffic.usage_mut(tenant).last_served = number;
+        }
         self.list_woken(traffic, Some(tenant));
         if traffic.end_turn(slot) {
             self.list(traffic, slot);

@@ -302,6 +302,7 @@ impl Traffic {
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
     pub fn end_turn(&mut self, slot: Slot) -> bool {
+        self.due.remove(&self.id(slot));
         let has_released = self.released_kind(self.id(slot)).is_some() || self.has_ready(slot);
         let cell = &mut self.cells[slot.0];
         cell.is_awake = cell.waiting() > 0 || has_released;

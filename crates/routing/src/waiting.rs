@@ -86,6 +86,8 @@ pub(crate) struct Waiting {
     cells: BTreeMap<CellId, WaitingCell>,
     /// Each cell that has calls in a line.
     turns: BTreeSet<(TenantId, Line, CellId)>,
+    /// Each sender's first call, if it is paced, by the ticket with which it joined its line.
+    paced: BTreeSet<(TenantId, Line, u64, CellId)>,
     /// How many of each tenant's are from clients.
     clients_calls: BTreeMap<TenantId, u64>,
 }
@@ -141,6 +143,7 @@ impl Waiting {
         if let Some((number, first)) = cell.first_of(sender) {
             let line = cell.lines.entry(first.line()).or_default();
             line.remove(&first.rank(number));
+            self.paced.remove(&(id.tenant, first.line(), first.rank(number).1, id));
             if line.is_empty() {
                 cell.lines.remove(&first.line());
                 self.turns.remove(&(id.tenant, first.line(), id));
@@ -150,6 +153,9 @@ impl Waiting {
         if let Some((number, first)) = cell.first_of(sender) {
             cell.lines.entry(first.line()).or_default().insert(first.rank(number), (number, first));
             self.turns.insert((id.tenant, first.line(), id));
+            if first.is_paced() {
+                self.paced.insert((id.tenant, first.line(), first.rank(number).1, id));
+            }
         }
         if cell.calls.is_empty() {
             self.cells.remove(&id);
@@ -199,6 +205,12 @@ impl Router {
         let last = self.ledger.last_turns.get(&(tenant, line)).copied().unwrap_or(u32::MAX);
         let later = self.waiting.turns.range((Excluded(turn(last)), Included(turn(u32::MAX))));
         later.chain(self.waiting.turns.range(turn(0)..=turn(last))).map(|(_, _, cell)| *cell)
+    }
+
+    /// The cell that has the call which has stood longest in the line, if the line is paced.
+    fn longest_paced(&self, tenant: TenantId, line: Line) -> Option<CellId> {
+        let call = |ticket| (tenant, line, ticket, CellId { subnet: self.here, tenant, number: 0 });
+        self.waiting.paced.range(call(0)..call(u64::MAX)).next().map(|(.., cell)| *cell)
     }
 }
 
@@ -386,6 +398,9 @@ impl Traffic {
     }
 
     /// Gives a turn to the cells whose calls need wait no longer. Any other cell that gets a turn takes its own first.
+    ///
+    /// Rule G2. A block may end before that turn comes. Every later block must then offer the same again, or the offers and
+    /// the scheduler's lap could miss each other for ever.
     pub fn wake_waiting(&mut self) {
         let lines = self.router.waiting.lines();
         self.router.ledger.last_turns.retain(|line, _| lines.binary_search(line).is_ok());
@@ -395,15 +410,17 @@ impl Traffic {
         for (tenant, line) in lines {
             line.into_iter().for_each(|(subnet, _)| self.probe(subnet));
             let most = WAITING_CELLS_WOKEN_MAX.div_ceil(lines_of_tenant[&tenant]);
-            let cells = Vec::from_iter(self.router.turns(tenant, line).take(most));
-            let mut last = cells.get(most - 1);
-            // Rule Q10. These calls hold room, so they must not depend on an answer. One goes on in each block.
-            if let (Some((subnet, Some(origin))), Some(first)) = (line, cells.first()) {
-                self.free_turns.insert((*first, origin, subnet));
-                last = Some(first);
-            }
-            if let Some(last) = last {
+            let mut cells = Vec::from_iter(self.router.turns(tenant, line).take(most));
+            if let Some(last) = cells.get(most - 1) {
                 self.router.ledger.last_turns.insert((tenant, line), last.number);
+                self.partly_woken.push((line, cells.clone()));
+            }
+            // Rule Q10. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
+            if let (Some((subnet, Some(origin))), Some(cell)) = (line, self.router.longest_paced(tenant, line)) {
+                self.free_turns.insert((cell, origin, subnet));
+                if !cells.contains(&cell) {
+                    cells.push(cell);
+                }
             }
             for cell in cells {
                 self.charge(tenant, LOOKUP_GAS);
@@ -416,18 +433,21 @@ impl Traffic {
                 }
                 if self.has_ready(slot) {
                     self.router.ledger.may_have_room = true;
-                    // With no backlog to be kept behind, they keep the order of their turns.
-                    match self.router.first_backlog(tenant, 0..=u32::MAX) {
-                        Some(_) => self.wake_as_backlog(slot),
-                        None => self.wake(slot),
-                    }
+                    self.wake_as_backlog(slot);
                 }
             }
         }
     }
 
-    /// Asks for another block if this one may have made room that no call has been offered.
+    /// Asks for another block if this one may have made room that no call has been offered. In a line that is too long to
+    /// be looked at whole, that block begins with the first cell that this one woke and did not run.
     pub(crate) fn close_waiting(&mut self, messages_run: u64) {
+        for (line, cells) in std::mem::take(&mut self.partly_woken) {
+            let is_left = |cell: &CellId| self.due.contains(cell) && self.gas_of(self.slots[cell]) == 0;
+            if let Some(cell) = cells.into_iter().find(is_left) {
+                self.router.ledger.last_turns.insert((cell.tenant, line), cell.number.wrapping_sub(1));
+            }
+        }
         let may_have_room = self.router.ledger.may_have_room || messages_run > 0;
         self.router.ledger.may_have_room = may_have_room && !self.router.waiting.cells.is_empty();
     }

@@ -1124,9 +1124,8 @@ fn a_call_that_has_waited_runs_though_its_tenants_other_cells_stay_busy() {
     assert_eq!(calls.map(|call| net.verdict(call)), [Verdict::Accepted, BUSY, replied(&())]);
 }
 
-/// Bug 110, as far as it is open. Each block is used up by one message that has just come, so the shop never has a backlog.
+/// Bug 110. Each block is used up by one message that has just come, so the shop never has a backlog.
 #[test]
-#[should_panic(expected = "calls that need wait no longer got no turn")]
 fn and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block() {
     let mut net = net_with_room(3, 1, 1_000);
     let [wallet, section, sink, source] = net.probes([0, 1, 0, 2]);
@@ -1148,10 +1147,9 @@ fn and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block() {
     );
 }
 
-/// Bug 110, as far as it is open. The pace is full of stuck chains, so only the one call of each block goes on (rule Q10). That
-/// goes to the two wallets in turn, and the shop's lap comes to them in every second block.
+/// Bug 110. The pace is full of stuck chains, so only the one call of each block goes on (rule Q10). The shop's lap comes to the
+/// two wallets in every second block, so one would never have that call if it went from wallet to wallet with the blocks.
 #[test]
-#[should_panic(expected = "a wallet's paced calls got no turn")]
 fn and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs() {
     let mut net = Net::of(3);
     net.admit(RIVAL, Quotas::default());
