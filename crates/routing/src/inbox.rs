@@ -254,7 +254,8 @@ impl Traffic {
         let row = self.row_mut(slot);
         if origin.is_some() && row.own_message_gas.is_none() {
             // A cell that has yet to run has only its tenant's average, which none of its own messages may soon correct.
-            row.own_message_gas = Some(if row.summary.seq > 0 { row.message_gas } else { GasEstimate::default() });
+            row.own_message_gas =
+                Some(if row.summary.seq > 0 { row.message_gas } else { GasEstimate::default() });
         }
         row.summary.seq += 1;
         self.runs_anothers_chain = origin.is_some();

@@ -416,7 +416,9 @@ impl Traffic {
                 self.partly_woken.push((line, cells.clone()));
             }
             // Rule Q10. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
-            if let (Some((subnet, Some(origin))), Some(cell)) = (line, self.router.longest_paced(tenant, line)) {
+            if let (Some((subnet, Some(origin))), Some(cell)) =
+                (line, self.router.longest_paced(tenant, line))
+            {
                 self.free_turns.insert((cell, origin, subnet));
                 if !cells.contains(&cell) {
                     cells.push(cell);

@@ -6,9 +6,11 @@ use probe::Op::{self, *};
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{ADMIT, Admit, Quotas, RESUME, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade};
+use tess_protocol::manager::{
+    ADMIT, Admit, CREATE, Create, Quotas, RESUME, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
+};
 use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode, keys};
-use tess_routing::bounds::{VISITOR_MESSAGES, WAITING_CALLS_MIN, WAITING_MAX};
+use tess_routing::bounds::{VISITOR_MESSAGES, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX, WAITING_MAX};
 
 use crate::hostile::Dice;
 use crate::net::*;
@@ -1173,4 +1175,130 @@ fn and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs() {
     });
 
     assert!(after[0] > before[0] && after[1] > before[1], "a wallet's paced calls got no turn");
+}
+
+/// Bug 110. The pace has room only for the rival's cell that is not late. Each answer to that one is offered to the next
+/// wallet, which must not decide whose late call goes on.
+#[test]
+fn and_so_do_paced_calls_beside_a_steady_trickle_of_answers() {
+    let mut net = Net::of(3);
+    net.admit(RIVAL, Quotas::default());
+    let [healthy, slow, first, second, third] = net.probes([1, 2, 0, 0, 0]);
+    let [late, prompt] = [1, 2].map(|number| net.probe(0, RIVAL, number));
+    net.cut_off.insert(2);
+    for wallet in [first, second] {
+        net.send(BOB, late, &[Flood(ask(wallet, &through(healthy, slow), 0), 100)]);
+    }
+
+    let [before, after] = [20, 20].map(|rounds| {
+        for _ in 0..rounds {
+            net.send(BOB, prompt, &[Send(ask(third, &buy(healthy), 0))]);
+            net.round();
+        }
+        [first, second].map(|wallet| net.count(wallet))
+    });
+
+    assert_eq!([0, 1].map(|wallet| after[wallet] - before[wallet]), [10, 10]);
+}
+
+/// Bug 110. A block looks at half of the line, and the shop's lap comes to the wallet in every second block.
+#[test]
+fn and_so_does_a_call_in_a_line_that_is_longer_than_a_block_looks_at() {
+    for delay in 0..2 {
+        let mut net = net_with_room(2, 2, 48_000);
+        net.subnets[1].twin = None;
+        let [wallet, section] = net.probes([0, 1]);
+        let busy = Vec::from_iter((3..7).map(|number| net.probe(0, SHOP, number)));
+        let others = (10..).take(2 * WAITING_CELLS_WOKEN_MAX - 1).map(|number| CellId { number, ..wallet });
+        let round = |net: &mut Net, gas| {
+            for (subnet, gas) in [(0, gas), (1, 0)] {
+                net.gas = gas;
+                net.block(subnet);
+            }
+        };
+        for cells in Vec::from_iter(others).chunks(256) {
+            for cell in cells {
+                let create =
+                    Create { number: cell.number, name: None, module: Hash::of(&PROBE), args: vec![] };
+                net.call(OWNER, manager(0, SHOP), CREATE, &encode(&create));
+            }
+            round(&mut net, BLOCK_GAS_MAX);
+            (0..3).for_each(|_| cells.iter().for_each(|cell| _ = net.send(BOB, *cell, &buy(section))));
+            round(&mut net, BLOCK_GAS_MAX);
+        }
+        let set_quota = |net: &mut Net, cell_calls_in_flight| {
+            let quotas = Quotas { cell_calls_in_flight, ..Quotas::default() };
+            let tenant = Tenant { name: "shop".into(), owner: key(OWNER).public(), quotas };
+            net.call(OWNER, manager(0, TenantId::OPERATOR), ADMIT, &encode(&Admit { id: SHOP, tenant }));
+        };
+        set_quota(&mut net, 1);
+        (0..2).for_each(|_| _ = net.send(ALICE, wallet, &buy(section)));
+        (0..1 + delay).for_each(|_| round(&mut net, BLOCK_GAS_MAX));
+        assert_eq!((net.count(wallet), net.entries(0, vec![keys::PRIVATE, 24]).len()), (1, 2_048));
+
+        for block in 0..16 {
+            busy.iter().for_each(|cell| _ = net.send(block, *cell, &[Burn(300_000)]));
+            if block == 4 {
+                set_quota(&mut net, 2);
+            }
+            round(&mut net, 1_100_000);
+        }
+
+        assert_eq!(net.count(wallet), 2, "with a delay of {delay}");
+    }
+}
+
+/// Rule G2. Paced calls, and a client's that waits for a subnet in trouble, beside a load with a steady rhythm.
+fn rhythms(seed: u64) {
+    let (mut net, mut dice) = (net_with_room(4, 1, 1_000), Dice(seed, 0));
+    net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
+    net.admit(RIVAL, Quotas::default());
+    let ([healthy, slow], rival) = (net.probes([1, 2]), net.probe(0, RIVAL, 1));
+    let mut numbers = Vec::from_iter(10..30);
+    let [wallets, busy, till] = [2 + dice.below(2), 1 + dice.below(6), 1].map(|cells| {
+        Vec::from_iter((0..cells).map(|_| net.probe(0, SHOP, numbers.remove(dice.below(numbers.len())))))
+    });
+    let senders = Vec::from_iter((30..230).step_by(10).map(|number| net.probe(3, SHOP, number)));
+    net.cut_off.insert(2);
+    for wallet in wallets.repeat(2) {
+        net.send(BOB, rival, &[Flood(ask(wallet, &through(healthy, slow), 0), 100)]);
+    }
+    let calls = [&buy(slow)[..], &buy(slow), &[]].map(|ops| net.send(ALICE, till[0], ops));
+    net.round();
+
+    let (period, is_remote, loads_wallets) = (1 + dice.below(3), dice.below(3) == 0, dice.below(2) == 0);
+    let gas = Vec::from_iter((0..period).map(|_| dice.pick(&[1, 600_000, 1_000_000, 1_000_000, 2_000_000])));
+    let costs = Vec::from_iter(busy.iter().map(|_| dice.pick(&[300_000, 300_000, 700_000, 1_300_000])));
+    // A block may run one message. Each wallet in turn then needs a lap to forward a call, one to try the next, and as many for its own.
+    let bound = 4 * wallets.len() * (wallets.len() + busy.len() + 1);
+    let (mut own_calls, mut counts) = (BTreeMap::new(), vec![0; wallets.len()]);
+    for round in 0..3 * bound {
+        if is_remote {
+            let work = ask(busy[round % busy.len()], &[Burn(2_100_000)], 0);
+            net.send(round as u32, senders[round % senders.len()], &[Send(work)]);
+        } else {
+            busy.iter().zip(&costs).for_each(|(cell, gas)| _ = net.send(round as u32, *cell, &[Burn(*gas)]));
+        }
+        for wallet in wallets.iter().filter(|_| loads_wallets) {
+            if own_calls.get(wallet).is_none_or(|call| last(&net, *call) != Some(Verdict::Accepted)) {
+                own_calls.insert(*wallet, net.send(round as u32, *wallet, &[Burn(300_000)]));
+            }
+        }
+        net.gas = gas[round % period];
+        net.block(0);
+        net.gas = BLOCK_GAS_MAX;
+        (1..4).for_each(|subnet| _ = net.block(subnet));
+        if (round + 1) % bound == 0 {
+            for (wallet, count) in wallets.iter().zip(&mut counts) {
+                let before = std::mem::replace(count, net.count(*wallet));
+                assert!(round < bound || *count > before, "seed {seed}: {wallet} forwarded nothing");
+            }
+        }
+    }
+    assert_eq!(calls.map(|call| net.verdict(call)), [Verdict::Accepted, BUSY, replied(&())], "seed {seed}");
+}
+
+#[test]
+fn no_rhythm_of_a_tenants_load_keeps_a_waiting_call_from_its_turn() {
+    crate::stories::seeds().flat_map(|seed| 3 * seed..3 * seed + 3).for_each(rhythms);
 }
