@@ -50,6 +50,9 @@ pub struct CellRow {
     /// Of the messages that are in no such chain. `None` until it runs one that is, since `message_gas` is the same until then.
     #[borsh(deserialize_with = "crate::layout::added_field")]
     own_message_gas: Option<GasEstimate>,
+    /// How many messages it has taken from its inbox or from those that wait, whether or not they then ran. It wraps round.
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) taken: u32,
 }
 
 impl CellRow {
@@ -127,6 +130,7 @@ impl Traffic {
             unanswered_for_others: Unanswered::default(),
             waiting_for_others: 0,
             own_message_gas: None,
+            taken: 0,
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -237,6 +241,7 @@ impl Traffic {
             self.state.delete(&key);
             message
         };
+        cell.row.taken = cell.row.taken.wrapping_add(1);
         // Earlier versions counted only some of them, or none.
         cell.row.waiting_for_others =
             cell.row.waiting_for_others.saturating_sub(is_for_another(&message).into());

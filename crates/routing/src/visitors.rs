@@ -52,8 +52,9 @@ impl Traffic {
     pub(crate) fn is_visitors_turn(&self, slot: Slot) -> bool {
         let (waiting, row) = (self.cells[slot.0].waiting(), self.row(slot));
         let places = (VISITOR_GAS / row.message_gas.get().max(1)).clamp(1, VISITOR_MESSAGES);
-        // A power of two, so that no changes in the inbox's length can make every turn be missed.
-        waiting == 0 || row.summary.seq.is_multiple_of((waiting / places).next_power_of_two().max(2))
+        // A power of two, so that no changes in the inbox's length can make every turn be missed. The cell's `seq`
+        // would not do, since it stands still while the inbox's messages only join those that wait.
+        waiting == 0 || u64::from(row.taken).is_multiple_of((waiting / places).next_power_of_two().max(2))
     }
 
     /// Gives the place of a message that has left the inbox to the next of the same tenant's.

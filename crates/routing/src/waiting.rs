@@ -375,6 +375,8 @@ impl Traffic {
         let (number, place) = self.first_ready(slot, self.is_visitors_turn(slot))?;
         self.router.waiting.remove(number, place);
         self.source = Source::Waiting(number, place);
+        let row = self.row_mut(slot);
+        row.taken = row.taken.wrapping_add(1);
         let key = numbered(layout::waiting_calls(), number);
         let message = self.state.read(&key);
         self.state.delete(&key);

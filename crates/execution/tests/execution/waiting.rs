@@ -1248,6 +1248,26 @@ fn and_so_does_a_call_in_a_line_that_is_longer_than_a_block_looks_at() {
     }
 }
 
+/// Rule G2. Every block has gas for every cell's turn, but room for one call at most, and no answer comes to pass that on.
+#[test]
+fn cells_take_turns_at_room_that_no_answer_has_freed() {
+    let mut net = net_with_room(2, 100, 4);
+    let [first, second, third, section] = net.probes([0, 0, 0, 1]);
+    let wallets = [first, second, third];
+    wallets.repeat(20).into_iter().for_each(|wallet| _ = net.send(BOB, wallet, &buy(section)));
+    net.block(0);
+    let before = wallets.map(|wallet| net.count(wallet));
+
+    for calls_in_flight in 5..25 {
+        let quotas = Quotas { calls_in_flight, ..Quotas::default() };
+        let tenant = Tenant { name: "shop".into(), owner: key(OWNER).public(), quotas };
+        net.manage(manager(0, TenantId::OPERATOR), ADMIT, &encode(&Admit { id: SHOP, tenant }));
+    }
+
+    let gains = [0, 1, 2].map(|index| net.count(wallets[index]) - before[index]);
+    assert!(gains.iter().all(|gain| (4..=5).contains(gain)), "{gains:?}");
+}
+
 /// Rule G2. Paced calls, and a client's that waits for a subnet in trouble, beside a load with a steady rhythm.
 fn rhythms(seed: u64) {
     let (mut net, mut dice) = (net_with_room(4, 1, 1_000), Dice(seed, 0));
