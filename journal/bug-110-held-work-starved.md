@@ -15,9 +15,33 @@ A cell whose work was held, or waited, was put behind the others again in every 
 **Cost.** It changes the order in which a block runs cells. No row changes.
 
 **Independent attack.** Forty random stories of paced, waiting and held calls beside busy cells found no message out of order, lost or left behind, and no root that depended on what was in memory. The order within a cell is untouched.
-But two narrower cases of the bug are **open**, each with a test that is expected to fail. Both are delays, and end when the load eases or changes its rhythm. No fix has been tried.
+But it found the first two of the cases below.
 
-- If every block is used up by one message that has just come from another subnet, the tenant never has a backlog, and its calls that have waited stay behind that message
-  (`and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block`). They could go ahead of such messages, which become a backlog if they are left.
-- While a pace is full of stuck chains, its one call of each block goes to the waiting cells in turn, and is lost if that block's lap does not reach the cell. Under a steady load the two rounds can keep out of step, as they did for
-  7 of 36 mixes of cells (`and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs`). That cell could have its turn before the lap.
+## Turns that kept missing each other
+
+**How it showed.** Under a load with a steady rhythm, a call that needed to wait no longer got no turn until the rhythm changed. The last three cases were found while the first two were being fixed.
+
+| Case | Test |
+|---|---|
+| Every block was used up by one message that had just come from another subnet. The tenant never had a backlog, so its calls that had waited stayed behind that message. | `and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block` |
+| A full pace's one call of each block (Q10) went from cell to cell with the blocks, and was lost if that block's lap did not reach the cell. | `and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs` |
+| Each answer moved that turn on too, so one answer in each block made it skip the same cell every time. | `and_so_do_paced_calls_beside_a_steady_trickle_of_answers` |
+| A block looks at 1,024 of the cells whose calls wait, and the next went on to others whether or not those had run. | `and_so_does_a_call_in_a_line_that_is_longer_than_a_block_looks_at` |
+| Another tenant's waiting calls had their turn at certain values of the cell's `seq`, which stands still while its inbox's messages only join those that wait. | seed 13 of `no_rhythm_of_a_tenants_load_keeps_a_waiting_call_from_its_turn` |
+
+**Cause.** The lap reaches every cell that has work in *every* block. These cells were offered a turn only in some blocks, chosen by a second rotation that did not know whether the turn had come.
+
+**Fix.** The lap is the only rotation that decides who runs, and an offer stands until it has been taken (G2).
+
+- A cell whose call need wait no longer is always in the lap. The exception for a tenant without backlogs is gone. A cell that finds its room taken does not move the lap's start, so cells still take turns at scarce room.
+- A pace's one call is the one that has stood in its line longest, at any cell. That stays the same call until it has run, and needs no row.
+- In a longer line than a block looks at, the next block begins at the first cell that was woken and did not run.
+- A cell's row counts the messages that it has taken, and that count stands in for `seq`. It is 0 in an old row, and any value will do.
+
+Running such cells before the lap was considered, and dropped: a rival's paced calls could then have used up every small block. As it is, no cell has more than its one turn in a lap, and the order of tenants is untouched.
+
+**Tests.** Those above, and `cells_take_turns_at_room_that_no_answer_has_freed`, were seen to fail without the fix. The random stories vary the cells' numbers, the costs, the blocks' gas and where the load comes from, and bound each wait in blocks.
+None of this was run on real processes.
+
+**Cost.** It changes the order in which a block runs cells, and a cell's row grows by 4 bytes. While laps take several blocks, a full pace's one call goes on once in a lap at worst. The callers that wait take turns at it,
+so a cell that has more of them gets more of it.

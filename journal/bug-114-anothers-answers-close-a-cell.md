@@ -21,6 +21,27 @@ On real processes the front cell's users now wait 2 to 4 s, with as many message
 
 **Independent attack.** Seven kinds of flood, with forwards to the cell itself and round through other cells, subnets and the rival, kept the row's count equal to the inbox's after every round. No inbox passed 186 messages.
 
-**What is left.** A rival's *costly* messages still close the cell while its tenant is congested, for as long as both floods last. They are not counted, but they set what each of the cell's own is expected to cost. So one cheap call of a user
-is over U8's 32nd of a block, and it waits behind the rival's. Beside calls of 15,000,000 gas, 94 of 100 users were refused, and 99 beside chains that came back to the cell for 5,000,000. Beside calls of 2,000,000 none was in that run, though 5 of 20 were in one with a shorter start.
-The expected failure is `nor_do_another_tenants_costly_calls_close_it`. A fix is left to try, and has not been built: a second estimate in the cell's row, of its own messages alone, for U8 and G5.
+## Costly messages
+
+**How it showed.** That attack found that a rival's *costly* messages still closed the cell. Beside calls of 15,000,000 gas, 94 of 100 users were refused, and 99 beside chains that came back to the cell for 5,000,000.
+
+**Cause.** They were not counted, but they set what each of the cell's own was expected to cost. So one cheap call of a user was over U8's 32nd of a block, and it waited behind the rival's.
+In the same way, another tenant's cheap calls hid the cost of a cell's own.
+
+**Fix.** The cell's row has a second estimate, of the messages in no other tenant's chain. U2, U7, U8 and G5 use it, and I5 keeps the first. A tenant's average, which stands in for a new cell's, leaves those chains out too.
+
+- *Old rows.* The second estimate begins as a copy of the first, when the cell next runs a message of another tenant's chain. So an old row, and a cell that no other tenant calls, are read as before.
+  If a rival had raised an old row's estimate, the cell's own messages bring it down, by an eighth each.
+- *A cell that has run only other tenants' messages* has no estimate of its own. U2 and U7 then use the first, and U8 and G5 go by the number of messages, until one of its own has run.
+- *Hiding a load.* Every client's call and every timer counts in the second estimate, and no other tenant can lower it.
+
+**Tests.** `nor_do_another_tenants_costly_calls_close_it`, `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`, which also reads a row of version 7, and the random stories of
+`no_cost_or_rhythm_of_another_tenants_chains_closes_a_cell_that_has_few_users` were seen to fail without the fix. With one user in each round, none of 100 is now refused beside either of the floods above. This was not run on real processes.
+
+**Cost.** It changes what a block does. A cell's row grows by 1 byte, or 5 once it has run another tenant's chain. A cell with no estimate of its own can take 64 costly calls beyond its tenant's limits, once
+(`a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls`). That is fewer than a new cell can take.
+
+**What is left.** The users still *wait* behind the rival's messages. I5 and Q10 bound those mostly by their number, to some hundreds, and a congested tenant's cell runs one costly message in each of its turns.
+If the users' own calls pile up to U8's limit meanwhile, the next are refused. Beside chains that came back to the cell for 15,000,000, that was 13 of 100 users at one in each round, and 32 of 160 at four.
+The expected failure is `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`. Accepting them would only lengthen the wait. A fix would let clients' calls pass other tenants' chains,
+which needs a second queue for each cell and an exception to I1, and has not been tried.

@@ -63,9 +63,9 @@ folder look older by renaming its mark. A field that is added now goes at the en
 | | A pace is bounded, and counts old forwards against the cells that began them (Q10) | [42](bug-42-stuck-chains.md), [108](bug-108-cheap-calls-widen-a-pace.md), [109](bug-109-cells-take-turns-at-a-flood.md) |
 | | Cells take turns at a renewal, and renewals of an overdraft grow rarer (Q9) | [70](bug-70-chains-held-by-a-suspension.md), [78](bug-78-endless-chains-store-for-ever.md) |
 | | A subnet that an overdraft waits for is probed (Q6) | [106](bug-106-buys-failed-in-a-long-outage.md) |
-| | Work that was held or has waited gets a turn among the backlogs (G2) | [110](bug-110-held-work-starved.md) |
-| | Messages in another tenant's chains are no part of a cell's own load (U8, G5) | [114](bug-114-anothers-answers-close-a-cell.md) |
-| rows | Table 26 is new. The ledger, a tenant's usage and a call that waits have new fields at their ends | 42, 70, 78, 109 |
+| | Work that was held or has waited gets a turn among the backlogs, and is offered it until it has had it (G2). A pace's one call of each block is its oldest at any cell, and a cell's turns for calls that have waited follow the messages that it has taken (Q10) | [110](bug-110-held-work-starved.md) |
+| | Messages in another tenant's chains are no part of a cell's own load, or of what its own messages are expected to cost (U2, U7, U8, G5) | [114](bug-114-anothers-answers-close-a-cell.md) |
+| rows | Table 26 is new. The ledger, a tenant's usage, a cell's row and a call that waits have new fields at their ends | 42, 70, 78, 109, 110, 114 |
 | | Table 33 is new. It holds the rest of any row that is longer than 1 MiB | [111](bug-111-rows-too-large-to-store.md) |
 | the client API | `CallFor` is a new request. Gateways send it unless they know that the tenant has 8 GiB of storage or more, so they are upgraded after the nodes | [48](bug-48-outcome-allowance.md) |
 
