@@ -25,6 +25,8 @@ use crate::{Options, ceremony};
 pub(crate) const NETWORK_FILE: &str = "network.json";
 const OPERATOR_FILE: &str = "operator.key";
 pub(crate) const IDENTITY_FILE: &str = "identity.json";
+const NODES: &str = "nodes";
+const DRAFT: &str = "network.draft";
 
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -47,6 +49,13 @@ impl Folder {
     pub fn create(path: impl AsRef<Path>, options: &Options) -> Result<Self> {
         let (path, (subnets, nodes)) = (path::absolute(path)?, options.shape()?);
         ensure!(!Self::exists(&path), "{} holds a network already; resume it, or delete it", path.display());
+        for keys in [OPERATOR_FILE, NODES].map(|name| path.join(name)) {
+            ensure!(
+                keys.symlink_metadata().is_err(),
+                "{} may hold the keys of another network, and is never replaced; choose another folder, or move it away",
+                keys.display()
+            );
+        }
         let hosts = if options.hosts.is_empty() { vec![private_host()?] } else { options.hosts.clone() };
         let node_ports = PORTS_PER_NODE * (subnets * nodes).div_ceil(hosts.len());
         let ports = node_ports + PORTS_PER_GATEWAY * usize::from(options.gateways);
@@ -78,16 +87,24 @@ impl Folder {
         let gateway_ports = (base_port + node_ports..base_port + ports).step_by(PORTS_PER_GATEWAY);
         network.gateways = gateway_ports.map(|port| format!("{}:{port}", hosts[0])).collect();
 
+        // The keys are written aside, so that those of a launcher that was killed are never taken for somebody's real ones.
         let folder = Self { path, network: Arc::new(network) };
+        let draft = Self { path: folder.path.join(DRAFT), ..folder.clone() };
+        let _ = fs::remove_dir_all(&draft.path);
         for identity in identities {
-            let home = folder.home(identity.node);
+            let home = draft.home(identity.node);
             fs::create_dir_all(&home).with_context(|| format!("cannot create {}", home.display()))?;
             write_durably(&home.join(IDENTITY_FILE), SECRET, &serde_json::to_string_pretty(&identity)?)?;
-            folder.configure(identity.node, options)?;
+            draft.configure(identity.node, options)?;
         }
-        write_durably(&folder.path.join(OPERATOR_FILE), SECRET, &hex::encode(operator.seed()))?;
-        // Last, so that a folder left half made does not count as a network.
-        write_durably(&folder.network_file(), PUBLIC, &serde_json::to_string_pretty(&*folder.network)?)?;
+        write_durably(&draft.path.join(OPERATOR_FILE), SECRET, &hex::encode(operator.seed()))?;
+        write_durably(&draft.network_file(), PUBLIC, &serde_json::to_string_pretty(&*folder.network)?)?;
+        // The network file goes last, so that a folder left half made does not count as a network.
+        for name in [NODES, OPERATOR_FILE, NETWORK_FILE] {
+            fs::rename(draft.path.join(name), folder.path.join(name))?;
+        }
+        fs::remove_dir(&draft.path)?;
+        fs::File::open(&folder.path)?.sync_all()?;
         Ok(folder)
     }
 
@@ -192,7 +209,7 @@ impl Folder {
     }
 
     fn home(&self, node: NodeId) -> PathBuf {
-        self.path.join("nodes").join(node.to_string())
+        self.path.join(NODES).join(node.to_string())
     }
 }
 

@@ -119,3 +119,28 @@ fn manifests_lead_each_address_of_the_network_file_to_a_pod() {
     let config = tess_node::Config::read(&desk.path("node.toml")).unwrap();
     assert_eq!(config.listen.peer.unwrap(), "0.0.0.0:7100");
 }
+
+/// Bug 138.
+#[test]
+fn a_local_network_is_never_made_over_a_real_ones_keys() {
+    let desk = Desk::new();
+    desk.expect("keygen --operator", 0, "");
+    let key = fs::read(desk.path(".tess/operator.key")).unwrap();
+
+    let refusal = Folder::create(desk.path(".tess"), &options()).unwrap_err();
+
+    assert!(refusal.to_string().contains("operator.key may hold the keys of another network"), "{refusal}");
+    desk.expect("up", 1, "is never replaced");
+    assert_eq!(fs::read(desk.path(".tess/operator.key")).unwrap(), key);
+}
+
+#[test]
+fn but_it_is_over_what_a_launcher_left_that_was_killed_while_it_dealt() {
+    let desk = Desk::new();
+    Folder::create(desk.path(".tess/network.draft"), &options()).unwrap();
+
+    let folder = Folder::create(desk.path(".tess"), &Options { nodes: 1, ..options() }).unwrap();
+
+    assert_eq!(folder.operator().unwrap().public(), folder.network().operator);
+    assert_eq!(fs::read_dir(desk.path(".tess/nodes")).unwrap().count(), 1);
+}
