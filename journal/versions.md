@@ -65,6 +65,7 @@ folder look older by renaming its mark. A field that is added now goes at the en
 | | A subnet that an overdraft waits for is probed (Q6) | [106](bug-106-buys-failed-in-a-long-outage.md) |
 | | Work that was held or has waited gets a turn among the backlogs, and is offered it until it has had it (G2). A pace's one call of each block is its oldest at any cell, and a cell's turns for calls that have waited follow the messages that it has taken (Q10) | [110](bug-110-held-work-starved.md) |
 | | Messages in another tenant's chains are no part of a cell's own load, or of what its own messages are expected to cost (U2, U7, U8, G5) | [114](bug-114-anothers-answers-close-a-cell.md) |
+| | A manager obeys only the present owner, tenant 0 keeps its owner, and cells' requests to a manager queue aside (I5) | [135](bug-135-former-owners-calls.md), [137](bug-137-randomness-before-the-owner.md), [139](bug-139-operator-given-away.md) |
 | rows | Table 26 is new. The ledger, a tenant's usage, a cell's row and a call that waits have new fields at their ends | 42, 70, 78, 109, 110, 114 |
 | | Table 33 is new. It holds the rest of any row that is longer than 1 MiB | [111](bug-111-rows-too-large-to-store.md) |
 | the client API | `CallFor` is a new request. Gateways send it unless they know that the tenant has 8 GiB of storage or more, so they are upgraded after the nodes | [48](bug-48-outcome-allowance.md) |

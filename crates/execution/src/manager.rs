@@ -31,7 +31,6 @@ impl Runner<'_> {
         let tenant = self.traffic().id(slot).tenant;
         self.traffic().charge(tenant, MANAGER_GAS);
         let answer = match body {
-            // Routing lets no client through but the owner.
             Body::Client(call) => self.obey(call),
             Body::Call { from, method, .. } if method == RANDOM && from.tenant == tenant => {
                 return draws::ask(self.traffic(), slot, way_back);
@@ -43,6 +42,10 @@ impl Runner<'_> {
 
     fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
+        // Routing lets no client through but the owner, who may have been replaced while the call waited.
+        if call.sender() != self.traffic().account(tenant).terms.owner {
+            return Err(invalid("the tenant has a new owner"));
+        }
         self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN if tenant != TenantId::OPERATOR => {
@@ -73,6 +76,10 @@ impl Runner<'_> {
 
     fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
+        // Whoever owns that tenant is the operator, so nobody could undo a slip.
+        if id == TenantId::OPERATOR && tenant.owner != self.traffic().account(id).terms.owner {
+            return Err(invalid("tenant 0 is the operator's own, and cannot be given another owner"));
+        }
         self.traffic().admit_tenant(id, tenant);
         Ok(Answer::Replied(Vec::new()))
     }

@@ -25,16 +25,17 @@ impl Visitor {
     }
 }
 
-/// Answers count too, since all that one cell sends to another keeps its order.
-fn other_tenant(message: &Message) -> Option<TenantId> {
+/// Answers count too, since all that one cell sends to another keeps its order. At a manager the tenant's own cells count,
+/// since strangers can make them ask for randomness, and the owner's calls must not wait behind that.
+fn visiting_tenant(message: &Message) -> Option<TenantId> {
     let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return None };
-    (from.tenant != message.to.tenant).then_some(from.tenant)
+    (from.tenant != message.to.tenant || message.to.is_manager()).then_some(from.tenant)
 }
 
 impl Traffic {
     /// Puts a message in its cell's inbox, or in its sender's queue for that.
     pub(crate) fn receive(&mut self, slot: Slot, message: Message) {
-        let Some(tenant) = other_tenant(&message) else { return self.enqueue(slot, message) };
+        let Some(tenant) = visiting_tenant(&message) else { return self.enqueue(slot, message) };
         let row = self.row_mut(slot);
         let visitor = row.visitors.entry(tenant).or_default();
         if visitor.front == visitor.back && visitor.has_room(row.message_gas.get()) {
@@ -59,7 +60,7 @@ impl Traffic {
 
     /// Gives the place of a message that has left the inbox to the next of the same tenant's.
     pub(crate) fn refill(&mut self, slot: Slot, taken: &Message) {
-        let Some(tenant) = other_tenant(taken) else { return };
+        let Some(tenant) = visiting_tenant(taken) else { return };
         // A message that an earlier version put in the inbox was never counted.
         let Some(mut visitor) = self.row_mut(slot).visitors.remove(&tenant) else { return };
         visitor.in_inbox -= 1;
