@@ -80,7 +80,7 @@ fn count_gift(giver: u32, change: i32) {
 fn open(terms: Terms, ballast: Ballast, newcomers: Newcomers) {
     TERMS.set(&terms);
     ballast.store();
-    open_accounts(&terms, newcomers);
+    new_accounts(&terms, newcomers).for_each(|(user, account)| ACCOUNTS.insert(&user, &account));
 }
 
 /// For more ballast than one message has gas for.
@@ -89,18 +89,22 @@ fn load(ballast: Ballast) -> Result<(), Refusal> {
     require_owner().map(|()| ballast.store())
 }
 
-/// For more users than one message has gas for.
+/// For more users than one message has gas for. An account that exists is left alone, so the call can be repeated.
 #[call]
 fn enrol(newcomers: Newcomers) -> Result<(), Refusal> {
-    require_owner().map(|()| open_accounts(&Terms::get(), newcomers))
+    require_owner()?;
+    for (user, account) in new_accounts(&Terms::get(), newcomers) {
+        if store::get(&ACCOUNTS.key(&user)).is_none() {
+            ACCOUNTS.insert(&user, &account);
+        }
+    }
+    Ok(())
 }
 
-fn open_accounts(terms: &Terms, newcomers: Newcomers) {
+fn new_accounts(terms: &Terms, newcomers: Newcomers) -> impl Iterator<Item = (u32, Account)> {
     let users = (newcomers.first..terms.users).step_by(terms.wallets as usize);
-    for (user, holder) in users.zip(newcomers.holders) {
-        let account = Account { holder, balance: terms.balance.into(), buying: 0, tickets: Vec::new() };
-        ACCOUNTS.insert(&user, &account);
-    }
+    let account = |holder| Account { holder, balance: terms.balance.into(), buying: 0, tickets: Vec::new() };
+    users.zip(newcomers.holders.into_iter().map(account))
 }
 
 /// Replies with the new balance.

@@ -113,7 +113,7 @@ impl Site {
             ensure!(matches!(verdict, Verdict::Replied(_)), "the wallet answered with {verdict:?}");
             Ok(())
         };
-        // Enrolling again would empty the account.
+        // If the outcome was unknown the call is made again, which leaves an account that exists as it is.
         guest.enrolled.get_or_try_init(enrol).await?;
         let pass = hex::encode(self.shop.issue_pass(PublicKey(key))?.to_bytes());
         let time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;

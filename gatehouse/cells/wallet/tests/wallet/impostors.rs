@@ -65,6 +65,18 @@ fn no_client_can_take_an_inner_step_or_the_owners() {
     assert_eq!(owners().map(|call| village.call(&User::owner(), call)), [Ok(()), Ok(()), Ok(())]);
 }
 
+/// Bug 151.
+#[test]
+fn enrolling_again_leaves_an_account_as_it_is() {
+    let mut village = Village::open();
+    village.buy(ANN, &[ANNS_SEAT]).unwrap();
+
+    let again = Newcomers { first: ANN, holders: vec![holder(ANN)] };
+    village.call(&User::owner(), Call::<(), Refusal>::new(wallet(ANN), "enrol", &again)).unwrap();
+
+    assert_eq!(village.account(ANN), (250, vec![ANNS_SEAT]));
+}
+
 #[test]
 fn no_foreign_cell_can_take_an_inner_step_or_a_clients() {
     let mut village = Village::open();
