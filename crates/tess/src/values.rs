@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use tess_client::{CellReading, Keys};
-use tess_interface::{Handler, Interface, Item, StoredMap, Type};
+use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
 
 pub(crate) fn methods(interface: &Interface) -> Vec<String> {
     let methods = interface.items.iter().filter_map(|item| match item {
@@ -123,13 +123,13 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// What is absent is `null`. A map is a list of pairs, since its keys need not be strings.
+    /// What is absent is `null`, and nothing else is. A map is a list of pairs, since its keys need not be strings.
     pub(crate) fn show(&self, reading: &CellReading) -> Value {
         match self {
             Self::Everything(interface) => {
                 stored(interface).map(|(name, selection)| (name, selection.show(reading))).collect()
             }
-            Self::One { key, kind } => reading.get(key).map(|bytes| show(Some(kind), bytes)).into(),
+            Self::One { key, kind } => reading.get(key).map(|bytes| present(show(Some(kind), bytes))).into(),
             Self::Map { prefix, map } => {
                 let entries = reading.entries.iter().filter(|(key, _)| key.starts_with(prefix));
                 let key_of = |key| map.decode_key(key).unwrap_or_else(|_| show(None, key));

@@ -3,6 +3,7 @@
 use serde_json::Value;
 
 use crate::shape::Integer;
+use crate::to_json::looks_absent;
 use crate::{Encoding, Error, Type};
 
 pub(crate) fn encode(kind: &Type, json: &Value, encoding: Encoding) -> Result<Vec<u8>, Error> {
@@ -26,14 +27,17 @@ impl Writer {
         }
         match (kind, json) {
             (Type::Bool, Value::Bool(value)) => self.bytes.push((*value).into()),
-            (Type::F32, _) => self.bytes.extend((json.as_f64().ok_or_else(wrong)? as f32).to_le_bytes()),
-            (Type::F64, _) => self.bytes.extend(json.as_f64().ok_or_else(wrong)?.to_le_bytes()),
+            (Type::F32, _) => {
+                let fits = float(json).filter(|value| (*value as f32).is_finite() == value.is_finite());
+                self.bytes.extend((fits.ok_or_else(wrong)? as f32).to_le_bytes());
+            }
+            (Type::F64, _) => self.bytes.extend(float(json).ok_or_else(wrong)?.to_le_bytes()),
             (Type::String, Value::String(text)) => self.byte_string(text.as_bytes()),
             (Type::Raw, Value::String(text)) => self.bytes.extend(hex(text)?),
             (Type::Option(_), Value::Null) => self.bytes.push(0),
             (Type::Option(inner), _) => {
                 self.bytes.push(1);
-                self.value(inner, json)?;
+                self.value(inner, if looks_absent(json) { &json["Some"] } else { json })?;
             }
             (Type::List(inner), Value::String(text)) if **inner == Type::U8 => self.byte_string(&hex(text)?),
             (Type::List(inner), Value::Array(items)) if self.encoding == Encoding::Borsh => {
@@ -109,6 +113,13 @@ impl Writer {
                 self.bytes.extend([0, 0]);
             }
         }
+    }
+}
+
+fn float(json: &Value) -> Option<f64> {
+    match json.as_str() {
+        Some(word @ ("inf" | "-inf" | "NaN")) => word.parse().ok(),
+        _ => json.as_f64(),
     }
 }
 

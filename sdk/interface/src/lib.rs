@@ -9,6 +9,7 @@ mod to_json;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 pub use shape::Type;
+pub use to_json::present;
 use wasmparser::{Parser, Payload};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

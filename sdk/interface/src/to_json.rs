@@ -14,6 +14,24 @@ pub(crate) fn decode(kind: &Type, bytes: &[u8], encoding: Encoding) -> Result<Va
     json.ok_or_else(|| Error(format!("those {} bytes are not {kind}", bytes.len())))
 }
 
+/// A value that is there. One that would look absent is wrapped, so `Some(None)` is `{"Some": null}`.
+pub fn present(json: Value) -> Value {
+    if looks_absent(&json) { json!({ "Some": json }) } else { json }
+}
+
+/// Whether it is `null`, within any number of such wrappers.
+pub(crate) fn looks_absent(json: &Value) -> bool {
+    match json {
+        Value::Object(entries) => entries.len() == 1 && entries.get("Some").is_some_and(looks_absent),
+        json => json.is_null(),
+    }
+}
+
+/// JSON has no number for `inf`, `-inf` or `NaN`, so those become strings.
+fn float(value: f64) -> Value {
+    if value.is_finite() { value.into() } else { value.to_string().into() }
+}
+
 struct Reader<'a> {
     rest: &'a [u8],
     encoding: Encoding,
@@ -25,12 +43,12 @@ impl<'a> Reader<'a> {
         self.room = self.room.checked_sub(8)?;
         Some(match kind {
             Type::Bool => self.flag()?.into(),
-            Type::F32 => f32::from_le_bytes(self.array()?).into(),
-            Type::F64 => f64::from_le_bytes(self.array()?).into(),
+            Type::F32 => float(f32::from_le_bytes(self.array()?).into()),
+            Type::F64 => float(f64::from_le_bytes(self.array()?)),
             Type::String => String::from_utf8(self.byte_string()?).ok()?.into(),
             Type::Raw => hex::encode(std::mem::take(&mut self.rest)).into(),
             Type::Option(inner) => match self.flag()? {
-                true => self.value(inner)?,
+                true => present(self.value(inner)?),
                 false => Value::Null,
             },
             Type::List(inner) if **inner == Type::U8 => hex::encode(self.byte_string()?).into(),

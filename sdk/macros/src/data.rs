@@ -3,11 +3,13 @@
 use proc_macro2::TokenStream as Tokens;
 use quote::quote;
 use syn::ext::IdentExt;
-use syn::{Data, DeriveInput, Error, Fields, parse_quote};
+use syn::punctuated::Punctuated;
+use syn::{Attribute, Data, DeriveInput, Error, Fields, Meta, Token, parse_quote};
 
 use crate::type_of;
 
 pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
+    check_attributes(&item)?;
     let (shape, options) = match &item.data {
         Data::Struct(data) => (shape_of(&data.fields), quote!()),
         Data::Enum(data) => {
@@ -34,6 +36,37 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     })
 }
 
+/// This macro sees every member, before `cfg` or Borsh's own options have removed or changed any. Its description would then
+/// be false, and tools would store and show wrong values.
+fn check_attributes(item: &DeriveInput) -> syn::Result<()> {
+    fn of_fields(fields: &Fields) -> impl Iterator<Item = &Attribute> {
+        fields.iter().flat_map(|field| &field.attrs)
+    }
+    let of_members: Vec<_> = match &item.data {
+        Data::Struct(data) => of_fields(&data.fields).collect(),
+        Data::Enum(data) => {
+            data.variants.iter().flat_map(|it| it.attrs.iter().chain(of_fields(&it.fields))).collect()
+        }
+        Data::Union(_) => Vec::new(),
+    };
+    match of_members.into_iter().find(|attribute| changes_the_encoding(&attribute.meta)) {
+        Some(attribute) => Err(Error::new_spanned(
+            attribute,
+            "`#[data]` cannot describe a member with `cfg` or `borsh`: put `cfg` on the whole type, or write its `Describe` by hand",
+        )),
+        None => Ok(()),
+    }
+}
+
+fn changes_the_encoding(attribute: &Meta) -> bool {
+    match attribute {
+        Meta::List(list) if list.path.is_ident("cfg_attr") => list
+            .parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated)
+            .map_or(true, |inner| inner.iter().skip(1).any(changes_the_encoding)),
+        _ => attribute.path().is_ident("cfg") || attribute.path().is_ident("borsh"),
+    }
+}
+
 fn shape_of(fields: &Fields) -> Tokens {
     let types = fields.iter().map(|field| type_of(&field.ty));
     match fields {
@@ -44,5 +77,24 @@ fn shape_of(fields: &Fields) -> Tokens {
         // A wrapper adds nothing to the encoding, so it adds nothing to the JSON either.
         _ if fields.len() == 1 => quote!(#(#types)*),
         _ => quote!(::tess_cell::Type::Tuple(&[#(#types),*])),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 145.
+    #[test]
+    fn a_member_that_may_not_be_encoded_as_it_is_written_is_refused() {
+        let is_refused = |text| expand(syn::parse_str(text).unwrap()).is_err();
+
+        assert!(is_refused("enum Tier { #[cfg(test)] Trial, Free, Paid }"));
+        assert!(is_refused("enum Tier { Paid(#[borsh(skip)] u8, u8) }"));
+        assert!(is_refused("struct Purse { #[borsh(skip)] cached: u64, balance: u64 }"));
+        assert!(is_refused("struct Purse { #[cfg_attr(test, borsh(skip))] cached: u64 }"));
+        assert!(!is_refused(
+            "struct Purse { #[cfg_attr(test, serde(skip))] #[doc = \"Pence\"] balance: u64 }"
+        ));
     }
 }

@@ -82,3 +82,27 @@ fn bytes_cannot_claim_endless_length() {
     assert!(Type::String.decode(&[0xff; 4]).is_err());
     assert!(Type::U8.decode(&[1, 2]).is_err());
 }
+
+/// Bug 145.
+#[test]
+fn what_is_there_never_looks_absent() {
+    let option = |inner: Type| Type::Option(inner.into());
+    check(&option(Type::Tuple(vec![])), json!({"Some": null}), encode(&Some(())));
+
+    let nested = option(option(option(Type::U8)));
+    check(&nested, Value::Null, vec![0]);
+    check(&nested, json!({"Some": null}), vec![1, 0]);
+    check(&nested, json!({"Some": {"Some": null}}), vec![1, 1, 0]);
+    check(&nested, json!(7), vec![1, 1, 1, 7]);
+    check(&option(Type::F64), json!("inf"), encode(&Some(f64::INFINITY)));
+}
+
+/// Bug 145.
+#[test]
+fn a_float_is_sent_as_it_was_written_or_refused() {
+    for value in (1..40).map(|number| 100.0 * f64::from(number) / 7.0) {
+        let json = serde_json::from_str(&value.to_string()).unwrap();
+        assert_eq!(Type::F64.encode(&json).unwrap(), encode(&value), "{value}");
+    }
+    assert!(Type::F32.encode(&json!(1e40)).is_err());
+}

@@ -1,0 +1,14 @@
+# Bug 145: the interface and the clients changed or hid values in silence
+
+A tester of the clients found all four, on real processes with no fault.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a variant under `#[cfg]`, a call for `Paid` ran with `Admin`. With `#[borsh(skip)]`, a balance was read as another field | `#[data]` describes every member, before those attributes take effect | It refuses `cfg` and `borsh` on a member, also inside `cfg_attr` |
+| `tess read` printed `null` for a member of a set, as for a stranger. `Some(())` and `Some(None)` looked like `None` | An option was `null` or its value | A value that is there but would look like `null` is `{"Some": value}`, both ways |
+| `tess call` sent one `f64` in eight as its neighbour | The JSON library rounds quickly unless told not to | Its feature `float_roundtrip` |
+| An `f32` of 1e40 ran as infinity, and infinity was printed as `null` | JSON has no such numbers | What does not fit is refused. `"inf"`, `"-inf"` and `"NaN"` are strings |
+
+**Tests.** `a_member_that_may_not_be_encoded_as_it_is_written_is_refused`, `what_is_there_never_looks_absent` and `a_float_is_sent_as_it_was_written_or_refused` fail without the fixes.
+
+**Cost.** A cell with such attributes no longer compiles. Scripts see `{"Some": null}` or a string where they saw a `null` that meant something else.
