@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Certificate, Height, NodeId, SubnetId};
+use tess_protocol::{Certificate, Height, NodeId, NodeIndex, SubnetId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dispatch::{Job, Question, admits};
@@ -83,15 +83,13 @@ impl ConnectionPool {
     ///
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
-        let members = self.network().subnet(subnet).ok_or(Error::UnknownSubnet(subnet))?;
         let (sources, started) = (self.sources(subnet).ok_or(Error::UnknownSubnet(subnet))?, Instant::now());
         let needed = sources.witnesses_min();
         let mut trouble = Trouble::NoReplica(subnet);
         loop {
             let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
             let ask = |index| pool.certificate(NodeId { subnet, index }, None);
-            let answers: FuturesUnordered<_> =
-                members.everyone().iter().take(sources.count).map(ask).collect();
+            let answers: FuturesUnordered<_> = (0..sources.count as u8).map(NodeIndex).map(ask).collect();
             let mut answers = pin!(answers.filter_map(async |answer| answer.ok().flatten()));
             let mut shown = Vec::from_iter(answers.next().await);
             let others = answers.take(sources.witnesses() - 1).collect::<Vec<_>>();
@@ -112,7 +110,8 @@ impl ConnectionPool {
     }
 
     async fn ask(&self, node: NodeId, question: Question) -> Result<Response, Error> {
-        self.network().member(node).ok_or(Error::UnknownNode(node))?;
+        // The dispatcher checks the number, since there may be more gateways than members.
+        self.network().subnet(node.subnet).ok_or(Error::UnknownNode(node))?;
         let (done, answer) = Answer::pair();
         self.order(node.subnet, Job::Ask { replica: Some(node.index), question, done: Box::new(done) });
         answer.await

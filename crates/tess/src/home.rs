@@ -16,7 +16,7 @@ use std::{env, process};
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid};
-use tess_crypto::{PublicKey, SecretKey};
+use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::{CallId, Height, NetworkId, SignedCall};
 
 use crate::Globals;
@@ -146,16 +146,21 @@ impl Home {
     }
 
     /// Returns the name to ask for it by.
-    pub(crate) fn keep_call(&self, call: &SignedCall) -> io::Result<String> {
+    pub(crate) fn keep_call(&self, call: &SignedCall, module: Option<Hash>) -> io::Result<String> {
         let CallId(id) = call.id();
         let name = hex::encode(&id.0[..8]);
-        fs::write(self.0.join("calls").join(&name), call.bytes())?;
+        let file = self.0.join("calls").join(&name);
+        fs::write(&file, call.bytes())?;
+        module.map_or(Ok(()), |module| fs::write(file.with_extension("module"), module.0))?;
         Ok(name)
     }
 
-    pub(crate) fn kept_call(&self, name: &str) -> Result<SignedCall> {
-        let bytes = fs::read(self.0.join("calls").join(name));
-        Ok(SignedCall::parse(bytes.with_context(|| format!("no call named {name} is kept here"))?.into())?)
+    /// With the module by which its arguments were encoded, if there was one.
+    pub(crate) fn kept_call(&self, name: &str) -> Result<(SignedCall, Option<Hash>)> {
+        let file = self.0.join("calls").join(name);
+        let bytes = fs::read(&file).with_context(|| format!("no call named {name} is kept here"))?;
+        let module = fs::read(file.with_extension("module")).ok().and_then(|it| it.try_into().ok());
+        Ok((SignedCall::parse(bytes.into())?, module.map(Hash)))
     }
 
     fn lock(&self, name: &str) -> io::Result<File> {

@@ -1,4 +1,6 @@
-use anyhow::{Context, Result};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tess_client::{CellReading, Keys};
 
@@ -33,11 +35,19 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         let value = Value::Object(entries.collect());
         (reading, value)
     } else {
-        let interface = session.interface(cell).await?;
-        let selection = Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?;
-        let reading = session.pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
-        let value = selection.show(&reading);
-        (reading, value)
+        let (mut module, began) = (session.module_of(cell).await?, Instant::now());
+        loop {
+            let interface = session.interface(cell, &module).await?;
+            let selection = Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?;
+            let reading = session.pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
+            // Another module's interface could give the same bytes another meaning.
+            if reading.summary.module == module {
+                let value = selection.show(&reading);
+                break (reading, value);
+            }
+            ensure!(began.elapsed() < session.pool.timeout(), "cell {cell} keeps being upgraded; try again");
+            module = reading.summary.module;
+        }
     };
     session.remember_heights()?;
 

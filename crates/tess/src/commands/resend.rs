@@ -16,10 +16,8 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
-    let call = session.home.kept_call(&args.call)?;
+    let (call, module) = session.home.kept_call(&args.call)?;
     session.use_pass(call.cell(), args.pass.as_deref())?;
     let outcome = session.pool.resend(&session.client, call.clone()).await;
-    // The outcome is worth showing as bytes, if that is all that can be had.
-    let interface = if outcome.is_ok() { session.interface(call.cell()).await.ok() } else { None };
-    call::report(&session, interface.as_ref(), &call, outcome)
+    call::report(&session, module, None, &call, outcome).await
 }

@@ -439,3 +439,16 @@ async fn a_gateway_says_at_once_that_a_subnet_has_stalled_until_it_is_back() {
     net.suffer(ALL, Fault::Resume);
     assert_eq!(sum(&front.pool.send(&user(1), call).await.unwrap()), 1);
 }
+
+/// Bug 153.
+#[tokio::test]
+async fn a_client_starts_through_a_gateway_that_is_listed_after_more_dead_ones_than_there_are_nodes() {
+    let options = tess_cluster::Options { nodes: 1, gateways: 3, ..crate::site::options() };
+    let site = crate::site::Site::with_counter(options).await;
+    let (folder, last) = (site.cluster.folder(), &site.cluster.network().gateways[2]);
+    let mut gateway =
+        Gateway::start(TESS.as_ref(), folder, "2", &Gateway::config(folder, last).unwrap()).unwrap();
+    gateway.wait_ready(PATIENCE).unwrap();
+
+    assert_eq!(site.json("call counter add 5 --via-gateways")["value"], 5);
+}

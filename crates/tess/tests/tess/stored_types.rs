@@ -1,9 +1,14 @@
 //! Upgrades that change the types of what a cell has written.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
+
+use probe::{Op, script};
+use tess_cluster::{Fault, Options};
 
 use crate::desk::Desk;
-use crate::net::room;
+use crate::net::{PROBE, room};
+use crate::site::{Site, options};
 
 const ACCOUNT: &str =
     r#"{"kind":"value","name":"account","value":{"struct":[["balance","u64"],["debt","u64"]]}}"#;
@@ -55,4 +60,58 @@ async fn an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_con
     assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
     write(&desk, &[ACCOUNT]);
     assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
+}
+
+/// Upgrades the counter to a probe that describes its count, and the reply of `add`, as of this type. The upgrade adds 1.
+fn redescribe(desk: &Desk, kind: &str) {
+    let mut wasm = PROBE.clone();
+    for before in [r#""name":"count","value":""#, r#""name":"add","args":{"struct":[["n","u64"]]},"reply":""#]
+    {
+        let at = wasm.windows(before.len()).position(|it| it == before.as_bytes()).unwrap() + before.len();
+        wasm[at..at + 3].copy_from_slice(kind.as_bytes());
+    }
+    fs::write(desk.path("next.wasm"), wasm).unwrap();
+    desk.json(&format!(
+        r#"deploy next.wasm --name counter --force --upgrade "{}""#,
+        hex::encode(script(&[Op::Add(1)]))
+    ));
+}
+
+/// Bug 144. The count is described as a float whenever it is odd.
+#[tokio::test]
+async fn a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height() {
+    let site = Site::with_counter(Options { nodes: 1, rtt: Duration::from_millis(100), ..options() }).await;
+    site.add(0);
+    let desk: &Desk = &site;
+
+    thread::scope(|threads| {
+        let upgrades =
+            threads.spawn(|| ["f64", "u64"].repeat(3).iter().for_each(|kind| redescribe(desk, kind)));
+        let read = || desk.json("read counter count")["value"].take();
+        while !upgrades.is_finished() {
+            let reads = [0, 100, 200, 300].map(|ms| {
+                thread::sleep(Duration::from_millis(ms / 2));
+                threads.spawn(read)
+            });
+            for value in reads.map(|read| read.join().unwrap()) {
+                let count = value.as_u64().unwrap_or_else(|| value.as_f64().unwrap().to_bits());
+                assert_eq!(value.is_f64(), count % 2 == 1, "{count} is shown as {value}");
+            }
+        }
+    });
+}
+
+/// Bug 144.
+#[tokio::test]
+async fn a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it() {
+    let site = Site::with_counter(options()).await;
+    site.suffer(&[0, 1], Fault::Pause);
+    let said = site.expect("call counter add 5 --timeout 2", 4, "tess resend ");
+    let resend = &said[said.find("resend ").unwrap()..][.."resend ".len() + 16];
+    site.suffer(&[0, 1], Fault::Resume);
+    assert_eq!(site.json(resend)["value"], 5);
+
+    redescribe(&site, "f64");
+
+    assert_eq!(site.json(resend)["value"], "0500000000000000");
 }

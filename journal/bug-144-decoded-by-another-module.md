@@ -1,0 +1,16 @@
+# Bug 144: after an upgrade, clients decoded bytes by another module's interface
+
+**How it showed.** A tester of the clients found it, on real processes with no fault. A cell's second version ordered two fields the other way, and its `upgrade` converted the store.
+`tess read` and `tess call` then printed `balance: 0, debt: 490` for a balance of 490, with a certificate, in 4 to 13% of the commands that ran beside upgrades. A TypeScript client did so from the upgrade on.
+
+**Cause.** The interface was fetched at one moment, and the bytes at another. Nothing compared the two modules.
+
+**Fix in `tess`.** A read carries its module's hash, so `tess read` begins again if that is not the module whose interface it has. An outcome carries none. So `tess call` and `tess resend` read the cell's row after it,
+and decode the value only if that module and the one by which the arguments were encoded describe the method alike. Otherwise they show the bytes, and say why. A call that is kept for `tess resend` is kept with its module's hash.
+
+**Tests.** `a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height` and `a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it` fail without the fix.
+
+**Cost.** `tess call` makes one more read. `tess resend` shows bytes for a call that was made with `--hex`, or kept by an earlier release.
+
+**Limits.** A call names no module, so one that is under way during an upgrade is read by whichever module runs it. A method whose arguments change should get a new name.
+If a cell is upgraded and then put back while one call is under way, the reply is decoded by the first module.
