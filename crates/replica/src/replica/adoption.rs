@@ -97,6 +97,7 @@ impl Replica {
         self.catch_up.finished();
         self.ledger.restart_from(now, &summary.block);
         self.certifier.restart_from(*certificate);
+        self.uncertified_blocks.clear();
         // Blocks that fill a gap come from peers, and are not logged.
         let log_from = self.ledger.unbroken_from().max(height);
         probe!(

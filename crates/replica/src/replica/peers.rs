@@ -52,7 +52,7 @@ impl Replica {
                 self.certifier.receive_share(from, share);
             }
             PeerMessage::FetchCertificate(height) => {
-                if let Some(certificate) = self.certifier.at(height) {
+                if let Some(certificate) = self.certifier.newest_through(height) {
                     out.tell(from, PeerMessage::Certificate(*certificate));
                 }
             }
