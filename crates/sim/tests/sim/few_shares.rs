@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use probe::Op;
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, NodeIndex};
-use tess_replica::{PeerMessage, Rigging};
+use tess_protocol::{CellId, NodeIndex, NodeSet};
+use tess_replica::{PeerMessage, Rigging, Timing};
 use tess_sim::{Lane, Sending, Setup, Sim};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back};
@@ -107,7 +107,8 @@ fn a_node_that_is_short_of_memory_is_not_put_off_with_late_certificates() {
         (PeerMessage::HeaderShare(share), LIAR) if share.header.height.0 % 96 != 0 => {
             sending.held_for = SECOND
         }
-        _ => starve(sending),
+        (PeerMessage::HeaderShare(_), 0 | LIAR) => keep_from_starved(sending),
+        _ => {}
     });
 
     load(&mut sim, cell, 1_800, BUSY, |_| {});
@@ -135,10 +136,12 @@ fn a_node_does_not_serve_under_a_fetched_certificate_that_is_12_heights_old() {
     });
 }
 
+/// An idle subnet's payloads come over 2 s apart here, as they do when liars make empty blocks. But it is not stalled.
 #[test]
 fn a_node_that_no_certificate_reaches_takes_on_no_more() {
-    for (calls, interval) in [(2_400, BUSY), (400, 3 * SECOND)] {
-        let (mut sim, cell) = subnet(limited(4));
+    let timing = Timing { idle_pace: SECOND * 5 / 2, ..Timing::default() };
+    for (calls, interval) in [(2_400, BUSY), (400, 6 * SECOND)] {
+        let (mut sim, cell) = subnet(Setup { timing, ..limited(4) });
         let before = sim.metric(STARVED, "tess_finalized_bytes_total");
         sim.meddle(starve_wholly);
 
@@ -151,6 +154,25 @@ fn a_node_that_no_certificate_reaches_takes_on_no_more() {
         sim.meddle(|_| {});
         comes_back(&mut sim, STARVED, 5 * SECOND);
     }
+}
+
+/// The liar does not vote, so every block needs the starved node, which must keep the batches that it votes for.
+#[test]
+fn nor_does_it_vote_for_more() {
+    let (mut sim, cell) = subnet(limited(4));
+    let before = sim.metric(0, "tess_finalized_bytes_total");
+    sim.meddle(|sending| match sending.message {
+        PeerMessage::Consensus(_) if sending.from == LIAR => sending.to = NodeSet::EMPTY,
+        _ => starve_wholly(sending),
+    });
+
+    load(&mut sim, cell, 1_200, BUSY, |_| {});
+
+    let voted = sim.metric(0, "tess_finalized_bytes_total") - before;
+    assert!(voted < 2 * LIMIT as u64, "it voted for {voted} bytes");
+    sim.meddle(|_| {});
+    comes_back(&mut sim, STARVED, 5 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 2);
 }
 
 /// Its execution waits, so the answers are no longer too late.
