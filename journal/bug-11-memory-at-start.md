@@ -36,4 +36,4 @@ A third attack found two holes in that, both mended. Each test failed first, and
   A stall would need every live node to lose its pin, and no run showed one.
 
 A fourth attack measured the memory that those batches take, under 80 KB of calls a second for 150 s and with no memory budget. Whether all certificates came up to 4 s late, or one node's up to 35 heights late, no sample was over 1.9 MB, and none grew.
-A node that gets no certificate at all frees nothing, with any budget ([bug 134](bug-134-no-certificates.md)). The limit of four blocks was only read: it ends with the block that is to be pinned.
+A node that got no certificate at all freed nothing, with any budget ([bug 134](bug-134-no-certificates.md)). The limit of four blocks was only read: it ends with the block that is to be pinned.
