@@ -17,6 +17,7 @@ Its 48 heights then stand still, so an answer counts however late it is, and fai
 
 That stop cannot be unconditional. No node signs a height twice, so after restarts only the newest block may be able to get a certificate, and only with this node's share. A node therefore executes on while f + 1 peers say that they are stalled and
 no payload has been finalized for 2 s. Without that exception, a subnet that had to replay more than the limit never came back.
+The 2 s were first measured from the payload's date. With the limit lowered to 64 KiB, 7 of 150 seeds then stalled, since a date can be minutes ahead once clocks have been set right. They are now on the monotonic clock.
 
 **Tests.** All are in the simulator, and those of H10 lower the limit to 1 MiB. Each of these was seen to fail with its part of the fix taken out. None has been run on real processes.
 
