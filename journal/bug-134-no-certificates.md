@@ -17,7 +17,8 @@ Its 48 heights then stand still, so an answer counts however late it is, and fai
 
 That stop cannot be unconditional. No node signs a height twice, so after restarts only the newest block may be able to get a certificate, and only with this node's share. A node therefore executes on while f + 1 peers say that they are stalled and
 no payload has been finalized for 2 s. Without that exception, a subnet that had to replay more than the limit never came back.
-The 2 s were first measured from the payload's date. With the limit lowered to 64 KiB, 7 of 150 seeds then stalled, since a date can be minutes ahead once clocks have been set right. They are now on the monotonic clock.
+The 2 s were first measured from the payload's date. With the limit lowered to 64 KiB, 7 of 150 seeds failed. A date can be minutes ahead once clocks have been set right, so the 2 s are now on the monotonic clock.
+Two seeds still left a node waiting: its peers had no certificate for the heights that it had executed, and no later pin. So a node at the limit also asks for a certificate ahead, and executes up to that.
 
 **Tests.** All are in the simulator, and those of H10 lower the limit to 1 MiB. Each of these was seen to fail with its part of the fix taken out. None has been run on real processes.
 

@@ -1,6 +1,6 @@
 //! What the other replicas of this subnet send.
 
-use tess_protocol::{Height, NodeId, NodeIndex, NodeSet, Time};
+use tess_protocol::{Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
 use super::Replica;
@@ -22,6 +22,17 @@ impl Replica {
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
                 _ => false,
             }
+    }
+
+    /// Rule H10. A replica that has stopped executing goes on as far as any genuine certificate ahead of it.
+    fn on_certificate(&mut self, now: Time, from: NodeIndex, certificate: Certificate) {
+        if certificate.header.height <= self.ledger.executed_height() {
+            self.certifier.receive_certificate(from, certificate);
+        } else if self.is_too_far_past_certificate()
+            && self.certifier.verify(now, NodeSet::only(from), &certificate)
+        {
+            self.retention.expect(certificate);
+        }
     }
 
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
@@ -56,7 +67,7 @@ impl Replica {
                     out.tell(from, PeerMessage::Certificate(*certificate));
                 }
             }
-            PeerMessage::Certificate(certificate) => self.certifier.receive_certificate(from, certificate),
+            PeerMessage::Certificate(certificate) => self.on_certificate(now, from, certificate),
             PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
             PeerMessage::FetchBlocks(height) => {
                 out.tell(from, PeerMessage::Blocks(self.ledger.blocks_to_serve_below(height)))
