@@ -150,7 +150,8 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     }
     let with = |metric: &str| {
         let statuses = reports.iter().flat_map(|(_, status)| status);
-        let values = statuses.flat_map(|status| &status.metrics).filter(|(name, _)| name == metric);
+        // One value from each node, however many a liar lists. An upgrade's safety rests on this count.
+        let values = statuses.filter_map(|status| status.metrics.iter().find(|(name, _)| name == metric));
         values.fold(BTreeMap::new(), |mut nodes, (_, value)| {
             *nodes.entry(*value).or_insert(0) += 1;
             nodes
@@ -188,5 +189,26 @@ fn reason(error: &Error) -> String {
         }
         Error::ReadTimedOut { .. } => "does not answer".into(),
         other => other.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::SecretKey;
+    use tess_protocol::Addresses;
+
+    use super::*;
+
+    /// Bug 157.
+    #[test]
+    fn a_node_that_lists_a_metric_many_times_is_counted_once() {
+        let operator = SecretKey::from_seed([1; 32]).public();
+        let (network, _) = Network::deal([7; 32], operator, 1, 4, |_| Addresses::default());
+        let mut status: Status = (0..1000).find_map(|len| decode(&vec![0; len]).ok()).unwrap();
+        status.metrics = vec![("tess_stopped_for_upgrade".into(), 1); 3];
+
+        let text = table(SubnetId(0), &network.subnets[0], 0, &[(status.node, Ok(status))]).unwrap();
+
+        assert!(text.contains("  1 have stopped for an upgrade"), "{text}");
     }
 }
