@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! user.key        the seed of the user's key, in hex
-//! client/NETWORK/ seen.json, the newest heights seen; calls/, those that timed out; and locks
+//! client/NETWORK/ seen.json, the newest heights seen; calls/, those without a last verdict; and locks
 //! ```
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
@@ -150,9 +150,19 @@ impl Home {
         let CallId(id) = call.id();
         let name = hex::encode(&id.0[..8]);
         let file = self.0.join("calls").join(&name);
-        fs::write(&file, call.bytes())?;
         module.map_or(Ok(()), |module| fs::write(file.with_extension("module"), module.0))?;
+        if fs::read(&file).ok().is_none_or(|kept| kept[..] != call.bytes()[..]) {
+            let mut written = File::create(&file)?;
+            written.write_all(call.bytes())?;
+            written.sync_all()?;
+            File::open(self.0.join("calls"))?.sync_all()?;
+        }
         Ok(name)
+    }
+
+    pub(crate) fn forget_call(&self, name: &str) {
+        let file = self.0.join("calls").join(name);
+        let _ = (fs::remove_file(file.with_extension("module")), fs::remove_file(file));
     }
 
     /// With the module by which its arguments were encoded, if there was one.

@@ -104,3 +104,15 @@ async fn every_saved_call_is_there_after_all_13_are_killed_in_mid_stride() {
     }
     net.expect_unharmed(saved.len() as u64).await;
 }
+
+/// Bug 160.
+#[tokio::test]
+async fn a_call_whose_wait_is_interrupted_can_be_sent_again() {
+    let options = tess_cluster::Options { subnets: 2, nodes: 1, ..crate::site::options() };
+    let site = crate::site::Site::with_counter(options).await;
+    site.add(1);
+
+    let resend = site.interrupted_call();
+
+    assert_eq!(site.json(&resend)["value"], "0500000000000000");
+}

@@ -5,12 +5,12 @@ use std::net::TcpListener;
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tess_cluster::{Cluster, Fault, Options};
-use tess_protocol::{Addresses, NodeIndex};
+use tess_protocol::{Addresses, NodeIndex, SubnetId};
 use tokio::sync::SemaphorePermit;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, signal};
 use crate::net::{PATIENCE, PROBE, SUBNET, TESS, node, room};
 
 pub(crate) struct Site {
@@ -51,6 +51,35 @@ impl Site {
     /// Returns the sum.
     pub(crate) fn add(&self, amount: u64) -> Value {
         self.json(&format!("call counter add {amount}"))["value"].take()
+    }
+
+    /// Interrupts a `tess call` that waits for subnet 1, which is paused meanwhile. Returns the command that sends it again.
+    /// Its reply is 5, as a `u64`.
+    pub(crate) fn interrupted_call(&self) -> String {
+        let apply = |fault| {
+            self.cluster.apply(SubnetId(1), self.cluster.network().subnets[1].everyone(), fault).unwrap();
+            self.cluster.settle();
+        };
+        let then = hex::encode(probe::script(&[probe::Op::Reply(5u64.to_le_bytes().into())]));
+        let to = json!({ "subnet": 1, "tenant": 1, "number": 1 });
+        let ops = json!([{ "Forward": { "to": to, "method": "add", "args": "", "tag": 0, "then": then } }]);
+        let client = fs::read_dir(self.path(".tess/client")).unwrap().flatten().find(|it| it.path().is_dir());
+        let kept = || fs::read_dir(client.as_ref().unwrap().path().join("calls")).unwrap().count();
+        assert_eq!(kept(), 0, "a call that has ended is still kept");
+
+        apply(Fault::Pause);
+        let mut call = self.command(&format!("call 0.1.1 run {ops}")).stderr(Stdio::piped()).spawn().unwrap();
+        while kept() == 0 {
+            assert!(call.try_wait().unwrap().is_none(), "it ended before its call was kept");
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        signal(&call, "INT");
+        let output = call.wait_with_output().unwrap();
+        apply(Fault::Resume);
+
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(4), "{said}");
+        said[said.find("resend ").unwrap()..][.."resend ".len() + 16].into()
     }
 
     pub(crate) fn addresses(&self, index: u8) -> &Addresses {

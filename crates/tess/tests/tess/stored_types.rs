@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use probe::{Op, script};
-use tess_cluster::{Fault, Options};
+use tess_cluster::Options;
 
 use crate::desk::Desk;
 use crate::net::{PROBE, room};
@@ -62,12 +62,14 @@ async fn an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_con
     assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
 }
 
-/// Upgrades the counter to a probe that describes its count, and the reply of `add`, as of this type. The upgrade adds 1.
+/// Upgrades the counter to a probe that describes its count, and the reply of `run`, as of this type. The upgrade adds 1.
 fn redescribe(desk: &Desk, kind: &str) {
     let mut wasm = PROBE.clone();
-    for before in [r#""name":"count","value":""#, r#""name":"add","args":{"struct":[["n","u64"]]},"reply":""#]
-    {
-        let at = wasm.windows(before.len()).position(|it| it == before.as_bytes()).unwrap() + before.len();
+    for (item, role) in [(r#""name":"count""#, r#""value":""#), (r#""name":"run""#, r#""reply":""#)] {
+        let after = |from: usize, text: &str| {
+            from + wasm[from..].windows(text.len()).position(|it| it == text.as_bytes()).unwrap() + text.len()
+        };
+        let at = after(after(0, item), role);
         wasm[at..at + 3].copy_from_slice(kind.as_bytes());
     }
     fs::write(desk.path("next.wasm"), wasm).unwrap();
@@ -104,14 +106,12 @@ async fn a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height() {
 /// Bug 144.
 #[tokio::test]
 async fn a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it() {
-    let site = Site::with_counter(options()).await;
-    site.suffer(&[0, 1], Fault::Pause);
-    let said = site.expect("call counter add 5 --timeout 2", 4, "tess resend ");
-    let resend = &said[said.find("resend ").unwrap()..][.."resend ".len() + 16];
-    site.suffer(&[0, 1], Fault::Resume);
-    assert_eq!(site.json(resend)["value"], 5);
+    let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
+    redescribe(&site, "u64");
+    let resend = site.interrupted_call();
+    assert_eq!(site.json(&resend)["value"], 5);
 
     redescribe(&site, "f64");
 
-    assert_eq!(site.json(resend)["value"], "0500000000000000");
+    assert_eq!(site.json(&resend)["value"], "0500000000000000");
 }
