@@ -14,6 +14,8 @@ pub enum Type {
     Primitive(&'static str),
     Option(&'static Type),
     List(&'static Type),
+    /// A set or a map. It is encoded as a list, but drops repeated keys when it reads one.
+    Sorted(&'static Type),
     Array(&'static Type, usize),
     Tuple(&'static [Type]),
     Struct(Fields),
@@ -42,8 +44,8 @@ describe! {
     [T: Describe] Box<T> => T::TYPE;
     [T: Describe] Option<T> => Type::Option(&T::TYPE);
     [T: Describe] Vec<T> => Type::List(&T::TYPE);
-    [T: Describe] BTreeSet<T> => Type::List(&T::TYPE);
-    [K: Describe, V: Describe] BTreeMap<K, V> => Type::List(&<(K, V)>::TYPE);
+    [T: Describe] BTreeSet<T> => Type::Sorted(&T::TYPE);
+    [K: Describe, V: Describe] BTreeMap<K, V> => Type::Sorted(&<(K, V)>::TYPE);
     [T: Describe, const N: usize] [T; N] => Type::Array(&T::TYPE, N);
     [] () => Type::Tuple(&[]);
     [A: Describe] (A,) => Type::Tuple(&[A::TYPE]);
@@ -64,18 +66,20 @@ pub struct Item {
     pub kind: &'static str,
     pub name: &'static str,
     pub types: Fields,
+    /// Whether sets and maps are told from lists, as the comparison before an upgrade needs.
+    pub is_exact: bool,
 }
 
 impl Item {
     pub const fn json_len(&self) -> usize {
-        let mut json = Json { out: &mut [], len: 0 };
+        let mut json = Json { out: &mut [], len: 0, is_exact: self.is_exact };
         json.item(self);
         json.len
     }
 
     pub const fn json<const LEN: usize>(&self) -> [u8; LEN] {
         let mut out = [0; LEN];
-        Json { out: &mut out, len: 0 }.item(self);
+        Json { out: &mut out, len: 0, is_exact: self.is_exact }.item(self);
         out
     }
 }
@@ -84,6 +88,7 @@ impl Item {
 struct Json<'a> {
     out: &'a mut [u8],
     len: usize,
+    is_exact: bool,
 }
 
 impl Json<'_> {
@@ -102,7 +107,10 @@ impl Json<'_> {
         match shape {
             Type::Primitive(name) => self.text("\"").text(name).text("\""),
             Type::Option(inner) => self.text(r#"{"option":"#).shape(inner).text("}"),
-            Type::List(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
+            Type::Sorted(inner) if self.is_exact => {
+                self.text(r#"{"struct":[["sorted",{"list":"#).shape(inner).text("}]]}")
+            }
+            Type::List(inner) | Type::Sorted(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
             Type::Array(inner, len) => {
                 self.text(r#"{"array":["#).shape(inner).text(",").number(*len).text("]}")
             }

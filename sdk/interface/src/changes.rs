@@ -18,7 +18,8 @@ impl Interface {
             }
             _ => None,
         };
-        old.items.iter().filter_map(change).collect()
+        // Two libraries may use one name.
+        old.items.iter().filter(|item| !self.items.contains(item)).filter_map(change).collect()
     }
 
     /// The same for timers and answer handlers, whose arguments were written when the timer was set or the call was made.

@@ -75,12 +75,22 @@ macro_rules! find {
 impl Interface {
     /// Empty for a module that describes nothing.
     pub fn of(wasm: &[u8]) -> Result<Self, Error> {
+        Self::of_section(wasm, "tess.interface")
+    }
+
+    /// What the module and its libraries store, and the arguments of its timers and answer handlers, with sets and maps told from lists.
+    /// It is only for comparing modules, and is empty for those of an older SDK.
+    pub fn kept_by(wasm: &[u8]) -> Result<Self, Error> {
+        Self::of_section(wasm, "tess.kept")
+    }
+
+    fn of_section(wasm: &[u8], name: &str) -> Result<Self, Error> {
         let unreadable =
             |error: &dyn std::fmt::Display| Error(format!("the interface is unreadable: {error}"));
         let mut items = Vec::new();
         for payload in Parser::new(0).parse_all(wasm) {
             if let Payload::CustomSection(section) = payload.map_err(|error| unreadable(&error))?
-                && section.name() == "tess.interface"
+                && section.name() == name
             {
                 for item in serde_json::Deserializer::from_slice(section.data()).into_iter() {
                     items.push(item.map_err(|error| unreadable(&error))?);

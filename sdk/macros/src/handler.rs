@@ -5,7 +5,7 @@ use quote::{format_ident, quote};
 use syn::ext::IdentExt;
 use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
 
-use crate::{describe, in_the_module, type_of};
+use crate::{describe, in_the_module, is_for_a_module, is_the_module, type_of};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Kind {
@@ -117,6 +117,7 @@ impl<'a> Handler<'a> {
             quote!(#kind),
             quote!(#name),
             quote!(&[("args", #args), ("reply", #reply), ("refusal", #refusal)]),
+            is_the_module() && matches!(self.kind, Kind::Answer | Kind::Timer),
         )
     }
 
@@ -126,6 +127,10 @@ impl<'a> Handler<'a> {
         let (visibility, function) = (&self.function.vis, &self.function.sig.ident);
         let (inputs, tuple) = (quote!(#(#parameters: &#types),*), quote!(&(#(#parameters,)*)));
         let ends = quote!(<#output as ::tess_cell::Ends>);
+        // The module does not export a library's handlers. A step that counted on one must fail before it commits anything.
+        let is_exported = is_the_module() || !is_for_a_module();
+        let missing = format!("the handler `{name}` is in a library, so this module does not have it");
+        let check = (!is_exported).then(|| quote!(::core::assert!(false, #missing);));
         let method = match self.kind {
             Kind::Init | Kind::Upgrade => return quote!(),
             Kind::Call => quote! {
@@ -135,11 +140,13 @@ impl<'a> Handler<'a> {
             },
             Kind::Answer => quote! {
                 fn with(#inputs) -> ::tess_cell::Then<#answer, #output> {
+                    #check
                     ::tess_cell::Then::new(#name, #tuple)
                 }
             },
             Kind::Timer => quote! {
                 fn at(_time_us: u64, #inputs) {
+                    #check
                     ::tess_cell::cell::set_timer(_time_us, #name, #tuple)
                 }
             },

@@ -52,7 +52,9 @@ pub fn stored(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options, item, |constant: syn::ItemConst| {
         let syn::ItemConst { ident, ty, .. } = &constant;
         let stored = quote!(<#ty as ::tess_cell::expansion::Stored>);
-        let description = describe(quote!(#stored::KIND), quote!(#ident.name()), quote!(#stored::TYPES));
+        // A library's items are in the same store as the module's own.
+        let description =
+            describe(quote!(#stored::KIND), quote!(#ident.name()), quote!(#stored::TYPES), is_for_a_module());
         Ok(quote!(#constant #description))
     })
 }
@@ -66,13 +68,24 @@ fn expand<T: Parse>(
     expanded.unwrap_or_else(syn::Error::into_compile_error).into()
 }
 
+/// Whether `tess-build` is building this crate, as a module or as a library of one.
+fn is_for_a_module() -> bool {
+    std::env::var_os("TESS_MODULE").is_some()
+}
+
+/// Whether this is the very crate that is being built as a module.
+fn is_the_module() -> bool {
+    is_for_a_module() && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_some()
+}
+
 /// Puts an attribute on an item only in the crate that is being built as a module. A cell can then depend
 /// on another cell's crate for its types without exporting that cell's handlers as its own.
 fn in_the_module(attribute: Tokens, item: Tokens) -> Tokens {
-    // The first is set by `tess-build`, the second by cargo.
-    let is_module =
-        ["TESS_MODULE", "CARGO_PRIMARY_PACKAGE"].iter().all(|name| std::env::var_os(name).is_some());
-    let attribute = is_module.then(|| quote!(#[unsafe(#attribute)]));
+    with_attribute_if(is_the_module(), attribute, item)
+}
+
+fn with_attribute_if(is_wanted: bool, attribute: Tokens, item: Tokens) -> Tokens {
+    let attribute = is_wanted.then(|| quote!(#[unsafe(#attribute)]));
     quote! {
         #[allow(unsafe_code, dead_code)]
         const _: () = {
@@ -82,13 +95,16 @@ fn in_the_module(attribute: Tokens, item: Tokens) -> Tokens {
     }
 }
 
-/// Adds a line to the interface. The linker joins sections of one name.
-fn describe(kind: Tokens, name: Tokens, types: Tokens) -> Tokens {
-    let item = quote!(::tess_cell::expansion::Item { kind: #kind, name: #name, types: #types });
-    in_the_module(
-        quote!(link_section = "tess.interface"),
-        quote!(static __DESCRIPTION: [u8; #item.json_len()] = #item.json();),
-    )
+/// Adds a line to the interface, and if `is_kept` to the description of the bytes that outlast an upgrade. The linker joins sections of one name.
+fn describe(kind: Tokens, name: Tokens, types: Tokens, is_kept: bool) -> Tokens {
+    let line = |is_wanted, section: &str, is_exact: bool| {
+        let item = quote!(::tess_cell::expansion::Item { kind: #kind, name: #name, types: #types, is_exact: #is_exact });
+        let line = quote!(static __DESCRIPTION: [u8; #item.json_len()] = #item.json(););
+        with_attribute_if(is_wanted, quote!(link_section = #section), line)
+    };
+    let (interface, kept) =
+        (line(is_the_module(), "tess.interface", false), line(is_kept, "tess.kept", true));
+    quote!(#interface #kept)
 }
 
 fn type_of(rust: impl quote::ToTokens) -> Tokens {

@@ -159,9 +159,14 @@ impl Deployment<'_> {
         const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
         let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
         let old = manager.module(&old).await?.context("the cell's module is missing")?;
-        let old = Interface::of(&old).with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
+        let described = || -> Result<_> {
+            let (new, kept) = (Interface::kept_by(self.module)?, Interface::kept_by(&old)?);
+            let is_exact = !new.items.is_empty() && !kept.items.is_empty();
+            Ok(if is_exact { (new, kept) } else { (self.interface.clone(), Interface::of(&old)?) })
+        };
+        let (new, old) = described().with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
 
-        let stored = self.interface.stored_changes(&old);
+        let stored = new.stored_changes(&old);
         ensure!(
             stored.is_empty() || self.interface.upgrade().is_some(),
             "the new module would misread the store of {}:\n  {}\nConvert it in an #[upgrade] handler. {FORCE}",
@@ -172,7 +177,7 @@ impl Deployment<'_> {
             .iter()
             .for_each(|change| self.session.output.remark(format!("`upgrade` must convert: {change}")));
         // No handler can convert these, since they are not in the store.
-        let waiting = self.interface.waiting_changes(&old);
+        let waiting = new.waiting_changes(&old);
         ensure!(
             waiting.is_empty(),
             "the new module would misread the timers or calls in flight of {}:\n  {}\n\

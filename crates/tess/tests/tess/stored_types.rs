@@ -69,7 +69,7 @@ fn redescribe(desk: &Desk, kind: &str) {
         let after = |from: usize, text: &str| {
             from + wasm[from..].windows(text.len()).position(|it| it == text.as_bytes()).unwrap() + text.len()
         };
-        let at = after(after(0, item), role);
+        let at = after(after(after(0, "tess.interface"), item), role);
         wasm[at..at + 3].copy_from_slice(kind.as_bytes());
     }
     fs::write(desk.path("next.wasm"), wasm).unwrap();
@@ -114,4 +114,47 @@ async fn a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it() {
     redescribe(&site, "f64");
 
     assert_eq!(site.json(&resend)["value"], "0500000000000000");
+}
+
+fn borrower() -> Vec<u8> {
+    tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/borrower")).unwrap()
+}
+
+/// Bug 156. Each older module is the same but for a few bytes of its description.
+#[tokio::test]
+async fn an_upgrade_is_refused_if_it_changes_a_librarys_item_or_makes_a_set_of_a_list() {
+    let (desk, _room, wasm) = (Desk::new(), room().await, borrower());
+    let _up = desk.start("up --nodes 1");
+    fs::write(desk.path("new.wasm"), &wasm).unwrap();
+
+    let set = r#"{"struct":[["sorted",{"list":"u32"}]]}"#;
+    let list = format!("{:1$}", r#"{"list":"u32"}"#, set.len());
+    for (name, now, before) in
+        [("till", r#""till","value":"u64""#, r#""till","value":"i64""#), ("members", set, &list)]
+    {
+        let mut old = wasm.clone();
+        if let Some(at) = old.windows(now.len()).position(|it| it == now.as_bytes()) {
+            old[at..at + now.len()].copy_from_slice(before.as_bytes());
+        }
+        fs::write(desk.path("old.wasm"), old).unwrap();
+        desk.json(&format!("deploy old.wasm --name {name}"));
+
+        desk.expect(&format!("deploy new.wasm --name {name}"), 1, &format!("the value `{name}` was"));
+    }
+}
+
+/// Bug 159.
+#[tokio::test]
+async fn a_step_that_names_a_librarys_handler_commits_nothing() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    fs::write(desk.path("till.wasm"), borrower()).unwrap();
+    desk.json("deploy till.wasm");
+
+    desk.expect("call till pay", 3, "the handler `paid` is in a library");
+
+    assert_eq!(
+        desk.json(&format!("read till --hex {}", hex::encode("till")))["value"],
+        serde_json::json!({})
+    );
 }

@@ -43,6 +43,7 @@ pub struct Terms {
     pub hold_us: u64,
 }
 
+#[stored]
 pub const TERMS: Value<Terms> = Value::new("terms");
 
 impl Terms {

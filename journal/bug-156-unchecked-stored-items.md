@@ -1,0 +1,15 @@
+# Bug 156: an upgrade could falsify a library's stored item, or drop a list's entries
+
+**How it showed.** A tester of the clients found two ways round [bug 16](bug-16-silent-failures.md)'s comparison, on real processes. A `#[stored]` item in a second crate had two fields swapped, and a balance of 490 became 0.
+And a stored list of pairs became a `BTreeMap`, which dropped the repeated keys. `tess deploy` made both upgrades without a word.
+
+**Cause.** Only the module's own crate is described in its interface, and there a set or a map is a list.
+
+**Fix.** The SDK writes a second section, `tess.kept`, with every crate's stored items and the module's timers and answer handlers. It tells sets and maps from lists. `tess deploy` compares those when both modules have one.
+The interface is as it was, so tools that read it need no change. Gatehouse's terms are now `#[stored]`.
+
+**Test.** `an_upgrade_is_refused_if_it_changes_a_librarys_item_or_makes_a_set_of_a_list` fails without the fix.
+
+**Cost.** A module is a few hundred bytes larger. A cell that depends on another's crate for its types may be refused for a change in that cell's items, and then needs `--force`.
+
+**Limits.** A module that an older SDK built has no such section, so the first upgrade from it is compared as before.
