@@ -1,6 +1,9 @@
 use tess_ceremony::{Charter, Entry, Keys, Roster};
 use tess_crypto::threshold::{Combiner, Group, SecretShare, Shares, Verifier};
 use tess_protocol::{Identity, Network, SubnetId};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::watch;
 
 use crate::room::Room;
 
@@ -70,4 +73,32 @@ fn a_mistake_in_the_roster_is_named() {
     assert!(refusal(&[&ann, &bo]).contains("subnet 0 has 2 nodes"));
     assert!(refusal(&[&ann, &Entry { voting: ann.voting, ..bo }]).contains("of bo is there twice"));
     assert!(refusal(&[&ann, &entry("cy", 2)]).contains("subnet 1 has no nodes"));
+}
+
+/// Bug 163. The stranger takes all 256 places. The others get in by taking its last one, and not by waiting for its first to time out.
+#[tokio::test]
+async fn a_stranger_who_keeps_many_connections_open_does_not_hold_up_the_ceremony() {
+    tess_node::raise_open_files();
+    let room = Room::with_subnets(&[4]).await;
+    let (address, (arrived, has_arrived)) = (room.first_address(), watch::channel(false));
+    let stranger = async {
+        let mut held = Vec::new();
+        for _ in 0..256 {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 9, 9, 9], 0).into()).unwrap();
+            held.push(socket.connect(address).await.unwrap());
+        }
+        arrived.send_replace(true);
+        let closed = async |mut stream: TcpStream| _ = stream.read_to_end(&mut Vec::new()).await;
+        let (first, last) = (held.remove(0), held.pop().unwrap());
+        tokio::select! {
+            biased;
+            () = closed(first) => panic!("the others waited for a place"),
+            () = closed(last) => {}
+        }
+    };
+
+    let (endings, ()) = tokio::join!(room.hold_when(has_arrived, &|_, _, message| Some(message)), stranger);
+
+    endings.into_iter().for_each(|(_, ending)| _ = ending.unwrap());
 }
