@@ -106,7 +106,13 @@ fn make_key(file: &Path) -> io::Result<()> {
     written.sync_all()?;
     let linked = fs::hard_link(&draft, file);
     fs::remove_file(draft)?;
-    linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })
+    linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })?;
+    sync_name(file)
+}
+
+/// A new file may be lost in a power cut until its folder is synced.
+fn sync_name(file: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(file)?.with_file_name("."))?.sync_all()
 }
 
 /// The user's memory of one network.

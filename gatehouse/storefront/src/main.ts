@@ -1,5 +1,6 @@
-import { fromHex, newSecretKey, publicKeyOf, toHex, type NetworkFile } from "@tessellate/client";
+import { browserStore, fromHex, publicKeyOf, type NetworkFile } from "@tessellate/client";
 import { html, render } from "lit-html";
+import { visitorKey } from "./key.ts";
 import { page } from "./page.ts";
 import { Shop } from "./shop.ts";
 import { Venue, type ShopFile } from "./venue.ts";
@@ -16,10 +17,8 @@ async function open(): Promise<void> {
   const [network, file] = await Promise.all([ask<NetworkFile>("network.json"), ask<ShopFile>("shop.json")]);
   // The key is made here and never leaves. The shop learns its public half, and answers with a buyer's number
   // and a pass.
-  const keyName = `gatehouse.${network.id}.key`;
-  const stored = localStorage.getItem(keyName);
-  const secretKey = stored ? fromHex(stored) : newSecretKey();
-  localStorage.setItem(keyName, toHex(secretKey));
+  const store = await browserStore();
+  const { secretKey, isNewKey } = await visitorKey(store, network.id);
   const { user, pass, time_ms } = await ask<{ user: number; pass: string; time_ms: number }>("enrol", {
     method: "POST",
     body: Uint8Array.from(publicKeyOf(secretKey)),
@@ -30,7 +29,8 @@ async function open(): Promise<void> {
     user,
     pass: fromHex(pass),
     secretKey,
-    isNewKey: !stored,
+    isNewKey,
+    store,
     trustedTimeMs: time_ms,
     roundTripMs,
   };

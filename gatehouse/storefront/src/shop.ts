@@ -41,7 +41,7 @@ export type SeatState = "unknown" | "free" | "waiting" | "held" | "mine" | "rese
 /** Who is visiting, and what the shop said when they enrolled. */
 export interface Visitor extends Pick<
   ClientOptions,
-  "secretKey" | "isNewKey" | "trustedTimeMs" | "roundTripMs"
+  "secretKey" | "isNewKey" | "store" | "trustedTimeMs" | "roundTripMs"
 > {
   user: number;
   pass: Uint8Array;
@@ -81,7 +81,7 @@ export class Shop {
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
-    this.#client = new Client(network, { ...options, store: localStorage, onTrouble });
+    this.#client = new Client(network, { ...options, onTrouble });
     this.#client.usePass(venue.tenant, pass);
     this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet);
     this.account = new Live(this.#wallet, this.#wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);

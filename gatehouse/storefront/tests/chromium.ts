@@ -2,7 +2,7 @@
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { chromium, type Browser } from "playwright-core";
+import { chromium, type Browser, type BrowserContext } from "playwright-core";
 
 const LAUNCH_MS_MAX = 120_000;
 const OFFLINE = [
@@ -13,12 +13,21 @@ const OFFLINE = [
 ];
 
 export function launchChromium(): Promise<Browser> {
-  return chromium.launch({
+  return chromium.launch(options());
+}
+
+/** One that keeps its data in the folder `profile`. */
+export function launchChromiumOn(profile: string): Promise<BrowserContext> {
+  return chromium.launchPersistentContext(profile, options());
+}
+
+function options() {
+  return {
     executablePath: process.env.CHROMIUM ?? onPath("chromium"),
     chromiumSandbox: process.getuid?.() !== 0,
     args: OFFLINE,
     timeout: LAUNCH_MS_MAX,
-  });
+  };
 }
 
 function onPath(program: string): string {

@@ -10,7 +10,7 @@ import type { Readable, Writable } from "node:stream";
 import type { NetworkFile } from "@tessellate/client";
 import type { Browser, Page } from "playwright-core";
 import { Venue } from "../src/venue.ts";
-import { launchChromium } from "./chromium.ts";
+import { launchChromium, launchChromiumOn } from "./chromium.ts";
 
 /** Only ever reached when a test is failing, so it allows for a very busy machine. */
 const PATIENCE_MS = 120_000;
@@ -80,6 +80,25 @@ export class Festival {
         );
     });
     return buyer;
+  }
+
+  /** A buyer whose browser keeps its data on disk, in the profile of that name, until `kill` ends it as a crash would. */
+  async buyerOn(profile: string, section: number): Promise<{ buyer: Buyer; kill(): Promise<void> }> {
+    const context = await launchChromiumOn(join(this.#out, profile));
+    const [browser, buyer] = [context.browser()!, new Buyer(context.pages()[0])];
+    this.#browsers.push(browser);
+    const { processInfo } = await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
+    buyer.page.setDefaultTimeout(PATIENCE_MS);
+    await buyer.interceptSockets();
+    await buyer.page.goto(`${this.url}#${section}`);
+    const kill = async () => {
+      this.#browsers = this.#browsers.filter((other) => other !== browser);
+      const closed = new Promise((resolve) => context.on("close", resolve));
+      process.kill(-processInfo.find(({ type }) => type === "browser")!.id, "SIGKILL");
+      await closed;
+      await context.close();
+    };
+    return { buyer, kill };
   }
 
   /** Closes every browser, and fails if any page threw an error. */

@@ -1,4 +1,5 @@
 export { Reader } from "./borsh.ts";
+export { browserStore } from "./browser-store.ts";
 export { fromHex, toHex } from "./bytes.ts";
 export { newSecretKey, publicKeyOf, type Call } from "./call.ts";
 export {
