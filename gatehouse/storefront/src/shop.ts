@@ -6,9 +6,9 @@ import {
   NoOutcome,
   toHex,
   type Call,
+  type CallOptions,
   type ClientOptions,
   type NetworkFile,
-  type Outcome,
   type Stamp,
   type Trouble,
 } from "@tessellate/client";
@@ -20,7 +20,7 @@ import {
   sectionStepHeight,
   sendOrder,
   whenAnswered,
-  whenExpired,
+  whenUnrecorded,
   whileUnknown,
   whileWaiting,
   type Account,
@@ -32,6 +32,8 @@ import type { Venue } from "./venue.ts";
 const CHART_EVERY_MS = 400;
 const ACCOUNT_EVERY_MS = 800;
 const RESEND_AFTER_MS = 5000;
+/** How long a call that has started is still listened for, once the wallet shows nothing under way. It may wait in an inbox. */
+const LISTEN_ON_MS = 120_000;
 const RECEIPTS_KEPT = 30;
 /** A buyer who is waiting is told so, and the wait outlasts any outage. */
 const FOR_EVER = { signal: new AbortController().signal };
@@ -85,7 +87,11 @@ export class Shop {
     this.#client.usePass(venue.tenant, pass);
     this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet);
     this.account = new Live(this.#wallet, this.#wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
-    for (const { call, outcome } of this.#client.resume(FOR_EVER)) this.#resume(call, outcome);
+    for (const { call, outcome } of this.#client.resume(FOR_EVER)) {
+      // `#resume` joins the same wait, and hears how it ends.
+      outcome.catch(() => {});
+      this.#resume(call);
+    }
   }
 
   look(section: number): void {
@@ -139,31 +145,32 @@ export class Shop {
   }
 
   place(order: Order): void {
-    void this.#follow(order, sendOrder(this.#client, this.venue, this.user, order, FOR_EVER));
+    void this.#follow(order, (options) => sendOrder(this.#client, this.venue, this.user, order, options));
   }
 
   /** Picks up a call that was in flight when the page was last closed. */
-  #resume(call: Call, outcome: Promise<Outcome>): void {
+  #resume(call: Call): void {
     const { cell, method: op, args } = call;
     if (op === "hold" || op === "release") {
       const section = this.venue.sectionAt(cell);
       const order = { op, section, ...this.#sectionCell(section).decodeArgs(op, args) } as const;
-      void this.#follow(order, this.#decode(order, outcome));
+      void this.#follow(order, (options) => this.#resend(order, call, options));
     } else if (op === "buy" || op === "topup" || op === "give") {
       const asked = this.#wallet.decodeArgs(op, args);
       const gift = "ticket" in asked && { section: asked.ticket.section, seats: [asked.ticket.seat] };
       const order = { op, ...asked, ...gift } as Order;
-      void this.#follow(order, this.#decode(order, outcome));
+      void this.#follow(order, (options) => this.#resend(order, call, options));
     }
   }
 
-  async #decode(order: Order, outcome: Promise<Outcome>): Promise<Answer> {
+  async #resend(order: Order, call: Call, options: CallOptions): Promise<Answer> {
+    const outcome = this.#client.resend(call, options);
     if (order.op === "hold" || order.op === "release")
       return this.#sectionCell(order.section).decodeOutcome(order.op, await outcome);
     return this.#wallet.decodeOutcome(order.op, await outcome);
   }
 
-  async #follow(order: Order, pending: Promise<Answer>): Promise<void> {
+  async #follow(order: Order, send: (options: CallOptions) => Promise<Answer>): Promise<void> {
     const receipt: Receipt = {
       order,
       state: "waiting",
@@ -175,9 +182,16 @@ export class Shop {
       ...this.receipts.filter(({ state }, i) => i < RECEIPTS_KEPT || state === "waiting"),
     ];
     this.changed();
-    while (receipt.state === "waiting") {
+    let quietSinceMs = Infinity;
+    const isUnderWay = async ({ state }: NoOutcome) => {
+      await this.#showFromAccount(receipt);
+      quietSinceMs = receipt.state === "waiting" ? Infinity : Math.min(quietSinceMs, performance.now());
+      return performance.now() - quietSinceMs < (state === "pending" ? LISTEN_ON_MS : 0);
+    };
+    for (;;) {
       try {
-        this.#showAnswer(receipt, await pending);
+        this.#showAnswer(receipt, await send({ ...FOR_EVER, isUnderWay }));
+        break;
       } catch (error) {
         if (!(error instanceof NoOutcome)) {
           // The page is at fault, and the call may have been sent.
@@ -185,12 +199,11 @@ export class Shop {
           Object.assign(receipt, { state: "unknown", text, chartHeight: 0 });
           break;
         }
-        if (error.rejection?.kind === "NonceUsed") await this.#showFromAccount(receipt);
-        else receipt.text = whileUnknown(this.venue, order, error);
-        if (receipt.state !== "waiting") break;
+        if (error.rejection?.kind === "NonceUsed") break;
+        receipt.text = whileUnknown(this.venue, order, error);
         this.changed();
         await new Promise((wake) => setTimeout(wake, RESEND_AFTER_MS));
-        pending = this.#decode(order, this.#client.resend(error.call, FOR_EVER));
+        send = (options) => this.#resend(order, error.call, options);
       }
     }
     this.changed();
@@ -210,9 +223,16 @@ export class Shop {
 
   /** No outcome of the call can be found. This read is no older than the one that proved its nonce to be used. */
   async #showFromAccount(receipt: Receipt): Promise<void> {
-    const { values } = await this.#wallet.read([this.#wallet.entry("accounts", this.user)], FOR_EVER);
-    Object.assign(receipt, whenExpired(this.venue, receipt.order, values[0]));
-    if (receipt.state !== "waiting") receipt.chartHeight = 0;
+    const [wallet, { user }] = [this.#wallet, this];
+    const { values } = await wallet.read(
+      [wallet.entry("accounts", user), wallet.entry("giving", user)],
+      FOR_EVER,
+    );
+    // The verdict has come meanwhile.
+    if (receipt.stamp) return;
+    Object.assign(receipt, whenUnrecorded(this.venue, receipt.order, ...values));
+    receipt.chartHeight = receipt.state === "waiting" ? Infinity : 0;
+    this.changed();
   }
 
   #claimAfter(order: Order, { timeUs }: Stamp): Claim | undefined {

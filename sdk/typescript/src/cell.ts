@@ -1,6 +1,6 @@
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
-import type { Client, WaitOptions, WatchOptions } from "./client.ts";
+import type { CallOptions, Client, WaitOptions, WatchOptions } from "./client.ts";
 import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
 import type { CellId } from "./network.ts";
@@ -64,7 +64,7 @@ export class Cell<S extends Shape = Shape> {
     private readonly declarations: Described<S>,
   ) {}
 
-  async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: WaitOptions) {
+  async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: CallOptions) {
     const bytes = encode(this.#declared("call", method).args, args);
     return this.decodeOutcome(method, await this.client.call(this.id, method, bytes, options));
   }

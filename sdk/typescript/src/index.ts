@@ -14,6 +14,7 @@ export {
 } from "./cell.ts";
 export {
   Client,
+  type CallOptions,
   type ClientOptions,
   type ReadOptions,
   type WaitOptions,

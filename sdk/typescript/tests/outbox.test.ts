@@ -1,0 +1,77 @@
+// Calls that outlast their records, their waits or their page. The gateways are make-believe and honest.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { join, littleEndian } from "../src/bytes.ts";
+import { Client, keys, newSecretKey, parseCell, publicKeyOf } from "../src/index.ts";
+import { fleeting } from "../src/memory.ts";
+import { chunkOf, gateways, messageOf, NOT_ACCEPTED, OUTCOMES, proofOf, witnessOf } from "./make-believe.ts";
+
+const [CELL, NOTHING] = [parseCell("0.1.1"), new Uint8Array()];
+const [NONCE_USED, SUSPENDED] = [join([6], littleEndian(1, 8)), join([14])];
+
+const shown = (id: Uint8Array, reply?: Uint8Array) =>
+  join([OUTCOMES], proofOf(10, witnessOf([chunkOf(10, id, reply)])));
+const rejected = (id: Uint8Array, why: Uint8Array) => join([NOT_ACCEPTED], id, why);
+
+/** One user, whose first nonce is used by the time that it is read. `visit` makes a client, as a reload does. */
+async function user(t: TestContext, respond: (id: Uint8Array) => Uint8Array) {
+  const [secretKey, store, stop] = [newSecretKey(), fleeting(), new AbortController()];
+  const state = proofOf(
+    10,
+    witnessOf([{ key: keys.nonce(CELL, publicKeyOf(secretKey)), value: littleEndian(1, 8) }]),
+  );
+  const { network, close } = await gateways((asked, send) =>
+    asked.kind === "call" ? send(messageOf([respond(asked.id)])) : asked.answer(state),
+  );
+  // Only ever reached when a test is failing.
+  const timer = setTimeout(() => stop.abort(), 60_000);
+  t.after(() => (clearTimeout(timer), stop.abort(), close()));
+  const until = async (isSo: () => boolean) => {
+    while (!isSo()) await sleep(20, undefined, stop);
+  };
+  const visit = () => new Client(network, { secretKey, store, isNewKey: true, ageMsMax: Infinity });
+  return { visit, until, patient: { signal: stop.signal } };
+}
+
+/** Bug 147. Honest replicas say `NonceUsed` of a call that has waited 90 s for another subnet. */
+for (const [kind, why] of [
+  ["NonceUsed", NONCE_USED],
+  ["Suspended", SUSPENDED],
+] as const)
+  for (const isReloaded of [false, true])
+    test(`an accepted call gets its verdict though all say ${kind} meanwhile${isReloaded ? ", and after a reload" : ""}`, async (t) => {
+      let [isAccepted, rejections] = [false, 0];
+      const { visit, until, patient } = await user(t, (id) =>
+        !isAccepted ? shown(id) : ++rejections <= 5 ? rejected(id, why) : shown(id, NOTHING),
+      );
+      const [client, reload] = [visit(), new AbortController()];
+      let outcome = client.call(CELL, "add", NOTHING, isReloaded ? reload : patient);
+      await until(() => client.seen(0) === 10);
+      isAccepted = true;
+      if (isReloaded) {
+        reload.abort();
+        await assert.rejects(outcome, { state: "pending" });
+        [{ outcome }] = visit().resume(patient);
+      }
+
+      assert.equal((await outcome).kind, "replied");
+
+      assert.deepEqual(visit().resume(), []);
+    });
+
+test("an accepted call is forgotten once its application has found that it is over", async (t) => {
+  let isAccepted = false;
+  const { visit, until, patient } = await user(t, (id) =>
+    isAccepted ? rejected(id, NONCE_USED) : shown(id),
+  );
+  const [client, answers] = [visit(), [true, false]];
+  const outcome = client.call(CELL, "add", NOTHING, { ...patient, isUnderWay: async () => answers.shift()! });
+  await until(() => client.seen(0) === 10);
+  isAccepted = true;
+
+  await assert.rejects(outcome, { state: "pending", rejection: { kind: "NonceUsed", lasting: true } });
+
+  assert.deepEqual([answers, visit().resume()], [[], []]);
+});
