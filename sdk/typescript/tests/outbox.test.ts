@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { join, littleEndian } from "../src/bytes.ts";
+import { join, littleEndian, toHex } from "../src/bytes.ts";
 import { Client, keys, newSecretKey, parseCell, publicKeyOf } from "../src/index.ts";
 import { fleeting } from "../src/memory.ts";
 import { chunkOf, gateways, messageOf, NOT_ACCEPTED, OUTCOMES, proofOf, witnessOf } from "./make-believe.ts";
 
 const [CELL, NOTHING] = [parseCell("0.1.1"), new Uint8Array()];
 const [NONCE_USED, SUSPENDED] = [join([6], littleEndian(1, 8)), join([14])];
+const [NONCE_EARLY, UNAVAILABLE] = [join([7], littleEndian(0, 8)), join([9])];
 
 const shown = (id: Uint8Array, reply?: Uint8Array) =>
   join([OUTCOMES], proofOf(10, witnessOf([chunkOf(10, id, reply)])));
@@ -75,3 +76,31 @@ test("an accepted call is forgotten once its application has found that it is ov
 
   assert.deepEqual([answers, visit().resume()], [[], []]);
 });
+
+/** Bug 150. The second call is made while the first is still being sent, and is early until the first has run. */
+for (const [name, why] of [
+  ["its wait ends", UNAVAILABLE],
+  ["it is turned away", SUSPENDED],
+] as const)
+  test(`a call is not stuck behind an earlier one that is given up because ${name}`, async (t) => {
+    let first: string | undefined;
+    let [isBack, hasFirstRun, hasSecondCome] = [false, false, false];
+    const { visit, until, patient } = await user(t, (id) => {
+      const isFirst = toHex(id) === (first ??= toHex(id));
+      hasSecondCome ||= !isFirst;
+      if (!isBack) return rejected(id, isFirst && hasSecondCome ? why : UNAVAILABLE);
+      hasFirstRun ||= isFirst;
+      return hasFirstRun ? shown(id, NOTHING) : rejected(id, NONCE_EARLY);
+    });
+    const [client, short] = [visit(), new AbortController()];
+    const givenUp = assert.rejects(client.call(CELL, "add", NOTHING, short), { name: "NoOutcome" });
+    await until(() => first !== undefined);
+    const second = client.call(CELL, "add", NOTHING, patient);
+    await until(() => hasSecondCome);
+    if (why === UNAVAILABLE) short.abort();
+    await givenUp;
+
+    isBack = true;
+
+    assert.equal((await second).kind, "replied");
+  });
