@@ -11,7 +11,7 @@ use crate::dispatch::{Job, Subscriber};
 use crate::{CancelOnDrop, Client, ConnectionPool, Error, Reading};
 
 /// Rule F8 of `docs/client-policy.md`. An update is due every 2 s, and the rest allows for moving to another source.
-const STALE_AFTER: Duration = Duration::from_secs(5);
+pub(crate) const STALE_AFTER: Duration = Duration::from_secs(5);
 
 /// The states of some keys of a cell, in order of height. Dropping it ends the subscription.
 #[derive(Debug)]

@@ -1,12 +1,10 @@
 // A read of several pages, which only the source of its first page can finish. Rule H6 of docs/client-policy.md.
 
-import { compare } from "./bytes.ts";
 import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";
-import { keys, under } from "./keys.ts";
 import type { CellId } from "./network.ts";
-import { PagedRead, withRow, type CellRead, type Progress } from "./paging.ts";
+import { areInStore, isSameStore, PagedRead, withRow, type CellRead, type Progress } from "./paging.ts";
 import { bytesOf, PageQuery, Query, type Context } from "./reads.ts";
 import type { Source } from "./sources.ts";
 import type { Waiter } from "./transport.ts";
@@ -15,8 +13,6 @@ import type { Selection } from "./wire.ts";
 /** How long a read runs alone, and then how long each rival has to show that its source is faster. */
 const TRIAL_MS = 2000;
 const RESTART_MS = 200;
-/** Rule H7. A subnet that is restored from a backup gives the same `seq` to other messages, but that takes it longer than this. */
-const CARRIED_ON_WITHIN_US = 60_000_000;
 
 /** One try at all the pages. */
 interface Attempt {
@@ -48,10 +44,7 @@ export class LongRead {
     private readonly cell: CellId,
     private readonly ranges: Selection[],
   ) {
-    const store = under(keys.stored(cell));
-    this.#mayCarryOn = ranges.every(
-      ({ start, end }) => compare(start, store.start) >= 0 && compare(end, store.end) <= 0,
-    );
+    this.#mayCarryOn = areInStore(cell, ranges);
   }
 
   /** Fails with `Unanswered` when the signal fires, or when no page has come for `silenceMs`. */
@@ -130,13 +123,12 @@ export class LongRead {
     };
     const begin = async (earlier?: Progress) => {
       const first = new Query(context, cell.subnet, withRow(cell, earlier?.remaining ?? ranges), "Retained");
-      first.first = attempt.source;
+      [first.first, first.isOneTry] = [attempt.source, true];
       return new PagedRead(cell, ranges, await page(first), earlier);
     };
     const earlier = this.#mayCarryOn ? this.#furthest?.progress : undefined;
     let read = await begin(earlier);
-    const { seq, stamp } = read.result;
-    if (earlier && (seq !== earlier.seq || stamp.timeUs - earlier.stamp.timeUs > CARRIED_ON_WITHIN_US)) {
+    if (earlier && !isSameStore(earlier, read.result)) {
       this.#mayCarryOn = false;
       read = await begin();
     }

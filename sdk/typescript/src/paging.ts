@@ -1,13 +1,16 @@
 // Putting the pages of one height together into a read of one cell.
 
 import { Reader } from "./borsh.ts";
-import { equal } from "./bytes.ts";
-import { keys, only } from "./keys.ts";
+import { compare, equal } from "./bytes.ts";
+import { keys, only, under } from "./keys.ts";
 import { cellName, type CellId } from "./network.ts";
 import type { Stamp } from "./proof.ts";
 import type { Read } from "./reads.ts";
 import type { Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
+
+/** Rule H7. A subnet that is restored from a backup gives the same `seq` to other messages, but that takes it longer than this. */
+const CARRIED_ON_WITHIN_US = 60_000_000;
 
 /** Parts of one cell at one height, when it had run `seq` messages. */
 export interface CellRead {
@@ -90,6 +93,26 @@ export class PagedRead {
 
 export function withRow(cell: CellId, ranges: Selection[]): Selection[] {
   return [only(keys.row(cell)), ...ranges];
+}
+
+export function areInStore(cell: CellId, ranges: Selection[]): boolean {
+  const store = under(keys.stored(cell));
+  return ranges.every(({ start, end }) => compare(start, store.start) >= 0 && compare(end, store.end) <= 0);
+}
+
+/** Rule H7. A cell's store never changes while its `seq` stands still. */
+export function isSameStore(earlier: { seq: number; stamp: Stamp }, later: CellRead): boolean {
+  return earlier.seq === later.seq && later.stamp.timeUs - earlier.stamp.timeUs <= CARRIED_ON_WITHIN_US;
+}
+
+/** The entries of `read` at the height of a later `row`, if that proves them to be unchanged. */
+export function restamped(
+  cell: CellId,
+  ranges: Selection[],
+  read: CellRead,
+  row: CellRead,
+): CellRead | undefined {
+  return areInStore(cell, ranges) && isSameStore(read, row) ? { ...row, ranges: read.ranges } : undefined;
 }
 
 export function haveSameEntries(a: CellRead, b: CellRead): boolean {

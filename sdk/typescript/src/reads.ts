@@ -103,6 +103,9 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
 
   protected abstract accept(source: Source, read: Read): void;
 
+  /** Rule F9. Whether the user is given this answer, and so has seen its height. */
+  protected abstract isShown(read: Read): boolean;
+
   protected get seen(): number {
     return this.context.memory.seen(this.subnet);
   }
@@ -169,13 +172,15 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
       this.#isLate = false;
       this.context.freshness.noteFresh(this.subnet);
     }
-    this.context.memory.see(this.subnet, read.stamp.height);
+    if (this.isShown(read)) this.context.memory.see(this.subnet, read.stamp.height);
     this.accept(source, read);
   }
 }
 
 /** One read of the newest state. With `Retained`, its source keeps the height for further pages. */
 export class Query extends FreshRequest<Read> {
+  /** Whether it begins one try at a long read, which may be given up for another. */
+  isOneTry = false;
   readonly #madeMs = performance.now();
 
   constructor(
@@ -201,6 +206,10 @@ export class Query extends FreshRequest<Read> {
         this.judge({ source, read, atMs: this.#madeMs }, heightMin, arrivedMs);
       },
     };
+  }
+
+  protected isShown(): boolean {
+    return !this.isOneTry;
   }
 
   protected accept(source: Source, read: Read): void {
@@ -291,6 +300,13 @@ export class Subscription extends FreshRequest<never> {
         }));
       },
     };
+  }
+
+  /** An update that breaks off only says that the pages must be read again. */
+  protected isShown({ pages }: Read): boolean {
+    return pages.every(
+      ({ entries, resume }, i) => !resume || entries.length >= (this.ranges[i].limit ?? Infinity),
+    );
   }
 
   /** After a stale update the subscription stays overdue, and so goes on looking for a better source. */

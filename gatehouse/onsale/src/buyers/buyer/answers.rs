@@ -133,7 +133,7 @@ impl Buyer {
             // Rule F4. A stale answer would not stop the clock, so the buyer goes on as if it had none.
             self.links.distrust(from);
             self.rejected(cx, index, from, &Rejection::Unavailable);
-        } else if self.client.see(header.subnet, header.height) {
+        } else if header.height >= self.client.seen(header.subnet) {
             self.accept(cx, index, from, reading);
         } else {
             // Rule F1.
@@ -163,6 +163,11 @@ impl Buyer {
                 if !(is_later && self.leave_slow_pager(cx, index, from)) {
                     self.restart(cx, index);
                 }
+            }
+            // Rule F9. Only a whole read counts as seen, or two long ones could overtake each other for ever.
+            Ok((whole, _)) if !self.client.see(cell.subnet, whole.certificate.header.height) => {
+                read.made = cx.now;
+                self.restart(cx, index);
             }
             whole => {
                 if let Kind::Read(read) = self.requests.remove(index).kind {

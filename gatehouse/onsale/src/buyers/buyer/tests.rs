@@ -168,6 +168,41 @@ fn a_buyer_gets_past_a_gateway_that_drips_its_pages() {
     assert!(wait < Duration::from_secs(6), "{wait:?}");
 }
 
+/// Bug 146. The first page is of height 1, and the user hears of height 2 before the second.
+#[test]
+fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
+    let (mut scene, height) = (Scene::new(), Arc::new(OnceLock::new()));
+    let (now, slot, ranges) = (Instant::now(), height.clone(), with_row(CELL, &[Keys::Prefix(&[])]));
+    let done: tess_client::dispatch::Done<tess_client::CellReading> =
+        Box::new(move |reading| _ = slot.set(reading.unwrap().certificate.header.height));
+    let verifier = Verifier::new(scene.verifier.network().clone()).unwrap();
+    let behaviour = Behaviour { checks_freshness: false, redials: false };
+    let mut cx = Context { now, verifier: &verifier, behaviour, actions: &mut Vec::new() };
+    let mut buyer = Buyer::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
+    let read = Read { ranges, stage: Stage::Whole, made: now, slow_tries: 0, done };
+
+    buyer.submit(&mut cx, CELL, Kind::Read(Box::new(read)), false);
+    while !cx.actions.is_empty() {
+        match cx.actions.remove(0) {
+            Action::Connect(source) => buyer.opened(&mut cx, source),
+            Action::Send(source, api::Request::Query(tag, Query { at, ranges, .. })) => {
+                let height = match at {
+                    ReadAt::Newest { min } | ReadAt::Retained { min } => min.0.max(1),
+                    ReadAt::Exactly(height) => {
+                        scene.client.see(CELL.subnet, Height(2));
+                        height.0
+                    }
+                };
+                let page = scene.prove(height, &ranges, usize::MAX);
+                buyer.receive(&mut cx, source, Response::Read(tag, Ok(page)));
+            }
+            _ => {}
+        }
+    }
+
+    assert_eq!(height.get(), Some(&Height(2)));
+}
+
 /// A buyer whose gateways answer at once or never. The replicas never do.
 struct Visit {
     scene: Scene,

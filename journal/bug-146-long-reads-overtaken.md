@@ -1,0 +1,18 @@
+# Bug 146: a read of several pages showed a state older than its user's own confirmed call
+
+**How it showed.** A tester of the clients watched a counter beside a map of 300 KB while adding to it. After a call had replied 48, the watch gave 47 as the present state. So did about one watched state in seven, and one read in three.
+
+**Cause.** Only the first page was held to the height that the user had seen. The Rust client and the driver's buyers did the same.
+
+**Fix** (rule F9 of [the client policy](../docs/client-policy.md#freshness)). The height is judged again when the last page has come. If the user has seen a newer one, or the pages took over 5 s, the client reads the cell's row, and
+gives the same entries the new height if `seq` has stood still. Otherwise it reads again, a bounded number of times, and then gives what it has **marked as stale**. No client can promise both the newest state and an end, to a user who sees new heights
+faster than a changing cell can be read, and bugs [56](bug-56-dripping-pages.md) and [124](bug-124-long-reads-began-again.md) ask for the end.
+
+A read must not overtake itself, so the first pages of its rivals no longer count as seen, nor do a subscription's updates that broke off. The driver's buyers take a stale answer for none, so they read again until they are not overtaken. Only a
+finished request raises their height, and each has few.
+
+**Tests.** The six named "a long read (or watch) does not give an older state as the present one ...", "a long watch of a busy cell is not overtaken by its own updates",
+`a_long_read_that_is_overtaken_is_brought_up_to_date_or_marked_as_stale` and `a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages`. All were seen to fail without the fix.
+
+**Cost.** A long read that is overtaken costs one more small read, and if its cell has changed, up to three times the bytes and 5 s more. One that takes over 5 s of a cell that changes meanwhile is now always marked as stale.
+A cursor's later pages stay at the height of its first, which is their purpose.

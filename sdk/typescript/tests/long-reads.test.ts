@@ -1,0 +1,95 @@
+// Reads and watches of several pages, while the user sees newer heights. The gateways are make-believe and honest.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { sized } from "../src/borsh.ts";
+import { join, littleEndian } from "../src/bytes.ts";
+import { Client, keys, parseCell, under } from "../src/index.ts";
+import { gateways, largeState, proofOf, type Asked } from "./make-believe.ts";
+
+const CELL = parseCell("0.1.1");
+const PREFIX = keys.stored(CELL);
+const RANGES = [under(PREFIX)];
+
+/** A cell of two pages, all of whose values are its `seq`. `onLaterPage` is asked before each second page whether to send it. */
+async function subnet(t: TestContext, onLaterPage: () => boolean) {
+  const states: { witness: ReturnType<typeof largeState>; certificate: Uint8Array }[] = [];
+  const certify = (seq: number) => {
+    const row = { key: keys.row(CELL), value: join(littleEndian(seq, 8), new Uint8Array(32)) };
+    const witness = largeState(row, PREFIX, seq);
+    return states.push({ witness, certificate: proofOf(states.length, witness(0, 1)).subarray(0, 130) }) - 1;
+  };
+  const subscribers: (() => void)[] = [];
+  const serve = (asked: Asked) => {
+    if (asked.kind === "call") return;
+    const [from = 0] = asked.start.subarray(PREFIX.length);
+    const answer = () => {
+      const { witness, certificate } = states.at(asked.at === 2 ? asked.heightMin : -1)!;
+      asked.answer(join(certificate, sized(witness(from, from + 8))));
+    };
+    if (asked.kind === "subscription") subscribers.push(answer);
+    if (asked.at !== 2 || onLaterPage()) answer();
+  };
+  certify(0);
+  const [{ network, close }, stop] = [await gateways(serve), new AbortController()];
+  // Only ever reached when a test is failing.
+  const timer = setTimeout(() => stop.abort(), 60_000);
+  t.after(() => (clearTimeout(timer), stop.abort(), close()));
+  const client = new Client(network, { ageMsMax: Infinity, roundTripMs: 2000 });
+  const update = () => subscribers.forEach((answer) => answer());
+  return { client, certify, update, patient: { signal: stop.signal } };
+}
+
+/** Bug 146. `seqAfter` is what the cell has run when the user sees a newer height during that try, if it does. */
+for (const [name, seqAfter] of [
+  ["of a cell that has run nothing", () => 0],
+  ["once, by the user's own call", (tries: number) => (tries === 1 ? 1 : undefined)],
+  ["every time", (tries: number) => tries],
+] as const)
+  for (const kind of ["read", "watch"])
+    test(`a long ${kind} does not give an older state as the present one, though it is overtaken ${name}`, async (t) => {
+      let [tries, seq] = [0, 0];
+      const { client, certify, patient } = await subnet(t, () => {
+        const after = seqAfter(++tries);
+        if (after !== undefined) client.see(0, certify((seq = after)));
+        return true;
+      });
+
+      const read = await (kind === "read"
+        ? client.readCell(CELL, RANGES, patient)
+        : client
+            .watch(CELL, RANGES, patient)
+            .next()
+            .then(({ value }) => value));
+
+      assert.deepEqual(
+        read.ranges[0].map(({ value }: { value: Uint8Array }) => value[0]),
+        Array(16).fill(read.seq),
+      );
+      assert.equal(read.isStale, read.stamp.height < client.seen(0));
+      assert(read.isStale || read.seq === seq);
+    });
+
+test("a long watch of a busy cell is not overtaken by its own updates", async (t) => {
+  let seq = 0;
+  const { client, certify, update, patient } = await subnet(t, () => (certify(++seq), update(), true));
+
+  const { value } = await client.watch(CELL, RANGES, patient).next();
+
+  assert.deepEqual([value.isStale, value.stamp.height], [false, client.seen(0)]);
+});
+
+/** Bug 152. */
+test("a long watch says that its state is stale when the silence begins between two pages", async (t) => {
+  let isSilent = false;
+  const { client, certify, update, patient } = await subnet(t, () => !isSilent);
+  const updates = client.watch(CELL, RANGES, patient);
+  assert.equal((await updates.next()).value.isStale, false);
+  isSilent = true;
+  certify(1);
+  update();
+
+  const { value } = await updates.next();
+
+  assert.deepEqual([value?.isStale, value?.seq], [true, 0]);
+});
