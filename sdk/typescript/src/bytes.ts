@@ -4,10 +4,14 @@ export { bytesToHex as toHex, hexToBytes as fromHex } from "@noble/hashes/utils.
 
 /** Joins bytes. Text stands for its UTF-8, with no length. */
 export function join(...parts: (Uint8Array | number[] | string)[]): Uint8Array<ArrayBuffer> {
-  const bytes = parts.map((part) =>
-    typeof part === "string" ? new TextEncoder().encode(part) : Uint8Array.from(part),
-  );
+  const bytes = parts.map((part) => (typeof part === "string" ? utf8Of(part) : Uint8Array.from(part)));
   return concatBytes(...bytes) as Uint8Array<ArrayBuffer>;
+}
+
+/** `TextEncoder` alone would put U+FFFD in place of half a surrogate pair. */
+function utf8Of(text: string): Uint8Array {
+  if (/\p{Surrogate}/u.test(text)) throw new TypeError(`${JSON.stringify(text)} has half a surrogate pair`);
+  return new TextEncoder().encode(text);
 }
 
 /** Negative if `a` sorts first, as strings of bytes do. */

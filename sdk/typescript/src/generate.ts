@@ -1,4 +1,4 @@
-import { integerOf, isUnit, type Declaration, type Type } from "./interface.ts";
+import { integerOf, isNullable, isUnit, type Declaration, type Type } from "./interface.ts";
 
 const PLAIN_TYPES = new Map([
   ["bool", "boolean"],
@@ -98,7 +98,12 @@ function typeText(type: Type): string {
     if ((integerOf(type)?.width ?? 0) > 4) return "bigint";
     return PLAIN_TYPES.get(type) ?? "number";
   }
-  if ("option" in type) return `${typeText(type.option)} | null`;
+  if ("option" in type) {
+    const within = typeText(type.option);
+    return isNullable(type.option)
+      ? `import("@tessellate/client").Present<${within}> | null`
+      : `${within} | null`;
+  }
   if ("tuple" in type) return isUnit(type) ? "null" : `[${type.tuple.map(typeText).join(", ")}]`;
   if ("struct" in type) {
     return `{ ${type.struct.map(([name, field]) => `${property(name)}: ${typeText(field)}`).join("; ")} }`;

@@ -30,6 +30,7 @@ export {
   encodeKey,
   interfaceOf,
   type Declaration,
+  type Present,
   type Type,
 } from "./interface.ts";
 export { keys, only, under } from "./keys.ts";

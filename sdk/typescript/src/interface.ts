@@ -12,6 +12,9 @@ export type Type =
   | { struct: [string, Type][] }
   | { enum: [string, Type][] };
 
+/** What is present in an `Option<T>`, where `T` can itself be `null`. */
+export type Present<T> = Exclude<T, null> | { Some: T };
+
 export type Declaration =
   | { kind: "call"; name: string; args: Type; reply: Type; refusal: Type }
   | { kind: "value"; name: string; value: Type }
@@ -50,6 +53,15 @@ export function integerOf(type: string): { signed: boolean; width: number } | un
 /** A variant with nothing in it is written as its name alone. */
 export function isUnit(type: Type): boolean {
   return typeof type === "object" && "tuple" in type && type.tuple.length === 0;
+}
+
+/** Whether `null` is one of its values, so that an option of it needs another way to say "present". */
+export function isNullable(type: Type): boolean {
+  return isUnit(type) || (typeof type === "object" && "option" in type);
+}
+
+function isSome(value: any): boolean {
+  return typeof value === "object" && value !== null && "Some" in value && Object.keys(value).length === 1;
 }
 
 /** Borsh. A value that does not fit its type is refused before anything is signed. */
@@ -93,17 +105,28 @@ function write(type: Type, value: any, asKey: boolean): Uint8Array {
     if (type === "raw") return value;
     if (type === "bool") return join([Number(value)]);
     if (type === "string") return asKey ? escaped(join(value)) : sized(value);
-    expect(type === "f32" || type === "f64");
+    expect(
+      type === "f64" || (type === "f32" && Number.isFinite(Math.fround(value)) === Number.isFinite(value)),
+    );
     return new Uint8Array((type === "f32" ? Float32Array : Float64Array).of(value).buffer);
   }
-  if ("option" in type) return value === null ? join([0]) : join([1], inner(type.option, value));
+  if ("option" in type) {
+    if (value === null) return join([0]);
+    // Otherwise a field that was left out would pass for `Some(())`.
+    expect(value !== undefined);
+    return join([1], inner(type.option, isNullable(type.option) && isSome(value) ? value.Some : value));
+  }
   if ("struct" in type) return join(...type.struct.map(([name, field]) => inner(field, value?.[name])));
-  if ("tuple" in type) return join(...type.tuple.map((member, i) => inner(member, value?.[i])));
+  if ("tuple" in type) {
+    expect(isUnit(type) || value?.length === type.tuple.length);
+    return join(...type.tuple.map((member, i) => inner(member, value[i])));
+  }
   if ("enum" in type) {
     const [name, contents] =
       typeof value === "string" ? [value, null] : (Object.entries(value ?? {})[0] ?? []);
     const index = type.enum.findIndex(([variant]) => variant === name);
     expect(index >= 0);
+    expect(typeof value === "string" ? isUnit(type.enum[index][1]) : Object.keys(value).length === 1);
     return join([index], inner(type.enum[index][1], contents));
   }
   const [element, length] = "list" in type ? [type.list] : type.array;
@@ -133,7 +156,12 @@ function read(type: Type, reader: Reader, asKey: boolean): unknown {
     if (type === "f64") return new Float64Array(join(reader.take(8)).buffer)[0];
     throw new TypeError(`there is no type ${type}`);
   }
-  if ("option" in type) return reader.bool() ? inner(type.option) : null;
+  if ("option" in type) {
+    if (!reader.bool()) return null;
+    // A value that is present is wrapped only if it would otherwise be taken for an absent or a wrapped one.
+    const value = inner(type.option);
+    return isNullable(type.option) && (value === null || isSome(value)) ? { Some: value } : value;
+  }
   if ("struct" in type) return Object.fromEntries(type.struct.map(([name, field]) => [name, inner(field)]));
   if ("tuple" in type) return isUnit(type) ? null : type.tuple.map(inner);
   if ("enum" in type) {
