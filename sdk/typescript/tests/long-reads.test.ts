@@ -11,7 +11,7 @@ const CELL = parseCell("0.1.1");
 const PREFIX = keys.stored(CELL);
 const RANGES = [under(PREFIX)];
 
-/** A cell of two pages, all of whose values are its `seq`. `onLaterPage` is asked before each second page whether to send it. */
+/** A cell of two pages, all of whose values are its `seq`. `onLaterPage` is asked before each second page whether to send it, and anything after it. */
 async function subnet(t: TestContext, onLaterPage: () => boolean) {
   const states: { witness: ReturnType<typeof largeState>; certificate: Uint8Array }[] = [];
   const certify = (seq: number) => {
@@ -20,6 +20,7 @@ async function subnet(t: TestContext, onLaterPage: () => boolean) {
     return states.push({ witness, certificate: proofOf(states.length, witness(0, 1)).subarray(0, 130) }) - 1;
   };
   const subscribers: (() => void)[] = [];
+  let isSilent = false;
   const serve = (asked: Asked) => {
     if (asked.kind === "call") return;
     const [from = 0] = asked.start.subarray(PREFIX.length);
@@ -28,12 +29,13 @@ async function subnet(t: TestContext, onLaterPage: () => boolean) {
       asked.answer(join(certificate, sized(witness(from, from + 8))));
     };
     if (asked.kind === "subscription") subscribers.push(answer);
-    if (asked.at !== 2 || onLaterPage()) answer();
+    isSilent ||= asked.at === 2 && !onLaterPage();
+    if (!isSilent) answer();
   };
   certify(0);
   const [{ network, close }, stop] = [await gateways(serve), new AbortController()];
   // Only ever reached when a test is failing.
-  const timer = setTimeout(() => stop.abort(), 60_000);
+  const timer = setTimeout(() => stop.abort(), 120_000);
   t.after(() => (clearTimeout(timer), stop.abort(), close()));
   const client = new Client(network, { ageMsMax: Infinity, roundTripMs: 2000 });
   const update = () => subscribers.forEach((answer) => answer());

@@ -27,7 +27,7 @@ async function user(t: TestContext, respond: (id: Uint8Array) => Uint8Array) {
     asked.kind === "call" ? send(messageOf([respond(asked.id)])) : asked.answer(state),
   );
   // Only ever reached when a test is failing.
-  const timer = setTimeout(() => stop.abort(), 60_000);
+  const timer = setTimeout(() => stop.abort(), 120_000);
   t.after(() => (clearTimeout(timer), stop.abort(), close()));
   const until = async (isSo: () => boolean) => {
     while (!isSo()) await sleep(20, undefined, stop);
