@@ -1,4 +1,4 @@
-import type { Cell, Shape, Stamp, View } from "@tessellate/client";
+import { InterfaceChanged, type Cell, type Shape, type Stamp, type View } from "@tessellate/client";
 
 /** An idle subnet still certifies a height every second or two. */
 const STALLED_AFTER_MS = 6000;
@@ -7,6 +7,8 @@ const STALLED_AFTER_MS = 6000;
 export class Live<T> {
   value?: T;
   stamp?: Stamp;
+  /** The cell has been upgraded, and this page can no longer read it. */
+  isOutdated = false;
   #isStale = false;
   #advancedAtMs = performance.now();
   readonly #stop = new AbortController();
@@ -27,7 +29,11 @@ export class Live<T> {
         this.#isStale = seen.isStale;
         confirm(seen.stamp);
       }
-    })();
+    })().catch((error) => {
+      if (!(error instanceof InterfaceChanged)) throw error;
+      [this.isOutdated, this.#isStale] = [true, true];
+      changed();
+    });
   }
 
   get isStalled(): boolean {

@@ -31,7 +31,8 @@ export function page(shop: Shop): TemplateResult {
           <h2>${venue.sectionName(section)}</h2>
           ${freshness(shop.chart)}
         </div>
-        ${shop.chart.isStalled ? outage : nothing} ${seatMap(shop)}
+        ${shop.chart.isOutdated || shop.account.isOutdated ? outdated : shop.chart.isStalled ? outage : nothing}
+        ${seatMap(shop)}
       </section>
       <aside>${basket(shop)} ${tickets(shop)} ${activity(shop)}</aside>
     </main>
@@ -46,6 +47,8 @@ const outage = html`<p class="notice" role="alert">
   This section cannot be reached, so its seats may have changed. Whatever you ask for will wait, and go
   through when it is back.
 </p>`;
+
+const outdated = html`<p class="notice" role="alert">The shop has changed. Reload this page.</p>`;
 
 function verified({ subnet, height }: Stamp): TemplateResult {
   return html`<small class="verified" title="Signed by subnet ${subnet}, and checked by this browser"

@@ -17,6 +17,7 @@ import { Wallet } from "./cells/wallet.ts";
 import { readChart, type Claim } from "./chart.ts";
 import { Live } from "./live.ts";
 import {
+  CURRENT,
   sectionStepHeight,
   sendOrder,
   whenAnswered,
@@ -85,7 +86,7 @@ export class Shop {
     };
     this.#client = new Client(network, { ...options, onTrouble });
     this.#client.usePass(venue.tenant, pass);
-    this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet);
+    this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet, CURRENT);
     this.account = new Live(this.#wallet, this.#wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
     for (const { call, outcome } of this.#client.resume(FOR_EVER)) {
       // `#resume` joins the same wait, and hears how it ends.
@@ -166,8 +167,8 @@ export class Shop {
   async #resend(order: Order, call: Call, options: CallOptions): Promise<Answer> {
     const outcome = this.#client.resend(call, options);
     if (order.op === "hold" || order.op === "release")
-      return this.#sectionCell(order.section).decodeOutcome(order.op, await outcome);
-    return this.#wallet.decodeOutcome(order.op, await outcome);
+      return this.#sectionCell(order.section).decodeOutcome(order.op, await outcome, options);
+    return this.#wallet.decodeOutcome(order.op, await outcome, options);
   }
 
   async #follow(order: Order, send: (options: CallOptions) => Promise<Answer>): Promise<void> {
@@ -264,6 +265,6 @@ export class Shop {
   }
 
   #sectionCell(section: number): Cell<Section> {
-    return new Cell(this.#client, this.venue.section(section), Section);
+    return new Cell(this.#client, this.venue.section(section), Section, CURRENT);
   }
 }

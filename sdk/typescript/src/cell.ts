@@ -1,8 +1,10 @@
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
-import type { CallOptions, Client, WaitOptions, WatchOptions } from "./client.ts";
+import type { CallOptions, Client, ReadOptions, WaitOptions, WatchOptions } from "./client.ts";
+import { Unanswered, Undecoded } from "./errors.ts";
 import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
+import { Modules } from "./modules.ts";
 import type { CellId } from "./network.ts";
 import type { CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
@@ -23,6 +25,8 @@ export type Described<S extends Shape> = Declaration[] & { shape?: S };
 export interface View<T> {
   range: Selection;
   decode(entries: Entry[]): T;
+  /** What `decode` relies on. By default that is all that the cell stores. */
+  uses?: Declaration[];
 }
 
 /** What some views showed, all after the same `seq` messages. */
@@ -56,17 +60,42 @@ export type OutcomeOf<S extends Shape, M extends Name<S["calls"]>> = Outcome<
   S["calls"][M]["refusal"]
 >;
 
-/** One cell, used through its interface. */
+export interface CellOptions {
+  /**
+   * Says that the interface is that of the module which the cell has now, as when a page is served with it, or that the module
+   * has none. The first module that this client sees is then not fetched, and a call reads nothing. So only reads and watches
+   * notice an upgrade, and calls are refused from then on.
+   */
+  isCurrent?: boolean;
+}
+
+/** One cell, used through its interface. Whatever its module does not declare in the same way fails with `InterfaceChanged`. */
 export class Cell<S extends Shape = Shape> {
+  readonly #modules: Modules;
+  /** The interface, if it is said to be current. */
+  readonly #current?: Declaration[];
+
   constructor(
     readonly client: Client,
     readonly id: CellId,
     private readonly declarations: Described<S>,
-  ) {}
+    { isCurrent }: CellOptions = {},
+  ) {
+    this.#modules = Modules.of(client);
+    this.#current = isCurrent ? declarations : undefined;
+  }
 
+  /** Neither a call nor its outcome names a module, so the cell's is checked before the one and after the other. */
   async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: CallOptions) {
     const bytes = encode(this.#declared("call", method).args, args);
-    return this.decodeOutcome(method, await this.client.call(this.id, method, bytes, options));
+    const ready = this.#checkCall(method, options);
+    // It may fail before the call's turn to be signed.
+    ready.catch(() => {});
+    return this.decodeOutcome(
+      method,
+      await this.client.call(this.id, method, bytes, { ...options, ready }),
+      options,
+    );
   }
 
   /** For a call from `Client.resume`, as is `decodeOutcome`. */
@@ -74,19 +103,30 @@ export class Cell<S extends Shape = Shape> {
     return decode(this.#declared("call", method).args, args);
   }
 
-  decodeOutcome<M extends Name<S["calls"]>>(method: M, outcome: Outcome): OutcomeOf<S, M> {
+  /** Fails only with `Undecoded`. */
+  async decodeOutcome<M extends Name<S["calls"]>>(
+    method: M,
+    outcome: Outcome,
+    options?: WaitOptions,
+  ): Promise<OutcomeOf<S, M>> {
     const { reply, refusal } = this.#declared("call", method);
-    if (outcome.kind === "replied") return { ...outcome, reply: decode(reply, outcome.reply) };
-    if (outcome.kind === "refused") return { ...outcome, refusal: decode(refusal, outcome.refusal) };
-    return outcome;
+    if (outcome.kind === "failed") return outcome;
+    try {
+      await this.#checkCall(method, options);
+      if (outcome.kind === "replied") return { ...outcome, reply: decode(reply, outcome.reply) };
+      return { ...outcome, refusal: decode(refusal, outcome.refusal) };
+    } catch (error) {
+      throw new Undecoded(outcome, error as Error);
+    }
   }
 
   /** A `Value`. Here `undefined` is proof that it is not set. */
   value<N extends Name<S["values"]>>(name: N): View<S["values"][N]["value"] | undefined> {
-    const type = this.#declared("value", name).value;
+    const declared = this.#declared("value", name);
     return {
       range: only(keys.stored(this.id, name)),
-      decode: ([entry]) => entry && decode(type, entry.value),
+      decode: ([entry]) => entry && decode(declared.value, entry.value),
+      uses: [declared],
     };
   }
 
@@ -97,7 +137,7 @@ export class Cell<S extends Shape = Shape> {
   ): View<S["maps"][N]["value"] | undefined> {
     const map = this.#declared("map", name);
     const range = only(keys.stored(this.id, join(name, "/", encodeKey(map.key, key))));
-    return { range, decode: ([entry]) => entry && decode(map.value, entry.value) };
+    return { range, decode: ([entry]) => entry && decode(map.value, entry.value), uses: [map] };
   }
 
   /** How many calls this client's key has made to the cell. */
@@ -105,6 +145,7 @@ export class Cell<S extends Shape = Shape> {
     return {
       range: only(keys.nonce(this.id, this.client.publicKey)),
       decode: ([entry]) => (entry ? new Reader(entry.value).u64() : 0),
+      uses: [],
     };
   }
 
@@ -125,6 +166,7 @@ export class Cell<S extends Shape = Shape> {
           decodeKey(map.key, key.subarray(prefix.length)),
           decode(map.value, value),
         ]),
+      uses: [map],
     };
   }
 
@@ -140,19 +182,54 @@ export class Cell<S extends Shape = Shape> {
     // One entry more shows whether there is a next page, and where it starts.
     const view = this.map(name, { from: cursor ? cursor.key : from, to, limit: limit + 1 });
     const at = cursor?.height ?? "retained";
-    const { stamp, isStale, seq, ranges } = await this.client.readCell(this.id, [view.range], { signal, at });
+    const { stamp, isStale, seq, ranges } = await this.#read([view], { signal, at });
     const values = view.decode(ranges[0]);
     const [next] = values.splice(limit);
     return { stamp, isStale, seq, values, cursor: next && { key: next[0], height: stamp.height } };
   }
 
   async read<T extends unknown[]>(views: [...Views<T>], options?: WaitOptions): Promise<Seen<T>> {
-    return seen<T>(views, await this.client.readCell(this.id, rangesOf(views), options));
+    return seen<T>(views, await this.#read(views, options));
   }
 
   /** As `read`, now and after each certified change, until the signal fires. */
   async *watch<T extends unknown[]>(views: [...Views<T>], options?: WatchOptions): AsyncGenerator<Seen<T>> {
-    for await (const read of this.client.watch(this.id, rangesOf(views), options)) yield seen<T>(views, read);
+    const signal = options?.signal ?? new AbortController().signal;
+    for (let isAgain = true; isAgain;) {
+      isAgain = false;
+      for await (const read of this.client.watch(this.id, rangesOf(views), { ...options, signal })) {
+        try {
+          isAgain = await this.#checkRead(views, read, { signal });
+        } catch (error) {
+          if (error instanceof Unanswered) return;
+          throw error;
+        }
+        if (isAgain) break;
+        yield seen<T>(views, read);
+      }
+    }
+  }
+
+  async #read(views: View<unknown>[], options: ReadOptions = {}): Promise<CellRead> {
+    for (;;) {
+      const read = await this.client.readCell(this.id, rangesOf(views), options);
+      if (!(await this.#checkRead(views, read, options))) return read;
+    }
+  }
+
+  /** Returns whether the module had to be fetched. The user has then seen a newer height, so the read is made again. */
+  #checkRead(views: View<unknown>[], read: CellRead, options: WaitOptions): Promise<boolean> {
+    this.#modules.note(this.id, read, this.#current);
+    const used = views.flatMap(({ uses }) => uses ?? this.declarations.filter(({ kind }) => kind !== "call"));
+    return this.#modules.check(this.id, read.module, used, options, this.#current);
+  }
+
+  async #checkCall(method: string, { signal }: WaitOptions = {}): Promise<void> {
+    const module = this.#current
+      ? this.#modules.newest(this.id)
+      : (await this.client.readCell(this.id, [], { signal })).module;
+    if (module)
+      await this.#modules.check(this.id, module, [this.#declared("call", method)], { signal }, this.#current);
   }
 
   #declared<K extends Declaration["kind"]>(kind: K, name: string): Extract<Declaration, { kind: K }> {

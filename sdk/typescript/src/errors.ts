@@ -1,7 +1,7 @@
 // Every way in which a request can end without its answer.
 
 import type { Call } from "./call.ts";
-import type { Rejection } from "./wire.ts";
+import type { Outcome, Rejection } from "./wire.ts";
 
 /** Bytes that no honest source would have sent. The client never throws this for a request: it asks another. */
 export class Invalid extends Error {
@@ -48,5 +48,30 @@ export class CursorExpired extends Error {
 
   constructor(height: number) {
     super(`height ${height} can no longer be read. Start again, or carry on from the cursor's key.`);
+  }
+}
+
+/** The cell's module does not declare something as the client's interface does. From a call it means that the call was never signed. */
+export class InterfaceChanged extends Error {
+  override name = "InterfaceChanged";
+
+  constructor(cell: string, { kind, name }: { kind: string; name: string }) {
+    super(
+      `the module of cell ${cell} does not declare the ${kind} ${name} as this program knows it. Make its types again.`,
+    );
+  }
+}
+
+/** A call is saved, with this outcome, but its bytes cannot be trusted to mean what the interface says. Do not make the call again. */
+export class Undecoded extends Error {
+  override name = "Undecoded";
+
+  constructor(
+    readonly outcome: Outcome,
+    cause: Error,
+  ) {
+    super(`the call is saved, and the cell ${outcome.kind}, but that cannot be decoded: ${cause.message}`, {
+      cause,
+    });
   }
 }

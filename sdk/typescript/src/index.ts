@@ -5,6 +5,7 @@ export { newSecretKey, publicKeyOf, type Call } from "./call.ts";
 export {
   Cell,
   type Bounds,
+  type CellOptions,
   type Cursor,
   type Described,
   type OutcomeOf,
@@ -20,7 +21,7 @@ export {
   type WaitOptions,
   type WatchOptions,
 } from "./client.ts";
-export { CursorExpired, NoOutcome, Unanswered } from "./errors.ts";
+export { CursorExpired, InterfaceChanged, NoOutcome, Unanswered, Undecoded } from "./errors.ts";
 export { generateTypes } from "./generate.ts";
 export type { Trouble } from "./hedging.ts";
 export {

@@ -115,9 +115,11 @@ export function restamped(
   return areInStore(cell, ranges) && isSameStore(read, row) ? { ...row, ranges: read.ranges } : undefined;
 }
 
+/** The same bytes may mean something else to another module. */
 export function haveSameEntries(a: CellRead, b: CellRead): boolean {
   const [old, now] = [a.ranges.flat(), b.ranges.flat()];
   return (
+    equal(a.module, b.module) &&
     old.length === now.length &&
     old.every(({ key, value }, i) => equal(key, now[i].key) && equal(value, now[i].value))
   );

@@ -1,0 +1,105 @@
+// Whether a cell's module is one that an interface describes. Bytes carry no types, and a cell can be upgraded at any time.
+
+import { toHex } from "./bytes.ts";
+import type { Client, WaitOptions } from "./client.ts";
+import { InterfaceChanged, Unanswered } from "./errors.ts";
+import { interfaceOf, type Declaration, type Type } from "./interface.ts";
+import { keys, only } from "./keys.ts";
+import { cellName, type CellId } from "./network.ts";
+import type { CellRead } from "./paging.ts";
+
+/** What one client has learned of modules, for all its `Cell`s. Modules are named by their hashes, in hex. */
+export class Modules {
+  static readonly #ofClients = new WeakMap<Client, Modules>();
+  readonly #interfaces = new Map<string, Declaration[]>();
+  readonly #fetching = new Map<string, Promise<void>>();
+  /** For each interface that is said to be current, the first module that was seen through it. */
+  readonly #vouchedFor = new WeakMap<Declaration[], string>();
+  /** By cell. */
+  readonly #newest = new Map<string, Pick<CellRead, "module" | "stamp">>();
+
+  private constructor(private readonly client: Client) {}
+
+  static of(client: Client): Modules {
+    if (!this.#ofClients.has(client)) this.#ofClients.set(client, new Modules(client));
+    return this.#ofClients.get(client)!;
+  }
+
+  /** Notes what a read has shown. `current` is the reader's interface, if that is said to be current. */
+  note(cell: CellId, { module, stamp }: CellRead, current?: Declaration[]): void {
+    if (current && !this.#vouchedFor.has(current)) this.#vouchedFor.set(current, toHex(module));
+    if (stamp.height >= (this.#newest.get(cellName(cell))?.stamp.height ?? 0))
+      this.#newest.set(cellName(cell), { module, stamp });
+  }
+
+  newest(cell: CellId): Uint8Array | undefined {
+    return this.#newest.get(cellName(cell))?.module;
+  }
+
+  /** Throws `InterfaceChanged` unless the module declares all that is `used`. Returns whether it had to fetch the module. */
+  async check(
+    cell: CellId,
+    module: Uint8Array,
+    used: Declaration[],
+    options: WaitOptions,
+    current?: Declaration[],
+  ): Promise<boolean> {
+    const hash = toHex(module);
+    if (used.length === 0 || (current && this.#vouchedFor.get(current) === hash)) return false;
+    const isNew = !this.#interfaces.has(hash);
+    if (isNew) await this.#fetch(cell, module, options);
+    const declared = this.#interfaces.get(hash) ?? [];
+    const changed = used.find((ours) => !declared.some((theirs) => isKept(ours, theirs)));
+    if (changed) throw new InterfaceChanged(cellName(cell), changed);
+    return isNew;
+  }
+
+  /** All who need a module wait for one read of it. That has the default wait, and is repeated for those who have a longer one. */
+  async #fetch(cell: CellId, module: Uint8Array, options: WaitOptions): Promise<void> {
+    // A signal of its own, since Node.js takes more than ten listeners on one for a leak.
+    const signal = options.signal && AbortSignal.any([options.signal]);
+    const hash = toHex(module);
+    const read = async () => {
+      const { pages } = await this.client.read(cell.subnet, [only(keys.module(cell.tenant, module))]);
+      for (const { value } of pages[0].entries) this.#interfaces.set(hash, interfaceOf(value));
+    };
+    let giveUp = () => {};
+    const givenUp = new Promise<void>((resolve) => (giveUp = resolve));
+    signal?.addEventListener("abort", giveUp);
+    try {
+      while (!signal?.aborted) {
+        if (!this.#fetching.has(hash))
+          this.#fetching.set(
+            hash,
+            read().finally(() => this.#fetching.delete(hash)),
+          );
+        try {
+          await Promise.race([this.#fetching.get(hash), givenUp]);
+          if (!signal?.aborted) return;
+        } catch (error) {
+          if (!signal || !(error instanceof Unanswered)) throw error;
+        }
+      }
+      throw new Unanswered(cell.subnet);
+    } finally {
+      signal?.removeEventListener("abort", giveUp);
+    }
+  }
+}
+
+function isKept(ours: Declaration, theirs: Declaration): boolean {
+  if (ours.kind !== theirs.kind || ours.name !== theirs.name) return false;
+  const { kind: _kind, name: _name, ...types } = ours;
+  return Object.entries<Type>(types).every(([part, type]) => isSame(type, theirs[part as keyof Declaration]));
+}
+
+/** As for `tess deploy`, an enum may have gained variants at its end. A value of one of those cannot be decoded, and says so. */
+function isSame(ours: any, theirs: any): boolean {
+  if (typeof ours !== "object" || typeof theirs !== "object" || theirs === null) return ours === theirs;
+  if (Array.isArray(ours.enum) && Array.isArray(theirs.enum))
+    return isSame(ours.enum, theirs.enum.slice(0, ours.enum.length));
+  const parts = Object.keys(ours);
+  return (
+    parts.length === Object.keys(theirs).length && parts.every((part) => isSame(ours[part], theirs[part]))
+  );
+}
