@@ -9,6 +9,11 @@ A tester of the clients found all four, on real processes with no fault.
 | `tess call` sent one `f64` in eight as its neighbour | The JSON library rounds quickly unless told not to | Its feature `float_roundtrip` |
 | An `f32` of 1e40 ran as infinity, and infinity was printed as `null` | JSON has no such numbers | What does not fit is refused. `"inf"`, `"-inf"` and `"NaN"` are strings |
 
+The TypeScript client had the second and the fourth. It now gives and takes `{ Some: null }` likewise, and every value that was unambiguous keeps its form, so `Some(Some(7))` is still `7`. It refuses an `f32` that would become infinite,
+and a string or key with half a surrogate pair, which was signed with U+FFFD in its place. It also refuses a tuple with too many members, an enum with two variants, and the bare name of a variant that has contents.
+
 **Tests.** `a_member_that_may_not_be_encoded_as_it_is_written_is_refused`, `what_is_there_never_looks_absent` and `a_float_is_sent_as_it_was_written_or_refused` fail without the fixes.
+So do "an option that is present is never taken for one that is absent" and "a value that does not fit its type is refused, and not changed".
 
 **Cost.** A cell with such attributes no longer compiles. Scripts see `{"Some": null}` or a string where they saw a `null` that meant something else.
+TypeScript types with such options must be made again.

@@ -112,6 +112,10 @@ export class Cell<S extends Shape = Shape> {
     const { reply, refusal } = this.#declared("call", method);
     if (outcome.kind === "failed") return outcome;
     try {
+      // A resumed call may have been signed, and answered, before the upgrade that this interface is from.
+      const { signedFor } = outcome;
+      if (signedFor)
+        await this.#modules.check(this.id, signedFor, [this.#declared("call", method)], options ?? {});
       await this.#checkCall(method, options);
       if (outcome.kind === "replied") return { ...outcome, reply: decode(reply, outcome.reply) };
       return { ...outcome, refusal: decode(refusal, outcome.refusal) };
@@ -224,12 +228,14 @@ export class Cell<S extends Shape = Shape> {
     return this.#modules.check(this.id, read.module, used, options, this.#current);
   }
 
-  async #checkCall(method: string, { signal }: WaitOptions = {}): Promise<void> {
+  /** Returns the module, if it was read. */
+  async #checkCall(method: string, { signal }: WaitOptions = {}): Promise<Uint8Array | undefined> {
     const module = this.#current
       ? this.#modules.newest(this.id)
       : (await this.client.readCell(this.id, [], { signal })).module;
     if (module)
       await this.#modules.check(this.id, module, [this.#declared("call", method)], { signal }, this.#current);
+    return this.#current ? undefined : module;
   }
 
   #declared<K extends Declaration["kind"]>(kind: K, name: string): Extract<Declaration, { kind: K }> {

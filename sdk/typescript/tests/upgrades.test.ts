@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Cell, Client, interfaceOf, parseCell, type CellOptions } from "../src/index.ts";
+import { Cell, Client, interfaceOf, newSecretKey, parseCell, type CellOptions } from "../src/index.ts";
+import { fleeting } from "../src/memory.ts";
 import { network, patient, ROOT, scratch, tess } from "./network.ts";
 import { behindRelays, isCall } from "./relays.ts";
 
@@ -74,6 +75,28 @@ test("a program that starts with the types of an old module reads nothing by the
   late.client.see(0, counter.client.seen(0));
 
   await assert.rejects(late.read([late.value("count")], patient()), { name: "InterfaceChanged" });
+});
+
+test("a reply that an old module wrote is not decoded by the types of the new one, after a restart", async () => {
+  const user = { secretKey: newSecretKey(), store: fleeting() };
+  const [{ client, all }, crash] = [await behindRelays(user), new AbortController()];
+  const { counter, upgrade } = await counterOf(client);
+  all((request, { forward, askAside }) =>
+    isCall(request) ? askAside(request).then(() => crash.abort()) : forward(request),
+  );
+  await assert.rejects(counter.call("add", { n: 1 }, crash), { name: "NoOutcome" });
+  const restarted = new Client(network, user);
+  const outcome = await restarted.resume(patient())[0].outcome;
+  upgrade(signed);
+  restarted.see(0, client.seen(0));
+
+  const later = new Cell(
+    restarted,
+    counter.id,
+    interfaceOf(Buffer.from(signed(wasm.toString("latin1")), "latin1")),
+  );
+
+  await assert.rejects(async () => later.decodeOutcome("add", outcome, patient()), { name: "Undecoded" });
 });
 
 /** The cell is upgraded when the call has been signed, and before it arrives. */
