@@ -88,12 +88,13 @@ export class Cell<S extends Shape = Shape> {
   /** Neither a call nor its outcome names a module, so the cell's is checked before the one and after the other. */
   async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: CallOptions) {
     const bytes = encode(this.#declared("call", method).args, args);
+    const { signal, isUnderWay } = options ?? {};
     const ready = this.#checkCall(method, options);
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});
     return this.decodeOutcome(
       method,
-      await this.client.call(this.id, method, bytes, { ...options, ready }),
+      await this.client.call(this.id, method, bytes, { signal, isUnderWay, ready }),
       options,
     );
   }
