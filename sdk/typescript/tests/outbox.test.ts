@@ -104,3 +104,24 @@ for (const [name, why] of [
 
     assert.equal((await second).kind, "replied");
   });
+
+/** Bug 162. The gateways have no verdict until the test says so. */
+test("a burst of calls is signed only as fast as verdicts come, and all of it is answered", async (t) => {
+  let isBack = false;
+  const { visit, until, patient } = await user(t, (id) =>
+    isBack ? shown(id, NOTHING) : rejected(id, UNAVAILABLE),
+  );
+  const client = visit();
+  const stored = () =>
+    visit()
+      .resume({ signal: AbortSignal.abort() })
+      .map(({ outcome }) => outcome.catch(() => {})).length;
+
+  const outcomes = Promise.all(Array.from({ length: 140 }, () => client.call(CELL, "add", NOTHING, patient)));
+
+  outcomes.catch(() => {});
+  await until(() => stored() > 0);
+  assert.equal(stored(), 128);
+  isBack = true;
+  assert((await outcomes).every(({ kind }) => kind === "replied"));
+});
