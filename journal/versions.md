@@ -69,6 +69,7 @@ folder look older by renaming its mark. A field that is added now goes at the en
 | | A manager obeys only the present owner, tenant 0 keeps its owner, and cells' requests to a manager queue aside (I5) | [135](bug-135-former-owners-calls.md), [137](bug-137-randomness-before-the-owner.md), [139](bug-139-operator-given-away.md) |
 | rows | Table 26 is new. The ledger, a tenant's usage, a cell's row and a call that waits have new fields at their ends | 42, 70, 78, 109, 110, 114 |
 | | Table 33 is new. It holds the rest of any row that is longer than 1 MiB | [111](bug-111-rows-too-large-to-store.md) |
+| | Table 34 is new. It lists the places of a block's outcomes, if they are large | [170](bug-170-replies-read-at-start.md) |
 | the client API | `CallFor` is a new request. Gateways send it unless they know that the tenant has 8 GiB of storage or more, so they are upgraded after the nodes | [48](bug-48-outcome-allowance.md) |
 
 Streams are as they were. A checkpoint's records are too, but in another order ([bug 79](bug-79-one-message-waits-for-the-disk.md)), and old checkpoints are read as they are.

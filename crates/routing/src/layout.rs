@@ -28,6 +28,7 @@ const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
 const WARM_NODES: u8 = 32;
 const RESTS: u8 = 33;
+const OUTCOME_LISTS: u8 = 34;
 
 pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
@@ -44,6 +45,11 @@ pub(crate) fn guest_nonce_bytes(tenant: TenantId) -> Vec<u8> {
 
 pub(crate) fn outcome_marks() -> Vec<u8> {
     vec![PRIVATE, OUTCOME_MARKS]
+}
+
+/// By height, the ids and places of a block's outcomes, if their replies are large.
+pub(crate) fn outcome_lists() -> Vec<u8> {
+    vec![PRIVATE, OUTCOME_LISTS]
 }
 
 pub fn draw_wanted() -> Vec<u8> {

@@ -61,6 +61,29 @@ fn outcomes_lie_in_small_chunks_in_the_order_of_their_calls() {
     assert!(tess_routing::outcomes_in(&mut net.subnets[0].state).ends_with(&listed));
 }
 
+/// Bug 170. A chunk that could not be decoded shows that it is not read.
+#[test]
+fn the_places_of_large_outcomes_are_known_without_reading_their_replies() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let (mut listed, mut large) = (tess_routing::outcomes_in(&mut net.subnets[0].state), Vec::new());
+    for bytes in [16_000, 0, 16_000, 1_000, 0, 0, 16_000] {
+        (0..5).for_each(|client| _ = net.send(client, cell, &[probe::Op::Reply(vec![7; bytes])]));
+        let executed = net.block(0);
+        let height = executed.summary.block.height;
+        listed.extend(executed.outcomes.iter().map(|&(call, chunk, last)| (call, height, chunk, last)));
+        large.extend((bytes > 0).then_some(height));
+    }
+    let (_, twin) = net.subnets[0].twin.as_mut().unwrap();
+    large.iter().for_each(|height| twin.put(&keys::outcome_chunk(*height, 0), &[0xff]));
+
+    assert_eq!(tess_routing::outcomes_in(twin), listed);
+
+    net.subnets[0].twin = None;
+    net.wait(OUTCOME_LIFETIME.as_secs() + 10);
+    assert_eq!(tess_routing::outcomes_in(&mut net.subnets[0].state), []);
+}
+
 #[test]
 fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
     let mut net = Net::of(1);
