@@ -1,14 +1,14 @@
 //! Following a part of a cell as it changes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tess_protocol::{CellId, SubnetId};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
 use crate::cell::{CellReading, Keys, with_row};
 use crate::dispatch::{Job, Subscriber};
-use crate::{CancelOnDrop, Client, ConnectionPool, Error, Reading};
+use crate::{CancelOnDrop, Client, ConnectionPool, Error, Reading, clock};
 
 /// Rule F8 of `docs/client-policy.md`. An update is due every 2 s, and the rest allows for moving to another source.
 pub(crate) const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -36,21 +36,23 @@ impl CellSubscription {
         loop {
             let changed = self.newest.changed();
             let changed = match &self.fresh {
-                Some((last, since)) => match timeout_at(*since + STALE_AFTER, changed).await {
-                    Ok(changed) => changed,
-                    Err(_) => {
-                        let stale = CellReading { is_stale: true, ..last.clone() };
-                        self.fresh = None;
-                        return Ok(stale);
+                Some((last, since)) => {
+                    match timeout_at(clock::for_timers(*since + STALE_AFTER), changed).await {
+                        Ok(changed) => changed,
+                        Err(_) => {
+                            let stale = CellReading { is_stale: true, ..last.clone() };
+                            self.fresh = None;
+                            return Ok(stale);
+                        }
                     }
-                },
+                }
                 None => changed.await,
             };
             changed.map_err(|_| Error::Closed)?;
             let (reading, arrived) = self.newest.borrow_and_update().clone();
             let mut reading = reading?;
             if reading.certificate.header.height >= seen {
-                reading.is_stale |= arrived.elapsed() >= STALE_AFTER;
+                reading.is_stale |= clock::now() - arrived >= STALE_AFTER;
                 self.fresh = (!reading.is_stale).then(|| (reading.clone(), arrived));
                 return Ok(reading);
             }
@@ -70,13 +72,13 @@ impl ConnectionPool {
         // Later updates are judged by the first, so that one must be recent.
         client.see(cell.subnet, self.newest_certificate(cell.subnet).await?.header.height);
         let ((sender, newest), cancel) =
-            (watch::channel((Err(Error::Closed), Instant::now())), CancelOnDrop::default());
+            (watch::channel((Err(Error::Closed), clock::now())), CancelOnDrop::default());
         let listener = move |update: Result<Reading, Error>| {
             let whole = update.and_then(|reading| match CellReading::first_page(cell, reading)? {
                 (reading, unread) if unread.is_empty() => Ok(reading),
                 _ => Err(Error::TooManyKeys(cell)),
             });
-            _ = sender.send((whole, Instant::now()));
+            _ = sender.send((whole, clock::now()));
         };
         let subscriber = Subscriber {
             client: Some(client.clone()),

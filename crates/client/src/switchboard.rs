@@ -2,16 +2,17 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use tess_protocol::api::Request;
 use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
 use tess_protocol::{NodeIndex, Time};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::SourceState;
+use crate::clock;
 use crate::dispatch::{Dispatcher, Job};
 use crate::link::{Event, Frame, Link};
 use crate::link_budget::PoolBudget;
@@ -59,7 +60,7 @@ pub(crate) fn spawn(
         events,
         budget,
         linger,
-        epoch: Instant::now(),
+        epoch: clock::now(),
         lingers_until: Time::default(),
     };
     tokio::spawn(switchboard.run(orders, inbox));
@@ -72,7 +73,7 @@ impl Switchboard {
         mut orders: mpsc::UnboundedReceiver<Order>,
         mut inbox: mpsc::Receiver<(NodeIndex, Event)>,
     ) {
-        let mut alarm = pin!(sleep_until(self.epoch));
+        let mut alarm = pin!(sleep_until(clock::for_timers(self.epoch)));
         loop {
             let expects_orders = !(orders.is_closed() && orders.is_empty());
             if !expects_orders && self.dispatcher.is_idle() {
@@ -82,7 +83,7 @@ impl Switchboard {
             let now = self.now();
             let is_lingering = now < self.lingers_until || self.dispatcher.outboxes().next().is_some();
             let wake = if is_lingering { self.lingers_until } else { self.dispatcher.deadline() };
-            let wake = self.epoch + Duration::from_micros(wake.min(now + IDLE_WAKE).0);
+            let wake = clock::for_timers(self.epoch + Duration::from_micros(wake.min(now + IDLE_WAKE).0));
             if alarm.deadline() != wake {
                 alarm.as_mut().reset(wake);
             }
@@ -149,7 +150,7 @@ impl Switchboard {
     }
 
     fn now(&self) -> Time {
-        Time::default() + self.epoch.elapsed()
+        Time::default() + (clock::now() - self.epoch)
     }
 }
 

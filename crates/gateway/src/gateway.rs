@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hyper::Uri;
 use tess_client::SourceState;
+use tess_client::clock;
 use tess_client::dispatch::Question;
 use tess_protocol::api::{Alias, Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
@@ -119,17 +120,17 @@ impl Gateway {
 
     /// Takes a turn whenever there is something to do, at the end of the thread's burst of work. It never returns.
     pub(crate) async fn run(&self, mut events: mpsc::UnboundedReceiver<Event>, pacer: &Pacer) {
-        let (mut gathered, mut next_probe) = (Vec::new(), Instant::now());
+        let (mut gathered, mut next_probe) = (Vec::new(), clock::now());
         loop {
             let deadline = self.state.borrow().deadline().map_or(next_probe, |due| due.min(next_probe));
             tokio::select! {
                 Some(event) = events.recv() => gathered.push(event),
                 () = self.has_requests.notified() => {}
-                () = sleep_until(deadline.into()) => {}
+                () = sleep_until(clock::for_timers(deadline)) => {}
             }
             pacer.others_have_run().await;
             gathered.extend(std::iter::from_fn(|| events.try_recv().ok()));
-            let now = Instant::now();
+            let now = clock::now();
             self.state.borrow_mut().turn(now, gathered.drain(..));
             if now >= next_probe {
                 self.state.borrow_mut().each_second(now);
@@ -220,14 +221,14 @@ impl Service for Gateway {
 
     fn drained(&self, session: SessionId) {
         let state = &mut *self.state.borrow_mut();
-        state.subscriptions.drained(Instant::now(), session, &mut state.clients);
+        state.subscriptions.drained(clock::now(), session, &mut state.clients);
         self.has_requests.notify_one();
     }
 
     fn closed(&self, session: SessionId) {
         let state = &mut *self.state.borrow_mut();
         let calls = state.clients.sessions.remove(&session).into_iter().flat_map(|session| session.calls);
-        state.calls.closed(Instant::now(), session, calls.map(|(_, relayed)| relayed.permit));
+        state.calls.closed(clock::now(), session, calls.map(|(_, relayed)| relayed.permit));
         state.windows.iter_mut().for_each(|window| window.closed(session));
         state.clients.deliveries.closed(session);
         state.subscriptions.closed(session);
@@ -334,9 +335,9 @@ impl State {
         let Subscription { subnet, height_min, interval_ms, ranges } = subscription;
         let (permit, selection) = (self.permit(session, subnet, 1)?, Selection { subnet, ranges });
         let terms = (height_min, Duration::from_millis(interval_ms.into()).min(SUBSCRIPTION_HEARTBEAT));
-        self.subscriptions.subscribe(Instant::now(), (session, tag), &selection, terms)?;
+        self.subscriptions.subscribe(clock::now(), (session, tag), &selection, terms)?;
         let kind = Kind::Shared(Purpose::FirstUpdate, height_min);
-        self.admitted.push(Admitted { session, tag, selection, kind, permit, since: Instant::now() });
+        self.admitted.push(Admitted { session, tag, selection, kind, permit, since: clock::now() });
         Ok(())
     }
 
@@ -348,7 +349,7 @@ impl State {
         kind: Kind,
     ) -> Result<(), Rejection> {
         let permit = self.permit(session, selection.subnet, 1)?;
-        self.admitted.push(Admitted { session, tag, selection, kind, permit, since: Instant::now() });
+        self.admitted.push(Admitted { session, tag, selection, kind, permit, since: clock::now() });
         Ok(())
     }
 
@@ -364,7 +365,7 @@ impl State {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        let now = Instant::now();
+        let now = clock::now();
         let deliveries = (!self.clients.deliveries.is_empty()).then_some(now);
         [deliveries, self.calls.deadline(now), self.subscriptions.deadline()].into_iter().flatten().min()
     }
@@ -538,7 +539,7 @@ impl State {
     fn subnets_up(&self) -> impl Iterator<Item = bool> {
         let subnets = self.upstream.network().subnet_ids().zip(&self.progress);
         subnets.map(|(subnet, (height, rose, _))| {
-            self.upstream.newest(subnet) > *height || rose.is_some_and(|rose| rose.elapsed() < UP_FOR)
+            self.upstream.newest(subnet) > *height || rose.is_some_and(|rose| clock::now() - rose < UP_FOR)
         })
     }
 }

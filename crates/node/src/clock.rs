@@ -9,12 +9,17 @@ use std::sync::LazyLock;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tess_protocol::Time;
 use tokio::net::unix::pipe;
 
 /// When the process started, by the monotonic clock and by the wall clock. All its threads count from this.
-static STARTED: LazyLock<(Instant, Time)> = LazyLock::new(|| (Instant::now(), Clock::wall()));
+static STARTED: LazyLock<(Duration, Time)> = LazyLock::new(|| (since_boot(), Clock::wall()));
+
+/// Unlike [`Instant`], this goes on while the machine is suspended, so that a state is not taken for fresh after a sleep (rule H5).
+fn since_boot() -> Duration {
+    time::clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
 
 pub(crate) struct Clock {
     /// Not a pipe, but that is tokio's safe way to wait for any descriptor to be readable.
@@ -41,7 +46,8 @@ impl Clock {
 
     /// Monotonic time, which began at the wall clock's reading.
     pub(crate) fn now(&self) -> Time {
-        STARTED.1 + STARTED.0.elapsed()
+        let (since_boot_then, wall_then) = *STARTED;
+        wall_then + (since_boot() - since_boot_then)
     }
 
     /// The wall clock, which may jump either way.
