@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use tess_crypto::threshold::Verifier;
+use tess_disk::Disk;
 use tess_node::DataFolder;
 use tess_protocol::{Certificate, Header, Network, SubnetId, encode};
-use tess_state::{Checkpoint, Download, Progress, Received, SnapshotRequest, SnapshotResponse, State};
+use tess_state::{Checkpoint, Download, Error, KEY_BYTES_MAX, Progress, Received, State};
+use tess_state::{SnapshotRequest, SnapshotResponse};
 
 use crate::Copied;
 
@@ -24,31 +26,77 @@ pub(crate) trait Source {
     }
 }
 
+/// Succeeds only if each record of the new checkpoint has been fetched, or read back and checked, by this call.
 pub(crate) fn copy(
     network: &Network,
     subnet: SubnetId,
     source: &mut impl Source,
     to: Arc<DataFolder>,
 ) -> Result<Copied> {
+    let old_files = to.list()?;
+    // The cache would hide damage. A file that cannot be opened is an error only if it is needed.
+    old_files.iter().flat_map(|name| to.open(name)).for_each(|file| file.shelve());
     let (mut state, held) = State::open(to, MEMORY_BUDGET_BYTES)?;
-    let mut certificate = check(network, subnet, source.certificate()?)?;
-    let Header { height, root, .. } = certificate.header;
-    if let Some(held) = held.map(|held| held.version) {
+    let ruined = state.damage_at_open().first().filter(|_| held.is_none()).cloned();
+    let (held, mut bytes) = (held.map_or(0, |held| held.version), 0);
+    let mut attempt = |state: &mut State| {
+        let certificate = check(network, subnet, source.certificate()?)?;
+        let height = certificate.header.height;
         ensure!(held <= height.0, "the folder is at height {held} already, and the source only at {height}");
-    }
+        let certificate = fetch(network, source, certificate, state, &mut bytes)?;
+        // A download takes over the folder's subtrees by their hashes, without reading them.
+        if !old_files.is_empty() {
+            state.scan(&[], &[u8::MAX; KEY_BYTES_MAX + 1], |_, _| true);
+        }
+        let first = state.checkpoint(certificate.header.height.0, encode(&certificate))?;
+        write(state, first)?;
+        Ok(certificate)
+    };
 
-    let (mut download, mut bytes) = (Download::new(height.0, root), 0);
+    let (outcome, mended) = match (attempt(&mut state), state.health()) {
+        (Err(_), Err(Error::Damaged(damage))) => {
+            salvage(&mut state)?;
+            (attempt(&mut state), Some(damage))
+        }
+        (outcome, _) => (outcome, ruined),
+    };
+    state.health().context("the folder cannot be filled; use an empty one, on another disk")?;
+    Ok(Copied { certificate: outcome?, bytes, passed_over: source.passed_over(), mended })
+}
+
+/// Rule J11. Forgets all but the sound records of the last checkpoint, whose files stay until the next is durable.
+fn salvage(state: &mut State) -> Result<()> {
+    state.reset();
+    if let Some(mut scrub) = state.scrub(&[]) {
+        while !scrub.is_done() {
+            scrub.read();
+        }
+        state.salvage(scrub)?;
+    }
+    Ok(())
+}
+
+/// Makes the state under `certificate`, or a later one, the working copy, and returns its certificate.
+fn fetch(
+    network: &Network,
+    source: &mut impl Source,
+    mut certificate: Certificate,
+    state: &mut State,
+    bytes: &mut u64,
+) -> Result<Certificate> {
+    let Header { subnet, height, root, .. } = certificate.header;
+    let mut download = Download::new(height.0, root);
     while !download.is_complete() {
         let mut received = Received::Ignored;
-        for request in download.requests(&mut state, 1) {
+        for request in download.requests(state, 1) {
             let response = source.serve(request)?;
-            bytes += encode(&response).len() as u64;
-            received = download.receive(&mut state, response);
+            *bytes += encode(&response).len() as u64;
+            received = download.receive(state, response);
         }
-        if let Some(first) = download.spill(&mut state)? {
-            write(&mut state, first)?;
+        if let Some(first) = download.spill(state)? {
+            write(state, first)?;
         }
-        state.health().context("the folder being filled is damaged; use an empty one")?;
+        state.health()?;
         ensure!(received != Received::False, "the source gave a piece that is not under the certified root");
 
         // A running node holds a state for some seconds only. What has been fetched mostly serves for the next.
@@ -61,10 +109,8 @@ pub(crate) fn copy(
             download.retarget(newer.header.height.0, newer.header.root);
         }
     }
-    download.finish(&mut state)?;
-    let first = state.checkpoint(certificate.header.height.0, encode(&certificate))?;
-    write(&mut state, first)?;
-    Ok(Copied { certificate, bytes, passed_over: source.passed_over() })
+    download.finish(state)?;
+    Ok(certificate)
 }
 
 fn check(network: &Network, subnet: SubnetId, certificate: Certificate) -> Result<Certificate> {

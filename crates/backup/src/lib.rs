@@ -26,6 +26,8 @@ pub struct Copied {
     pub bytes: u64,
     /// Why a later checkpoint of the source, such as one that an interrupted backup began, was passed over.
     pub passed_over: Option<String>,
+    /// The first damage that was found in what the folder held. All that was damaged has been fetched again.
+    pub mended: Option<String>,
 }
 
 /// Makes `folder` a backup of the node with this admin address, or brings it up to date. Until this succeeds, the

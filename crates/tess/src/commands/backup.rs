@@ -79,7 +79,7 @@ fn network_file(globals: &Globals) -> Result<PathBuf> {
 fn report(
     globals: &Globals,
     folder: &Path,
-    Copied { certificate, bytes, passed_over }: &Copied,
+    Copied { certificate, bytes, passed_over, mended }: &Copied,
     done: &str,
 ) -> Result<Exit> {
     let (folder, megabytes) = (folder.display(), *bytes as f64 / 1e6);
@@ -88,8 +88,13 @@ fn report(
             "warning: {damage}, as after an interrupted backup. The last whole one is used; check its height."
         ));
     }
+    if let Some(damage) = mended {
+        globals.output().remark(format!(
+            "warning: {folder} was damaged ({damage}). What was lost has been fetched again; check its disk."
+        ));
+    }
     globals.output().result(
-        json!({ "certificate": certificate, "bytes": bytes, "passed_over": passed_over }),
+        json!({ "certificate": certificate, "bytes": bytes, "passed_over": passed_over, "mended": mended }),
         format!("{folder} holds the state {}; {megabytes:.1} MB {done}.", certified(certificate)),
     );
     Ok(Exit::Done)
