@@ -169,7 +169,8 @@ impl State {
         let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
 
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
-        if !matches!(job.goal, Goal::Spill(_)) {
+        // No other goal cleans, so the last choice stands.
+        if matches!(job.goal, Goal::Version { .. }) {
             store.victims = victims;
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
@@ -284,7 +285,8 @@ impl Job {
                     Tip::whole(nodes.leaf(id)).write(&mut records);
                     &[]
                 };
-                nodes.set_place(id, Place::new(slot, offset + start as u64, records.len() - start, children));
+                let place = Place::new(slot, offset + start as u64, records.len() - start, children);
+                nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
                 nodes.set_status(id, Status::Writing);
                 self.in_part.push(id);
             }
@@ -374,5 +376,34 @@ impl Store {
             .collect();
         replaced.retain(|name| name != manifest.file_name());
         Ending { manifest: Some(manifest.clone()), replaced }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tess_disk::MemoryDisk;
+
+    use super::super::record::{OFFSET_END, SLOTS};
+    use super::super::segments::Segment;
+    use super::*;
+
+    /// Begins a checkpoint when so many slots are taken, each by a segment that has no room left.
+    fn checkpoint_beside(full_segments: usize) -> Result<Checkpoint, Error> {
+        let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), usize::MAX)?;
+        for slot in 0..full_segments {
+            let segment = Segment { number: slot as u64, bytes: OFFSET_END, file: None, retired_by: None };
+            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), Some(slot));
+        }
+        state.put(b"one", b"row");
+        state.commit(1)?;
+        state.checkpoint(1, Vec::new())
+    }
+
+    #[test]
+    fn no_record_is_put_at_an_offset_that_a_place_cannot_name() {
+        assert!(matches!(checkpoint_beside(SLOTS), Err(Error::Disk(_))));
+        assert_eq!(checkpoint_beside(SLOTS - 1).unwrap().slot, SLOTS - 1);
     }
 }

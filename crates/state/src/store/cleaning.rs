@@ -12,6 +12,15 @@ const SAMPLES: u64 = 1024;
 /// Past this many segments, the tiny ones are emptied for the sake of their slots.
 const CROWDED: usize = SLOTS / 2;
 
+/// The same for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
+/// checkpoint may be the only one of this life.
+pub(super) fn choose_victims_at_open(segments: &Segments, root: Place) -> u64 {
+    // The others hold drafts, which would pass for garbage.
+    let mut own = segments.clone();
+    own.retire(root.segments(), 0);
+    choose_victims(&own, root)
+}
+
 pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
     let disk_bytes = segments.bytes();
     let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| Some(*slot) != segments.active).collect();

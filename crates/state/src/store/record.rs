@@ -16,6 +16,10 @@ pub(crate) const SLOTS: usize = 63;
 /// In a set of segments: part of the subtree has not been downloaded yet.
 const INCOMPLETE: u64 = 1 << SLOTS;
 
+/// Every record begins below this offset of its segment.
+pub(super) const OFFSET_END: u64 = 1 << 37;
+const LENGTH_END: usize = 1 << 21;
+
 /// The tag, the position, two children that are branches, and the checksum.
 pub(super) const BRANCH_BYTES_MAX: usize = 3 + 2 * 57 + 4;
 
@@ -32,13 +36,17 @@ pub(crate) struct Place {
 impl Place {
     pub(crate) const MISSING: Self = Self { at: 0, segments: INCOMPLETE, subtree_bytes: 0 };
 
-    pub(crate) fn new(slot: usize, offset: u64, length: usize, children: &[Self]) -> Self {
+    /// Returns `None` if the offset or the length does not fit.
+    pub(crate) fn new(slot: usize, offset: u64, length: usize, children: &[Self]) -> Option<Self> {
+        if offset >= OFFSET_END || length >= LENGTH_END {
+            return None;
+        }
         let own = Self::of_leaf((slot as u64) << 58 | (length as u64) << 37 | offset);
-        children.iter().fold(own, |place, child| Self {
+        Some(children.iter().fold(own, |place, child| Self {
             at: place.at,
             segments: place.segments | child.segments,
             subtree_bytes: place.subtree_bytes + child.subtree_bytes,
-        })
+        }))
     }
 
     fn of_leaf(at: u64) -> Self {
@@ -63,11 +71,11 @@ impl Place {
     }
 
     pub(crate) fn length(self) -> usize {
-        (self.at >> 37) as usize % (1 << 21)
+        (self.at >> 37) as usize % LENGTH_END
     }
 
     pub(crate) fn offset(self) -> u64 {
-        self.at % (1 << 37)
+        self.at % OFFSET_END
     }
 
     pub(super) fn is_just_before(self, next: Self) -> bool {

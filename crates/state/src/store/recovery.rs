@@ -6,9 +6,9 @@ use std::sync::Arc;
 use tess_disk::Disk;
 use tess_failpoints::probe;
 
-use super::Store;
 use super::manifest::{self, Manifest};
 use super::segments::{self, Segment};
+use super::{Store, cleaning};
 use crate::snapshot::Draft;
 use crate::{Error, State, Version};
 
@@ -20,8 +20,8 @@ pub struct Restored {
 }
 
 impl State {
-    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the
-    /// root: the rest comes in, and is checked, as it is needed.
+    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root, and a sample of
+    /// the branches if there is much garbage: the rest comes in, and is checked, as it is needed.
     ///
     /// The files whose names begin `state-` are the state's own.
     pub fn open(disk: Arc<dyn Disk>, memory_budget_bytes: usize) -> Result<(Self, Option<Restored>), Error> {
@@ -67,6 +67,9 @@ impl State {
         }
 
         let saved = store.manifest.saved.clone();
+        if let Some((_, root)) = saved.as_ref().and_then(|saved| saved.root) {
+            store.victims = cleaning::choose_victims_at_open(&state.trie.segments, root);
+        }
         state.trie.nodes.budget_bytes = memory_budget_bytes;
         state.store = Some(store);
         Ok((state, saved.map(|saved| Restored { version: saved.version, note: saved.note })))

@@ -158,6 +158,23 @@ fn disk_and_memory_level_off_under_steady_rewriting() {
     assert_holds(&mut open(&disk, ROOMY).0, 80, &model);
 }
 
+/// Bug 142. Each life writes one checkpoint, as a node does that restarts often.
+#[test]
+fn the_disk_levels_off_though_the_state_is_opened_anew_for_each_checkpoint() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
+    let mut model = rows(20_000, rng);
+    saved_world(&disk, ROOMY, &model);
+    let at_first = disk.bytes_used();
+    for version in 1..=80 {
+        let (mut state, _) = open(&disk, ROOMY);
+        rewrite(&mut state, &mut model, rng, 40);
+        state.commit(version).unwrap();
+        save(&mut state, version);
+        assert!(disk.bytes_used() < 2 * at_first, "{} bytes in life {version}", disk.bytes_used());
+    }
+    assert_holds(&mut open(&disk, ROOMY).0, 80, &model);
+}
+
 #[test]
 fn a_damaged_byte_is_noticed_or_harmless() {
     let (sound, rng) = (MemoryDisk::new(), &mut Rng::with_seed(4));

@@ -2,7 +2,9 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Checkpoint, Download, Error, Received, SnapshotResponse, State, VALUE_BYTES_MAX, Version};
+use tess_state::{
+    Checkpoint, Download, Error, Received, SnapshotResponse, State, VALUE_BYTES_MAX, Version,
+};
 
 use crate::model::*;
 
@@ -297,6 +299,24 @@ fn a_download_that_cannot_keep_up_takes_a_bounded_part_of_the_disk() {
             .contains_key("catch-up: a download that does not converge starts again")
     );
     scene.finish();
+}
+
+/// Bug 142. Each refresh is interrupted once, and both of its lives save drafts.
+#[test]
+fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(11));
+    let mut model = rows(20_000, rng);
+    for version in 2..40 {
+        let mut scene = Scene::new(model, open(&disk, 1 << 20).0);
+        scene.move_on(version, rng, 30);
+        let before = disk.bytes_used();
+        scene.run_until(|scene| disk.bytes_used() > before && scene.spilling.is_none());
+        scene.client = open(&disk, 1 << 20).0;
+        scene.download = Download::new(version, scene.server.root(version).unwrap());
+        model = scene.model.clone();
+        save(&mut scene.finish().0, version);
+        assert!(disk.bytes_used() < 3 * size(&model) as u64, "{} bytes at {version}", disk.bytes_used());
+    }
 }
 
 #[test]
