@@ -86,17 +86,15 @@ fn fetch(
 ) -> Result<Certificate> {
     let Header { subnet, height, root, .. } = certificate.header;
     let mut download = Download::new(height.0, root);
-    while !download.is_complete() {
-        let mut received = Received::Ignored;
-        for request in download.requests(state, 1) {
-            let response = source.serve(request)?;
-            *bytes += encode(&response).len() as u64;
-            received = download.receive(state, response);
-        }
+    while let Some(request) = download.requests(state, 1).pop() {
+        let response = source.serve(request)?;
+        *bytes += encode(&response).len() as u64;
+        let received = download.receive(state, response);
         if let Some(first) = download.spill(state)? {
             write(state, first)?;
         }
         state.health()?;
+        ensure!(received != Received::Ignored, "the source answered another question");
         ensure!(received != Received::False, "the source gave a piece that is not under the certified root");
 
         // A running node holds a state for some seconds only. What has been fetched mostly serves for the next.
