@@ -245,10 +245,12 @@ impl State {
         })?;
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.manifest.next_segment_number = next_number;
+        let unrecorded = store.repair.as_mut().filter(|repair| !repair.is_recorded);
+        let first_repair_record = unrecorded.map(|repair| Box::new(repair.advance(&store.manifest)));
         let ending = job.pending.is_empty().then(|| Box::new(store.end(&job.goal, &mut self.trie)));
         (store.job, store.writing) = (Some(job), true);
         let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
-        Ok(Checkpoint { disk, segments, slot, records, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, slot, records, ending })
     }
 }
 
@@ -334,20 +336,21 @@ impl Store {
                 manifest.saved =
                     Some(SavedVersion { version: *version, note: note.clone(), root: root.map(saved) });
                 manifest.drafts.retain(|_| !is_alone);
-                replaced.append(&mut self.unusable_files);
+                replaced.extend(self.repair.take().into_iter().flat_map(|repair| repair.files));
             }
             Goal::Drafts(drafts) => {
                 let entry = |draft: &Draft| (saved(draft.root).0, saved(draft.root).1, draft.fetched_bytes);
                 manifest.drafts = drafts.iter().map(entry).collect();
             }
-            Goal::Spill(_) => return Ending { manifest: None, replaced },
+            Goal::Spill(_) => return Ending { manifest: None, repair_record: None, replaced },
         }
         let roots = manifest.saved.iter().filter_map(|saved| Some(saved.root?.1));
         let roots = roots.chain(manifest.drafts.iter().map(|(_, place, _)| *place));
         let mut needed = roots.fold(0, |needed, place| needed | place.segments());
-        let is_beside_damage = !self.unusable_files.is_empty();
-        if is_beside_damage {
-            needed = manifest.segments.iter().fold(needed, |needed, entry| needed | 1 << entry.slot);
+        if let Some(repair) = &self.repair {
+            let found =
+                manifest.segments.iter().filter(|entry| entry.number < repair.record.first_own_segment);
+            needed = found.fold(needed, |needed, entry| needed | 1 << entry.slot);
         }
         let retired = match goal {
             Goal::Version { version, is_alone: true, .. } => trie.segments.retire(needed, *version),
@@ -362,11 +365,6 @@ impl Store {
             !retired.is_empty() && matches!(goal, Goal::Drafts(_))
         );
         replaced.extend(retired.into_iter().map(segments::file_name));
-        if is_beside_damage {
-            probe!("checkpoint: drafts are saved beside a damaged checkpoint");
-            return Ending { manifest: None, replaced };
-        }
-        manifest.sequence += 1;
         manifest.segments = (trie.segments.live())
             .map(|(slot, segment)| SegmentEntry {
                 slot: slot as u8,
@@ -374,8 +372,13 @@ impl Store {
                 bytes: segment.bytes,
             })
             .collect();
+        if let Some(repair) = &mut self.repair {
+            probe!("checkpoint: drafts are saved beside a damaged checkpoint");
+            return Ending { manifest: None, repair_record: Some(repair.advance(manifest)), replaced };
+        }
+        manifest.sequence += 1;
         replaced.retain(|name| name != manifest.file_name());
-        Ending { manifest: Some(manifest.clone()), replaced }
+        Ending { manifest: Some(manifest.clone()), repair_record: None, replaced }
     }
 }
 

@@ -9,6 +9,7 @@ use tess_crypto::Hash;
 use tess_disk::Disk;
 
 use super::record::Place;
+use super::segments;
 use crate::{Error, Version};
 
 const FORMAT: u32 = 1;
@@ -44,28 +45,36 @@ impl Manifest {
     }
 
     pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let mut bytes = borsh::to_vec(&(FORMAT, self))?;
-        bytes.extend(Hash::of(&bytes).0);
-        let file = disk.open(self.file_name())?;
-        file.write_at(0, &bytes)?;
-        file.truncate(bytes.len() as u64)?;
-        file.sync()
+        write_checked(disk, self.file_name(), self)
     }
 
-    pub(super) fn read(disk: &dyn Disk, name: &str) -> Result<Self, Error> {
-        let file = disk.open(name)?;
-        // The manifest before this one is about to go.
-        file.settle()?;
-        let mut bytes = vec![0; file.size()? as usize];
-        file.read_at(0, &mut bytes)?;
-        let garbled = || Error::Damaged(format!("{name} is torn or garbled"));
-        let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
-        match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {
-            Some((format, body)) => match u32::from_le_bytes(*format) {
-                FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
-                found => Err(Error::UnknownFormat { found, known: FORMAT }),
-            },
-            None => Err(garbled()),
-        }
+    pub(super) fn segment_files(&self) -> impl Iterator<Item = String> {
+        self.segments.iter().map(|entry| segments::file_name(entry.number))
+    }
+}
+
+pub(super) fn write_checked(disk: &dyn Disk, name: &str, body: &impl BorshSerialize) -> io::Result<()> {
+    let mut bytes = borsh::to_vec(&(FORMAT, body))?;
+    bytes.extend(Hash::of(&bytes).0);
+    let file = disk.open(name)?;
+    file.write_at(0, &bytes)?;
+    file.truncate(bytes.len() as u64)?;
+    file.sync()
+}
+
+pub(super) fn read_checked<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> Result<T, Error> {
+    let file = disk.open(name)?;
+    // The manifest before this one is about to go.
+    file.settle()?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let garbled = || Error::Damaged(format!("{name} is torn or garbled"));
+    let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
+    match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {
+        Some((format, body)) => match u32::from_le_bytes(*format) {
+            FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
+            found => Err(Error::UnknownFormat { found, known: FORMAT }),
+        },
+        None => Err(garbled()),
     }
 }

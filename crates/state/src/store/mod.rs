@@ -12,6 +12,7 @@ mod manifest;
 mod part;
 mod record;
 mod recovery;
+mod repair;
 mod runs;
 mod scrub;
 mod segments;
@@ -30,6 +31,7 @@ pub(crate) use segments::{LastRun, Segments};
 use crate::Version;
 use checkpoint::Job;
 use manifest::Manifest;
+use repair::Repair;
 
 /// What a state with a disk knows about its checkpoints.
 pub(crate) struct Store {
@@ -50,8 +52,7 @@ pub(crate) struct Store {
     /// Execution is waiting for the writer, so a long pause for a part delays nothing.
     is_hurried: bool,
     damage_at_open: Vec<String>,
-    /// The files of a checkpoint that could not be opened. The next saved version removes them.
-    unusable_files: Vec<String>,
+    repair: Option<Repair>,
 }
 
 impl Store {
@@ -67,7 +68,7 @@ impl Store {
             writing: false,
             is_hurried: false,
             damage_at_open: Vec::new(),
-            unusable_files: Vec::new(),
+            repair: None,
         }
     }
 

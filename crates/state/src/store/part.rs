@@ -7,12 +7,15 @@ use tess_disk::{Disk, File};
 
 use super::cleaning;
 use super::manifest::Manifest;
+use super::repair::RepairRecord;
 use super::segments::{self, Segments};
 
 /// One part of a checkpoint. Write it, and hand the result to [`crate::State::checkpointed`].
 #[must_use]
 pub struct Checkpoint {
     pub(super) disk: Arc<dyn Disk>,
+    /// It must be durable before a segment is begun beside a damaged checkpoint.
+    pub(super) first_repair_record: Option<Box<RepairRecord>>,
     pub(super) segments: Segments,
     pub(super) slot: usize,
     /// The new end of the segment in `slot`.
@@ -24,6 +27,8 @@ pub struct Checkpoint {
 pub(super) struct Ending {
     /// Absent for old versions, and for a download's drafts while a manifest would overwrite that of a damaged checkpoint.
     pub(super) manifest: Option<Manifest>,
+    /// Stands in for the manifest in the latter case.
+    pub(super) repair_record: Option<RepairRecord>,
     /// The files that nothing needs once the manifest is written.
     pub(super) replaced: Vec<String>,
 }
@@ -40,6 +45,7 @@ pub struct Written {
 impl Checkpoint {
     /// Writes and syncs. After a failure the state can take no more checkpoints.
     pub fn write(mut self) -> io::Result<Written> {
+        self.first_repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;
         let segment = self.segments.slots[self.slot].as_mut().expect("a part has its segment");
         let file = match &segment.file {
             Some(file) => file.clone(),
@@ -53,6 +59,7 @@ impl Checkpoint {
             return Ok(Written { slot: self.slot, file, victims: None });
         };
         ending.manifest.iter().try_for_each(|manifest| manifest.write(&*self.disk))?;
+        ending.repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;
         ending.replaced.iter().try_for_each(|name| self.disk.remove(name))?;
         // What a download has spilled would pass for garbage.
         let alone = ending.manifest.filter(|manifest| manifest.drafts.is_empty());

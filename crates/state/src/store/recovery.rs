@@ -7,6 +7,7 @@ use tess_disk::Disk;
 use tess_failpoints::probe;
 
 use super::manifest::{self, Manifest};
+use super::repair::{self, Repair, RepairRecord};
 use super::segments::{self, Segment};
 use super::{Store, cleaning};
 use crate::snapshot::Draft;
@@ -29,7 +30,7 @@ impl State {
         let mut store = Store::new(disk.clone());
         let mut manifests = Vec::new();
         for name in names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str())) {
-            match Manifest::read(&*disk, name) {
+            match manifest::read_checked::<Manifest>(&*disk, name) {
                 Ok(manifest) => manifests.push(manifest),
                 Err(Error::Damaged(damage)) => store.damage_at_open.push(damage),
                 Err(error) => return Err(error),
@@ -39,32 +40,28 @@ impl State {
 
         store.manifest.sequence = manifests.first().map_or(0, |newest| newest.sequence);
 
-        let mut state = Self::in_memory();
-        let mut keep = Vec::new();
-        for manifest in manifests {
-            match Self::restore(&*disk, &names, &manifest) {
+        let (mut state, mut base) = (Self::in_memory(), None);
+        for manifest in &manifests {
+            match Self::restore(&*disk, &names, manifest) {
                 Ok(restored) => {
-                    keep.extend(manifest.segments.iter().map(|entry| segments::file_name(entry.number)));
-                    keep.push(manifest.file_name().into());
-                    (state, store.manifest) = (restored, manifest);
+                    (state, store.manifest, base) = (restored, manifest.clone(), Some(manifest));
                     break;
                 }
                 Err(Error::Damaged(damage)) => store.damage_at_open.push(damage),
                 Err(error) => return Err(error),
             }
         }
-        let mut others = names.iter().filter(|name| name.starts_with("state-") && !keep.contains(name));
-        if store.damage_at_open.is_empty() {
-            // These belong to a checkpoint that has been replaced, or to one that was never finished.
-            others.try_for_each(|name| disk.remove(name))?;
-        } else {
-            probe!("recovery: a damaged checkpoint is passed over for another", !keep.is_empty());
-            probe!("recovery: no checkpoint is sound", keep.is_empty());
-            store.unusable_files = others.cloned().collect();
-            let taken = store.unusable_files.iter().filter_map(|name| segments::number_of(name));
-            let next_number = &mut store.manifest.next_segment_number;
-            *next_number = taken.fold(*next_number, |next, taken| next.max(taken + 1));
+        if !store.damage_at_open.is_empty() {
+            probe!("recovery: a damaged checkpoint is passed over for another", base.is_some());
+            probe!("recovery: no checkpoint is sound", base.is_none());
+            state.begin_repair(&mut store, &names, &manifests, base)?;
         }
+        let mut keep = Vec::from_iter(store.manifest.segment_files());
+        keep.extend(base.map(|base| base.file_name().into()));
+        keep.extend(store.repair.iter().flat_map(|repair| repair.files.clone()));
+        // These belong to a checkpoint that has been replaced, or to one that was never finished.
+        let mut others = names.iter().filter(|name| name.starts_with("state-") && !keep.contains(name));
+        others.try_for_each(|name| disk.remove(name))?;
 
         let saved = store.manifest.saved.clone();
         if let Some((_, root)) = saved.as_ref().and_then(|saved| saved.root) {
@@ -73,6 +70,51 @@ impl State {
         state.trie.nodes.budget_bytes = memory_budget_bytes;
         state.store = Some(store);
         Ok((state, saved.map(|saved| Restored { version: saved.version, note: saved.note })))
+    }
+
+    /// Goes on from the last repair record, if there is one, and finds the files that must outlast the repair.
+    fn begin_repair(
+        &mut self,
+        store: &mut Store,
+        names: &[String],
+        manifests: &[Manifest],
+        base: Option<&Manifest>,
+    ) -> Result<(), Error> {
+        let taken = names.iter().filter_map(|name| segments::number_of(name));
+        let mut next_number =
+            taken.fold(store.manifest.next_segment_number, |next, taken| next.max(taken + 1));
+        let (base_file, base) = (base.map(Manifest::file_name), base.map(|base| base.sequence));
+        let found = RepairRecord::find(&*store.disk, names, base)?;
+        let mut files = Vec::from_iter(found.iter().map(|record| record.file_name().to_string()));
+        if let Some(record) = &found {
+            next_number = next_number.max(record.manifest.next_segment_number);
+            match Self::restore(&*store.disk, names, &record.manifest) {
+                Ok(restored) => (*self, store.manifest) = (restored, record.manifest.clone()),
+                Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        store.manifest.next_segment_number = next_number;
+        let record = found.unwrap_or_else(|| RepairRecord {
+            sequence: 0,
+            base,
+            first_own_segment: next_number,
+            manifest: Manifest::default(),
+        });
+
+        let in_use = Vec::from_iter(store.manifest.segment_files());
+        // An operator may have put back a segment that was missing when the repair began.
+        let named = Vec::from_iter(manifests.iter().flat_map(Manifest::segment_files));
+        let is_of_the_damaged = |name: &&String| match segments::number_of(name) {
+            Some(_) if in_use.contains(name) => false,
+            Some(number) => number < record.first_own_segment || named.contains(name),
+            None => Some(name.as_str()) != base_file && !repair::FILE_NAMES.contains(&name.as_str()),
+        };
+        files.extend(
+            names.iter().filter(|name| name.starts_with("state-")).filter(is_of_the_damaged).cloned(),
+        );
+        store.repair = Some(Repair { record, is_recorded: false, files });
+        Ok(())
     }
 
     fn restore(disk: &dyn Disk, names: &[String], manifest: &Manifest) -> Result<Self, Error> {

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use tess_disk::{Disk, MemoryDisk};
 use tess_state::{
-    Checkpoint, Download, Error, Received, SnapshotResponse, State, VALUE_BYTES_MAX, Version,
+    Checkpoint, Download, Error, Progress, Received, SnapshotResponse, State, VALUE_BYTES_MAX, Version,
 };
 
 use crate::model::*;
@@ -264,6 +264,131 @@ fn a_download_beside_a_damaged_checkpoint_leaves_its_files_until_the_new_state_i
     save(&mut client, 1);
     assert!(!disk.list().unwrap().contains(&"state-segment-00000000".into()));
     assert_holds(&mut open(&disk, 1 << 20).0, 1, &model);
+}
+
+type Files = Vec<(String, Vec<u8>)>;
+
+fn files(disk: &MemoryDisk) -> Files {
+    let read = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (name, bytes)
+    };
+    disk.list().unwrap().into_iter().map(read).collect()
+}
+
+#[track_caller]
+fn assert_keeps(disk: &MemoryDisk, kept: &Files) {
+    let all = files(disk);
+    kept.iter().for_each(|file| assert!(all.contains(file), "{} is changed or gone", file.0));
+}
+
+/// The checkpoint of version 0 has lost a segment, or has a garbled manifest, or is sound beside a torn one.
+fn damaged_disks(rng: &mut Rng) -> [MemoryDisk; 3] {
+    let disks = [(); 3].map(|()| {
+        let disk = MemoryDisk::new();
+        let (mut state, _) = open(&disk, 1 << 20);
+        rows(5000, rng).iter().for_each(|(key, value)| state.put(key, value));
+        state.commit(0).unwrap();
+        save(&mut state, 0);
+        disk
+    });
+    disks[0].remove("state-segment-00000000").unwrap();
+    let manifest = disks[1].open("state-manifest-1").unwrap();
+    manifest.truncate(50).and_then(|()| manifest.sync()).unwrap();
+    disks[2].open("state-manifest-0").unwrap();
+    disks
+}
+
+/// Bug 154. No life is long enough for half of the download.
+#[test]
+fn a_download_beside_a_damaged_checkpoint_resumes_after_each_power_cut() {
+    let rng = &mut Rng::with_seed(12);
+    let model = rows(100_000, rng);
+    for disk in damaged_disks(rng) {
+        let damaged = files(&disk);
+        let mut scene = Scene::new(model.clone(), open(&disk, 2 << 20).0);
+        for life in 0.. {
+            let enough = scene.bytes + size(&model) / 3;
+            scene.run_until(|scene| {
+                (scene.bytes > enough || scene.download.is_complete()) && scene.spilling.is_none()
+            });
+            assert_keeps(&disk, &damaged);
+            if scene.download.is_complete() {
+                break;
+            }
+            assert!(life < 6, "the download begins again in each life");
+            disk.power_cut(life);
+            scene.client = open(&disk, 2 << 20).0;
+        }
+
+        save(&mut scene.finish().0, 1);
+        let names = disk.list().unwrap();
+        assert_eq!(names.iter().filter(|name| !name.starts_with("state-segment")).count(), 1, "{names:?}");
+        assert!(disk.bytes_used() < 3 * size(&model) as u64 / 2);
+        assert_holds(&mut open(&disk, 1 << 20).0, 1, &model);
+    }
+}
+
+/// Bug 154. Each life gets one operation further with a checkpoint, and every other one ends in a power cut.
+#[test]
+fn checkpoints_that_are_cut_short_beside_a_damaged_one_neither_pile_up_nor_harm_it() {
+    let rng = &mut Rng::with_seed(13);
+    let model = rows(10_000, rng);
+    for disk in damaged_disks(rng) {
+        let mut damaged = files(&disk);
+        // The manifest that completes the new checkpoint may take the place of one.
+        damaged.retain(|(name, _)| name.starts_with("state-segment"));
+        let limit = disk.bytes_used() + 2 * size(&model) as u64;
+        for life in 0.. {
+            let (mut state, version) = open(&disk, 16 << 20);
+            if version == Some(1) {
+                assert_holds(&mut state, 1, &model);
+                break;
+            }
+            assert_keeps(&disk, &damaged);
+            assert!(disk.bytes_used() < limit, "{} bytes in life {life}", disk.bytes_used());
+            model.iter().for_each(|(key, value)| state.put(key, value));
+            state.commit(1).unwrap();
+            disk.fail_after(life);
+            let mut part = begin_saving(&mut state, 1);
+            while let Ok(Progress::More(next)) = part.write().map(|it| state.checkpointed(it).unwrap()) {
+                part = next;
+            }
+            disk.repair();
+            if life % 2 == 0 {
+                disk.power_cut(life);
+            }
+        }
+    }
+}
+
+/// A repair ends with a crash before anything is cleared away. The node starts on the new checkpoint, which then rots.
+#[test]
+fn what_is_left_of_one_repair_does_not_condemn_the_files_of_the_next() {
+    let rng = &mut Rng::with_seed(14);
+    let model = rows(100, rng);
+    let [damaged, ..] = damaged_disks(rng);
+    let mut cases = 0;
+    for operations in 0..30 {
+        let disk = damaged.fork();
+        let (mut state, _) = open(&disk, usize::MAX);
+        model.iter().for_each(|(key, value)| state.put(key, value));
+        state.commit(1).unwrap();
+        disk.fail_after(operations);
+        let is_cut_short = begin_saving(&mut state, 1).write().is_err();
+        disk.repair();
+        if open(&disk, usize::MAX).1 == Some(1) {
+            cases += u32::from(is_cut_short);
+            disk.open("state-manifest-0").unwrap().truncate(50).unwrap();
+            let mut kept = files(&disk);
+            kept.retain(|(name, _)| name.starts_with("state-segment"));
+            assert_eq!(open(&disk, usize::MAX).1, None);
+            assert_keeps(&disk, &kept);
+        }
+    }
+    assert!(cases > 0);
 }
 
 #[test]
