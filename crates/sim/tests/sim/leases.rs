@@ -7,7 +7,7 @@ use std::time::Duration;
 use tess_consensus::Message;
 use tess_disk::Disk;
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height, NodeSet, encode};
+use tess_protocol::{CellId, Height, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Setup, Sim, Weather};
 
@@ -248,6 +248,51 @@ fn later_leases_cannot_end_that_of_the_peer_whose_turn_it_is() {
 
     assert_reached(&["catch-up: a lease costs too much, and ends"]);
     assert!(offers_to(&mut churn.sim, honest).contains(&leases[0].1), "the first lease has ended");
+}
+
+/// Bug 155. Backups ask in their source's own name. Six begin one after another, and each goes on asking for its own pin.
+#[test]
+fn backups_of_one_node_have_a_lease_each_up_to_a_bound() {
+    let mut sim = Sim::new(Setup { real_signatures: false, ..four_nodes() });
+    sim.run_for(10 * SECOND);
+    let (newest, served) = (Rc::new(Cell::new(None)), Rc::new(Cell::new([false; 6])));
+    let (offered, answered) = (newest.clone(), served.clone());
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::Snapshots(offers) if sending.from == 0 => offered.set(offers.last().copied()),
+        PeerMessage::Piece(piece) => {
+            let (_, backup, pieces): ([u8; 32], u64, Vec<Vec<u8>>) = decode(&encode(piece)).unwrap();
+            let mut all = answered.get();
+            all[backup as usize] = !pieces.is_empty();
+            answered.set(all);
+        }
+        _ => {}
+    });
+    let fetch = |sim: &mut Sim, requests: &[PeerMessage], seconds: usize| {
+        for request in requests.iter().cycle().take(seconds * 2) {
+            sim.inject(0, 0, request);
+            sim.run_for(SECOND / 2);
+        }
+    };
+    let begin = |sim: &mut Sim, backup: u64| {
+        sim.inject(0, 0, &PeerMessage::FetchSnapshots);
+        sim.run_for(SECOND / 10);
+        let pin = newest.get().unwrap().header;
+        let request = (pin.height, pin.root, backup, vec![(Vec::<bool>::new(), true)]);
+        PeerMessage::FetchPiece(decode(&encode(&request)).unwrap())
+    };
+
+    let mut requests = Vec::new();
+    for backup in 0..6 {
+        requests.push(begin(&mut sim, backup));
+        fetch(&mut sim, &requests, 7);
+    }
+    fetch(&mut sim, &requests, 40);
+    assert_eq!(served.get(), [true, true, true, true, false, false]);
+
+    // The first has ended, and the last turns to a newer pin.
+    requests[5] = begin(&mut sim, 5);
+    fetch(&mut sim, &requests[1..], 40);
+    assert_eq!(served.get()[1..], [true, true, true, false, true]);
 }
 
 fn offers_of(sim: &mut Sim) -> Vec<Height> {
