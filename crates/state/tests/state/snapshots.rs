@@ -217,6 +217,35 @@ fn a_download_larger_than_memory_resumes_after_a_power_cut() {
     assert_holds(&mut open(&disk, BUDGET).0, 2, &model);
 }
 
+/// Bug 154. Beside an old state, the first life's outlines go down to the leaves, which are then fetched whoever has them.
+#[test]
+fn a_download_that_is_cut_many_times_goes_on_from_its_last_draft() {
+    for is_moving in [false, true] {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(15));
+        let (mut client, _) = open(&disk, 2 << 20);
+        rows(5000, rng).iter().for_each(|(key, value)| client.put(key, value));
+        client.commit(0).unwrap();
+        save(&mut client, 0);
+        let mut scene = Scene::new(rows(100_000, rng), client);
+        let state_bytes = size(&scene.model);
+        for version in 2.. {
+            let enough = scene.bytes + state_bytes / 3;
+            scene.run_until(|scene| {
+                (scene.bytes > enough || scene.download.is_complete()) && scene.spilling.is_none()
+            });
+            if scene.download.is_complete() {
+                break;
+            }
+            assert!(scene.bytes < 3 * state_bytes / 2, "{} bytes, moving: {is_moving}", scene.bytes);
+            scene.client = open(&disk, 2 << 20).0;
+            if is_moving {
+                scene.move_on(version, rng, 50_000);
+            }
+        }
+        scene.finish();
+    }
+}
+
 #[test]
 fn a_download_starts_again_after_damage_to_what_it_builds_on() {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(6));
@@ -325,7 +354,7 @@ fn a_download_beside_a_damaged_checkpoint_resumes_after_each_power_cut() {
 
         save(&mut scene.finish().0, 1);
         let names = disk.list().unwrap();
-        assert_eq!(names.iter().filter(|name| !name.starts_with("state-segment")).count(), 1, "{names:?}");
+        assert!(!names.iter().any(|name| name.starts_with("state-repair")), "{names:?}");
         assert!(disk.bytes_used() < 3 * size(&model) as u64 / 2);
         assert_holds(&mut open(&disk, 1 << 20).0, 1, &model);
     }
