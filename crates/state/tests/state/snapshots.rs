@@ -398,7 +398,9 @@ fn checkpoints_that_are_cut_short_beside_a_damaged_one_neither_pile_up_nor_harm_
 fn what_is_left_of_one_repair_does_not_condemn_the_files_of_the_next() {
     let rng = &mut Rng::with_seed(14);
     let model = rows(100, rng);
-    let [damaged, ..] = damaged_disks(rng);
+    let [_, damaged, _] = damaged_disks(rng);
+    // This torn manifest is not overwritten, so the start after the crash finds damage too.
+    damaged.open("state-manifest-0").unwrap();
     let mut cases = 0;
     for operations in 0..30 {
         let disk = damaged.fork();
@@ -410,7 +412,7 @@ fn what_is_left_of_one_repair_does_not_condemn_the_files_of_the_next() {
         disk.repair();
         if open(&disk, usize::MAX).1 == Some(1) {
             cases += u32::from(is_cut_short);
-            disk.open("state-manifest-0").unwrap().truncate(50).unwrap();
+            disk.open("state-manifest-1").unwrap().truncate(50).unwrap();
             let mut kept = files(&disk);
             kept.retain(|(name, _)| name.starts_with("state-segment"));
             assert_eq!(open(&disk, usize::MAX).1, None);
