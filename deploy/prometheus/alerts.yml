@@ -60,8 +60,9 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Too few nodes of subnet {{ $labels.subnet }} answer to make a quorum" }
+      # A node that stops again after each start answers some scrapes.
       - alert: NodeDown
-        expr: up{job="tess"} == 0
+        expr: min_over_time(up{job="tess"}[20s]) == 0
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
