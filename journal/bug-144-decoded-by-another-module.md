@@ -12,13 +12,15 @@ and decode the value only if that module and the one by which the arguments were
 outcome, and is stored with the first module's hash. If either module differs, it fails with `Undecoded`, which holds the saved outcome. The option `isCurrent` takes the application's word for the first module seen, and makes no reads for calls.
 The storefront uses it, since it is served with its cells and watches them. After such an upgrade it asks for a reload, and signs nothing more by the changed types.
 
-**Tests.** `a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height` and `a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it` fail without the fix.
+**Fix in `tess deploy`.** It refuses an upgrade in which a method keeps its name and changes its types, as it does for stored items. Such a method needs a new name, or `--force`. `tess dev` allows it.
+
+**Tests.** `an_upgrade_that_would_misread_calls_under_way_is_refused_unless_they_get_new_names`, `a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height` and `a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it` fail without the fix.
 So do the two named "nothing is decoded or signed by the types of a cell's old module", "a program that starts with the types of an old module reads nothing by them", and the two named "a reply that ... is not decoded by the types of ...".
 
 **Cost.** `tess call` makes one more read. `tess resend` shows bytes for a call that was made with `--hex`, or kept by an earlier release.
 In TypeScript a call makes two more reads, and a client fetches each module once, unless `isCurrent` is given. A module with no interface needs that option. `decodeOutcome` now returns a promise. A call made during an outage is not signed until the subnet is back.
 
-**Limits.** A call names no module, so one that is under way during an upgrade is read by whichever module runs it. A method whose arguments change should get a new name.
+**Limits.** These need an upgrade that is forced, or made without `tess deploy`. A call names no module, so one that is under way during an upgrade is read by whichever module runs it.
 If a cell is upgraded and then put back while one call is under way, the reply is decoded by the first module.
 Closing either needs the module in the signed call and its outcome, which changes both formats. "a call that an upgrade overtakes is not run by the new module" is expected to fail until then.
 With `isCurrent`, a reply that comes before any read has shown the upgrade is decoded by the old types, and so is everything if the application's word was wrong. `decodeArgs` checks nothing.

@@ -561,6 +561,7 @@ An independent reader, who wrote none of the first three, compared each with its
   The check keeps both of its limits, and is **looser** in just this: the fastest clock may also be an honest node's present reading of an honest peer's, if that is over 500 ms from its own clock. The simulator knows how long each heartbeat took,
   so it excuses the error that was really made, and no constant. While all clocks are true nothing has changed. The seed fails with the old check and passes with the new, and so does its cause as a story:
   `with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much`, which also demands N4's 100 ms under the same delays when the node's clock is true.
+  A third reader, who did not write the change, agrees that the old check was wrong, and that the new one is looser only by the error really made.
 
 ## Long rows (bug 111)
 

@@ -33,6 +33,23 @@ impl Interface {
             .filter_map(|(kind, name, old)| change(format!("the {kind} `{name}`"), old, args(kind, name)))
             .collect()
     }
+
+    /// Describes each method that both modules have with other types. A call names no module, so one that is under way would be misread.
+    pub fn call_changes(&self, old: &Self) -> Vec<String> {
+        let changed = |item: &Item| {
+            let Item::Call(old) = item else { return None };
+            let new = self.call(&old.name)?;
+            let parts = [
+                ("argument list", &old.args, &new.args),
+                ("reply", &old.reply, &new.reply),
+                ("refusal", &old.refusal, &new.refusal),
+            ];
+            parts
+                .into_iter()
+                .find_map(|(part, was, is)| change(format!("the {part} of `{}`", old.name), was, Some(is)))
+        };
+        old.items.iter().filter_map(changed).collect()
+    }
 }
 
 fn waiting_handler(item: &Item) -> Option<(&'static str, &str, &Type)> {

@@ -44,10 +44,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    deploy(&args, globals).await.map(|()| Exit::Done)
+    deploy(&args, globals, false).await.map(|()| Exit::Done)
 }
 
-pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
+/// A cell that `is_in_development` has no callers but its author, so its methods may change freely.
+pub(crate) async fn deploy(args: &Args, globals: &Globals, is_in_development: bool) -> Result<()> {
     let session = Session::open(globals).await?;
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
     let module = build::module(&args.source, *session.output)?;
@@ -66,6 +67,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
         module: &module,
         interface: &interface,
         force: args.force,
+        is_in_development,
     };
     match existing {
         Some(cell) => {
@@ -89,6 +91,7 @@ struct Deployment<'a> {
     module: &'a [u8],
     interface: &'a Interface,
     force: bool,
+    is_in_development: bool,
 }
 
 impl Deployment<'_> {
@@ -159,6 +162,7 @@ impl Deployment<'_> {
         const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
         let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
         let old = manager.module(&old).await?.context("the cell's module is missing")?;
+        let calls = Interface::of(&old).map(|old| self.interface.call_changes(&old)).unwrap_or_default();
         let described = || -> Result<_> {
             let (new, kept) = (Interface::kept_by(self.module)?, Interface::kept_by(&old)?);
             let is_exact = !new.items.is_empty() && !kept.items.is_empty();
@@ -184,6 +188,12 @@ impl Deployment<'_> {
              Keep the old handlers until those have run, and give the new ones other names. {FORCE}",
             self.name,
             waiting.join("\n  ")
+        );
+        ensure!(
+            calls.is_empty() || self.is_in_development,
+            "calls to {} that are under way, or that its older clients make, would be misread:\n  {}\nGive the changed methods new names. {FORCE}",
+            self.name,
+            calls.join("\n  ")
         );
         Ok(())
     }

@@ -158,3 +158,22 @@ async fn a_step_that_names_a_librarys_handler_commits_nothing() {
         serde_json::json!({})
     );
 }
+
+/// Bug 144.
+#[tokio::test]
+async fn an_upgrade_that_would_misread_calls_under_way_is_refused_unless_they_get_new_names() {
+    const PAY: &str = r#"{"kind":"call","name":"pay","args":{"struct":[["to","u64"],["sum","u64"]]},"reply":"u64","refusal":{"enum":[]}}"#;
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[PAY]);
+    desk.json("deploy bank.wasm");
+
+    let swapped = PAY.replace(r#"["to","u64"],["sum","u64"]"#, r#"["sum","u64"],["to","u64"]"#);
+    write(&desk, &[&swapped]);
+    desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was {to: u64, sum: u64}");
+    write(&desk, &[&PAY.replace(r#""reply":"u64""#, r#""reply":"i64""#)]);
+    desk.expect("deploy bank.wasm", 1, "the reply of `pay` was u64");
+
+    write(&desk, &[&swapped.replace("pay", "pay2")]);
+    assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
+}
