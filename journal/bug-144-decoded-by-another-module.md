@@ -24,3 +24,6 @@ In TypeScript a call makes two more reads, and a client fetches each module once
 If a cell is upgraded and then put back while one call is under way, the reply is decoded by the first module.
 Closing either needs the module in the signed call and its outcome, which changes both formats. "a call that an upgrade overtakes is not run by the new module" is expected to fail until then.
 With `isCurrent`, a reply that comes before any read has shown the upgrade is decoded by the old types, and so is everything if the application's word was wrong. `decodeArgs` checks nothing.
+
+**Independent attack.** A second tester found that the TypeScript fix had brought [bug 152](bug-152-silence-between-pages.md) back: while a watch fetched a new module, nothing marked its last state as stale. It now does so after a second.
+"a watch is marked as stale while the new module cannot be fetched" fails without that.

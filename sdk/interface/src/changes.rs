@@ -5,21 +5,27 @@ use crate::{Interface, Item, Type};
 impl Interface {
     /// Describes each stored value or map of `old` that this module lacks, or reads as another type.
     pub fn stored_changes(&self, old: &Self) -> Vec<String> {
+        // Two crates may use one name, so the items that are the same in both modules are paired off first.
+        let mut rest = self.clone();
+        let mut is_unpaired = |item: &&Item| {
+            let twin = rest.items.iter().position(|new| new == *item);
+            twin.map(|twin| rest.items.remove(twin)).is_none()
+        };
+        let unpaired: Vec<_> = old.items.iter().filter(&mut is_unpaired).collect();
         let change = |item: &Item| match item {
             Item::Value(old) => {
-                let new = self.value(&old.name).map(|new| &new.value);
+                let new = rest.value(&old.name).map(|new| &new.value);
                 change(format!("the value `{}`", old.name), &old.value, new)
             }
             Item::Map(old) => {
-                let new = self.map(&old.name);
+                let new = rest.map(&old.name);
                 change(format!("the map `{}`", old.name), &old.value, new.map(|new| &new.value)).or_else(
                     || change(format!("the key of `{}`", old.name), &old.key, new.map(|new| &new.key)),
                 )
             }
             _ => None,
         };
-        // Two libraries may use one name.
-        old.items.iter().filter(|item| !self.items.contains(item)).filter_map(change).collect()
+        unpaired.into_iter().filter_map(change).collect()
     }
 
     /// The same for timers and answer handlers, whose arguments were written when the timer was set or the call was made.

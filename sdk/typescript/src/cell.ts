@@ -200,17 +200,22 @@ export class Cell<S extends Shape = Shape> {
   /** As `read`, now and after each certified change, until the signal fires. */
   async *watch<T extends unknown[]>(views: [...Views<T>], options?: WatchOptions): AsyncGenerator<Seen<T>> {
     const signal = options?.signal ?? new AbortController().signal;
+    let last: Seen<T> | undefined;
     for (let isAgain = true; isAgain;) {
       isAgain = false;
       for await (const read of this.client.watch(this.id, rangesOf(views), { ...options, signal })) {
         try {
-          isAgain = await this.#checkRead(views, read, { signal });
+          const checked = this.#checkRead(views, read, { signal });
+          // Rule F8. The client's own timer stands still while a new module is fetched.
+          if (last && !last.isStale && !(await endsWithin(checked, MODULE_FETCH_FRESH_MS)))
+            yield (last = { ...last, isStale: true });
+          isAgain = await checked;
         } catch (error) {
           if (error instanceof Unanswered) return;
           throw error;
         }
         if (isAgain) break;
-        yield seen<T>(views, read);
+        yield (last = seen<T>(views, read));
       }
     }
   }
@@ -252,4 +257,15 @@ function rangesOf(views: View<unknown>[]): Selection[] {
 
 function seen<T>(views: View<unknown>[], { stamp, isStale, seq, ranges }: CellRead): Seen<T> {
   return { stamp, isStale, seq, values: views.map((view, i) => view.decode(ranges[i])) as T };
+}
+
+const MODULE_FETCH_FRESH_MS = 1000;
+
+/** Whether the work ends in time, in either way. */
+function endsWithin(work: Promise<unknown>, ms: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, ms, false);
+    const ended = () => (clearTimeout(timer), resolve(true));
+    work.then(ended, ended);
+  });
 }

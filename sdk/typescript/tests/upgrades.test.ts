@@ -120,3 +120,17 @@ test("expected to fail: a call that an upgrade overtakes is not run by the new m
 
   assert.equal(outcome?.kind, "replied", "the bug is gone, so turn this assertion round");
 });
+
+test("a watch is marked as stale while the new module cannot be fetched", async () => {
+  const { client, all } = await behindRelays();
+  const { counter, upgrade, count } = await counterOf(client);
+  const updates = counter.watch(count, patient());
+  assert.equal((await updates.next()).value.isStale, false);
+  const QUERY = 5;
+  all((request, { forward }) => request[4] === QUERY || forward(request));
+
+  upgrade((text) => `${text}\x00\x02\x01x`);
+
+  for await (const { isStale } of updates) if (isStale) return;
+  assert.fail("it showed the old state as fresh until it ended");
+});

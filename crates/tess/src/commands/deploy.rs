@@ -162,15 +162,21 @@ impl Deployment<'_> {
         const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
         let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
         let old = manager.module(&old).await?.context("the cell's module is missing")?;
-        let calls = Interface::of(&old).map(|old| self.interface.call_changes(&old)).unwrap_or_default();
-        let described = || -> Result<_> {
-            let (new, kept) = (Interface::kept_by(self.module)?, Interface::kept_by(&old)?);
-            let is_exact = !new.items.is_empty() && !kept.items.is_empty();
-            Ok(if is_exact { (new, kept) } else { (self.interface.clone(), Interface::of(&old)?) })
+        let described = || {
+            anyhow::Ok((Interface::of(&old)?, Interface::kept_by(&old)?, Interface::kept_by(self.module)?))
         };
-        let (new, old) = described().with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
+        let (old, old_kept, kept) =
+            described().with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
+        // The second description covers libraries too, but cannot tell their items from the module's own. An older SDK wrote none.
+        let changes = |compare: fn(&Interface, &Interface) -> Vec<String>| {
+            let mut changes = compare(self.interface, &old);
+            if changes.is_empty() && !kept.items.is_empty() {
+                changes = compare(&kept, &old_kept);
+            }
+            changes
+        };
 
-        let stored = new.stored_changes(&old);
+        let stored = changes(Interface::stored_changes);
         ensure!(
             stored.is_empty() || self.interface.upgrade().is_some(),
             "the new module would misread the store of {}:\n  {}\nConvert it in an #[upgrade] handler. {FORCE}",
@@ -181,7 +187,7 @@ impl Deployment<'_> {
             .iter()
             .for_each(|change| self.session.output.remark(format!("`upgrade` must convert: {change}")));
         // No handler can convert these, since they are not in the store.
-        let waiting = new.waiting_changes(&old);
+        let waiting = changes(Interface::waiting_changes);
         ensure!(
             waiting.is_empty(),
             "the new module would misread the timers or calls in flight of {}:\n  {}\n\
@@ -189,6 +195,7 @@ impl Deployment<'_> {
             self.name,
             waiting.join("\n  ")
         );
+        let calls = self.interface.call_changes(&old);
         ensure!(
             calls.is_empty() || self.is_in_development,
             "calls to {} that are under way, or that its older clients make, would be misread:\n  {}\nGive the changed methods new names. {FORCE}",

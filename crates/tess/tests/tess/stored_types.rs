@@ -19,9 +19,13 @@ const UPGRADE: &str =
 
 /// Writes `bank.wasm`, which has no code and these lines for its interface.
 fn write(desk: &Desk, lines: &[&str]) {
-    let interface = lines.concat();
+    write_with_kept(desk, lines, &[]);
+}
+
+fn write_with_kept(desk: &Desk, lines: &[&str], kept: &[&str]) {
+    let (interface, kept) = (lines.concat(), kept.concat());
     let text = format!(
-        r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 0)) (@custom "tess.interface" {interface:?}))"#
+        r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 0)) (@custom "tess.interface" {interface:?}) (@custom "tess.kept" {kept:?}))"#
     );
     fs::write(desk.path("bank.wasm"), wat::parse_str(text).unwrap()).unwrap();
 }
@@ -176,4 +180,22 @@ async fn an_upgrade_that_would_misread_calls_under_way_is_refused_unless_they_ge
 
     write(&desk, &[&swapped.replace("pay", "pay2")]);
     assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
+}
+
+/// The first fix for bug 156 let these through.
+#[tokio::test]
+async fn another_crates_item_of_the_same_name_hides_no_change() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let signed = ACCOUNT.replace("u64", "i64");
+    for (name, own, old, new_own, new) in [
+        ("own", &[ACCOUNT][..], &[ACCOUNT, ACCOUNT][..], &[&*signed][..], [ACCOUNT, &signed]),
+        ("copied", &[ACCOUNT], &[ACCOUNT], &[&signed], [ACCOUNT, &signed]),
+        ("library", &[], &[ACCOUNT, ACCOUNT], &[], [ACCOUNT, &signed]),
+    ] {
+        write_with_kept(&desk, own, old);
+        desk.json(&format!("deploy bank.wasm --name {name}"));
+        write_with_kept(&desk, new_own, &new);
+        desk.expect(&format!("deploy bank.wasm --name {name}"), 1, "the value `account` was");
+    }
 }
