@@ -10,3 +10,5 @@ The operator gave the tenant a new owner, and held the certified reply. Some 85 
 **Test.** `a_former_owners_calls_do_not_run_after_it_has_been_replaced` fails without the fix.
 
 **Cost.** It changes what a block does. An owner who is replaced by agreement must wait for its calls to end first.
+
+**Independent attack.** A second tester reran two of the first cases, and the queued upgrade failed as `Invalid`. Reading found no way round.

@@ -10,3 +10,5 @@ Of 100, 46 were told `PassRequired` by more than f nodes, which clients take to 
 **Test.** `a_copy_without_the_pass_in_an_earlier_block_does_not_end_the_holders_wait` fails without that distinction.
 
 **Cost.** Up to 16 bytes for each waiting connection. A connection that has sent two different copies gets none of those three rejections: it gets the outcome, or `Unavailable` after 60 s.
+
+**Independent attack.** In a second tester's 3,600 races, at replicas and through a gateway, no holder was rejected. Before the fix, 600 races at a round trip of 80 ms gave holders 591 rejections.

@@ -10,3 +10,6 @@ The owner's `deploy` took 53 and 65 s, most of that after the flood had ended. W
 **Test.** `requests_for_randomness_do_not_keep_an_owner_from_its_manager` fails without the fix. It also checks that no request is lost.
 
 **Cost.** It changes what a block does, and no format. A request that waits is written once more. Waiting requests no longer count towards the tenant's congestion; its quota of calls in flight bounds them.
+
+**Independent attack.** A second tester reran the first cases, and the owner waited at most 0.4 s. But 27,600 requests that version 7 had left kept an owner out for over 200 s after the upgrade, since each made room for a new one.
+Now none does while the inbox has over 256 messages, so requests also wait while an owner keeps that many calls queued. `a_backlog_of_requests_that_version_7_left_shrinks_though_more_are_queued` fails without that.

@@ -9,3 +9,5 @@
 **Tests.** `a_local_network_is_never_made_over_a_real_ones_keys` fails without the fix. `but_it_is_over_what_a_launcher_left_that_was_killed_while_it_dealt` keeps the old convenience.
 
 **Cost.** A launcher that is killed between its last three renames leaves a folder that has to be deleted by hand.
+
+**Independent attack.** In a second tester's rerun the key was kept, also under `tess dev` and in a founded network's folders. None of 80 launchers that were killed at random left a folder between the renames.

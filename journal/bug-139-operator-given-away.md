@@ -9,3 +9,5 @@
 **Test.** `the_operator_cannot_give_its_own_tenant_away` fails without the fix.
 
 **Cost.** It changes what a block does. It was also the only way to change the operator's key, though no document offered it, and `tess` then refused the new key.
+
+**Independent attack.** In a second tester's rerun `tess admit 0` was refused. With all of tenant 0's quotas at 0, the operator could still admit tenants under load.

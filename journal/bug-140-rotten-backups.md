@@ -11,3 +11,5 @@ It then warns, and `--json` has the reason as `mended`. If the second reading fi
 **Tests.** `repairs::a_refresh_mends_a_backup_that_has_rotted` and `a_backup_that_is_resumed_mends_what_has_rotted_meanwhile` both failed without the fix.
 
 **Cost.** Each refresh reads the whole backup from its disk, where it used to read only around the changes. One that finds damage reads it up to three times, and fetches again what it had fetched so far.
+
+**Independent attack.** In a second tester's 63 rounds of random damage and killed refreshes, every refresh that was left alone succeeded and verified.

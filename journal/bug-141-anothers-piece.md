@@ -12,3 +12,5 @@ of its own, and puts the asker's back in the answer. In the backup, each turn of
 both when that took any piece and when it kept the askers' numbers.
 
 **Cost.** The node copies each piece once more.
+
+**Independent attack.** A second tester killed three backups of one node at random through 63 rounds, and none hung.

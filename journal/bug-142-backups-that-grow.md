@@ -13,4 +13,7 @@ A segment now ends at 64 GiB if a slot is free. A record whose offset or length 
 **Tests.** In the state, `the_disk_levels_off_though_the_state_is_opened_anew_for_each_checkpoint`, `a_copy_that_is_refreshed_again_and_again_frees_its_old_data` and
 `no_record_is_put_at_an_offset_that_a_place_cannot_name`. Each failed without its fix.
 
-**Cost.** If a third of the files is garbage, opening them reads the branches on the way to 1,024 samples. The first checkpoint after a start or a download may have segments to empty, as any other may.
+**Cost.** If a third of the files is garbage, opening them reads the branches on the way to 32 samples. The first checkpoint after a start or a download may have segments to empty, as any other may.
+
+**Independent attack.** A second tester's backups of 100 MB took at most 150 MB after each of 151 rounds. But with 1,024 samples a cold start made 3,000 reads where it had made 60, which took 4 s at 1 ms each.
+A start now takes 32 samples. `a_restart_makes_few_reads_however_much_garbage_there_is` fails without that.

@@ -10,3 +10,5 @@ that user a ticket. The visitor tried again, and the shop's second `enrol` empti
 **Test.** `enrolling_again_leaves_an_account_as_it_is` fails without the fix.
 
 **Cost.** One read for each account that `enrol` opens. A running shop's wallets must be upgraded to get the fix.
+
+**Independent attack.** In a second tester's rerun the guest kept the ticket, twice. Reading found no way round.

@@ -10,4 +10,7 @@
 
 **Cost.** A new client asks every listed gateway once.
 
-**Limits.** The Rust client uses only the first 64 gateways of a network file.
+**Open.** The Rust client uses only the first 64 gateways of a network file, since its sets of sources have 64 bits. Behind 64 dead ones it is not served.
+`and_so_does_one_behind_64_dead_ones` is expected to fail. A fix is left to try: to give a dead source's place to a gateway that has none.
+
+**Independent attack.** A second tester's rerun passed, and so did a good gateway behind 63 that refused or were silent.

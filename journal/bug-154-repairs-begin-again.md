@@ -21,3 +21,5 @@ which are fetched whoever has them, so every life fetched the same ones. It now 
 older release treats them like any file that it cannot use.
 
 **Limits.** If the records are lost too, or the checkpoint that was opened in place of the damaged one is, all that is there counts as damaged and is kept. That costs one download's room for each such fault.
+
+**Independent attack.** A second tester damaged checkpoints 24 times, with power cuts during the repair. Every node served again, with bounded use of the disk.

@@ -10,3 +10,5 @@ The bound on what leases cost is the same. When it is the node's own turn to be 
 **Test.** `leases::backups_of_one_node_have_a_lease_each_up_to_a_bound` failed without the fix.
 
 **Cost.** A source may keep three more states, within the same bounds on its memory and disk. The lease of a backup that has turned to a newer state lasts 10 s longer.
+
+**Independent attack.** A second tester ran five slow backups at once. All ended, in 41 to 50 s.

@@ -10,3 +10,5 @@ An operator who then followed the manual started every refusing node on an empty
 **Test.** `a_node_that_lists_a_metric_many_times_is_counted_once` fails without the fix.
 
 **Cost.** None.
+
+**Independent attack.** A second tester reran the first case on four nodes. The liar counted once, no folder was refused, and nothing was lost.

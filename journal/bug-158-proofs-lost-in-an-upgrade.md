@@ -9,3 +9,5 @@
 **Test.** `a_proof_outlasts_an_upgrade_but_one_block_of_each_version_is_none` fails without the fix.
 
 **Cost.** None. A version that changes the encoding of a block will have to keep reading the old one in these files.
+
+**Independent attack.** In a second tester's rerun of a real upgrade from version 7, all four nodes kept the proof, and `tess status` named the liar.

@@ -11,3 +11,5 @@
 **Cost.** A cell that wraps a library's handler in one of the same name must use its own `with`.
 
 **Limits.** `Then::new` and `cell::set_timer` take any name, and nothing checks it.
+
+**Independent attack.** In a second tester's rerun the step trapped, and the balance stayed at 100. Nothing else was tried.

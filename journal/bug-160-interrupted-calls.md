@@ -9,3 +9,5 @@
 **Test.** `a_call_whose_wait_is_interrupted_can_be_sent_again` fails without the fix.
 
 **Cost.** Two syncs for each `tess call`. An interrupted one exits with 4, and not by its signal.
+
+**Independent attack.** A second tester signalled 80 calls at random moments. Of those 67 ran, and all 67 verdicts were shown or recovered.

@@ -10,3 +10,5 @@ Under a limit of 4,096 it took 2,000 modules and a stranger's idle connections. 
 **Test.** `under_a_low_limit_a_tenants_modules_keep_no_file_open` fails without the fix.
 
 **Cost.** Under a limit of about 5,400 files a node compiles its resident modules at each start, and keeps their code in memory. Up to about 8,000 it has fewer places for clients than before.
+
+**Independent attack.** In a second tester's reruns no node stopped, under limits of 1,024, 4,096 and 5,450 files.

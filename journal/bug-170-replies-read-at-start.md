@@ -9,3 +9,5 @@
 **Test.** `the_places_of_large_outcomes_are_known_without_reading_their_replies` fails without the fix.
 
 **Cost.** It changes what a block writes: one more row, of 37 bytes for each outcome, and only if they are large. Outcomes of version 7 have no lists, and are read as before for their last 90 s.
+
+**Independent attack.** A second tester reran the first case, which now answers after 1.3 and 1.0 s. About 13,000 resends got their first outcome across 33 power cuts and wipes.

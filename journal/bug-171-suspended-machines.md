@@ -10,3 +10,8 @@ No real machine was suspended.
 **Test.** `nor_does_a_node_or_a_gateway_whose_machine_was_suspended` fails without the fix, for the node and for the gateway.
 
 **Cost.** A gateway and the Rust client read two clocks where they read one. The test needs `cc`.
+
+**Independent attack.** A second tester reran the first case, which serves no old state now. The Rust client's reads of several pages still judged their age by the old clock, and 4 of 13 were not marked as stale. They now use the new one;
+no test covers that, since the suspension must fall between two pages.
+
+**Limits.** A hypervisor that pauses a machine may stop this clock too. That was not tried.

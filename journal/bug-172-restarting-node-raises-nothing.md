@@ -11,3 +11,6 @@
 **Cost.** One restart raises the alert if it takes over about 45 s, where that was 60.
 
 The same runs showed that `TopMakersFailing` fires for one dead node of four. The manual said that a few dead nodes do not cause it, and has been corrected.
+
+**Independent attack.** In a second tester's rerun the alert fired after 64 s. A node that lived 12 or 25 s between stops still raised none, since most scrapes missed its absence.
+So the new alert `NodeRestarting` counts the resets of a counter, and has its case in the same test.

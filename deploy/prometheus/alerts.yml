@@ -66,6 +66,11 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
+      # Most scrapes miss an absence of two seconds, but every start sets the counters back.
+      - alert: NodeRestarting
+        expr: max by (subnet, instance) (resets(tess_rounds_won_total[5m])) >= 3
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps restarting" }
       - alert: VersionsDiffer
         expr: max(tess_protocol_version) != min(tess_protocol_version)
         for: 15s

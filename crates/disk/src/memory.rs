@@ -16,6 +16,7 @@ pub struct MemoryDisk(Arc<Mutex<Folder>>);
 struct Folder {
     files: BTreeMap<String, Arc<Mutex<Contents>>>,
     power_cuts: u64,
+    reads: u64,
     /// How many more changes and syncs succeed; `None` on a healthy disk.
     operations_left: Option<u64>,
 }
@@ -54,6 +55,10 @@ impl MemoryDisk {
         for contents in folder.files.values() {
             lock(contents).lose_power(&mut dice);
         }
+    }
+
+    pub fn reads(&self) -> u64 {
+        lock(&self.0).reads
     }
 
     /// An independent, healthy disk with the same contents, unsynced changes included.
@@ -154,7 +159,8 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _folder = self.folder()?;
+        let mut folder = self.folder()?;
+        folder.reads += 1;
         let contents = lock(&self.contents);
         let bytes = contents.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

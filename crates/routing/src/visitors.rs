@@ -10,6 +10,9 @@ use crate::bounds::{VISITOR_GAS, VISITOR_MESSAGES};
 use crate::layout::{self, Rows, numbered};
 use crate::{Body, Message, Slot, Traffic};
 
+/// More than the calls that an owner's tools keep under way.
+const MANAGER_INBOX_LONG: u64 = 256;
+
 /// One other tenant's messages for a cell. While any are queued, at least one is in the inbox, so the cell has a backlog.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Visitor {
@@ -60,10 +63,14 @@ impl Traffic {
 
     /// Gives the place of a message that has left the inbox to the next of the same tenant's.
     pub(crate) fn refill(&mut self, slot: Slot, taken: &Message) {
-        let Some(tenant) = visiting_tenant(taken) else { return };
+        let (visiting, waiting) = (visiting_tenant(taken), self.cells[slot.0].waiting());
+        let Some(tenant) = visiting.or(taken.to.is_manager().then_some(taken.to.tenant)) else { return };
         // A message that an earlier version put in the inbox was never counted.
         let Some(mut visitor) = self.row_mut(slot).visitors.remove(&tenant) else { return };
-        visitor.in_inbox -= 1;
+        // Version 7 may have left a manager thousands of requests, and each would make room for a new one. So in a long inbox
+        // none does, and the count is set right as that empties.
+        let makes_room = visiting.is_some() && !(taken.to.is_manager() && waiting > MANAGER_INBOX_LONG);
+        visitor.in_inbox = (visitor.in_inbox - u64::from(makes_room)).min(waiting);
         while visitor.front < visitor.back && visitor.has_room(self.row(slot).message_gas.get()) {
             let key = numbered(layout::visitor_queue(taken.to, tenant), visitor.front);
             let Some(message) = self.state.read(&key) else { break };

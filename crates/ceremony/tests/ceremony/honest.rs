@@ -102,3 +102,14 @@ async fn a_stranger_who_keeps_many_connections_open_does_not_hold_up_the_ceremon
 
     endings.into_iter().for_each(|(_, ending)| _ = ending.unwrap());
 }
+
+/// The first fix for bug 163 could take a place at that moment.
+#[tokio::test]
+async fn a_participant_dials_again_if_its_handshake_is_dropped_when_it_thinks_that_done() {
+    let mut room = Room::with_subnets(&[4]).await;
+    tokio::spawn(room.drop_a_handshake());
+
+    let endings = room.hold(&|_, _, message| Some(message)).await;
+
+    endings.into_iter().for_each(|(_, ending)| _ = ending.unwrap());
+}

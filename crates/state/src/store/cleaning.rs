@@ -9,6 +9,8 @@ use super::record::{Place, Record, SLOTS};
 use super::segments::Segments;
 
 const SAMPLES: u64 = 1024;
+/// Each takes a few reads, one after another, and a node that starts answers nobody meanwhile.
+const SAMPLES_AT_OPEN: u64 = 32;
 /// Past this many segments, the tiny ones are emptied for the sake of their slots.
 const CROWDED: usize = SLOTS / 2;
 
@@ -18,10 +20,14 @@ pub(super) fn choose_victims_at_open(segments: &Segments, root: Place) -> u64 {
     // The others hold drafts, which would pass for garbage.
     let mut own = segments.clone();
     own.retire(root.segments(), 0);
-    choose_victims(&own, root)
+    choose_by(SAMPLES_AT_OPEN, &own, root)
 }
 
 pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
+    choose_by(SAMPLES, segments, root)
+}
+
+fn choose_by(samples: u64, segments: &Segments, root: Place) -> u64 {
     let disk_bytes = segments.bytes();
     let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| Some(*slot) != segments.active).collect();
     let mut victims = 0;
@@ -34,7 +40,7 @@ pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
     if excess_bytes == 0 {
         return victims;
     }
-    let live_bytes = estimate_live_bytes(segments, root);
+    let live_bytes = estimate_live_bytes(samples, segments, root);
     sealed.sort_by_key(|(slot, segment)| live_bytes[*slot] * 1024 / segment.bytes.max(1));
     for (slot, segment) in sealed {
         let garbage_bytes = segment.bytes.saturating_sub(live_bytes[slot]);
@@ -47,8 +53,8 @@ pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
     victims
 }
 
-fn estimate_live_bytes(segments: &Segments, root: Place) -> [u64; SLOTS + 1] {
-    let stride = root.subtree_bytes / SAMPLES + 1;
+fn estimate_live_bytes(samples: u64, segments: &Segments, root: Place) -> [u64; SLOTS + 1] {
+    let stride = root.subtree_bytes / samples + 1;
     let samples_in = |start: u64, bytes: u64| (start + bytes) / stride - start / stride;
     let mut live_bytes = [0; SLOTS + 1];
     let mut pending = vec![(0, root)];

@@ -83,6 +83,23 @@ fn a_checkpoint_writes_only_what_changed_and_a_restart_reads_only_the_root() {
     assert!(state.resident_bytes() < 1000);
 }
 
+/// The first fix for bug 142 made thousands.
+#[test]
+fn a_restart_makes_few_reads_however_much_garbage_there_is() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(1));
+    let model = rows(20_000, rng);
+    let mut state = saved_world(&disk, ROOMY, &model);
+    for version in 1..20u64 {
+        model.keys().filter(|_| rng.u8(..10) == 0).for_each(|key| state.put(key, &[version as u8; 100]));
+        state.commit(version).unwrap();
+        save(&mut state, version);
+
+        let copy = disk.fork();
+        open(&copy, ROOMY);
+        assert!(copy.reads() < 400, "{} reads at version {version}", copy.reads());
+    }
+}
+
 #[test]
 fn a_state_many_times_the_budget_is_written_and_read_within_it() {
     const BUDGET: usize = 500_000;

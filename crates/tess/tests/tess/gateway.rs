@@ -443,12 +443,25 @@ async fn a_gateway_says_at_once_that_a_subnet_has_stalled_until_it_is_back() {
 /// Bug 153.
 #[tokio::test]
 async fn a_client_starts_through_a_gateway_that_is_listed_after_more_dead_ones_than_there_are_nodes() {
-    let options = tess_cluster::Options { nodes: 1, gateways: 3, ..crate::site::options() };
+    let (site, _gateway) = behind_dead_gateways(2).await;
+
+    assert_eq!(site.json("call counter add 5 --via-gateways")["value"], 5);
+}
+
+#[tokio::test]
+#[should_panic(expected = "can be reached and believed")]
+async fn and_so_does_one_behind_64_dead_ones() {
+    let (site, _gateway) = behind_dead_gateways(64).await;
+
+    site.json("call counter add 5 --via-gateways --timeout 10");
+}
+
+async fn behind_dead_gateways(dead: u8) -> (crate::site::Site, Gateway) {
+    let options = tess_cluster::Options { nodes: 1, gateways: dead + 1, ..crate::site::options() };
     let site = crate::site::Site::with_counter(options).await;
-    let (folder, last) = (site.cluster.folder(), &site.cluster.network().gateways[2]);
+    let (folder, last) = (site.cluster.folder(), &site.cluster.network().gateways[usize::from(dead)]);
     let mut gateway =
         Gateway::start(TESS.as_ref(), folder, "2", &Gateway::config(folder, last).unwrap()).unwrap();
     gateway.wait_ready(PATIENCE).unwrap();
-
-    assert_eq!(site.json("call counter add 5 --via-gateways")["value"], 5);
+    (site, gateway)
 }
