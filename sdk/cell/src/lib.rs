@@ -51,6 +51,8 @@ mod data;
 mod describe;
 mod ending;
 mod entry;
+#[cfg(any(target_arch = "wasm32", test))]
+mod heap;
 mod ids;
 mod key;
 pub mod store;

@@ -5,11 +5,11 @@
 use alloc::vec::Vec;
 use core::alloc::{GlobalAlloc, Layout};
 use core::arch::wasm32;
-use core::cell::Cell;
 use core::fmt::{self, Write};
 use core::{ptr, slice};
 
 use crate::entry::Header;
+use crate::heap::{Heap, Memory};
 
 const PAGE_BYTES: usize = 1 << 16;
 
@@ -88,92 +88,69 @@ pub(crate) fn log(text: &str) {
     unsafe { import::log_text(text.as_ptr(), text.len()) }
 }
 
-/// A bump allocator. Memory is reset after every message, so only the newest block is worth taking back.
-///
-/// No sum here can overflow, since a `Layout` is under 2 GiB and so is memory. They wrap only to save the checks.
-struct Heap {
-    /// Zero until the first allocation.
-    top: Cell<usize>,
-}
+/// The memory above the invocation.
+struct LinearMemory;
 
-// SAFETY: a cell has one thread.
-unsafe impl Sync for Heap {}
-
-#[global_allocator]
-static HEAP: Heap = Heap { top: Cell::new(0) };
-
-impl Heap {
-    fn top(&self) -> usize {
-        match self.top.get() {
-            0 => body_start().wrapping_add(header().body_len()),
-            top => top,
-        }
+impl Memory for LinearMemory {
+    fn start(&self) -> usize {
+        body_start().wrapping_add(header().body_len())
     }
 
-    fn end() -> usize {
+    fn end(&self) -> usize {
         wasm32::memory_size(0).wrapping_mul(PAGE_BYTES)
-    }
-
-    /// Makes `start..start + len` the newest block. Null if memory cannot grow that far.
-    fn claim(&self, start: usize, len: usize) -> *mut u8 {
-        let top = start.wrapping_add(len);
-        if top > Self::end() && !Self::grow_to(top) {
-            return ptr::null_mut();
-        }
-        self.top.set(top);
-        start as *mut u8
     }
 
     #[cold]
     #[inline(never)]
-    fn grow_to(top: usize) -> bool {
-        wasm32::memory_grow(0, (top - Self::end()).div_ceil(PAGE_BYTES)) != usize::MAX
+    fn grow_to(&self, end: usize) -> bool {
+        wasm32::memory_grow(0, (end - self.end()).div_ceil(PAGE_BYTES)) != usize::MAX
     }
 
-    fn is_newest(&self, block: *mut u8, layout: Layout) -> bool {
-        block.addr().wrapping_add(layout.size()) == self.top.get()
+    fn load(&self, at: usize) -> usize {
+        // SAFETY: the heap reads only aligned words that it has written, in blocks that nothing else uses.
+        unsafe { (at as *const usize).read() }
     }
 
-    /// Offers `fill` all the free memory, so that a value of unknown size takes one host call, not two.
-    /// `fill` returns the size of the value, having written it if it fits, and must not allocate.
-    fn receive(&self, mut fill: impl FnMut(*mut u8, usize) -> Option<usize>) -> Option<Vec<u8>> {
-        let start = self.top();
-        let room = Self::end() - start;
-        let len = fill(start as *mut u8, room)?;
-        let block = self.claim(start, len);
-        assert!(!block.is_null(), "out of memory");
-        if len > room {
-            fill(block, len);
-        }
-        // SAFETY: the block was just claimed from the global allocator, and the host has filled it.
-        Some(unsafe { Vec::from_raw_parts(block, len, len) })
+    fn store(&self, at: usize, word: usize) {
+        // SAFETY: the heap writes only aligned words, in blocks that nothing else uses.
+        unsafe { (at as *mut usize).write(word) }
+    }
+
+    fn copy(&self, from: usize, to: usize, len: usize) {
+        // SAFETY: the heap copies only from a block that is being moved to the one just cut for it.
+        unsafe { ptr::copy_nonoverlapping(from as *const u8, to as *mut u8, len) }
     }
 }
 
-// SAFETY: blocks are cut from above `top`, which drops only when the block just under it is freed.
-unsafe impl GlobalAlloc for Heap {
+struct Allocator(Heap<LinearMemory>);
+
+// SAFETY: a cell has one thread.
+unsafe impl Sync for Allocator {}
+
+#[global_allocator]
+static HEAP: Allocator = Allocator(Heap::new(LinearMemory));
+
+impl Allocator {
+    /// See [`Heap::receive`].
+    fn receive(&self, mut fill: impl FnMut(*mut u8, usize) -> Option<usize>) -> Option<Vec<u8>> {
+        let (block, len) = self.0.receive(|out, room| fill(out as *mut u8, room))?;
+        // SAFETY: the block was just cut by the global allocator, and the host has filled it.
+        Some(unsafe { Vec::from_raw_parts(block as *mut u8, len, len) })
+    }
+}
+
+// SAFETY: the heap's blocks are aligned as asked, and no two in use overlap.
+unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let mask = layout.align() - 1;
-        self.claim(self.top().wrapping_add(mask) & !mask, layout.size())
+        self.0.alloc(layout.size(), layout.align()) as *mut u8
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if self.is_newest(block, layout) {
-            self.top.set(block as usize);
-        }
+        self.0.dealloc(block as usize, layout.size());
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if self.is_newest(block, layout) {
-            return self.claim(block as usize, size);
-        }
-        unsafe {
-            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
-            if !moved.is_null() {
-                ptr::copy_nonoverlapping(block, moved, layout.size().min(size));
-            }
-            moved
-        }
+        self.0.realloc(block as usize, layout.size(), layout.align(), size) as *mut u8
     }
 }
 

@@ -163,3 +163,25 @@ fn burning_gas_burns_about_that_much() {
     let gas = Rig::new(&PROBE).call("run", &script(&[Op::Burn(5_000_000)])).gas;
     assert!((4_500_000..5_500_000).contains(&gas), "{gas}");
 }
+
+fn scanner() -> Rig {
+    Rig::new(&tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cells/scanner")).unwrap())
+}
+
+#[test]
+fn a_scan_may_pass_more_than_memory_holds() {
+    for (rows, bytes) in [(2_500u32, 1_000), (100, 60_000)] {
+        let mut cell = scanner();
+        for row in 0..rows {
+            let key = [&b"rows/"[..], &row.to_be_bytes()].concat();
+            cell.world.store.insert(key, encode(&vec![row as u8; bytes]));
+        }
+        let sum: u32 = (0..rows).map(|row| row % 256).sum();
+        assert_eq!(cell.call("scan", &[]).ending, Ending::Reply(encode(&sum)), "{rows} rows");
+    }
+}
+
+#[test]
+fn what_a_loop_frees_can_be_used_again_in_one_piece() {
+    assert_eq!(scanner().call("churn", &encode(&5_000u32)).ending, Ending::Reply(vec![]));
+}
