@@ -112,7 +112,7 @@ pub enum Refusal {
     Refunded([Stamp; 2]),
     /// The caller is not who it must be.
     Forbidden,
-    /// No such seat, section or user, or seats out of order.
+    /// No such seat, section or user, seats out of order, or more than a buy can carry.
     Invalid,
     /// Another cell could not take its step. The earlier ones have been undone.
     Undone,

@@ -2,6 +2,7 @@
 
 #![no_std]
 
+pub mod bounds;
 mod chart;
 mod page;
 

@@ -65,7 +65,9 @@ impl Page {
     }
 
     pub fn held_by(&self, holder: Holder, now_us: u64) -> u32 {
-        let theirs = self.holds.0.iter().filter(|run| held(run).is_held_by(holder));
+        // A hold does this for every run in its section. Comparing arrays is a call, and takes several times the gas.
+        let holder = u128::from_le_bytes(holder.0);
+        let theirs = self.holds.0.iter().filter(|run| u128::from_le_bytes(field(*run, 2)) == holder);
         theirs.filter(|run| held(run).stands_at(now_us)).map(|run| seats(run).len() as u32).sum()
     }
 

@@ -6,6 +6,7 @@
 #![no_std]
 
 use gatehouse_house::{Ballast, Holder, Refusal, Seat, Stamp, TERMS, Terms, require, require_owner};
+use gatehouse_section::bounds::BUY_SEATS_MAX;
 use gatehouse_section::{Sale, sell, transfer};
 use tess_cell::prelude::*;
 
@@ -18,7 +19,7 @@ pub const ACCOUNTS: Map<u32, Account> = Map::new("accounts");
 pub const GIVING: Map<u32, u32> = Map::new("giving");
 
 /// So many fit in one stored value. A step that records a sale, or takes a gift back, must never find its account full.
-const TICKETS_MAX: u32 = 8_000;
+pub const TICKETS_MAX: u32 = 8_000;
 
 #[data]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,7 +136,7 @@ impl Order {
 #[call]
 pub fn buy(user: u32, section: u32, seats: Vec<Seat>) -> Step<[Stamp; 2], Refusal> {
     let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
-    require(section < terms.sections, Refusal::Invalid)?;
+    require(section < terms.sections && seats.len() <= BUY_SEATS_MAX, Refusal::Invalid)?;
     terms.require_party(&seats)?;
 
     let order = Order { user, section, seats: seats.len() as u32, price: terms.price, paid: Stamp::now() };

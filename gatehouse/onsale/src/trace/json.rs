@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tess_cluster::{Fault, Scheduled};
 
+use super::bounds::Bounds;
 use super::{Action, Event, Line, Op, Seat, Sender, Trace, World};
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +46,7 @@ pub struct Reader<R> {
     world: World,
     latest_us: u64,
     users: Vec<History>,
+    bounds: Bounds,
     /// Nodes by subnet and index.
     stopped: HashSet<(u16, u8)>,
     saved: HashSet<(u16, u8)>,
@@ -67,8 +69,8 @@ impl<R: BufRead + Send + 'static> Reader<R> {
         };
         let world = first_line().context("line 1")?;
         let users = vec![History::default(); world.users as usize];
-        let (stopped, saved) = Default::default();
-        let reader = Self { input, text, line_number: 1, world, latest_us: 0, users, stopped, saved };
+        let (bounds, stopped, saved) = Default::default();
+        let reader = Self { input, text, line_number: 1, world, latest_us: 0, users, bounds, stopped, saved };
         Ok(Trace { world, lines: Box::new(reader) })
     }
 
@@ -93,6 +95,9 @@ impl<R: BufRead + Send + 'static> Reader<R> {
 
     fn event(&mut self, line: EventLine) -> Result<Event> {
         let (user, action) = (exists("user", Some(line.user), self.world.users)?, self.action(&line)?);
+        if let Action::Call(op) = &action {
+            self.bounds.admit(&self.world, user, op)?;
+        }
         let history = &mut self.users[user as usize];
         let sender = if line.forged {
             ensure!(

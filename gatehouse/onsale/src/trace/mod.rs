@@ -1,5 +1,6 @@
 //! Traces: a world, then events and faults in order of time. `docs/onsale.md` gives the format.
 
+mod bounds;
 mod json;
 mod world;
 

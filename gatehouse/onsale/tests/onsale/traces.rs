@@ -66,3 +66,37 @@ fn the_standard_trace_keeps_every_rule_of_the_format_and_survives_it() {
     let lines = |trace: trace::Trace| trace.lines.map(Result::unwrap);
     assert!(lines(Reader::open(Cursor::new(written)).unwrap()).eq(lines(standard.trace().unwrap())));
 }
+
+/// Reads a trace in which user 1 makes these calls to one section of a very large world.
+fn read_large(calls: impl IntoIterator<Item = (&'static str, Vec<u32>)>) -> Result<(), String> {
+    let world = trace::World { rows: 1_000_000, limit: 1_000_000, ..VILLAGE };
+    let mut text = serde_json::json!({ "world": world }).to_string();
+    for (op, seats) in calls {
+        let seats: Vec<_> = seats.into_iter().map(|seat| world.seat_name(seat)).collect();
+        let line = serde_json::json!({ "at_us": 0, "user": 1, "op": op, "section": 0, "seats": seats });
+        text += &format!("\n{line}");
+    }
+    let mut lines = Reader::open(Cursor::new(text)).unwrap().lines;
+    lines.try_for_each(|line| line.map(drop)).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_trace_may_reach_each_bound_of_the_cells_and_is_refused_beyond_it() {
+    let check = |most: u32, reason: &str, read: &dyn Fn(u32) -> Result<(), String>| {
+        assert_eq!(read(most), Ok(()));
+        let error = read(most + 1).expect_err(reason);
+        assert!(error.starts_with("line ") && error.contains(reason), "{error}");
+    };
+    for (op, most) in [("buy", 4_089), ("hold", 4_095), ("release", 4_095)] {
+        check(most, "messages have room for", &|seats| read_large([(op, (0..seats).collect())]));
+        check(32, "33 pages", &|pages| read_large([(op, (0..pages).map(|page| page * 512).collect())]));
+    }
+    check(8_000, "an account has room", &|seats| read_large((0..seats).map(|seat| ("buy", vec![seat]))));
+    let hold = |page: u32, seats: u32| ("hold", (page * 512..page * 512 + seats).collect());
+    let reason = "a hold in section 0 could run out of gas";
+    check(204, reason, &|pages| read_large((0..2 * pages).map(|n| hold(n / 2, 512))));
+    check(4_783, reason, &|pages| read_large((0..pages).map(|page| hold(page, 1))));
+    let buy = |page: u32| ("buy", vec![page * 512]);
+    check(4_783, reason, &|pages| read_large([hold(0, 1)].into_iter().chain((1..pages).map(buy))));
+    assert_eq!(read_large((0..6_000).map(buy)), Ok(()));
+}
