@@ -39,6 +39,21 @@ impl Bandwidth {
         self.idle_at.retain(|(from, to, _), _| ![*from, *to].contains(&node));
     }
 
+    /// The cards go from one speed to a higher. Returns each busy link, with when it was to be idle and when it now will be.
+    pub(crate) fn speed_up(
+        &mut self,
+        now: Time,
+        from_mbit_s: u32,
+        to_mbit_s: u32,
+    ) -> Vec<((usize, usize, bool), Time, Time)> {
+        let busy = self.idle_at.iter_mut().filter(|(_, idle_at)| **idle_at > now && to_mbit_s > from_mbit_s);
+        let speed_up = |(link, idle_at): (&_, &mut Time)| {
+            let sooner = now + idle_at.since(now) * from_mbit_s / to_mbit_s;
+            (*link, std::mem::replace(idle_at, sooner), sooner)
+        };
+        busy.map(speed_up).collect()
+    }
+
     /// When the last byte leaves, or `None` if the message would wait so long that its sender drops it.
     pub(crate) fn carry(&mut self, now: Time, mbit_s: u32, transfer: Transfer) -> Option<Time> {
         let Transfer { from, to, bytes, is_bulk, copies, is_sender_unlimited } = transfer;

@@ -178,7 +178,8 @@ impl Nemesis {
     /// Calms the weather and heals a quorum of each subnet, or now and then all of it. The others stay as they are,
     /// or stop. Returns the healed.
     pub(crate) fn relent(mut self, sim: &mut Sim) -> Vec<usize> {
-        (sim.setup.weather, sim.meddler) = (Weather::default(), None);
+        sim.calm(Weather::default());
+        sim.meddler = None;
         let mut healed = Vec::new();
         for subnet in 0..sim.setup.subnets {
             let mut nodes: Vec<_> = members(sim, subnet).collect();

@@ -443,7 +443,8 @@ impl Ordeal {
             self.end(fault, nodes);
         }
         let sim = &mut self.sim;
-        (sim.setup.weather, sim.meddler) = (Weather::default(), None);
+        sim.calm(Weather::default());
+        sim.meddler = None;
         let mut healed = Vec::from_iter(0..self.size);
         self.rng.shuffle(&mut healed);
         healed.sort_by_key(|node| sim.nodes[*node].lie.is_some());

@@ -372,6 +372,27 @@ fn a_links_backlog_ends_with_the_processes_at_its_ends() {
     finalizes_in_time(&mut sim, 2);
 }
 
+/// Seed 134001199. The simulator sent a link's backlog at the storm's speed after the healing.
+#[test]
+fn a_links_backlog_is_sent_at_the_speed_that_the_link_has_now() {
+    let weather = Weather { link_mbit_s: 2, ..Weather::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    sim.install_probe(0, 1);
+    sim.kill([3]);
+    sim.calm(weather);
+    // This takes over 10 s to send.
+    let offers = PeerMessage::Snapshots(vec![sim.status(2).unwrap().certificate.unwrap(); 25_000]);
+    sim.inject(0, 1, &offers);
+    sim.run_for(SECOND / 2);
+    let finalized = sim.status(2).unwrap().finalized;
+    sim.run_for(3 * SECOND);
+    assert_eq!(sim.status(2).unwrap().finalized, finalized, "the link is not held up");
+
+    sim.calm(Weather::default());
+
+    finalizes_in_time(&mut sim, 2);
+}
+
 /// Seed 5202657. The node waited for the piece as long as its longest round trips had taken.
 #[test]
 fn a_lost_request_for_a_piece_is_repeated_within_a_second_however_long_round_trips_have_been() {
