@@ -13,7 +13,7 @@ const CHECKPOINT_NICENESS: i32 = 5;
 /// The sandbox bounds a cell's stack by counting, and this leaves that bound ample room.
 const STACK_BYTES: usize = 16 << 20;
 
-/// The channels have no bound of their own, because the replica bounds its outstanding jobs.
+/// The channels have no bound of their own, because the replica bounds its outstanding jobs, and the log's by rule H11.
 pub(crate) struct Workers {
     threads: Vec<WorkerThread>,
 }

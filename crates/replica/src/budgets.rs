@@ -136,7 +136,7 @@ fn cost_ns(message: &PeerMessage) -> u64 {
 }
 
 /// Consensus limits its own answers.
-fn is_question(message: &PeerMessage) -> bool {
+pub(crate) fn is_question(message: &PeerMessage) -> bool {
     matches!(
         message,
         PeerMessage::FetchBatches(_)

@@ -1,10 +1,12 @@
 //! What the other replicas of this subnet send.
 
+use tess_failpoints::probe;
 use tess_protocol::{Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
 use super::Replica;
 use crate::PeerMessage;
+use crate::budgets::is_question;
 
 impl Replica {
     /// Most of a busy round's messages only add to a count that is still short, or to what the next maker will look at.
@@ -36,6 +38,11 @@ impl Replica {
     }
 
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
+        // Rule H11. Whatever else a peer sends may add to what waits for the log.
+        if self.is_log_full() && !is_question(&message) {
+            probe!("log: a node stops listening until its log is written");
+            return;
+        }
         let out = &mut self.out;
         // Rule J12. A piece that this node waits for costs only what it has asked for, and it needs no budget.
         let is_urgent =
