@@ -60,6 +60,7 @@ folder look older by renaming its mark. A field that is added now goes at the en
 | voting | A block that comes late needs notice of its calls (rules N9 and A9) | [23](bug-23-long-timers.md) |
 | messages | `Slowed` is new (H9) | [92](bug-92-long-replays.md) |
 | | `FetchCertificate` is sent while executing too, and is answered with the newest certificate at or below its height (H1). A node that is far past its last certificate says `Stalled`, and votes only for empty blocks (H10) | [134](bug-134-no-certificates.md) |
+| | A stalled node's `Snapshots` has its newest certified state too, so it holds up to six offers (J12) | [149](bug-149-behind-a-busy-subnet.md) |
 | what a block does | A skip block changes only the row of the last block (H8) | [24](bug-24-hoarded-batches.md) |
 | | A pace is bounded, and counts old forwards against the cells that began them (Q10) | [42](bug-42-stuck-chains.md), [108](bug-108-cheap-calls-widen-a-pace.md), [109](bug-109-cells-take-turns-at-a-flood.md) |
 | | Cells take turns at a renewal, and renewals of an overdraft grow rarer (Q9) | [70](bug-70-chains-held-by-a-suspension.md), [78](bug-78-endless-chains-store-for-ever.md) |

@@ -81,8 +81,9 @@ impl Replica {
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
-                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from)));
-                if from != self.me.index && self.snapshot_server.is_stalled(now) {
+                let is_stalled = from != self.me.index && self.snapshot_server.is_stalled(now);
+                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from, is_stalled)));
+                if is_stalled {
                     out.tell(from, PeerMessage::Stalled);
                 }
             }
