@@ -320,6 +320,25 @@ fn clocks_that_are_set_back_together_in_an_idle_subnet_date_no_more_blocks_ahead
     assert!(sim.status(0).unwrap().certificate.unwrap().header.time < stepped_to);
 }
 
+/// Seed 134000105. Idle nodes did not notice that their clocks had been set right, so the others kept the old median.
+#[test]
+fn a_majority_of_fast_clocks_dates_no_more_blocks_once_it_has_ended_in_an_idle_subnet() {
+    for set_right in [0..2, 2..4] {
+        let mut sim = subnet_of(7);
+        let cell = sim.install_probe(0, 1);
+        sim.skew(0..4, 60 * SECOND);
+        sim.run_for(3 * SECOND);
+        add(&mut sim, cell, 1);
+        sim.run_for(SECOND / 2);
+        let dragged_to = sim.now() + 60 * SECOND;
+
+        sim.unskew(set_right);
+        sim.run_for(5 * SECOND);
+
+        assert!(sim.status(6).unwrap().certificate.unwrap().header.time < dragged_to);
+    }
+}
+
 /// Its votes would otherwise wait for over 6 s behind the flood, which its peers read only at the pace of its budget.
 #[test]
 fn a_liar_that_is_repaired_after_a_flood_is_soon_heard_again() {
