@@ -45,3 +45,5 @@ None of this was run on real processes.
 
 **Cost.** It changes the order in which a block runs cells, and a cell's row grows by 4 bytes. While laps take several blocks, a full pace's one call goes on once in a lap at worst. The callers that wait take turns at it,
 so a cell that has more of them gets more of it.
+
+**A second tester, on real processes.** Beside 24 busy cells, version 7 ran neither a held answer nor a call that had waited within 30 s. Now the answer runs in 0.7 s, and the call is told `Busy` after 5 s. The later cases are shown only by tests.

@@ -45,3 +45,5 @@ In the same way, another tenant's cheap calls hid the cost of a cell's own.
 If the users' own calls pile up to U8's limit meanwhile, the next are refused. Beside chains that came back to the cell for 15,000,000, that was 13 of 100 users at one in each round, and 32 of 160 at four.
 The expected failure is `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`. Accepting them would only lengthen the wait. A fix would let clients' calls pass other tenants' chains,
 which needs a second queue for each cell and an exception to I1, and has not been tried.
+
+**A second tester, on real processes.** In the run that showed the costly calls, 0 of 166 users are now refused, against 82 of 118. What is left shows too: behind costly chains that come back to the cell, 134 of 264 were refused, against 6 without the rival.

@@ -37,3 +37,6 @@ A subnet that needs a node which is at the limit waits about 2 s longer for it. 
 **Limits.** A node at the limit is like any that is far behind: it still follows consensus, so it keeps the blocks, and spools up to 1 GiB of their batches (J10).
 And the exception is no bound. While a whole subnet gets no certificate, as in a dispute (H2), its nodes go on executing empty blocks, since only a later height can end that. Liars can also bring the exception about
 beside a second honest node that is stalled, if they keep payloads out of the chain for 2 s. The first node then grows only for as long as every share, certificate and snapshot is kept from it.
+
+**A second tester, on real processes.** With seven nodes, two that gave no true shares and one cut link, two honest nodes got no certificate for 50 s before the fix. Now they serve, and write checkpoints.
+A bare quorum that had to replay 290 MiB stopped at H10's limit and came back in 7.4 s, against 5.5 s before the fix, in one run each. Blackouts and returns under large calls showed no lasting stall, nor did 460 seeds with a lowered limit.

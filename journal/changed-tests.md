@@ -566,3 +566,8 @@ An independent reader, who wrote none of the first three, compared each with its
 ## Long rows (bug 111)
 
 - `a_subnet_goes_on_with_more_paces_in_flight_than_one_value_holds` now also takes its second replica through a snapshot and a rollback. It demands all that it did before.
+
+## A rival's costly chains (bug 114)
+
+- The new random story of this bug was lowered from three users a round to two after its seed 10 had failed, and before it was first committed. That case became the expected failure `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`.
+  A second reader found that it **hides nothing**: with three users, seeds 10, 11 and 24 fail, all for that cause. But the story is short, and shows less than its name says. With 40 rounds, seed 20 closes the cell at two users a round.
