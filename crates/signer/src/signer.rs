@@ -37,6 +37,8 @@ enum Stage {
     /// Rule S6. No vote or header is signed yet.
     Starting {
         mark: Mark,
+        /// This node's own report: its mark when the first peer's came. The log has been replayed by then.
+        own_report: Option<Mark>,
         nonce: Time,
         reports: BTreeMap<NodeIndex, Height>,
     },
@@ -74,7 +76,7 @@ impl Signer {
             committee: Committee::new(network, identity.node),
             voting: identity.voting.clone(),
             certifying: identity.certifying.clone(),
-            stage: Stage::Starting { mark, nonce, reports: BTreeMap::new() },
+            stage: Stage::Starting { mark, own_report: None, nonce, reports: BTreeMap::new() },
             durable: None,
             repaired: None,
             finalized: Height::GENESIS,
@@ -118,24 +120,41 @@ impl Signer {
     /// Rule S6. Keeps a peer's lowest report, if that peer has signed it for this start.
     pub fn hear(&mut self, peer: NodeIndex, RoundReport { round, signature }: RoundReport) {
         let committee = &self.committee;
-        if let Stage::Starting { nonce, reports, .. } = &mut self.stage
+        if let Stage::Starting { mark, own_report, nonce, reports } = &mut self.stage
             && let Some(member) = committee.subnet().member(peer).filter(|_| peer != committee.me)
             && reports.get(&peer).is_none_or(|lowest| round < *lowest)
         {
             let message = report_message(committee, committee.me, *nonce, round);
-            reports.extend(
-                member.voting.verify(REPORT_NAMESPACE, &message, &signature).then_some((peer, round)),
-            );
+            if member.voting.verify(REPORT_NAMESPACE, &message, &signature) {
+                reports.insert(peer, round);
+                own_report.get_or_insert(*mark);
+            }
         }
     }
 
     /// Rule S6. Starts if a quorum has reported rounds no higher than `reached`, and returns whether it did so just now.
     /// Any quorum is safe. Leaving out higher rounds keeps a liar from sending the node to one that will never come.
+    ///
+    /// Blocks that the node has seen become final since its own report do not raise W, since they say nothing of what it
+    /// signed in an earlier life. They count for rule S8, so see [`Self::is_repaired_once_synced`].
     pub fn try_start(&mut self, reached: Height) -> bool {
-        let Stage::Starting { mark, reports, .. } = &self.stage else { return false };
+        let Stage::Starting { mark, own_report, reports, .. } = &self.stage else { return false };
         let reports: Vec<_> = reports.values().copied().filter(|round| *round <= reached).collect();
-        let started = VoteRules::start(*mark, &reports, self.committee.quorum());
-        started.map(|(votes, headers)| self.stage = Stage::Started(votes, headers)).is_some()
+        let own = own_report.unwrap_or(*mark);
+        let Some((mut votes, headers)) = VoteRules::start(own, &reports, self.committee.quorum()) else {
+            return false;
+        };
+        if *mark > own {
+            votes.note_final(self.finalized);
+        }
+        self.repaired = votes.is_repaired().then(|| votes.mark());
+        self.stage = Stage::Started(votes, headers);
+        true
+    }
+
+    /// Rule S8. Whether only a sync of the mark is missing.
+    pub fn is_repaired_once_synced(&self) -> bool {
+        self.repaired > self.durable
     }
 
     /// Rule S1. Whether a vote to notarize would be allowed at `height`.

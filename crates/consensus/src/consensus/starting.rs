@@ -68,6 +68,9 @@ impl Consensus {
                 self.rounds.get(&self.round()).is_some_and(|it| it.has_made)
             );
             self.clock.entered = self.now;
+            if self.signer.is_repaired_once_synced() {
+                self.sync_mark();
+            }
         }
     }
 

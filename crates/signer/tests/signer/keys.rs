@@ -180,3 +180,25 @@ fn f_honest_nodes_and_f_liars_cannot_make_a_signer_start() {
 
     assert!(!subnet.signer.try_start(Height(u64::MAX)));
 }
+
+/// The peers report round 1, so W is 1 unless the node's own log has the final block.
+#[test]
+fn a_final_block_raises_the_round_of_the_start_only_if_it_was_known_before_the_reports() {
+    for is_from_log in [false, true] {
+        let (mut subnet, second) = (Subnet::starting(), first_block().skip_block());
+        let proof = subnet.finalize(&second);
+        if is_from_log {
+            assert!(!subnet.signer.note_final(proof));
+        }
+        (1..=2).for_each(|peer| subnet.report(peer, peer, NodeIndex(0), NONCE));
+        assert!(!subnet.signer.note_final(proof));
+
+        assert!(subnet.signer.try_start(Height(3)));
+
+        assert_eq!(subnet.signer.mark(), Mark::entering(Height(3)));
+        assert!(!subnet.signer.is_repaired());
+        subnet.signer.synced(subnet.signer.mark());
+        assert_eq!(subnet.signer.is_repaired(), !is_from_log);
+        assert_eq!(subnet.signs_header(&second, 1, proof), !is_from_log);
+    }
+}
