@@ -32,4 +32,4 @@ are refused with their line.
 - Blocks in use are never moved. A loop that keeps something from every turn can leave only short free ranges, and a long block is then refused, as it was before.
 - The bounds on traces assume the worst, so they refuse some that would have run: a party on over 32 pages that are nearly empty, for instance, or one user's buys of over 8,000 seats that mostly fail.
 - The probe cell is larger too, which changes the runs of the simulator. With it `however_liars_serve_a_snapshot_they_add_little_time_and_nothing_is_fetched_twice` failed: beside `Oversized` liars a wiped node took 2.27 s
-  to catch up, where 1.62 s is allowed. That is not yet explained.
+  to catch up, where 1.62 s is allowed. The allocator was not at fault: the new schedule showed [bug 173](bug-173-repair-waits-for-new-blocks.md), which is fixed.

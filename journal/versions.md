@@ -58,6 +58,7 @@ folder look older by renaming its mark. A field that is added now goes at the en
 | Part | Change | Bugs |
 |---|---|---|
 | voting | A block that comes late needs notice of its calls (rules N9 and A9) | [23](bug-23-long-timers.md) |
+| | Blocks that become final while a node is starting do not raise its W (S6) | [173](bug-173-repair-waits-for-new-blocks.md) |
 | messages | `Slowed` is new (H9) | [92](bug-92-long-replays.md) |
 | | `FetchCertificate` is sent while executing too, and is answered with the newest certificate at or below its height (H1). A node that is far past its last certificate says `Stalled`, and votes only for empty blocks (H10) | [134](bug-134-no-certificates.md) |
 | | A stalled node's `Snapshots` has its newest certified state too, so it holds up to six offers (J12) | [149](bug-149-behind-a-busy-subnet.md) |
