@@ -6,7 +6,7 @@ import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interf
 import { keys, only, under } from "./keys.ts";
 import { Modules } from "./modules.ts";
 import type { CellId } from "./network.ts";
-import type { CellRead } from "./paging.ts";
+import { copyOf, type CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
 import type { Outcome, Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
@@ -81,6 +81,7 @@ export class Cell<S extends Shape = Shape> {
     private readonly declarations: Described<S>,
     { isCurrent }: CellOptions = {},
   ) {
+    this.id = { ...id };
     this.#modules = Modules.of(client);
     this.#current = isCurrent ? declarations : undefined;
   }
@@ -194,11 +195,16 @@ export class Cell<S extends Shape = Shape> {
   }
 
   async read<T extends unknown[]>(views: [...Views<T>], options?: WaitOptions): Promise<Seen<T>> {
-    return seen<T>(views, await this.#read(views, options));
+    const copies = copiesOf(views);
+    return seen<T>(copies, await this.#read(copies, options));
   }
 
   /** As `read`, now and after each certified change, until the signal fires. */
-  async *watch<T extends unknown[]>(views: [...Views<T>], options?: WatchOptions): AsyncGenerator<Seen<T>> {
+  watch<T extends unknown[]>(views: [...Views<T>], options?: WatchOptions): AsyncGenerator<Seen<T>> {
+    return this.#watch<T>(copiesOf(views), options);
+  }
+
+  async *#watch<T>(views: View<unknown>[], options?: WatchOptions): AsyncGenerator<Seen<T>> {
     const signal = options?.signal ?? new AbortController().signal;
     let last: Seen<T> | undefined;
     for (let isAgain = true; isAgain;) {
@@ -249,6 +255,15 @@ export class Cell<S extends Shape = Shape> {
     if (!found) throw new RangeError(`this cell's interface has no ${kind} named ${name}`);
     return found as Extract<Declaration, { kind: K }>;
   }
+}
+
+/** The caller may change its views while they are being read. */
+function copiesOf(views: View<unknown>[]): View<unknown>[] {
+  return views.map((view) => ({
+    range: copyOf(view.range),
+    decode: view.decode.bind(view),
+    uses: view.uses,
+  }));
 }
 
 function rangesOf(views: View<unknown>[]): Selection[] {

@@ -18,12 +18,12 @@ export const keys = {
 };
 
 export function only(key: Uint8Array): KeyRange {
-  return { start: key, end: join(key, [0]) };
+  return { start: join(key), end: join(key, [0]) };
 }
 
 /** Every key that starts with `prefix`, which must have a byte other than `ff`. */
 export function under(prefix: Uint8Array): KeyRange {
   const last = prefix.findLastIndex((byte) => byte !== 0xff);
   if (last < 0) throw new RangeError("no key comes after this prefix");
-  return { start: prefix, end: join(prefix.subarray(0, last), [prefix[last] + 1]) };
+  return { start: join(prefix), end: join(prefix.subarray(0, last), [prefix[last] + 1]) };
 }

@@ -91,6 +91,10 @@ export class PagedRead {
   }
 }
 
+export function copyOf({ start, end, limit }: Selection): Selection {
+  return { start: new Uint8Array(start), end: new Uint8Array(end), limit };
+}
+
 export function withRow(cell: CellId, ranges: Selection[]): Selection[] {
   return [only(keys.row(cell)), ...ranges];
 }

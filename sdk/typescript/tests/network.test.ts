@@ -50,6 +50,62 @@ test("calls made together run in the order in which they were made", async () =>
   assert.deepEqual(await Promise.all([1, 10, 100, 1000].map((n) => add(counter, n))), [1n, 11n, 111n, 1111n]);
 });
 
+/** Bug 145. */
+test("a caller may reuse what it has passed as soon as a method returns", async (t) => {
+  const at = await deploy("counter");
+
+  await t.test("a call's arguments", async () => {
+    const [counter, buffer] = [(await deploy("counter"))(new Client(network)), Buffer.alloc(8)];
+    const addFromBuffer = (n: number) =>
+      counter.client.call(counter.id, "add", buffer.fill(n, 0, 1), patient());
+    await Promise.all([1, 2, 3].map(addFromBuffer));
+    assert.equal(await count(counter), 6n);
+  });
+
+  await t.test("a secret key and a pass", async () => {
+    const [secretKey, pass, stop] = [newSecretKey(), Buffer.alloc(72, 7), new AbortController()];
+    const { client, all, requests } = await behindRelays({ secretKey, isNewKey: true });
+    const counter = at(client);
+    client.usePass(counter.id.tenant, pass);
+    for (const bytes of [secretKey, pass]) bytes.fill(0);
+    all(() => stop.abort());
+    await assert.rejects(counter.call("add", { n: 1 }, stop), NoOutcome);
+    const has = (bytes: Uint8Array) => Buffer.from(requests[0]).includes(Buffer.from(bytes));
+    assert.deepEqual([has(client.publicKey), has(Buffer.alloc(72, 7))], [true, true]);
+  });
+
+  await t.test("the ranges of a read or a watch", async () => {
+    const counter = at(new Client(network));
+    await add(counter, 2);
+    counter.client.disconnect();
+    const { client, id } = counter;
+    const view = counter.value("count");
+    const [read, ofCell, updates, seen, watched] = [
+      client.read(0, [view.range], patient()),
+      client.readCell(id, [view.range], patient()),
+      client.watch(id, [view.range], patient()),
+      counter.read([view], patient()),
+      counter.watch([view], patient()),
+    ];
+    Object.assign(view.range, counter.nextNonce().range);
+    view.decode = () => undefined;
+    const found = [
+      (await read).pages[0].entries,
+      (await ofCell).ranges[0],
+      (await updates.next()).value.ranges[0],
+    ];
+    const values = [(await seen).values, (await watched.next()).value.values];
+    for (const watch of [updates, watched]) await watch.return(undefined);
+    assert.deepEqual(
+      [found.map(([entry]) => entry.value[0]), values],
+      [
+        [2, 2, 2],
+        [[2n], [2n]],
+      ],
+    );
+  });
+});
+
 test("refusals and maps come back in the cell's own types", async () => {
   const registry = await deploy("registry");
   const [ann, bob] = [registry(new Client(network)), registry(new Client(network))];
