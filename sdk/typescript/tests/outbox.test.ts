@@ -125,3 +125,29 @@ test("a burst of calls is signed only as fast as verdicts come, and all of it is
   isBack = true;
   assert((await outcomes).every(({ kind }) => kind === "replied"));
 });
+
+/** Bug 162. It counts calls and turns of the event loop, and not time. */
+test("so is a burst over many cells, which holds up neither the thread nor a call to another cell", async (t) => {
+  let isBack = false;
+  const { visit, until, patient } = await user(t, (id) =>
+    isBack ? shown(id, NOTHING) : rejected(id, UNAVAILABLE),
+  );
+  const [client, other] = [visit(), visit()];
+  const stored = () =>
+    other
+      .resume({ signal: AbortSignal.abort() })
+      .map(({ call, outcome }) => (outcome.catch(() => {}), call.cell.number));
+  const callTo = (number: number) => client.call({ ...CELL, number }, "add", NOTHING, patient);
+  const atFirstTurn = sleep(0).then(stored);
+
+  const outcomes = Array.from({ length: 280 }, (_, i) => callTo(1 + (i % 8)));
+
+  Promise.all(outcomes).catch(() => {});
+  assert.equal((await atFirstTurn).length, 128);
+  await until(() => stored().length >= 256);
+  outcomes.push(callTo(9));
+  await until(() => stored().includes(9));
+  assert(stored().length <= 256 + 9, `${stored().length} calls`);
+  isBack = true;
+  assert((await Promise.all(outcomes)).every(({ kind }) => kind === "replied"));
+});
