@@ -8,7 +8,7 @@ export class Invalid extends Error {
   override name = "Invalid";
 }
 
-/** Time ran out for a read. From a call it means that the call was never signed, so it cannot run. */
+/** Time ran out for a read. From a call it means that the call was never stored or sent, so it cannot run. */
 export class Unanswered extends Error {
   override name = "Unanswered";
 

@@ -17,8 +17,8 @@ const shown = (id: Uint8Array, reply?: Uint8Array) =>
 const rejected = (id: Uint8Array, why: Uint8Array) => join([NOT_ACCEPTED], id, why);
 
 /** One user, whose first nonce is used by the time that it is read. `visit` makes a client, as a reload does. */
-async function user(t: TestContext, respond: (id: Uint8Array) => Uint8Array) {
-  const [secretKey, store, stop] = [newSecretKey(), fleeting(), new AbortController()];
+async function user(t: TestContext, respond: (id: Uint8Array) => Uint8Array, store = fleeting()) {
+  const [secretKey, stop] = [newSecretKey(), new AbortController()];
   const state = proofOf(
     10,
     witnessOf([{ key: keys.nonce(CELL, publicKeyOf(secretKey)), value: littleEndian(1, 8) }]),
@@ -150,4 +150,34 @@ test("so is a burst over many cells, which holds up neither the thread nor a cal
   assert(stored().length <= 256 + 9, `${stored().length} calls`);
   isBack = true;
   assert((await Promise.all(outcomes)).every(({ kind }) => kind === "replied"));
+});
+
+/** Bug 143. The durable copy is locked, as by a tab that is paused in a transaction. */
+test("a call that waits for its store ends with its signal, and is never stored or sent", async (t) => {
+  const [saved, sent, short] = [new Map<string, string>(), new Set<string>(), new AbortController()];
+  let [unlock, isWaiting, ending] = [() => {}, false, ""];
+  const unlocked = new Promise<void>((resolve) => (unlock = resolve));
+  const everSaved = new Set<string>();
+  const { visit, until, patient } = await user(t, (id) => (sent.add(toHex(id)), shown(id, NOTHING)), {
+    ...fleeting(),
+    async save(key, change) {
+      isWaiting = true;
+      await unlocked;
+      const value = change(saved.get(key) ?? null);
+      saved.set(key, value);
+      if (key.endsWith(".calls") && value) everSaved.add(value);
+      return value;
+    },
+  });
+  const client = visit();
+  client.call(CELL, "add", NOTHING, short).catch((error) => (ending = error.name));
+  await until(() => isWaiting);
+
+  short.abort();
+
+  await sleep(0);
+  assert.equal(ending, "Unanswered");
+  unlock();
+  assert.equal((await client.call(CELL, "add", NOTHING, patient)).kind, "replied");
+  assert.deepEqual([everSaved.size, sent.size], [1, 1]);
 });
