@@ -181,3 +181,37 @@ test("a call that waits for its store ends with its signal, and is never stored 
   assert.equal((await client.call(CELL, "add", NOTHING, patient)).kind, "replied");
   assert.deepEqual([everSaved.size, sent.size], [1, 1]);
 });
+
+/** Bug 150. Both calls are accepted, and get their verdicts when the test says so. */
+test("a call that a later one took over stays in the store once it is accepted", async (t) => {
+  let first: string | undefined;
+  let [isBack, isFirstOver] = [false, false];
+  const { visit, until, patient } = await user(t, (id) => {
+    if (toHex(id) !== (first ??= toHex(id))) return isFirstOver ? shown(id, NOTHING) : shown(id);
+    return !isBack ? rejected(id, UNAVAILABLE) : shown(id, isFirstOver ? NOTHING : undefined);
+  });
+  const [client, short] = [visit(), new AbortController()];
+  const givenUp = client.call(CELL, "add", NOTHING, short).catch((error) => error);
+  await until(() => first !== undefined);
+  short.abort();
+  const { call } = await givenUp;
+  isBack = true;
+  const second = client.call(CELL, "add", NOTHING, patient);
+  const stateOfFirst = () =>
+    visit()
+      .resend(call, { signal: AbortSignal.abort() })
+      .catch(({ state }) => state);
+  while ((await stateOfFirst()) !== "pending") await sleep(20, undefined, patient);
+
+  isFirstOver = true;
+
+  await second;
+  // A client that still listened for the first would ask again within this time.
+  await sleep(4000);
+  const resumed = client.resume(patient);
+  assert.deepEqual(
+    resumed.map(({ call }) => toHex(call.id)),
+    [first],
+  );
+  assert.equal((await resumed[0].outcome).kind, "replied");
+});
