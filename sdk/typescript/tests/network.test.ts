@@ -40,6 +40,12 @@ async function count(counter: Cell): Promise<unknown> {
   return (await counter.read([counter.value("count")], patient())).values[0];
 }
 
+/** The default `Cell` also reads its cell's row and module, and those requests must get past the same faults. */
+function testBothWays(name: string, body: (deployed: typeof deploy) => Promise<void>): void {
+  test(name, () => body(deploy));
+  test(`${name}, with the default \`Cell\``, () => body((example) => deploy(example, { isCurrent: false })));
+}
+
 function namesOf(entries: [unknown, unknown][]): unknown[] {
   return entries.map(([name]) => name);
 }
@@ -181,7 +187,7 @@ test("a map that is too long for one answer is read at one height, while its cel
   });
 });
 
-test("a call that was never sent is remembered, and runs once, before the next", async () => {
+testBothWays("a call that was never sent is remembered, and runs once, before the next", async (deploy) => {
   const counter = await deploy("counter");
   const user = () => ({ secretKey, store: folder(join(scratch, "store")) });
   const [secretKey, crash] = [newSecretKey(), new AbortController()];
@@ -226,7 +232,7 @@ test("a new key's first call is the only request that it makes", async () => {
   assert(requests.every(isCall));
 });
 
-test("a gateway that swallows calls only delays them", async () => {
+testBothWays("a gateway that swallows calls only delays them", async (deploy) => {
   const { client, betray } = await behindRelays();
   const counter = (await deploy("counter"))(client);
   await add(counter, 1);
@@ -236,7 +242,7 @@ test("a gateway that swallows calls only delays them", async () => {
   assert.equal(await add(counter, 1), 2n);
 });
 
-test("when every gateway is dead or silent, the replicas answer", async () => {
+testBothWays("when every gateway is dead or silent, the replicas answer", async (deploy) => {
   const counter = await deploy("counter");
   const silent = await behindRelays({}, 3, { canReachReplicas: true });
   silent.all(() => {});
@@ -279,7 +285,7 @@ test("a client that is far away does not take its gateway for a dead one", async
   assert.deepEqual([await count(counter), counts.dials], [1n, 1]);
 });
 
-test("an old proof, true though it is, is not believed", async () => {
+testBothWays("an old proof, true though it is, is not believed", async (deploy) => {
   const { client, betray, lies } = await behindRelays({ trustedTimeMs: Date.now() });
   const counter = (await deploy("counter"))(client);
   const old = await recorded([only(keys.row(counter.id)), counter.value("count").range]);
@@ -357,7 +363,7 @@ test("a visitor who has seen nothing newer is not kept in the past", async (t) =
   });
 });
 
-test("a proof of other keys does not pass for proof of absence", async () => {
+testBothWays("a proof of other keys does not pass for proof of absence", async (deploy) => {
   const { client, betray, lies } = await behindRelays({ trustedTimeMs: Date.now() });
   const counter = (await deploy("counter"))(client);
   await add(counter, 5);
@@ -369,54 +375,63 @@ test("a proof of other keys does not pass for proof of absence", async () => {
   assert.match(lies()[0], /leaves out what was asked for/);
 });
 
-test("one source's rejection does not end the wait, and several leave the outcome unknown", async () => {
-  const { client, betray } = await behindRelays();
-  const counter = (await deploy("counter"))(client);
-  await add(counter, 1);
+testBothWays(
+  "one source's rejection does not end the wait, and several leave the outcome unknown",
+  async (deploy) => {
+    const { client, betray } = await behindRelays();
+    const counter = (await deploy("counter"))(client);
+    await add(counter, 1);
 
-  betray(rejectCalls(REJECTION.badSignature));
+    betray(rejectCalls(REJECTION.badSignature));
 
-  assert.equal(await add(counter, 1), 2n);
-  const stranger = new Client({ ...network, gateways: [] });
-  await assert.rejects(stranger.call(parseCell("0.1.999"), "add", new Uint8Array(), patient()), {
-    name: "NoOutcome",
-    state: "unknown",
-    rejection: { kind: "UnknownCell", lasting: true },
-  });
-  assert.equal(
-    stranger.resume({ signal: AbortSignal.abort() }).map(({ outcome }) => outcome.catch(() => {})).length,
-    1,
-  );
-});
+    assert.equal(await add(counter, 1), 2n);
+    const stranger = new Client({ ...network, gateways: [] });
+    await assert.rejects(stranger.call(parseCell("0.1.999"), "add", new Uint8Array(), patient()), {
+      name: "NoOutcome",
+      state: "unknown",
+      rejection: { kind: "UnknownCell", lasting: true },
+    });
+    assert.equal(
+      stranger.resume({ signal: AbortSignal.abort() }).map(({ outcome }) => outcome.catch(() => {})).length,
+      1,
+    );
+  },
+);
 
-test("a call that ran and whose outcome is gone is unknown, and the next call has the next nonce", async () => {
-  const { client, all } = await behindRelays();
-  const counter = (await deploy("counter"))(client);
-  const runThenForget: Behaviour = async (request, link) => {
-    if (isCall(request)) await link.askAside(request);
-    rejectCalls(REJECTION.nonceUsed)(request, link);
-  };
-  all(runThenForget);
+testBothWays(
+  "a call that ran and whose outcome is gone is unknown, and the next call has the next nonce",
+  async (deploy) => {
+    const { client, all } = await behindRelays();
+    const counter = (await deploy("counter"))(client);
+    const runThenForget: Behaviour = async (request, link) => {
+      if (isCall(request)) await link.askAside(request);
+      rejectCalls(REJECTION.nonceUsed)(request, link);
+    };
+    all(runThenForget);
 
-  await assert.rejects(add(counter, 1), (error) => {
-    return error instanceof NoOutcome && error.state === "unknown" && error.rejection?.kind === "NonceUsed";
-  });
+    await assert.rejects(add(counter, 1), (error) => {
+      return error instanceof NoOutcome && error.state === "unknown" && error.rejection?.kind === "NonceUsed";
+    });
 
-  all(undefined);
-  assert.equal(await add(counter, 10), 11n);
-});
+    all(undefined);
+    assert.equal(await add(counter, 10), 11n);
+  },
+);
 
-test("gateways cannot make a client forget a call by saying that its nonce is used", async () => {
-  const { client, all, requests } = await behindRelays();
-  const counter = (await deploy("counter"))(client);
-  all(rejectCalls(REJECTION.nonceUsed));
-  const [adding, { signal }] = [add(counter, 1), patient()];
-  while (requests.filter(isCall).length < 6) await sleep(20, undefined, { signal });
+testBothWays(
+  "gateways cannot make a client forget a call by saying that its nonce is used",
+  async (deploy) => {
+    const { client, all, requests } = await behindRelays();
+    const counter = (await deploy("counter"))(client);
+    all(rejectCalls(REJECTION.nonceUsed));
+    const [adding, { signal }] = [add(counter, 1), patient()];
+    while (requests.filter(isCall).length < 6) await sleep(20, undefined, { signal });
 
-  all(undefined);
+    all(undefined);
 
-  assert.equal(await adding, 1n);
-});
+    assert.equal(await adding, 1n);
+  },
+);
 
 test("a watch never yields a state from before its user's own call", async () => {
   const counter = (await deploy("counter"))(new Client(network));
@@ -445,7 +460,7 @@ test("a watch yields each change once, and asks only to subscribe", async () => 
   assert(requests.every((request) => [SUBSCRIBE, UNSUBSCRIBE].includes(request[4])));
 });
 
-test("a watch moves on when its gateway falls silent", async () => {
+testBothWays("a watch moves on when its gateway falls silent", async (deploy) => {
   const [counter, { client, silenceOpenConnections }] = [await deploy("counter"), await behindRelays({}, 6)];
   const [watcher, writer] = [counter(client), counter(new Client(network))];
   const updates = watcher.watch([watcher.value("count")], patient());
@@ -461,7 +476,7 @@ test("a watch moves on when its gateway falls silent", async () => {
   await updates.return(undefined);
 });
 
-test("a watch says that its state is stale when every gateway falls silent", async () => {
+testBothWays("a watch says that its state is stale when every gateway falls silent", async (deploy) => {
   const [counter, relays] = [await deploy("counter"), await behindRelays({ trustedTimeMs: Date.now() })];
   const watcher = counter(relays.client);
   const [updates, unread] = [1, 2].map(() => watcher.watch([watcher.value("count")], patient()));

@@ -36,15 +36,15 @@ export function tess(...words: string[]): string {
 
 let deployed = 0;
 
-/** Makes a fresh cell from an example, and returns the way for any client to use it. Its `Cell`s make no requests of their own. */
-export async function deploy(example: string): Promise<(client: Client) => Cell> {
+/** Makes a fresh cell from an example, and returns the way for any client to use it. While `isCurrent`, its `Cell`s make no requests of their own. */
+export async function deploy(example: string, { isCurrent = true } = {}): Promise<(client: Client) => Cell> {
   const module = join(scratch, `${example}.wasm`);
   tess("build", join(ROOT, "examples", example), `--out=${module}`);
   const { cell } = JSON.parse(tess("deploy", module, `--name=${example}${deployed++}`));
   const height = await newestHeight();
   return (client) => {
     client.see(0, height);
-    return new Cell(client, parseCell(cell), interfaceOf(readFileSync(module)), { isCurrent: true });
+    return new Cell(client, parseCell(cell), interfaceOf(readFileSync(module)), { isCurrent });
   };
 }
 
