@@ -18,3 +18,12 @@ The driver's buyers store nothing.
 
 **Cost.** One synced write before a page enrols, and one before each call, in turn for calls to one cell. A call whose end was not yet copied when its page closed is sent again on the next visit, which is safe.
 The storefront needs IndexedDB. A program that passes `localStorage` itself as its store still works, with the old weakness. A user who clears the site's data still loses the key.
+
+**Independent attack.** The key and tickets survived 14 kills of the browser, and the loss of either of its two stores; each top-up that ran had its receipt. A tab that is paused inside a transaction holds up the others for a minute (see below).
+
+**A paused tab.** The fix copied each new height in a transaction on the one object store, and a paused tab keeps its lock: in 2 of 1,772 pauses, another tab's hold took 58 s and ignored its signal. Heights and nonces now go
+to a second database. The key and the calls stay where they were, and the numbers of the first database are still merged in, so nothing is moved. A call whose signal fires while it waits for the lock ends with `Unanswered`, and is never written.
+"a tab that is paused while it saves a height does not hold up a call" and "a call that waits for its store ends with its signal, and is never stored or sent" were seen to fail without that. It costs a page one more database to open.
+
+**Still open.** A tab that is paused while it saves a call or its end holds up the others' calls, and one that is paused while it saves a height holds up a page that opens. Writes that read nothing would need no script while they
+hold the lock, but they need a record for each call, which is a new format. "expected to fail: nor does one that is paused while it saves a call of its own" shows the first.

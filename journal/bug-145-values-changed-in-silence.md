@@ -17,3 +17,8 @@ So do "an option that is present is never taken for one that is absent" and "a v
 
 **Cost.** A cell with such attributes no longer compiles. Scripts see `{"Some": null}` or a string where they saw a `null` that meant something else.
 TypeScript types with such options must be made again.
+
+**Independent attack.** The first cell no longer compiles. Sets, options, infinities and 40 of 40 floats are right, and a `cfg` through a macro or on a parameter and Borsh's `use_discriminant` do not compile either. A fifth fault of the first report, with a reused buffer, still showed (see below).
+
+**A reused buffer.** `Client.call` signed its arguments later, so three calls from one buffer, meant to add 1, 2 and 3, each added 3. The secret key, passes, ranges, views, cell addresses and a call given to `resend` were also used after
+the method had returned. Each is now copied at once, which is all that it costs, and the tester's calls reply 1, 3 and 6. The three parts of "a caller may reuse what it has passed as soon as a method returns" were seen to fail without the fix.

@@ -16,3 +16,5 @@ finished request raises their height, and each has few.
 
 **Cost.** A long read that is overtaken costs one more small read, and if its cell has changed, up to three times the bytes and 5 s more. One that takes over 5 s of a cell that changes meanwhile is now always marked as stale.
 A cursor's later pages stay at the height of its first, which is their purpose.
+
+**Independent attack.** Three TypeScript users read and watched 300 KB while they called, with and without pauses and kills. None of about 1,500 states went back, or was given as fresh though older than the user's own call. With no fault, a user who called without a pause had about one state in six marked as stale.

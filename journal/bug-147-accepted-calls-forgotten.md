@@ -15,3 +15,5 @@ The Rust client already waited, and the driver's buyers never give a call up.
 All were seen to fail without the fix.
 
 **Cost.** An application without `isUnderWay` keeps an accepted call whose verdict has expired, and each `resume()` waits for it until its limit. An accepted call is no longer sent again ahead of later ones, so only `resend` or `resume` takes it out of the store.
+
+**Independent attack.** A gift whose browser was killed, and whose receiver's subnet was away for two minutes, stayed waiting on the next visit and then got its verdict. In the runs for [bug 150](bug-150-stuck-behind-a-call.md), no call ended before its signal.

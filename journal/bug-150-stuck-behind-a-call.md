@@ -9,4 +9,10 @@ ended on a lasting rejection, or that another tab left. The Rust client already 
 
 **Tests.** The two named "a call is not stuck behind an earlier one that is given up because ...", both seen to fail without the fix.
 
-**Cost.** A call that was given up is sent for as long as a later one waits for it. If it gets its verdict then, it leaves the store and nobody is told, as was already so.
+**Cost.** A call that was given up is sent for as long as a later one waits for it. If it gets its verdict then, with no `Accepted` before, it leaves the store and nobody is told, as was already so.
+
+**Independent attack.** Two runs made about 21,000 calls with short and endless waits, shared stores, new clients and outages. No caller was left stuck, and the two-minute runs left the stores empty after `resume`. Of the numbered calls (nine in ten), each signed one ran exactly once, no unsigned one ran, and the replies were in order.
+
+**An accepted call that was taken over.** That tester also read that such a call left the store with nobody told, though the client's README says that a call which has started stays until `resend` or `resume`. It did. A later call needs only that the
+earlier one starts, so it now stops sending it at its `Accepted`. "a call that a later one took over stays in the store once it is accepted" was seen to fail without that. The cost is that it stays until the application asks.
+One whose last verdict comes with no `Accepted` before it still leaves the store, and the README now says so.

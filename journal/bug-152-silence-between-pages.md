@@ -10,3 +10,5 @@
 **Test.** "a long watch says that its state is stale when the silence begins between two pages", seen to fail without the fix.
 
 **Cost.** A watch of a changing cell whose pages take over 5 s is always marked as stale.
+
+**Independent attack.** Under pauses and kills, no large watch showed a state as fresh for over 5.2 s. The bug comes back while a watch fetches an upgraded cell's module (since fixed: see [bug 144](bug-144-decoded-by-another-module.md)).

@@ -571,3 +571,12 @@ An independent reader, who wrote none of the first three, compared each with its
 
 - The new random story of this bug was lowered from three users a round to two after its seed 10 had failed, and before it was first committed. That case became the expected failure `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`.
   A second reader found that it **hides nothing**: with three users, seeds 10, 11 and 24 fail, all for that cause. But the story is short, and shows less than its name says. With 40 rounds, seed 20 closes the cell at two users a round.
+
+## The TypeScript client's store and module checks (bugs 143 and 144)
+
+An independent tester, who wrote neither change, read both.
+
+- `liars.test.ts` is **as strict** as before. It passes the same `Map` that stood in for `localStorage`, still shared between visits, and no old assertion or wait changed. The store has no `save`, so the IndexedDB path is left to `browsers.test.ts`.
+- `network.ts` is **as strict** as before, and `isCurrent` is needed for that. No assertion changed, and the cells make the requests that they made before. In a copy without `isCurrent`, 6 checks fail: three count requests or bytes, and three expect
+  the replayed old state but get the true new one. The control of "not kept in the past" is among the latter, so without the option those tests would pass for the wrong reason.
+  But the default `Cell` then met no bad gateway in `network.test.ts`. On that tester's advice, ten of its fault tests now run both ways, with their bodies unchanged.
