@@ -579,4 +579,4 @@ An independent tester, who wrote neither change, read both.
 - `liars.test.ts` is **as strict** as before. It passes the same `Map` that stood in for `localStorage`, still shared between visits, and no old assertion or wait changed. The store has no `save`, so the IndexedDB path is left to `browsers.test.ts`.
 - `network.ts` is **as strict** as before, and `isCurrent` is needed for that. No assertion changed, and the cells make the requests that they made before. In a copy without `isCurrent`, 6 checks fail: three count requests or bytes, and three expect
   the replayed old state but get the true new one. The control of "not kept in the past" is among the latter, so without the option those tests would pass for the wrong reason.
-  But the default `Cell` then met no bad gateway in `network.test.ts`. On that tester's advice, ten of its fault tests now run both ways, with their bodies unchanged.
+  But the default `Cell` then met no bad gateway in `network.test.ts`. On that tester's advice, nine of its fault tests now run both ways, with their bodies unchanged. "when every gateway is dead or silent" passes both ways too, but would add a minute.

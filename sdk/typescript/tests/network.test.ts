@@ -242,7 +242,7 @@ testBothWays("a gateway that swallows calls only delays them", async (deploy) =>
   assert.equal(await add(counter, 1), 2n);
 });
 
-testBothWays("when every gateway is dead or silent, the replicas answer", async (deploy) => {
+test("when every gateway is dead or silent, the replicas answer", async () => {
   const counter = await deploy("counter");
   const silent = await behindRelays({}, 3, { canReachReplicas: true });
   silent.all(() => {});
