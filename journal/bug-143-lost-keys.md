@@ -24,6 +24,7 @@ The storefront needs IndexedDB. A program that passes `localStorage` itself as i
 **A paused tab.** The fix copied each new height in a transaction on the one object store, and a paused tab keeps its lock: in 2 of 1,772 pauses, another tab's hold took 58 s and ignored its signal. Heights and nonces now go
 to a second database. The key and the calls stay where they were, and the numbers of the first database are still merged in, so nothing is moved. A call whose signal fires while it waits for the lock ends with `Unanswered`, and is never written.
 "a tab that is paused while it saves a height does not hold up a call" and "a call that waits for its store ends with its signal, and is never stored or sent" were seen to fail without that. With the tester's pauses the hold then took 0.3 s. It costs a page one more database to open.
+Storing has a default wait of its own, or a call whose checks were slow would now be dropped: "a call whose checks outlast the default wait still has time to be stored" failed without it.
 
 **Still open.** A tab that is paused while it saves a call or its end holds up the others' calls, and one that is paused while it saves a height holds up a page that opens. Writes that read nothing would need no script while they
 hold the lock, but they need a record for each call, which is a new format. "expected to fail: nor does one that is paused while it saves a call of its own" shows the first.

@@ -27,3 +27,5 @@ With `isCurrent`, a reply that comes before any read has shown the upgrade is de
 
 **Independent attack.** A second tester found that the TypeScript fix had brought [bug 152](bug-152-silence-between-pages.md) back: while a watch fetched a new module, nothing marked its last state as stale. It now does so after a second.
 "a watch is marked as stale while the new module cannot be fetched" fails without that.
+
+The default `Cell`'s extra reads cost most when every gateway is silent, since each must find its way to the replicas. A first call then took 44 s and 47 s, against 22 s with `isCurrent`, and a third ended with `Unanswered`.

@@ -215,3 +215,13 @@ test("a call that a later one took over stays in the store once it is accepted",
   );
   assert.equal((await resumed[0].outcome).kind, "replied");
 });
+
+test("a call whose checks outlast the default wait still has time to be stored", async (t) => {
+  const store = { ...fleeting(), save: async (_: string, change: (old: null) => string) => change(null) };
+  const { visit } = await user(t, (id) => shown(id, NOTHING), store);
+  const first = new AbortController();
+  t.mock.method(AbortSignal, "timeout", () => first.signal, { times: 1 });
+  const ready = sleep(0).then(() => void first.abort());
+
+  assert.equal((await visit().call(CELL, "add", NOTHING, { ready })).kind, "replied");
+});
