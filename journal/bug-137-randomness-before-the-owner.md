@@ -13,3 +13,5 @@ The owner's `deploy` took 53 and 65 s, most of that after the flood had ended. W
 
 **Independent attack.** A second tester reran the first cases, and the owner waited at most 0.4 s. But 27,600 requests that version 7 had left kept an owner out for over 200 s after the upgrade, since each made room for a new one.
 Now none does while the inbox has over 256 messages, so requests also wait while an owner keeps that many calls queued. `a_backlog_of_requests_that_version_7_left_shrinks_though_more_are_queued` fails without that.
+
+In a third tester's rerun, with 29,965 requests left from version 7, the owner was answered in 0.9 s.

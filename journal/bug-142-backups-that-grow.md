@@ -17,3 +17,5 @@ A segment now ends at 64 GiB if a slot is free. A record whose offset or length 
 
 **Independent attack.** A second tester's backups of 100 MB took at most 150 MB after each of 151 rounds. But with 1,024 samples a cold start made 3,000 reads where it had made 60, which took 4 s at 1 ms each.
 A start now takes 32 samples. `a_restart_makes_few_reads_however_much_garbage_there_is` fails without that.
+
+In a third tester's rerun a cold start made about 215 reads before it listened. Backups were about 3% larger than with 1,024 samples.

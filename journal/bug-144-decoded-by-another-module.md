@@ -29,3 +29,6 @@ With `isCurrent`, a reply that comes before any read has shown the upgrade is de
 "a watch is marked as stale while the new module cannot be fetched" fails without that.
 
 The default `Cell`'s extra reads cost most when every gateway is silent, since each must find its way to the replicas. A first call then took 44 s and 47 s, against 22 s with `isCurrent`, and a third ended with `Unanswered`.
+
+A third tester renamed a method, as the refusal advises. A call that had already forwarded was then ended in the new type, and its calling cell stored 0 for 490. An answer handler's reply and refusal are now compared too.
+`nor_may_an_answer_handler_give_another_type_than_its_callers_wait_for` fails without that. Methods are also in `tess.kept` now, so that an argument cannot go from a list to a map.

@@ -33,3 +33,6 @@ are refused with their line.
 - The bounds on traces assume the worst, so they refuse some that would have run: a party on over 32 pages that are nearly empty, for instance, or one user's buys of over 8,000 seats that mostly fail.
 - The probe cell is larger too, which changes the runs of the simulator. With it `however_liars_serve_a_snapshot_they_add_little_time_and_nothing_is_fetched_twice` failed: beside `Oversized` liars a wiped node took 2.27 s
   to catch up, where 1.62 s is allowed. The allocator was not at fault: the new schedule showed [bug 173](bug-173-repair-waits-for-new-blocks.md), which is fixed.
+
+**Independent attack.** A second tester reran the first cases, which pass. On real nodes, some 10,000 messages of random allocations in a full memory showed no damage, leak or wrong value.
+But a party of over 2,000 seats ran out of gas if those seats' holds had lapsed. A page now drops its lapsed holds when it is opened, and not when it is saved. `and_so_is_one_whose_seats_holds_have_lapsed` fails without that.

@@ -16,3 +16,5 @@ The interface is as it was, so tools that read it need no change. Gatehouse's te
 
 **Independent attack.** A second tester found that the first fix had brought bug 16 back. A change to a cell's own item passed if another crate had the old item too. Now both descriptions are compared,
 and items that are alike are paired off one for one. `another_crates_item_of_the_same_name_hides_no_change` fails without that.
+
+A third tester found that this named a library's changed item only if none of the cell's own had changed, and that depending on both versions of a library hid the change. Both are mended, and are cases of the same test.

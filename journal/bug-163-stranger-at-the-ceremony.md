@@ -15,3 +15,5 @@
 **Independent attack.** In a second tester's rerun the ceremony ended in 1 s. But the fix had made a new bug: a place could be taken when its caller already thought the handshake done, and that caller never dialled again.
 That stopped a ceremony of 390 with no stranger. The listener now sends one byte when it has kept the connection, and the caller dials until it has read that. So all participants need a release that does this.
 `a_participant_dials_again_if_its_handshake_is_dropped_when_it_thinks_that_done` fails without it.
+
+In a third tester's rerun the ceremony of 390 finished, and so did three beside a stranger with many addresses.

@@ -15,3 +15,5 @@ No real machine was suspended.
 no test covers that, since the suspension must fall between two pages.
 
 **Limits.** A hypervisor that pauses a machine may stop this clock too. That was not tried.
+
+In a third tester's rerun no long read was wrongly called fresh, in only five imitated suspensions.

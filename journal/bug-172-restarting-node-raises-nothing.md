@@ -14,3 +14,5 @@ The same runs showed that `TopMakersFailing` fires for one dead node of four. Th
 
 **Independent attack.** In a second tester's rerun the alert fired after 64 s. A node that lived 12 or 25 s between stops still raised none, since most scrapes missed its absence.
 So the new alert `NodeRestarting` counts the resets of a counter, and has its case in the same test.
+
+In a third tester's rerun it fired for a node with lives of 12 s.

@@ -6,26 +6,41 @@ impl Interface {
     /// Describes each stored value or map of `old` that this module lacks, or reads as another type.
     pub fn stored_changes(&self, old: &Self) -> Vec<String> {
         // Two crates may use one name, so the items that are the same in both modules are paired off first.
-        let mut rest = self.clone();
-        let mut is_unpaired = |item: &&Item| {
-            let twin = rest.items.iter().position(|new| new == *item);
-            twin.map(|twin| rest.items.remove(twin)).is_none()
-        };
-        let unpaired: Vec<_> = old.items.iter().filter(&mut is_unpaired).collect();
-        let change = |item: &Item| match item {
+        let (mut rest, mut unpaired) = (self.clone(), Vec::new());
+        for item in &old.items {
+            match rest.items.iter().position(|new| new == item) {
+                Some(twin) => _ = rest.items.remove(twin),
+                None => unpaired.push(item),
+            }
+        }
+        let mut changes = Vec::from_iter(unpaired.into_iter().filter_map(|item| rest.stored_change(item)));
+        // A new item under an old name may be given the old bytes, even if some crate still has the old item.
+        for item in &old.items {
+            let has_namesake = match item {
+                Item::Value(old) => rest.value(&old.name).is_some(),
+                Item::Map(old) => rest.map(&old.name).is_some(),
+                _ => false,
+            };
+            let change = rest.stored_change(item).filter(|it| has_namesake && !changes.contains(it));
+            changes.extend(change);
+        }
+        changes
+    }
+
+    fn stored_change(&self, old: &Item) -> Option<String> {
+        match old {
             Item::Value(old) => {
-                let new = rest.value(&old.name).map(|new| &new.value);
+                let new = self.value(&old.name).map(|new| &new.value);
                 change(format!("the value `{}`", old.name), &old.value, new)
             }
             Item::Map(old) => {
-                let new = rest.map(&old.name);
+                let new = self.map(&old.name);
                 change(format!("the map `{}`", old.name), &old.value, new.map(|new| &new.value)).or_else(
                     || change(format!("the key of `{}`", old.name), &old.key, new.map(|new| &new.key)),
                 )
             }
             _ => None,
-        };
-        unpaired.into_iter().filter_map(change).collect()
+        }
     }
 
     /// The same for timers and answer handlers, whose arguments were written when the timer was set or the call was made.
@@ -40,11 +55,18 @@ impl Interface {
             .collect()
     }
 
-    /// Describes each method that both modules have with other types. A call names no module, so one that is under way would be misread.
+    /// Describes each method or answer handler that both modules have with other types. A call names no module, so one that is under way would be misread.
     pub fn call_changes(&self, old: &Self) -> Vec<String> {
         let changed = |item: &Item| {
-            let Item::Call(old) = item else { return None };
-            let new = self.call(&old.name)?;
+            let (old, new) = match item {
+                Item::Call(old) => (old, self.call(&old.name)?),
+                // It ends the calls that have forwarded, whatever has become of their methods.
+                Item::Answer(old) => self.items.iter().find_map(|new| match new {
+                    Item::Answer(new) if new.name == old.name => Some((old, new)),
+                    _ => None,
+                })?,
+                _ => return None,
+            };
             let parts = [
                 ("argument list", &old.args, &new.args),
                 ("reply", &old.reply, &new.reply),

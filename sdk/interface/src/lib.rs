@@ -78,7 +78,7 @@ impl Interface {
         Self::of_section(wasm, "tess.interface")
     }
 
-    /// What the module and its libraries store, and the arguments of its timers and answer handlers, with sets and maps told from lists.
+    /// What the module and its libraries store, and the types of its methods, timers and answer handlers, with sets and maps told from lists.
     /// It is only for comparing modules, and is empty for those of an older SDK.
     pub fn kept_by(wasm: &[u8]) -> Result<Self, Error> {
         Self::of_section(wasm, "tess.kept")

@@ -117,7 +117,7 @@ impl<'a> Handler<'a> {
             quote!(#kind),
             quote!(#name),
             quote!(&[("args", #args), ("reply", #reply), ("refusal", #refusal)]),
-            is_the_module() && matches!(self.kind, Kind::Answer | Kind::Timer),
+            is_the_module() && matches!(self.kind, Kind::Call | Kind::Answer | Kind::Timer),
         )
     }
 

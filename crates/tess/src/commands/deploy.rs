@@ -170,9 +170,11 @@ impl Deployment<'_> {
         // The second description covers libraries too, but cannot tell their items from the module's own. An older SDK wrote none.
         let changes = |compare: fn(&Interface, &Interface) -> Vec<String>| {
             let mut changes = compare(self.interface, &old);
-            if changes.is_empty() && !kept.items.is_empty() {
-                changes = compare(&kept, &old_kept);
+            if !kept.items.is_empty() {
+                changes.extend(compare(&kept, &old_kept));
             }
+            changes.sort();
+            changes.dedup();
             changes
         };
 
@@ -195,10 +197,10 @@ impl Deployment<'_> {
             self.name,
             waiting.join("\n  ")
         );
-        let calls = self.interface.call_changes(&old);
+        let calls = changes(Interface::call_changes);
         ensure!(
             calls.is_empty() || self.is_in_development,
-            "calls to {} that are under way, or that its older clients make, would be misread:\n  {}\nGive the changed methods new names. {FORCE}",
+            "calls to {} that are under way, or that its older clients make, would be misread:\n  {}\nGive the changed handlers new names, and keep the old answer handlers. {FORCE}",
             self.name,
             calls.join("\n  ")
         );

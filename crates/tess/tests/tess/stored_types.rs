@@ -187,15 +187,32 @@ async fn an_upgrade_that_would_misread_calls_under_way_is_refused_unless_they_ge
 async fn another_crates_item_of_the_same_name_hides_no_change() {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --nodes 1");
-    let signed = ACCOUNT.replace("u64", "i64");
+    let (signed, wider) = (ACCOUNT.replace("u64", "i64"), SEATS.replace("u16", "u32"));
     for (name, own, old, new_own, new) in [
         ("own", &[ACCOUNT][..], &[ACCOUNT, ACCOUNT][..], &[&*signed][..], [ACCOUNT, &signed]),
         ("copied", &[ACCOUNT], &[ACCOUNT], &[&signed], [ACCOUNT, &signed]),
+        ("both-versions", &[], &[ACCOUNT], &[], [ACCOUNT, &signed]),
+        ("beside-another", &[SEATS], &[SEATS, ACCOUNT], &[&*wider], [&wider, &signed]),
         ("library", &[], &[ACCOUNT, ACCOUNT], &[], [ACCOUNT, &signed]),
     ] {
         write_with_kept(&desk, own, old);
         desk.json(&format!("deploy bank.wasm --name {name}"));
         write_with_kept(&desk, new_own, &new);
         desk.expect(&format!("deploy bank.wasm --name {name}"), 1, "the value `account` was");
+    }
+}
+
+/// Bug 144. A call that has forwarded is ended by the answer handler, whatever has become of its method.
+#[tokio::test]
+async fn nor_may_an_answer_handler_give_another_type_than_its_callers_wait_for() {
+    const PAID: &str = r#"{"kind":"answer","name":"paid","args":{"struct":[]},"reply":"u64","refusal":"u8"}"#;
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[PAID]);
+    desk.json("deploy bank.wasm");
+
+    for (part, was, is) in [("reply", "u64", "i64"), ("refusal", "u8", "i8")] {
+        write(&desk, &[&PAID.replace(was, is)]);
+        desk.expect("deploy bank.wasm", 1, &format!("the {part} of `paid` was {was}"));
     }
 }

@@ -50,8 +50,7 @@ impl Chart {
     }
 
     pub(crate) fn save(self) {
-        for Open { number, mut page, .. } in self.open.into_iter().filter(|open| open.changed) {
-            page.drop_lapsed(self.now_us);
+        for Open { number, page, .. } in self.open.into_iter().filter(|open| open.changed) {
             store::put(&PAGES.key(&number), &page.to_bytes());
         }
     }
@@ -59,7 +58,9 @@ impl Chart {
     fn open(&mut self, seat: Seat) -> &mut Open {
         let number = seat / PAGE_SEATS;
         let index = self.open.iter().position(|open| open.number == number).unwrap_or_else(|| {
-            let page = store::get(&PAGES.key(&number)).map(|bytes| parse(&bytes)).unwrap_or_default();
+            let mut page = store::get(&PAGES.key(&number)).map(|bytes| parse(&bytes)).unwrap_or_default();
+            // In one pass, since taking them out seat by seat would cost more gas than a large party has.
+            page.drop_lapsed(self.now_us);
             self.open.push(Open { number, page, changed: false });
             self.open.len() - 1
         });

@@ -14,7 +14,11 @@ use crate::village::*;
 const SEATS: u32 = 10_000_000;
 
 fn stadium() -> Net {
-    let terms = Terms { seats: SEATS, limit: SEATS, price: 0, hold_us: u64::MAX / 2, ..TERMS };
+    stadium_with_holds_of(u64::MAX / 2)
+}
+
+fn stadium_with_holds_of(hold_us: u64) -> Net {
+    let terms = Terms { seats: SEATS, limit: SEATS, price: 0, hold_us, ..TERMS };
     let (mut net, ballast) = (Net::with_subnets(terms.subnets), Ballast { first_kib: 0, kib: 1 });
     net.create_at(stalls(), &Module::build("../section"), &(terms, ballast)).unwrap();
     let newcomers = Newcomers { first: ANN, holders: vec![holder(ANN)] };
@@ -70,6 +74,21 @@ fn the_section_with_most_pages_serves_a_party() {
 fn the_largest_party_is_served() {
     serves(HOLD_SEATS_MAX as u32, PARTY_PAGES_MAX, PAGE_SEATS);
     serves(HOLD_SEATS_MAX as u32, 16, PAGE_SEATS);
+}
+
+#[test]
+fn and_so_is_one_whose_seats_holds_have_lapsed() {
+    let mut net = stadium_with_holds_of(60_000_000);
+    for (page, parity) in (0..PARTY_PAGES_MAX).flat_map(|page| [(page, 0), (page, 1)]) {
+        let seats =
+            Vec::from_iter((page * PAGE_SEATS..(page + 1) * PAGE_SEATS).filter(|seat| seat % 2 == parity));
+        net.advance(Duration::from_millis(1));
+        assert_eq!(run(&mut net, "hold", &seats), Ok(()));
+    }
+    net.advance(Duration::from_secs(61));
+
+    let party = (0..PARTY_PAGES_MAX * PAGE_SEATS).filter(|seat| seat % PAGE_SEATS < 256 && seat % 2 == 0);
+    assert_eq!(run(&mut net, "hold", &Vec::from_iter(party.take(HOLD_SEATS_MAX))), Ok(()));
 }
 
 #[test]
