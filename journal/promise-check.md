@@ -418,3 +418,39 @@ A second run of it, to keep its record, failed and first showed bug 114. `floods
 | not checked | X24, X48, X53, X54, X57; the speed targets |
 
 B11 and P15 to P17 were judged by the project's own checker, and not by the outsider's. *Kept* means that these runs saw no breach. They did not attack what is left of the README's other known issues, which break some of these promises.
+
+## An eighth check, and testers of each part
+
+Four testers, who had written none of the code, had an hour with b746af0. One extended the outside check afresh, since the code of the last extensions had been lost, and checked every promise.
+The others took the core, the clients and the operator's tools, with checkers of their own. Seven more then attacked the fixes.
+
+**They found bugs 135 to 164 and 170 to 172**, and the simulator found 165, 166 and 173. Most were in the clients, the cell SDK and the operator's tools, which earlier checks had hardly tried.
+Several lost data or gave wrong answers: 138, 140, 143 to 145, 151, 156, 157 and 159. So the earlier verdicts of *kept* for B2, B7, P6, P12, P26, X7, X18 to X20 and X38 were too kind.
+The attacks found that the fixes of 142, 143, 144, 156 and 163 had made new bugs. Each bug's page says what was mended.
+
+The check of every promise made 183 runs, with about 0.9 million saved calls and 16,000 faults and repairs, mostly at a load average of 100 to 250 on 32 cores.
+No run forked, lost a saved call, gave a wrong certified answer or had a node crash. One pass of 71 runs kept 58.
+
+| Failed runs | Cause |
+|---|---|
+| `revoked`, `passrace`, `dice` | bugs 135, 136 and 137 |
+| `costly`; `stuck`; `endless`; `silentgw`; `allow3` | bugs 114; 42 and 107; 70 and 78; 125; 48 |
+| `slow3`, `delay2`, `disks4`; `guard4`, `guard13` | bugs 94; 29 |
+| `liars7`, `strag4`, `fastl4`, and new seeds of `black1`, `down1`, `down7` and `fast4` | stalls of 5.0 to 8.2 s, probably from bugs 29 and 92 on a starved machine. Each passed later at a lower load, which does not undo the miss |
+| `farclocks` | all clocks were an hour ahead, which is outside P14's assumption |
+| a new seed of `rot4` | a node dropped a retained height when its disk had just been damaged. The tester thinks the check wrong there, and left it |
+| `up5`, `tools`, `tangle2` | mistakes in the new runs, since mended |
+
+X24, X48, X53, X54, X57 and the speed targets were not checked.
+
+No limit or seed of the old check changed, but some workloads did, so that each run took under five minutes. Three runs were split, seven were shortened, and the two `guard` runs play only their harder half.
+So those are **less strict** than the runs of the same names above. Nobody else has read these changes.
+
+### Cost
+
+`onsale --subnets 4 --scale 0.25` with no faults, three times at each commit in turn, on a 32-core EPYC VM that ran nothing else. No run left an event unanswered or broke a promise. The runs with chaos have not been made.
+
+| Commit | Holds, ms (500) | Buys, ms (1,000) | Replicas' cores |
+|---|---|---|---|
+| 9ec18d6 | 377; 494; 296 | 750; 934; 626 | 21.9; 21.1; 22.2 |
+| 9fe5895 | **738; 1,009; 661** | **1,318; 1,620; 1,222** | 23.9; 23.8; 23.8 |
