@@ -18,3 +18,7 @@ In the tester's script, on a release build, the node now logs its warning, fails
 **Cost.** None while the disk keeps up. A node whose disk has been that far behind must fetch what it missed. It signs no new header meanwhile, so if f liars vote but withhold their shares, answers wait for its disk.
 Its peers keep the batches of all their pins, as for any node that is behind (J1). They took 240 to 350 MiB in that run, against 150.
 No vote or message has changed.
+
+**Independent attack.** A tester who did not write the fix reran the case on real processes. The node stayed under 180 MiB, warned, and failed `/readyz`. With hung or slow disks on one node, on two of seven, on each in turn and on all,
+calls were answered within 1.8 s of a quorum's disks being back, or 3.7 s after a power cut. A hung disk during an upgrade's stop or a backup was not tried.
+The cost above is real, and new. Among four nodes, one hung disk beside one liar that withheld its shares stopped all answers until the disk returned: for 26 s, twice, against 0.4 s before the fix. That takes f + 1 faults, so the fix stays.

@@ -580,3 +580,13 @@ An independent tester, who wrote neither change, read both.
 - `network.ts` is **as strict** as before, and `isCurrent` is needed for that. No assertion changed, and the cells make the requests that they made before. In a copy without `isCurrent`, 6 checks fail: three count requests or bytes, and three expect
   the replayed old state but get the true new one. The control of "not kept in the past" is among the latter, so without the option those tests would pass for the wrong reason.
   But the default `Cell` then met no bad gateway in `network.test.ts`. On that tester's advice, nine of its fault tests now run both ways, with their bodies unchanged. "when every gateway is dead or silent" passes both ways too, but would add a minute.
+
+## Healed links, and a node that returns to a busy subnet (bugs 165 and 149)
+
+An independent tester, who wrote neither change, read both.
+
+- **The simulator's healing** is **accepted**. The old check was wrong: at the healing, 40 links had over 2 s of the storm's backlog, which a real link would send at its new speed. The limit, its start, the storm and the seed are unchanged, and `calm` does nothing
+  unless the speed rises. It is lenient in one small way. On a busy link it also brings forward a message that has left the card and is only held by a meddler or a delay, though never to before the backlog's new end.
+- `a_node_that_is_not_needed_serves_steadily_within_20_s` was **not accepted** as it stood. Its first form asked for steady service from exactly 10 s, which is more than the target says. But its second checked nothing for 20 s, so a node that first served at 19 s would have passed.
+  In 51 simulated absences, of 1.5 to 23.5 s among 4, 7 and 13 nodes, the node first served by 9.5 s and steadily from 10.5 s. As that tester asked, the test now demands service within 10 s of the return, and without a break from 12 s to 26 s.
+  It passes with its five cases and its seed unchanged.

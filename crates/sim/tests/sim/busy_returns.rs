@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tess_protocol::CellId;
 use tess_protocol::api::Phase;
-use tess_replica::PeerMessage;
+use tess_replica::{Lane, PeerMessage};
 use tess_sim::{Setup, Sim};
 
-use crate::stories::{SECOND, add};
+use crate::stories::{SECOND, add, comes_back};
 
 /// Each message burns about 15 million gas, and sets a timer for another.
 const SPINNER: &str = r#"(module (import "tess" "set_timer" (func $timer (param i32 i32)))
@@ -53,15 +53,18 @@ fn a_busy_subnet_that_needs_a_node_which_was_away_answers_within_5_s() {
     }
 }
 
+/// It first serves within 10 s, and without a break from 12 s on.
 #[test]
 fn a_node_that_is_not_needed_serves_steadily_within_20_s() {
     for away in [3, 6, 9, 12, 18] {
         let (mut sim, _) = after_a_pause(4, away * SECOND);
 
-        sim.run_for(20 * SECOND);
+        let returned = sim.now();
+        comes_back(&mut sim, 3, 10 * SECOND);
+        sim.run_for(12 * SECOND - sim.now().since(returned));
 
         let is_behind = |sim: &Sim| sim.status(3).unwrap().phase != Phase::Serving;
-        assert!(!sim.run_until(6 * SECOND, is_behind), "{away} s away: {}", sim.describe());
+        assert!(!sim.run_until(14 * SECOND, is_behind), "{away} s away: {}", sim.describe());
     }
 }
 
@@ -84,4 +87,147 @@ fn a_peer_that_seems_to_trail_for_ever_costs_under_a_sixth_of_the_blocks() {
     let (usual, beside_it) = (blocks(Duration::ZERO), blocks(2 * SECOND));
 
     assert!((usual * 5 / 6..usual).contains(&beside_it), "{beside_it} of {usual}");
+}
+
+/// Each message of `go` writes so many new rows of 4 KB, and burns about 5,000 gas a turn. One of `repeat` also sets a timer for another.
+fn writer(rows: u32, turns: u32) -> Vec<u8> {
+    let text = format!(
+        r#"(module (import "tess" "set_timer" (func $timer (param i32 i32)))
+        (import "tess" "put" (func $put (param i32 i32 i32 i32)))
+        (import "tess" "get" (func $get (param i32 i32 i32 i32) (result i32)))
+        (memory (export "memory") 1) (global (export "__heap_base") i32 (i32.const 8192))
+        (data (i32.const 8) "\01\00\00\00t")
+        (func $go (export "call:go") (result i64) (local $rows i32) (local $turns i32)
+            (drop (call $get (i32.const 12) (i32.const 1) (i32.const 64) (i32.const 4)))
+            (loop
+                (i32.store (i32.const 64) (i32.add (i32.load (i32.const 64)) (i32.const 1)))
+                (call $put (i32.const 64) (i32.const 2) (i32.const 64) (i32.const 4000))
+                (br_if 0 (i32.ne (i32.const {rows}) (local.tee $rows (i32.add (local.get $rows) (i32.const 1))))))
+            (call $put (i32.const 12) (i32.const 1) (i32.const 64) (i32.const 4))
+            (loop
+                (drop (memory.grow (i32.const -1)))
+                (br_if 0 (i32.ne (i32.const {turns}) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
+            (i64.const 1))
+        (func (export "call:repeat") (export "timer:t") (result i64)
+            (call $timer (i32.const 0) (i32.const 17))
+            (call $go)))"#
+    );
+    wat::parse_str(text).unwrap()
+}
+
+/// With enough memory that no checkpoint is written for want of it.
+fn four_nodes() -> Sim {
+    Sim::new(Setup { nodes: 4, real_signatures: false, memory_budget_bytes: 256 << 20, ..Setup::default() })
+}
+
+fn spin(sim: &mut Sim, timers: u32) {
+    let spinner = sim.install(0, 2, &wat::parse_str(SPINNER).unwrap());
+    (0..timers).for_each(|_| sim.call::<()>(spinner, "go", &()));
+}
+
+fn pause_the_last_node(sim: &mut Sim, away: Duration) {
+    sim.pause([3]);
+    sim.run_for(away);
+    sim.resume([3]);
+}
+
+fn serves_within(sim: &mut Sim, limit: Duration) -> bool {
+    sim.run_until(limit, |sim| sim.status(3).is_some_and(|status| status.phase == Phase::Serving))
+}
+
+/// What is left of bug 149. Rule H6 keeps the node 1.5 s behind, which is more than the 12 heights of H5.
+#[test]
+#[should_panic(expected = "the node with the slow disk stays behind")]
+fn a_node_with_a_slow_disk_comes_back_to_a_busy_subnet() {
+    comes_back_with_slow_syncs(5, 4 * SLOW_SYNC);
+}
+
+/// A control. More timers make longer blocks, so that 1.5 s is only 10 heights.
+#[test]
+fn that_node_comes_back_if_the_blocks_are_fewer() {
+    comes_back_with_slow_syncs(32, 4 * SLOW_SYNC);
+}
+
+/// A control. Rule H6 slows a node only during a checkpoint.
+#[test]
+fn that_node_comes_back_if_only_its_log_is_slow() {
+    comes_back_with_slow_syncs(5, Duration::ZERO);
+}
+
+const SLOW_SYNC: Duration = Duration::from_millis(700);
+
+fn comes_back_with_slow_syncs(timers: u32, checkpoint: Duration) {
+    let mut sim = four_nodes();
+    spin(&mut sim, timers);
+    sim.slow([3], Lane::Log, SLOW_SYNC);
+    sim.slow([3], Lane::Checkpoint, checkpoint);
+    pause_the_last_node(&mut sim, 12 * SECOND);
+
+    let serves = serves_within(&mut sim, 10 * SECOND);
+
+    let lag = sim.status(0).unwrap().executed.above(sim.status(3).unwrap().executed);
+    assert!(lag < 32, "the node does not even follow the others\n{}", sim.describe());
+    assert!(serves, "the node with the slow disk stays behind, by {lag} blocks");
+}
+
+/// What is left of bug 149. The control without the writes is the first test of this file.
+#[test]
+#[should_panic(expected = "a short download kept the busy subnet waiting")]
+fn a_subnet_whose_busy_tenant_also_writes_answers_within_5_s_of_needing_a_node() {
+    answers_beside_a_writer(32, 3_000);
+}
+
+/// A control. These timers write more, but leave execution nearly idle.
+#[test]
+fn that_subnet_answers_if_its_tenant_only_writes() {
+    answers_beside_a_writer(4, 1);
+}
+
+fn answers_beside_a_writer(timers: u32, turns: u32) {
+    let mut sim = four_nodes();
+    let (cell, writer) = (sim.install_probe(0, 1), sim.install(0, 2, &writer(10, turns)));
+    (0..timers).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    let before = sim.metric(0, "tess_messages_total");
+    pause_the_last_node(&mut sim, 16 * SECOND);
+    let missed_bytes = (sim.metric(0, "tess_messages_total") - before) * 10 * 4_000;
+    // So this is not bug 29.
+    assert!(
+        (35_000_000..60_000_000).contains(&missed_bytes),
+        "a link should carry {missed_bytes} bytes in 1 s"
+    );
+
+    sim.kill([0]);
+    let began = sim.now();
+    add(&mut sim, cell, 1);
+
+    let waited = sim.now().since(began);
+    assert!(waited < 5 * SECOND, "a short download kept the busy subnet waiting for {waited:?}");
+}
+
+/// What is left of bug 149. The timers write nothing, so there is no more to fetch than in the control.
+#[test]
+#[should_panic(expected = "the wiped node is still fetching")]
+fn a_wiped_node_of_a_busy_subnet_serves_within_30_s() {
+    serves_after_a_wipe_of_200_mb(32);
+}
+
+/// A control.
+#[test]
+fn that_wiped_node_serves_if_the_subnet_is_idle() {
+    serves_after_a_wipe_of_200_mb(0);
+}
+
+fn serves_after_a_wipe_of_200_mb(timers: u32) {
+    let mut sim = four_nodes();
+    let filler = sim.install(0, 1, &writer(500, 1));
+    (0..100).for_each(|_| sim.call::<()>(filler, "go", &()));
+    spin(&mut sim, timers);
+    pause_the_last_node(&mut sim, 12 * SECOND);
+    sim.wipe([3]);
+
+    let serves = serves_within(&mut sim, 30 * SECOND);
+
+    let fetched_mb = sim.metric(3, "tess_snapshot_received_bytes_total") / 1_000_000;
+    assert!(fetched_mb > 0, "the story needs a download");
+    assert!(serves, "the wiped node is still fetching, with {fetched_mb} MB");
 }
