@@ -32,3 +32,6 @@ The default `Cell`'s extra reads cost most when every gateway is silent, since e
 
 A third tester renamed a method, as the refusal advises. A call that had already forwarded was then ended in the new type, and its calling cell stored 0 for 490. An answer handler's reply and refusal are now compared too.
 `nor_may_an_answer_handler_give_another_type_than_its_callers_wait_for` fails without that. Methods are also in `tess.kept` now, so that an argument cannot go from a list to a map.
+
+A fourth tester found the same on the caller's side: nothing described the types in an answer handler's `Answer`, so a caller that moved to the renamed method misread an answer that was under way. `tess.kept` has them now.
+`nor_may_it_take_another_type_than_it_is_about_to_be_given` fails without that. Nobody has attacked this last change. The comparison also refuses some harmless upgrades, such as a reply that goes from a list to a set.

@@ -19,3 +19,6 @@ They say nothing of what an earlier life signed. The signer's model has always s
 some accidental slack if more than f nodes had forgotten at once.
 
 A node that is quick to catch up on an idle subnet still waits for a block above W. So does one to which a liar reports the very round that it has reached when it starts. That is at most the two rounds that "Old disks" gives as the price.
+
+**Independent attack.** A second tester found nothing. On subnets of four and seven, 208 real nodes were wiped, rewound or restarted, and then paused, cut off or slowed. No first answer was older than what had been certified before that start.
+790 unscripted seeds and 80 ordeals passed. The model covers the new order, but it runs `VoteRules` and not `Signer`, so the own report rests on the two new tests and the simulator.

@@ -61,6 +61,15 @@ pub trait Stored {
     const TYPES: Fields;
 }
 
+/// The last parameter of an answer handler, as the description sees it.
+pub trait Awaited {
+    const TYPE: Type;
+}
+
+impl<R: Describe, E: Describe> Awaited for crate::Answer<R, E> {
+    const TYPE: Type = Type::Enum(&[("Reply", R::TYPE), ("Refused", E::TYPE)]);
+}
+
 /// One line of the description: a handler, or something stored.
 pub struct Item {
     pub kind: &'static str,

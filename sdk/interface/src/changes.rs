@@ -72,8 +72,10 @@ impl Interface {
                 ("reply", &old.reply, &new.reply),
                 ("refusal", &old.refusal, &new.refusal),
             ];
+            let awaited = old.awaited.as_ref().zip(new.awaited.as_ref()).map(|(was, is)| ("answer", was, is));
             parts
                 .into_iter()
+                .chain(awaited)
                 .find_map(|(part, was, is)| change(format!("the {part} of `{}`", old.name), was, Some(is)))
         };
         old.items.iter().filter_map(changed).collect()

@@ -47,6 +47,9 @@ pub struct Handler {
     pub args: Type,
     pub reply: Type,
     pub refusal: Type,
+    /// What an answer handler takes from its callee. Only [`Interface::kept_by`] has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited: Option<Type>,
 }
 
 /// Stored under the bytes of its name.

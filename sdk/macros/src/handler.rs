@@ -113,10 +113,13 @@ impl<'a> Handler<'a> {
         let reply = type_of(quote!(<#output as ::tess_cell::Ends>::Reply));
         let refusal = type_of(quote!(<#output as ::tess_cell::Ends>::Refusal));
         let args = quote!(::tess_cell::Type::Struct(&[#((#names, #types)),*]));
+        let roles = quote!(("args", #args), ("reply", #reply), ("refusal", #refusal));
+        let awaited =
+            self.answer.map(|it| quote!(("awaited", <#it as ::tess_cell::expansion::Awaited>::TYPE)));
         describe(
             quote!(#kind),
             quote!(#name),
-            quote!(&[("args", #args), ("reply", #reply), ("refusal", #refusal)]),
+            [quote!(&[#roles]), quote!(&[#roles, #awaited])],
             is_the_module() && matches!(self.kind, Kind::Call | Kind::Answer | Kind::Timer),
         )
     }

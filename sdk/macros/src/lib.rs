@@ -53,8 +53,12 @@ pub fn stored(options: TokenStream, item: TokenStream) -> TokenStream {
         let syn::ItemConst { ident, ty, .. } = &constant;
         let stored = quote!(<#ty as ::tess_cell::expansion::Stored>);
         // A library's items are in the same store as the module's own.
-        let description =
-            describe(quote!(#stored::KIND), quote!(#ident.name()), quote!(#stored::TYPES), is_for_a_module());
+        let description = describe(
+            quote!(#stored::KIND),
+            quote!(#ident.name()),
+            [(); 2].map(|()| quote!(#stored::TYPES)),
+            is_for_a_module(),
+        );
         Ok(quote!(#constant #description))
     })
 }
@@ -96,14 +100,14 @@ fn with_attribute_if(is_wanted: bool, attribute: Tokens, item: Tokens) -> Tokens
 }
 
 /// Adds a line to the interface, and if `is_kept` to the description of the bytes that outlast an upgrade. The linker joins sections of one name.
-fn describe(kind: Tokens, name: Tokens, types: Tokens, is_kept: bool) -> Tokens {
-    let line = |is_wanted, section: &str, is_exact: bool| {
+fn describe(kind: Tokens, name: Tokens, [types, kept_types]: [Tokens; 2], is_kept: bool) -> Tokens {
+    let line = |is_wanted, section: &str, types: Tokens, is_exact: bool| {
         let item = quote!(::tess_cell::expansion::Item { kind: #kind, name: #name, types: #types, is_exact: #is_exact });
         let line = quote!(static __DESCRIPTION: [u8; #item.json_len()] = #item.json(););
         with_attribute_if(is_wanted, quote!(link_section = #section), line)
     };
     let (interface, kept) =
-        (line(is_the_module(), "tess.interface", false), line(is_kept, "tess.kept", true));
+        (line(is_the_module(), "tess.interface", types, false), line(is_kept, "tess.kept", kept_types, true));
     quote!(#interface #kept)
 }
 

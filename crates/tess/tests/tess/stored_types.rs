@@ -216,3 +216,19 @@ async fn nor_may_an_answer_handler_give_another_type_than_its_callers_wait_for()
         desk.expect("deploy bank.wasm", 1, &format!("the {part} of `paid` was {was}"));
     }
 }
+
+/// Bug 144. The callee may be about to answer in the old type.
+#[tokio::test]
+async fn nor_may_it_take_another_type_than_it_is_about_to_be_given() {
+    let (desk, _room, mut wasm) = (Desk::new(), room().await, borrower());
+    let _up = desk.start("up --nodes 1");
+    fs::write(desk.path("till.wasm"), &wasm).unwrap();
+    desk.json("deploy till.wasm");
+
+    let (old, new) = (br#"["Reply","u16"]"#, br#"["Reply","i16"]"#);
+    let at = wasm.windows(old.len()).position(|it| it == old).expect("the answer is not described");
+    wasm[at..at + old.len()].copy_from_slice(new);
+    fs::write(desk.path("till.wasm"), wasm).unwrap();
+
+    desk.expect("deploy till.wasm", 1, "the answer of `counted` was");
+}

@@ -12,6 +12,9 @@ use tess_cell::prelude::*;
 #[stored]
 pub const MEMBERS: Value<BTreeSet<u32>> = Value::new("members");
 
+#[answer]
+fn counted(_answer: Answer<u16, i16>) {}
+
 #[call]
 fn pay() -> Step<()> {
     TILL.set(&90);
