@@ -240,6 +240,25 @@ fn liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle() {
     }
 }
 
+/// Bug 174. The first case of the test above, with other beacons.
+#[test]
+#[should_panic(expected = "a run of lying makers")]
+fn nor_can_they_hold_calls_across_for_a_second_whatever_the_beacon() {
+    for seed in 1..=24 {
+        let mut sim = Sim::new(Setup { seed, subnets: 2, real_signatures: false, ..Setup::default() });
+        let (here, there) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
+        sim.collude(&[17, 18, 19, 20], Strategy::STARVE);
+
+        let waits = waits_beside_bulk(&mut sim, here, there, 0);
+
+        assert!(
+            waits[198] < SECOND,
+            "with seed {seed}, a run of lying makers held calls for {:?}",
+            waits[198]
+        );
+    }
+}
+
 /// Each liar at the source sends one large slice, and from then on only answers watches.
 #[test]
 fn liars_that_announce_slices_and_never_send_them_are_replaced() {
