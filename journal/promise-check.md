@@ -424,7 +424,7 @@ B11 and P15 to P17 were judged by the project's own checker, and not by the outs
 Four testers, who had written none of the code, had an hour with b746af0. One extended the outside check afresh, since the code of the last extensions had been lost, and checked every promise.
 The others took the core, the clients and the operator's tools, with checkers of their own. Seven more then attacked the fixes.
 
-**They found bugs 135 to 164 and 170 to 172**, and the simulator found 165, 166 and 173. Most were in the clients, the cell SDK and the operator's tools, which earlier checks had hardly tried.
+**They found bugs 135 to 164 and 170 to 172**, and the simulator found 165, 166, 173 and 174. Most were in the clients, the cell SDK and the operator's tools, which earlier checks had hardly tried.
 Several lost data or gave wrong answers: 138, 140, 143 to 145, 151, 156, 157 and 159. So the earlier verdicts of *kept* for B2, B7, P6, P12, P26, X7, X18 to X20 and X38 were too kind.
 The attacks found that the fixes of 142, 143, 144, 156 and 163 had made new bugs. Each bug's page says what was mended.
 
@@ -445,6 +445,19 @@ X24, X48, X53, X54, X57 and the speed targets were not checked.
 
 No limit or seed of the old check changed, but some workloads did, so that each run took under five minutes. Three runs were split, seven were shortened, and the two `guard` runs play only their harder half.
 So those are **less strict** than the runs of the same names above. Nobody else has read these changes.
+
+### After the fixes
+
+All 81 runs were played once more at cc76057, at a load average of 9 to 100. Only the comparison of modules in `tess deploy`, and its description, changed after that. **72 were kept**, among them `revoked`, `passrace`, `dice`, both `guard` runs and the upgrades.
+No run forked, lost a saved call or gave a wrong certified answer. This check does not cover most of what the other testers had found; their own cases were rerun.
+
+| Failed runs | Cause |
+|---|---|
+| `slow3`, `delay2`, `disks4`; `stuck`; `endless`; `silentgw`; `allow3` | bugs 94; 42 and 107; 70; 125; 48 |
+| `costly` | three users waited 28 s at a load of 85, and none of the three was refused. It is probably what is left of bug 114, and was not traced |
+| `damage1` | X11, four times: a retained height was dropped within 10 s. In the two that were traced, that node had just found its planted damage and forgotten its state, as in `rot4` above. It refused the read, and gave no wrong answer |
+
+At that commit 1,500 new seeds passed, and so did 400 of `--unscripted` and 200 of `--ordeals`.
 
 ### Cost
 
