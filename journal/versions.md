@@ -75,3 +75,8 @@ folder look older by renaming its mark. A field that is added now goes at the en
 | the client API | `CallFor` is a new request. Gateways send it unless they know that the tenant has 8 GiB of storage or more, so they are upgraded after the nodes | [48](bug-48-outcome-allowance.md) |
 
 Streams are as they were. A checkpoint's records are too, but in another order ([bug 79](bug-79-one-message-waits-for-the-disk.md)), and old checkpoints are read as they are.
+
+## What version 9 changed
+
+| Part | Change | Bugs |
+|---|---|---|
