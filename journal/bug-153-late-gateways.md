@@ -10,7 +10,16 @@
 
 **Cost.** A new client asks every listed gateway once.
 
-**Open.** The Rust client uses only the first 64 gateways of a network file, since its sets of sources have 64 bits. Behind 64 dead ones it is not served.
-`and_so_does_one_behind_64_dead_ones` is expected to fail. A fix is left to try: to give a dead source's place to a gateway that has none.
-
 **Independent attack.** A second tester's rerun passed, and so did a good gateway behind 63 that refused or were silent.
+
+## Beyond 64 gateways
+
+**Cause.** The client used only the first 64 gateways of a network file, since its sets of sources have 64 bits. Behind 64 dead ones it was not served.
+
+**Fix.** The 64 are now places, and the other gateways are spares. While requests are not being served, the unreachable places and eight more change hands each second,
+and one overdue request goes to every gateway that has not had it. The others follow it to the gateway that answers. Nothing changes for a list of 64 or fewer.
+
+**Tests.** `and_so_does_one_behind_64_dead_ones` was the expected failure. `and_so_does_one_behind_100_that_open_a_socket_and_say_nothing` takes about 20 s.
+
+**Cost.** With over 64 gateways no rejection is believed, since the one honest gateway may be a spare. Such a request ends at its timeout, as it already did if a listed gateway was down.
+A request that waits 2 s, for whatever reason, then costs such a client up to 64 copies and eight dials a second.

@@ -16,6 +16,8 @@ use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a second gateway has to show its certificate, after the first.
 const SECOND_GATEWAY_WAIT: Duration = Duration::from_secs(2);
+/// How long the gateways that have places are waited for, before those that have been given places since are asked too.
+const ROUND_WITH_SPARES: Duration = Duration::from_secs(4);
 
 impl ConnectionPool {
     /// The node's certificate of a recent height, or its newest, verified. `None` if it says it has none.
@@ -87,7 +89,8 @@ impl ConnectionPool {
         let needed = sources.witnesses_min();
         let mut trouble = Trouble::NoReplica(subnet);
         loop {
-            let pool = self.with_timeout(self.timeout().saturating_sub(started.elapsed()));
+            let left = self.timeout().saturating_sub(started.elapsed());
+            let pool = self.with_timeout(if sources.has_spares { left.min(ROUND_WITH_SPARES) } else { left });
             let ask = |index| pool.certificate(NodeId { subnet, index }, None);
             let answers: FuturesUnordered<_> = (0..sources.count as u8).map(NodeIndex).map(ask).collect();
             let mut answers = pin!(answers.filter_map(async |answer| answer.ok().flatten()));

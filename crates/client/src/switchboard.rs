@@ -1,5 +1,7 @@
 //! The task that gives one subnet's dispatcher a clock and sockets.
 
+use std::collections::VecDeque;
+use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,6 +24,8 @@ const EVENTS_QUEUED_MAX: usize = 64;
 /// A frame is closed once it passes this. With the largest call on top, it is still a legal one.
 const FRAME_BYTES: usize = 256 * 1024;
 const IDLE_WAKE: Duration = Duration::from_secs(60);
+/// How often spare gateways can be given places.
+const SPARES_TURN: Duration = Duration::from_secs(1);
 
 pub(crate) struct Order {
     pub(crate) job: Job,
@@ -32,9 +36,15 @@ struct Switchboard {
     dispatcher: Dispatcher,
     urls: Vec<String>,
     states: Arc<[SourceState]>,
-    /// Each is opened when it is first needed.
+    /// The server in each of the dispatcher's places, as an index of `urls` and `states`.
+    places: Vec<usize>,
+    /// The servers that have no place, the longest waiting first.
+    spares: VecDeque<usize>,
+    /// How many turns the spares have had, and when the next is due.
+    spares_turn: (usize, Time),
+    /// One for each place. Each is opened when it is first needed.
     links: Vec<Option<Link>>,
-    events: mpsc::Sender<(NodeIndex, Event)>,
+    events: mpsc::Sender<(usize, Event)>,
     budget: Arc<PoolBudget>,
     linger: Duration,
     epoch: Instant,
@@ -45,6 +55,7 @@ struct Switchboard {
 /// The task ends when every sender is gone and its work is done.
 pub(crate) fn spawn(
     dispatcher: Dispatcher,
+    places: usize,
     urls: Vec<String>,
     states: Arc<[SourceState]>,
     budget: Arc<PoolBudget>,
@@ -54,7 +65,10 @@ pub(crate) fn spawn(
     let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
     let switchboard = Switchboard {
         dispatcher,
-        links: urls.iter().map(|_| None).collect(),
+        places: (0..places).collect(),
+        spares: (places..urls.len()).collect(),
+        spares_turn: (0, Time::default() + SPARES_TURN),
+        links: (0..places).map(|_| None).collect(),
         urls,
         states,
         events,
@@ -71,7 +85,7 @@ impl Switchboard {
     async fn run(
         mut self,
         mut orders: mpsc::UnboundedReceiver<Order>,
-        mut inbox: mpsc::Receiver<(NodeIndex, Event)>,
+        mut inbox: mpsc::Receiver<(usize, Event)>,
     ) {
         let mut alarm = pin!(sleep_until(clock::for_timers(self.epoch)));
         loop {
@@ -82,22 +96,22 @@ impl Switchboard {
             // Not listening for orders while it lingers spares their senders a wake-up each.
             let now = self.now();
             let is_lingering = now < self.lingers_until || self.dispatcher.outboxes().next().is_some();
-            let wake = if is_lingering { self.lingers_until } else { self.dispatcher.deadline() };
+            let wake = if is_lingering { self.lingers_until } else { self.deadline() };
             let wake = clock::for_timers(self.epoch + Duration::from_micros(wake.min(now + IDLE_WAKE).0));
             if alarm.deadline() != wake {
                 alarm.as_mut().reset(wake);
             }
             let takes_orders = expects_orders && !is_lingering;
             tokio::select! {
-                Some((replica, event)) = inbox.recv() => self.handle(replica, event),
+                Some((server, event)) = inbox.recv() => self.handle(server, event),
                 order = orders.recv(), if takes_orders => order.into_iter().for_each(|order| self.submit(order)),
                 () = &mut alarm => {}
             }
 
             // Answers before timers, or a stall in this process would be blamed on the replicas.
             for _ in 0..inbox.len() {
-                if let Ok((replica, event)) = inbox.try_recv() {
-                    self.handle(replica, event);
+                if let Ok((server, event)) = inbox.try_recv() {
+                    self.handle(server, event);
                 }
             }
             let now = self.now();
@@ -108,6 +122,7 @@ impl Switchboard {
                     }
                 }
                 self.dispatcher.tick(now);
+                self.give_spares_a_turn(now);
                 self.flush(now);
             }
         }
@@ -118,8 +133,30 @@ impl Switchboard {
         self.dispatcher.submit(now, job, now + timeout);
     }
 
-    fn handle(&mut self, replica: NodeIndex, event: Event) {
-        let (now, state) = (self.now(), &self.states[usize::from(replica.0)]);
+    fn deadline(&self) -> Time {
+        let has_no_turns = self.spares.is_empty() || self.dispatcher.is_idle();
+        self.dispatcher.deadline().min(if has_no_turns { Time::NEVER } else { self.spares_turn.1 })
+    }
+
+    fn give_spares_a_turn(&mut self, now: Time) {
+        let (turn, due) = self.spares_turn;
+        if self.spares.is_empty() || now < due {
+            return;
+        }
+        self.spares_turn = (turn + 1, now + SPARES_TURN);
+        for place in self.dispatcher.places_to_vacate(now, turn).iter() {
+            let (index, Some(spare)) = (usize::from(place.0), self.spares.pop_front()) else { return };
+            self.spares.push_back(mem::replace(&mut self.places[index], spare));
+            self.links[index] = None;
+            self.dispatcher.replaced(now, place);
+        }
+        self.dispatcher.search_for_a_good_gateway(now, turn);
+    }
+
+    fn handle(&mut self, server: usize, event: Event) {
+        // It may have lost its place while the event waited.
+        let Some(place) = self.places.iter().position(|holder| *holder == server) else { return };
+        let (now, replica, state) = (self.now(), NodeIndex(place as u8), &self.states[server]);
         match event {
             Event::Connected => self.dispatcher.connected(replica),
             Event::Disconnected(reason) => {
@@ -137,8 +174,9 @@ impl Switchboard {
     fn flush(&mut self, now: Time) {
         for (replica, requests) in self.dispatcher.outboxes() {
             let index = usize::from(replica.0);
+            let server = self.places[index];
             let open =
-                || Link::open(replica, self.urls[index].clone(), self.events.clone(), self.budget.clone());
+                || Link::open(server, self.urls[server].clone(), self.events.clone(), self.budget.clone());
             let link = self.links[index].get_or_insert_with(open);
             let mut rest = requests.as_slice();
             while !rest.is_empty() {

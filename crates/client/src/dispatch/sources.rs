@@ -1,6 +1,7 @@
 //! The servers that a dispatcher can ask.
 
 use tess_protocol::Subnet;
+use tess_protocol::limits::SUBNET_NODES_MAX;
 
 /// A subnet's replicas, or some gateways. Either way they are numbered from 0.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +17,8 @@ pub struct Sources {
     /// sender hedges to another gateway would meet the same faulty replica again.
     pub(super) seed: u64,
     pub(crate) are_gateways: bool,
+    /// Whether more gateways are listed than have a place among the sources.
+    pub(crate) has_spares: bool,
 }
 
 /// How many sources get new requests.
@@ -36,6 +39,7 @@ impl Sources {
             active: Active::Fixed(count),
             seed: 0,
             are_gateways: false,
+            has_spares: false,
         }
     }
 
@@ -54,12 +58,26 @@ impl Sources {
 
     /// Gateways that get past faulty replicas themselves, so one at a time is enough.
     pub fn gateways(count: usize, seed: u64) -> Self {
-        Self { count, faults: 0, rejecters_min: 1, active: Active::Fixed(1), seed, are_gateways: true }
+        Self {
+            count,
+            faults: 0,
+            rejecters_min: 1,
+            active: Active::Fixed(1),
+            seed,
+            are_gateways: true,
+            has_spares: false,
+        }
     }
 
     /// Anyone's gateways. Of three or more, one is expected to be dead or lying, and all but one may be.
-    pub fn untrusted_gateways(count: usize, seed: u64) -> Self {
-        Self { faults: usize::from(count >= 3), rejecters_min: count, ..Self::gateways(count, seed) }
+    pub fn untrusted_gateways(listed: usize, seed: u64) -> Self {
+        let (count, has_spares) = (listed.min(SUBNET_NODES_MAX), listed > SUBNET_NODES_MAX);
+        Self {
+            faults: usize::from(count >= 3),
+            rejecters_min: count,
+            has_spares,
+            ..Self::gateways(count, seed)
+        }
     }
 
     /// How many must show their newest certificate before the newest of those is taken for the subnet's. An honest

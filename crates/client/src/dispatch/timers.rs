@@ -140,10 +140,11 @@ impl Dispatcher {
         };
         // A single copy is best spent on a replica that is known to work, since the others may have failed too.
         let working = self.health.latest(pending.work.kind()).minus(pending.tried);
+        let is_new_call = matches!(pending.work, Work::Call { accepted: None, .. });
+        let follows_a_search = self.sources.has_spares && pending.exact_height().is_none();
         if copies == 1
             && !working.is_empty()
-            && !pending.waiting_on.is_empty()
-            && matches!(pending.work, Work::Call { accepted: None, .. })
+            && (follows_a_search || is_new_call && !pending.waiting_on.is_empty())
         {
             self.send(now, tag, pending, working);
         } else if copies > 0 {

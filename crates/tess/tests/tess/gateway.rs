@@ -449,11 +449,29 @@ async fn a_client_starts_through_a_gateway_that_is_listed_after_more_dead_ones_t
 }
 
 #[tokio::test]
-#[should_panic(expected = "can be reached and believed")]
 async fn and_so_does_one_behind_64_dead_ones() {
     let (site, _gateway) = behind_dead_gateways(64).await;
 
     site.json("call counter add 5 --via-gateways --timeout 10");
+}
+
+#[tokio::test]
+async fn and_so_does_one_behind_100_that_open_a_socket_and_say_nothing() {
+    let (site, _gateway) = behind_dead_gateways(100).await;
+    for address in &site.cluster.network().gateways[..100] {
+        let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+        tokio::spawn(async move {
+            let mut sockets = Vec::new();
+            while let Ok((socket, _)) = listener.accept().await {
+                sockets.push(tokio_tungstenite::accept_async(socket).await);
+            }
+        });
+    }
+
+    let call =
+        tokio::task::spawn_blocking(move || site.json("call counter add 5 --via-gateways --timeout 60"));
+
+    assert_eq!(call.await.unwrap()["value"], 5);
 }
 
 async fn behind_dead_gateways(dead: u8) -> (crate::site::Site, Gateway) {

@@ -1,0 +1,74 @@
+//! Sources are numbered by their places, of which there are 64. If more gateways are listed, the rest are spares, and
+//! take turns at the places for as long as requests are not being served.
+
+use std::time::Duration;
+
+use tess_protocol::{Height, NodeIndex, NodeSet, Time};
+
+use super::Dispatcher;
+use super::job::{Pending, Work};
+
+/// A request that has waited this long may have met bad gateways alone.
+const OVERDUE: Duration = Duration::from_secs(2);
+/// A subscription has no start to measure from, so it is overdue once this many sources have had it in vain.
+const OVERDUE_COPIES: usize = 3;
+/// How many places change hands in a turn, beside the unreachable ones. A gateway keeps its place for eight turns.
+const PLACES_A_TURN: usize = 8;
+
+impl Dispatcher {
+    /// The places to give to spares in this turn. A liar can seem well in every way, so no place is kept for its record.
+    pub(crate) fn places_to_vacate(&self, now: Time, turn: usize) -> NodeSet {
+        let is_served = self.verifier.newest(self.subnet) > Height::GENESIS
+            && !self.health.usable().is_empty()
+            && !self.pending.values().any(|pending| is_overdue(now, pending));
+        let is_due = |place: &NodeIndex| {
+            usize::from(place.0) / PLACES_A_TURN == turn % self.sources.count.div_ceil(PLACES_A_TURN)
+                || !self.health.reachable().contains(*place)
+        };
+        (0..self.sources.count as u8).map(NodeIndex).filter(|place| !is_served && is_due(place)).collect()
+    }
+
+    /// Another gateway has taken this place.
+    pub(crate) fn replaced(&mut self, now: Time, place: NodeIndex) {
+        self.outboxes[usize::from(place.0)].clear();
+        self.retained.values_mut().for_each(|(retainers, _)| *retainers = retainers.without(place));
+        self.disconnected(now, place);
+        self.health.forget(place);
+        for pending in self.pending.values_mut() {
+            pending.tried = pending.tried.without(place);
+            pending.stale_from = pending.stale_from.without(place);
+            pending.refusals.retain(|(refuser, _)| *refuser != place);
+        }
+    }
+
+    /// Sends one overdue request to every gateway that has not had it, since hedges would reach few of them before they lose
+    /// their places. The others follow it to the gateway that answers. Sending them all so would multiply an overload.
+    pub(crate) fn search_for_a_good_gateway(&mut self, now: Time, turn: usize) {
+        let can_search = |pending: &Pending| match pending.work {
+            Work::Call { accepted: None, .. } | Work::Read { .. } => pending.exact_height().is_none(),
+            _ => false,
+        };
+        let overdue = self.pending.iter().filter(|(_, it)| can_search(it) && is_overdue(now, it));
+        let mut overdue: Vec<_> = overdue.map(|(tag, pending)| (pending.serial, *tag)).collect();
+        overdue.sort_unstable();
+        // A call cannot run before the calls with lower nonces, so every second turn is the oldest request's.
+        let nth = if turn.is_multiple_of(2) { 0 } else { turn / 2 % overdue.len().max(1) };
+        let Some((tag, pending)) = overdue.get(nth).and_then(|(_, tag)| self.pending.remove_entry(tag))
+        else {
+            return;
+        };
+        let untried = self.health.usable().minus(pending.tried);
+        if untried.is_empty() {
+            self.pending.insert(tag, pending);
+        } else {
+            self.send(now, tag, pending, untried);
+        }
+    }
+}
+
+fn is_overdue(now: Time, pending: &Pending) -> bool {
+    match pending.work {
+        Work::Subscribe { .. } => pending.copies > OVERDUE_COPIES,
+        _ => now.since(pending.started) >= OVERDUE,
+    }
+}
