@@ -80,3 +80,6 @@ Streams are as they were. A checkpoint's records are too, but in another order (
 
 | Part | Change | Bugs |
 |---|---|---|
+| calls | A call may name the type of its arguments, behind a mark that was no valid method's length. Gateways must be upgraded before clients send such calls | [144](bug-144-decoded-by-another-module.md) |
+| what a block does | Such a call fails without running if its method takes another type, and its reply or refusal starts with the digest of its own type (I7) | 144 |
+| rows and streams | A receipt says in the top bit of its number whether its call is typed. That bit was 0, and other subnets only carry it | 144 |

@@ -46,6 +46,10 @@ impl Runner<'_> {
         if call.sender() != self.traffic().account(tenant).terms.owner {
             return Err(invalid("the tenant has a new owner"));
         }
+        // Rule I7. A manager describes no method.
+        if call.args_type().is_some() {
+            return Err(Failure::other_types());
+        }
         self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN if tenant != TenantId::OPERATOR => {
@@ -211,8 +215,14 @@ impl Runner<'_> {
         if self.traffic().state.get(&keys::module(tenant, &module)).is_none() {
             return Err(invalid(format!("the tenant has not deployed module {module} on this subnet")));
         }
-        let task =
-            Task { module, entry, args, caller: Caller::Client(call.sender()), limit: StorageLimit::Quota };
+        let task = Task {
+            module,
+            entry,
+            args,
+            args_type: None,
+            caller: Caller::Client(call.sender()),
+            limit: StorageLimit::Quota,
+        };
         Ok(self.has_entry(tenant, module, entry)?.then_some(task))
     }
 

@@ -3,12 +3,12 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, SignedCall, TenantId, keys};
+use tess_protocol::{Caller, Failure, SignedCall, TenantId, TypeDigest, keys};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
 
 use crate::resident::ResidentModules;
-use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox};
+use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
 use crate::world::{StorageLimit, World, pay_for_disk};
 use crate::{logs, suspension};
 
@@ -26,6 +26,8 @@ pub(crate) struct Task<'a> {
     pub(crate) module: Hash,
     pub(crate) entry: Entry<'a>,
     pub(crate) args: &'a [u8],
+    /// The type that a client says its arguments have.
+    pub(crate) args_type: Option<TypeDigest>,
     pub(crate) caller: Caller,
     pub(crate) limit: StorageLimit,
 }
@@ -95,8 +97,9 @@ impl<'a> Runner<'a> {
         traffic.begin_trial(call)?;
         traffic.begin(slot, message);
         let (module, caller) = (traffic.row(slot).summary.module, Caller::Client(call.sender()));
-        let (entry, args) = (Entry::Call(call.method()), call.args());
-        let ending = self.invoke(slot, Task { module, entry, args, caller, limit: StorageLimit::Quota });
+        let (entry, args, args_type) = (Entry::Call(call.method()), call.args(), call.args_type());
+        let ending =
+            self.invoke(slot, Task { module, entry, args, args_type, caller, limit: StorageLimit::Quota });
         let world = self.world();
         let must_wait = world.awaited_room(&ending).is_some();
         world.undo();
@@ -134,7 +137,8 @@ impl<'a> Runner<'a> {
             Body::Client(_) | Body::Timer { .. } => StorageLimit::Quota,
         };
         way_back.follows_an_answer = limit == StorageLimit::None;
-        let ending = self.invoke_or_clean_up(slot, Task { module, entry, args, caller, limit });
+        let args_type = if let Body::Client(call) = body { call.args_type() } else { None };
+        let ending = self.invoke_or_clean_up(slot, Task { module, entry, args, args_type, caller, limit });
 
         let world = self.world();
         let tenant = world.traffic.id(slot).tenant;
@@ -184,7 +188,22 @@ impl<'a> Runner<'a> {
         if let (Answer::Failed(failure), true) = (&answer, way_back.is_empty()) {
             logs::report(&mut world.traffic, slot, entry, failure);
         }
-        world.traffic.answer(slot, way_back, answer);
+        let answer =
+            if way_back.ends_a_typed_call() { self.with_type(answer, module, entry) } else { answer };
+        self.traffic().answer(slot, way_back, answer);
+    }
+
+    /// Rule I7. The cell may have been upgraded since the call first ran, so the type is that of the handler which has ended it.
+    fn with_type(&self, answer: Answer, module: Hash, entry: Entry) -> Answer {
+        let types = || self.sandbox.types_of(module, entry);
+        let join = |digest: Option<TypeDigest>, value: &[u8]| {
+            [&digest.unwrap_or(TypeDigest::UNDESCRIBED).0, value].concat()
+        };
+        match answer {
+            Answer::Replied(reply) => Answer::Replied(join(types().map(|it| it.reply), &reply)),
+            Answer::Refused(refusal) => Answer::Refused(join(types().map(|it| it.refusal), &refusal)),
+            Answer::Failed(_) => answer,
+        }
     }
 
     /// Rule I6. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
@@ -213,11 +232,20 @@ impl<'a> Runner<'a> {
     }
 
     /// Runs a handler and charges for it. The caller then commits or undoes the world.
-    pub(crate) fn invoke(&mut self, slot: Slot, Task { module, entry, args, caller, limit }: Task) -> Ending {
+    pub(crate) fn invoke(&mut self, slot: Slot, task: Task) -> Ending {
+        let Task { module, entry, args, args_type, caller, limit } = task;
         let cell = self.traffic().id(slot);
         self.world().begin(slot, limit);
         if let Err(failure) = self.load(cell.tenant, module) {
             return Ending::Failed(failure);
+        }
+        // Rule I7. A method that is gone fails as it does for any call.
+        if args_type.is_some()
+            && self.sandbox.has_entry(module, entry)
+            && self.sandbox.types_of(module, entry).map(|it| it.args) != args_type
+        {
+            self.traffic().charge(cell.tenant, gas::MESSAGE);
+            return Ending::Failed(Failure::other_types());
         }
         let traffic = self.traffic();
         let invocation = Invocation {

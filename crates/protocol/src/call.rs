@@ -8,7 +8,8 @@ use tess_crypto::{Hash, PublicKey, SecretKey, Signature};
 
 use crate::limits::{ARGS_BYTES_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX};
 use crate::{
-    CallId, CellId, IssuedPass, Malformed, NetworkId, Nonce, PassSubject, SubnetId, TenantId, decode, encode,
+    CallId, CellId, IssuedPass, Malformed, NetworkId, Nonce, PassSubject, SubnetId, TenantId, TypeDigest,
+    decode, encode,
 };
 
 /// Who sent a message to a cell. The platform has verified it either way.
@@ -31,19 +32,39 @@ pub struct Call<'a> {
 impl Call<'_> {
     /// Signs without a salt, so that equal calls have one id. It fails only if the method or the arguments are too long.
     pub fn sign(&self, key: &SecretKey) -> Result<SignedCall, Malformed> {
-        self.sign_with(key, 0, &[])
+        self.sign_with(key, &[], 0, &[])
     }
 
     /// Signs with a salt, which goes into the id and means nothing else. A client that is misled about its nonce may
     /// sign the same call twice, and without a new salt it would take the first one's outcome for the second's.
     pub fn sign_salted(&self, key: &SecretKey, salt: [u8; SALT_BYTES]) -> Result<SignedCall, Malformed> {
-        self.sign_with(key, HAS_SALT, &salt)
+        self.sign_with(key, &[], HAS_SALT, &salt)
     }
 
-    fn sign_with(&self, key: &SecretKey, flag: u8, salt: &[u8]) -> Result<SignedCall, Malformed> {
+    /// Signs a *typed* call, with a salt. It runs only if the cell's module then describes the method's arguments as
+    /// `args_type`, and its reply or refusal starts with the digest of its own type (rule I7).
+    pub fn sign_typed(
+        &self,
+        key: &SecretKey,
+        salt: [u8; SALT_BYTES],
+        args_type: TypeDigest,
+    ) -> Result<SignedCall, Malformed> {
+        self.sign_with(key, &encode(&(TYPED, args_type.0)), HAS_SALT, &salt)
+    }
+
+    fn sign_with(
+        &self,
+        key: &SecretKey,
+        typed: &[u8],
+        flag: u8,
+        salt: &[u8],
+    ) -> Result<SignedCall, Malformed> {
         check_lengths(self.cell, self.method.len(), self.args.len())?;
-        let head = (key.public(), self.network, self.cell, self.nonce, self.method.len() as u8 | flag);
-        let mut bytes = [&[0; SENDER][..], &encode(&head), salt, self.method.as_bytes(), self.args].concat();
+        let head = (key.public(), self.network, self.cell, self.nonce);
+        let length = [self.method.len() as u8 | flag];
+        let mut bytes =
+            [&[0; SENDER][..], &encode(&head), typed, &length, salt, self.method.as_bytes(), self.args]
+                .concat();
         let id = CallId(Hash::of(&bytes[SENDER..]));
         bytes[..SENDER].copy_from_slice(&key.sign(SignedCall::NAMESPACE, &id.0.0).0);
         Ok(SignedCall { id, bytes: bytes.into(), pass: None })
@@ -55,7 +76,10 @@ const SENDER: usize = 64;
 const NETWORK: usize = SENDER + 32;
 const CELL: usize = NETWORK + 8;
 const NONCE: usize = CELL + 8;
-const METHOD_LEN: usize = NONCE + 8;
+const AFTER_NONCE: usize = NONCE + 8;
+
+/// After the nonce, it says that the digest of the arguments' type comes before the method's length. No method is so long.
+const TYPED: u8 = 0xff;
 
 /// The bit of the method's length which says that a salt comes before the method.
 const HAS_SALT: u8 = 0x80;
@@ -63,8 +87,9 @@ const SALT_BYTES: usize = 8;
 
 /// Where the method lies in a call's bytes, which may be too few to hold it.
 fn method_span(bytes: &[u8]) -> Option<Range<usize>> {
-    let length = *bytes.get(METHOD_LEN)?;
-    let start = METHOD_LEN + 1 + if length & HAS_SALT == 0 { 0 } else { SALT_BYTES };
+    let at = AFTER_NONCE + if *bytes.get(AFTER_NONCE)? == TYPED { 1 + TypeDigest::BYTES } else { 0 };
+    let length = *bytes.get(at)?;
+    let start = at + 1 + if length & HAS_SALT == 0 { 0 } else { SALT_BYTES };
     Some(start..start + usize::from(length & !HAS_SALT))
 }
 
@@ -159,6 +184,11 @@ impl SignedCall {
 
     pub fn args(&self) -> &[u8] {
         &self.bytes[self.method_span().end..]
+    }
+
+    /// The type in which the arguments are written, if the call is typed.
+    pub fn args_type(&self) -> Option<TypeDigest> {
+        (self.bytes[AFTER_NONCE] == TYPED).then(|| TypeDigest(self.array(AFTER_NONCE + 1)))
     }
 
     fn method_span(&self) -> Range<usize> {

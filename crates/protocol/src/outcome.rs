@@ -89,7 +89,16 @@ pub enum Failure {
     Trapped(String),
     #[error("the handler passed a quota, and was undone: {0}")]
     OverQuota(String),
-    /// A manager would not do what it was asked, or the tenant is suspended.
+    /// A manager would not do what it was asked, the tenant is suspended, or [`Failure::other_types`].
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Failure {
+    /// Rule I7. It has no variant of its own, since every client must decode all the outcomes that share a chunk with its call's.
+    pub fn other_types() -> Self {
+        Self::Invalid(
+            "the call did not run: the cell does not take the type of arguments that it names".into(),
+        )
+    }
 }

@@ -135,6 +135,11 @@ impl WayBack {
         self.steps.is_empty() && self.client.is_none()
     }
 
+    /// Rule I7. Whether the next answer goes to a client whose call is typed.
+    pub fn ends_a_typed_call(&self) -> bool {
+        self.steps.is_empty() && self.client.is_some_and(|receipt| receipt.packed & IS_TYPED != 0)
+    }
+
     /// Rule I4.
     pub fn is_full(&self) -> bool {
         self.steps.len() >= WAY_BACK_STEPS_MAX
@@ -152,15 +157,21 @@ pub(crate) struct Step {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     pub(crate) call: CallId,
-    /// Its number, and in the highest byte 1 more than its part, or 0. Other subnets only carry it, so its size must not change.
+    /// Its number, then [`IS_TYPED`], and in the highest byte 1 more than its part, or 0. Other subnets only carry it, so its size must not change.
     packed: u64,
 }
 
-const NUMBER_BITS: u32 = 56;
+const NUMBER_BITS: u32 = 55;
+const IS_TYPED: u64 = 1 << NUMBER_BITS;
+const PART_SHIFT: u32 = NUMBER_BITS + 1;
 
 impl Receipt {
     pub(crate) fn new(call: CallId, number: u64, part: Option<NodeIndex>) -> Self {
-        Self { call, packed: part.map_or(0, |NodeIndex(index)| u64::from(index) + 1) << NUMBER_BITS | number }
+        Self { call, packed: part.map_or(0, |NodeIndex(index)| u64::from(index) + 1) << PART_SHIFT | number }
+    }
+
+    pub(crate) fn typed_if(self, is_typed: bool) -> Self {
+        Self { packed: self.packed | if is_typed { IS_TYPED } else { 0 }, ..self }
     }
 
     /// How many calls the subnet had accepted before it.
@@ -170,6 +181,6 @@ impl Receipt {
 
     /// The author on whose part it was accepted, if the allowance was full (rule O5).
     pub(crate) fn part(self) -> Option<NodeIndex> {
-        ((self.packed >> NUMBER_BITS) as u8).checked_sub(1).map(NodeIndex)
+        ((self.packed >> PART_SHIFT) as u8).checked_sub(1).map(NodeIndex)
     }
 }

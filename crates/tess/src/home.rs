@@ -16,7 +16,7 @@ use std::{env, process};
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid};
-use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::{CallId, Height, NetworkId, SignedCall};
 
 use crate::Globals;
@@ -152,11 +152,10 @@ impl Home {
     }
 
     /// Returns the name to ask for it by.
-    pub(crate) fn keep_call(&self, call: &SignedCall, module: Option<Hash>) -> io::Result<String> {
+    pub(crate) fn keep_call(&self, call: &SignedCall) -> io::Result<String> {
         let CallId(id) = call.id();
         let name = hex::encode(&id.0[..8]);
         let file = self.0.join("calls").join(&name);
-        module.map_or(Ok(()), |module| fs::write(file.with_extension("module"), module.0))?;
         if fs::read(&file).ok().is_none_or(|kept| kept[..] != call.bytes()[..]) {
             let mut written = File::create(&file)?;
             written.write_all(call.bytes())?;
@@ -167,16 +166,13 @@ impl Home {
     }
 
     pub(crate) fn forget_call(&self, name: &str) {
-        let file = self.0.join("calls").join(name);
-        let _ = (fs::remove_file(file.with_extension("module")), fs::remove_file(file));
+        let _ = fs::remove_file(self.0.join("calls").join(name));
     }
 
-    /// With the module by which its arguments were encoded, if there was one.
-    pub(crate) fn kept_call(&self, name: &str) -> Result<(SignedCall, Option<Hash>)> {
+    pub(crate) fn kept_call(&self, name: &str) -> Result<SignedCall> {
         let file = self.0.join("calls").join(name);
         let bytes = fs::read(&file).with_context(|| format!("no call named {name} is kept here"))?;
-        let module = fs::read(file.with_extension("module")).ok().and_then(|it| it.try_into().ok());
-        Ok((SignedCall::parse(bytes.into())?, module.map(Hash)))
+        Ok(SignedCall::parse(bytes.into())?)
     }
 
     fn lock(&self, name: &str) -> io::Result<File> {

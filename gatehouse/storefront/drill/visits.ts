@@ -14,7 +14,7 @@ import {
 import { Section } from "../src/cells/section.ts";
 import { Wallet } from "../src/cells/wallet.ts";
 import { readChart } from "../src/chart.ts";
-import { CURRENT, sendOrder, type Order } from "../src/orders.ts";
+import { sendOrder, type Order } from "../src/orders.ts";
 import { Venue, type ShopFile } from "../src/venue.ts";
 
 const STALE_TRIES_MAX = 30;
@@ -132,13 +132,13 @@ async function current<T extends { isStale: boolean }>(read: () => Promise<T>): 
 
 async function perform(client: Client, venue: Venue, user: number, event: Event): Promise<Stamp> {
   if (event.op === "look") {
-    const section = new Cell(client, venue.section(event.section), Section, CURRENT);
+    const section = new Cell(client, venue.section(event.section), Section, venue.options.section);
     const { values, stamp } = await current(() => section.read([section.map("chart")]));
     readChart(values[0]);
     return stamp;
   }
   if (event.op === "tickets") {
-    const wallet = new Cell(client, venue.walletOf(user), Wallet, CURRENT);
+    const wallet = new Cell(client, venue.walletOf(user), Wallet, venue.options.wallet);
     return (await current(() => wallet.read([wallet.entry("accounts", user)]))).stamp;
   }
   const order = event.op === "topup" ? { ...event, amount: BigInt(event.amount) } : event;

@@ -50,6 +50,11 @@ const outage = html`<p class="notice" role="alert">
 
 const outdated = html`<p class="notice" role="alert">The shop has changed. Reload this page.</p>`;
 
+const unreadableOrder = html`<p class="notice" role="alert">
+  An order from before the shop changed may have gone through. Check your tickets and balance before you order
+  again.
+</p>`;
+
 function verified({ subnet, height }: Stamp): TemplateResult {
   return html`<small class="verified" title="Signed by subnet ${subnet}, and checked by this browser"
     >verified at height ${height.toLocaleString("en")}</small
@@ -127,7 +132,7 @@ function tickets(shop: Shop): TemplateResult {
   </section>`;
 }
 
-function activity({ receipts, lies }: Shop): TemplateResult {
+function activity({ receipts, lies, hasUnreadableOrder }: Shop): TemplateResult {
   const line = ({ state, text, stamp }: Receipt) =>
     html`<li data-state=${state}><span>${text}</span>${stamp && verified(stamp)}</li>`;
   const warning =
@@ -138,7 +143,7 @@ function activity({ receipts, lies }: Shop): TemplateResult {
     </p>`;
   return html`<section id="activity">
     <h2>Receipts</h2>
-    ${warning}
+    ${warning} ${hasUnreadableOrder ? unreadableOrder : nothing}
     <ol>
       ${receipts.map(line)}
     </ol>

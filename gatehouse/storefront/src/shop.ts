@@ -3,6 +3,7 @@
 import {
   Cell,
   Client,
+  InterfaceChanged,
   NoOutcome,
   toHex,
   type Call,
@@ -17,7 +18,6 @@ import { Wallet } from "./cells/wallet.ts";
 import { readChart, type Claim } from "./chart.ts";
 import { Live } from "./live.ts";
 import {
-  CURRENT,
   sectionStepHeight,
   sendOrder,
   whenAnswered,
@@ -71,6 +71,8 @@ export class Shop {
   receipts: Receipt[] = [];
   /** Replies that failed verification, and the last of them. */
   lies?: { count: number; last: Trouble };
+  /** A call is still in flight that an older page signed in other types, so what it asks for cannot be shown. */
+  hasUnreadableOrder = false;
   readonly #client: Client;
   readonly #wallet: Cell<Wallet>;
 
@@ -86,12 +88,17 @@ export class Shop {
     };
     this.#client = new Client(network, { ...options, onTrouble });
     this.#client.usePass(venue.tenant, pass);
-    this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet, CURRENT);
+    this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet, venue.options.wallet);
     this.account = new Live(this.#wallet, this.#wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
     for (const { call, outcome } of this.#client.resume(FOR_EVER)) {
       // `#resume` joins the same wait, and hears how it ends.
       outcome.catch(() => {});
-      this.#resume(call);
+      try {
+        this.#resume(call);
+      } catch (error) {
+        if (!(error instanceof InterfaceChanged)) throw error;
+        this.hasUnreadableOrder = true;
+      }
     }
   }
 
@@ -151,13 +158,13 @@ export class Shop {
 
   /** Picks up a call that was in flight when the page was last closed. */
   #resume(call: Call): void {
-    const { cell, method: op, args } = call;
+    const { cell, method: op, args, argsType } = call;
     if (op === "hold" || op === "release") {
       const section = this.venue.sectionAt(cell);
-      const order = { op, section, ...this.#sectionCell(section).decodeArgs(op, args) } as const;
+      const order = { op, section, ...this.#sectionCell(section).decodeArgs(op, args, argsType) } as const;
       void this.#follow(order, (options) => this.#resend(order, call, options));
     } else if (op === "buy" || op === "topup" || op === "give") {
-      const asked = this.#wallet.decodeArgs(op, args);
+      const asked = this.#wallet.decodeArgs(op, args, argsType);
       const gift = "ticket" in asked && { section: asked.ticket.section, seats: [asked.ticket.seat] };
       const order = { op, ...asked, ...gift } as Order;
       void this.#follow(order, (options) => this.#resend(order, call, options));
@@ -265,6 +272,6 @@ export class Shop {
   }
 
   #sectionCell(section: number): Cell<Section> {
-    return new Cell(this.#client, this.venue.section(section), Section, CURRENT);
+    return new Cell(this.#client, this.venue.section(section), Section, this.venue.options.section);
   }
 }

@@ -1,6 +1,6 @@
 // The festival's layout, and where its cells are. `gatehouse/cells/house` has the same rules.
 
-import type { CellId } from "@tessellate/client";
+import { fromHex, type CellId, type CellOptions } from "@tessellate/client";
 
 const NAMES = [
   "Main Stage",
@@ -20,15 +20,21 @@ export interface ShopFile {
     "subnets" | "wallets" | "sections" | "rows" | "letters" | "price" | "limit" | "hold_ms",
     number
   >;
+  /** The hashes of the modules that the page is served with. */
+  modules?: Record<"section" | "wallet", string> | null;
 }
 
 export class Venue {
   readonly world: ShopFile["world"];
   readonly tenant: number;
+  /** The page is served with its cells, and watches those that it calls. So it fetches only the modules of an upgrade. */
+  readonly options: Record<"section" | "wallet", CellOptions>;
 
-  constructor({ tenant, world }: ShopFile) {
+  constructor({ tenant, world, modules }: ShopFile) {
     this.world = world;
     this.tenant = tenant;
+    const served = (module?: string) => (module ? { module: fromHex(module) } : { isCurrent: true });
+    this.options = { section: served(modules?.section), wallet: served(modules?.wallet) };
   }
 
   section(section: number): CellId {

@@ -3,6 +3,7 @@ import { blake3 } from "@noble/hashes/blake3.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Reader, utf8 } from "./borsh.ts";
 import { join, littleEndian } from "./bytes.ts";
+import { DIGEST_BYTES } from "./interface.ts";
 import type { CellId } from "./network.ts";
 
 const METHOD_BYTES_MAX = 64;
@@ -11,6 +12,8 @@ const MANAGER_ARGS_BYTES_MAX = 768 * 1024;
 /** The bit of the method's length which says that a salt comes before the method. */
 const HAS_SALT = 0x80;
 const SALT_BYTES = 8;
+/** After the nonce, it says that the digest of the arguments' type comes before the method's length. */
+const TYPED = 0xff;
 
 export interface Request {
   cell: CellId;
@@ -19,6 +22,8 @@ export interface Request {
   args: Uint8Array;
   /** It goes into the id and means nothing else, so that two calls that are otherwise equal are never confused. */
   salt?: Uint8Array;
+  /** The digest of the arguments' type. The call then runs only if the cell takes that type, and its outcome has a `type`. */
+  argsType?: Uint8Array;
 }
 
 /** A signed call. Sending its bytes again is always safe, and signing it again never is. */
@@ -40,7 +45,7 @@ export function publicKeyOf(secretKey: Uint8Array): Uint8Array {
 }
 
 export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: Request): Call {
-  const { cell, nonce, args, salt } = request;
+  const { cell, nonce, args, salt, argsType } = request;
   const method = join(request.method);
   const argsMax = cell.number === 0 ? MANAGER_ARGS_BYTES_MAX : ARGS_BYTES_MAX;
   if (method.length > METHOD_BYTES_MAX)
@@ -57,6 +62,7 @@ export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: 
     networkId,
     address,
     littleEndian(nonce, 8),
+    argsType ? join([TYPED], argsType) : [],
     salt ? join([method.length | HAS_SALT], salt) : [method.length],
     method,
     args,
@@ -69,10 +75,13 @@ export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: 
 export function parseCall(bytes: Uint8Array): Call {
   const reader = new Reader(bytes.subarray(104));
   const cell = { subnet: reader.u16(), tenant: reader.u16(), number: reader.u32() };
-  const [nonce, length] = [reader.u64(), reader.u8()];
+  const [nonce, first] = [reader.u64(), reader.u8()];
+  const argsType = first === TYPED ? reader.take(DIGEST_BYTES) : undefined;
+  const length = argsType ? reader.u8() : first;
   return {
     cell,
     nonce,
+    ...(argsType && { argsType }),
     salt: length & HAS_SALT ? reader.take(SALT_BYTES) : undefined,
     method: utf8(reader.take(length & ~HAS_SALT)),
     args: reader.take(reader.left),

@@ -1,11 +1,11 @@
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
 import type { CallOptions, Client, ReadOptions, WaitOptions, WatchOptions } from "./client.ts";
-import { Unanswered, Undecoded } from "./errors.ts";
-import { decode, decodeKey, encode, encodeKey, type Declaration } from "./interface.ts";
+import { InterfaceChanged, Unanswered, Undecoded } from "./errors.ts";
+import { decode, decodeKey, digestOf, encode, encodeKey, type Declaration } from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
-import { Modules } from "./modules.ts";
-import type { CellId } from "./network.ts";
+import { Modules, type Method } from "./modules.ts";
+import { cellName, type CellId } from "./network.ts";
 import { copyOf, type CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
 import type { Outcome, Selection } from "./wire.ts";
@@ -62,11 +62,14 @@ export type OutcomeOf<S extends Shape, M extends Name<S["calls"]>> = Outcome<
 
 export interface CellOptions {
   /**
-   * Says that the interface is that of the module which the cell has now, as when a page is served with it, or that the module
-   * has none. The first module that this client sees is then not fetched, and a call reads nothing. So only reads and watches
-   * notice an upgrade, and calls are refused from then on.
+   * Says that the interface is that of the module which the cell has now, as when a page is served with it. The first module
+   * that this client sees is then not fetched, and a call reads nothing first. Reads rely on that word, and calls do not.
    */
   isCurrent?: boolean;
+  /** The hash of the module that the interface was made from. It saves as much as `isCurrent`, and is safe if the cell has been upgraded since. */
+  module?: Uint8Array;
+  /** Says that the module has no interface. It implies `isCurrent`, and calls name no types, so nothing guards them from an upgrade. */
+  isUndescribed?: boolean;
 }
 
 /** One cell, used through its interface. Whatever its module does not declare in the same way fails with `InterfaceChanged`. */
@@ -74,23 +77,28 @@ export class Cell<S extends Shape = Shape> {
   readonly #modules: Modules;
   /** The interface, if it is said to be current. */
   readonly #current?: Declaration[];
+  readonly #isUndescribed: boolean;
 
   constructor(
     readonly client: Client,
     readonly id: CellId,
     private readonly declarations: Described<S>,
-    { isCurrent }: CellOptions = {},
+    { isCurrent, module, isUndescribed = false }: CellOptions = {},
   ) {
     this.id = { ...id };
     this.#modules = Modules.of(client);
-    this.#current = isCurrent ? declarations : undefined;
+    this.#current = isCurrent || module || isUndescribed ? declarations : undefined;
+    this.#isUndescribed = isUndescribed;
+    if (module) this.#modules.vouch(declarations, module);
   }
 
-  /** Neither a call nor its outcome names a module, so the cell's is checked before the one and after the other. */
+  /** The call names the type of its arguments. If an upgrade that changes it comes first, the call fails as `Invalid`, and does not run. */
   async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: CallOptions) {
     const bytes = encode(this.#declared("call", method).args, args);
     const { signal, isUnderWay } = options ?? {};
-    const ready = this.#checkCall(method, options);
+    const ready = this.#checkCall(method, options).then(({ args }) =>
+      this.#isUndescribed ? undefined : digestOf(args),
+    );
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});
     return this.decodeOutcome(
@@ -100,9 +108,16 @@ export class Cell<S extends Shape = Shape> {
     );
   }
 
-  /** For a call from `Client.resume`, as is `decodeOutcome`. */
-  decodeArgs<M extends Name<S["calls"]>>(method: M, args: Uint8Array): S["calls"][M]["args"] {
-    return decode(this.#declared("call", method).args, args);
+  /** For a call from `Client.resume`, as is `decodeOutcome`. Give its `argsType` too, since it may be from before an upgrade. */
+  decodeArgs<M extends Name<S["calls"]>>(
+    method: M,
+    args: Uint8Array,
+    argsType?: Uint8Array,
+  ): S["calls"][M]["args"] {
+    const declared = this.#declared("call", method);
+    if (argsType && !this.#modules.canDecode(declared, "args", argsType))
+      throw new InterfaceChanged(cellName(this.id), declared);
+    return decode(declared.args, args);
   }
 
   /** Fails only with `Undecoded`. */
@@ -114,11 +129,15 @@ export class Cell<S extends Shape = Shape> {
     const { reply, refusal } = this.#declared("call", method);
     if (outcome.kind === "failed") return outcome;
     try {
-      // A resumed call may have been signed, and answered, before the upgrade that this interface is from.
-      const { signedFor } = outcome;
-      if (signedFor)
-        await this.#modules.check(this.id, signedFor, [this.#declared("call", method)], options ?? {});
-      await this.#checkCall(method, options);
+      // The best that can be done for a call that named no type is to check the module that the cell has now.
+      if (!outcome.type) await this.#checkCall(method, options);
+      else
+        await this.#checkType(
+          method,
+          outcome.kind === "replied" ? "reply" : "refusal",
+          outcome.type,
+          options,
+        );
       if (outcome.kind === "replied") return { ...outcome, reply: decode(reply, outcome.reply) };
       return { ...outcome, refusal: decode(refusal, outcome.refusal) };
     } catch (error) {
@@ -240,14 +259,29 @@ export class Cell<S extends Shape = Shape> {
     return this.#modules.check(this.id, read.module, used, options, this.#current);
   }
 
-  /** Returns the module, if it was read. */
-  async #checkCall(method: string, { signal }: WaitOptions = {}): Promise<Uint8Array | undefined> {
+  /** Returns the method as the cell's module declares it. */
+  async #checkCall(method: string, { signal }: WaitOptions = {}): Promise<Method> {
+    const declared = this.#declared("call", method);
     const module = this.#current
       ? this.#modules.newest(this.id)
       : (await this.client.readCell(this.id, [], { signal })).module;
-    if (module)
-      await this.#modules.check(this.id, module, [this.#declared("call", method)], { signal }, this.#current);
-    return this.#current ? undefined : module;
+    if (module) await this.#modules.check(this.id, module, [declared], { signal }, this.#current);
+    return this.#modules.declaredBy(module, declared);
+  }
+
+  /** A digest that is not ours may be that of an enum which has gained variants, and the cell's module tells. */
+  async #checkType(
+    method: string,
+    part: "reply" | "refusal",
+    digest: Uint8Array,
+    { signal }: WaitOptions = {},
+  ): Promise<void> {
+    const declared = this.#declared("call", method);
+    if (this.#modules.canDecode(declared, part, digest)) return;
+    const { module } = await this.client.readCell(this.id, [], { signal });
+    await this.#modules.check(this.id, module, [declared], { signal });
+    if (!this.#modules.canDecode(declared, part, digest))
+      throw new Error(`the ${part} is of another type than this program knows`);
   }
 
   #declared<K extends Declaration["kind"]>(kind: K, name: string): Extract<Declaration, { kind: K }> {

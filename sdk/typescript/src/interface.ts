@@ -1,7 +1,8 @@
 // The description that a cell's module carries (docs/cells.md), and the encodings that it implies.
 
+import { blake3 } from "@noble/hashes/blake3.js";
 import { Reader, sized, utf8 } from "./borsh.ts";
-import { bigEndian, join, littleEndian } from "./bytes.ts";
+import { bigEndian, join, littleEndian, toHex } from "./bytes.ts";
 
 export type Type =
   | string
@@ -35,6 +36,17 @@ export function interfaceOf(wasm: Uint8Array): Declaration[] {
   const usable = declared.filter(({ kind }) => ["call", "value", "map"].includes(kind));
   // The linker chooses the order, and may choose another next time.
   return usable.sort((a, b) => (`${a.kind} ${a.name}` < `${b.kind} ${b.name}` ? -1 : 1));
+}
+
+export const DIGEST_BYTES = 8;
+
+/** Names a type in a call or an outcome. */
+export function digestOf(type: Type): Uint8Array {
+  return blake3(join(JSON.stringify(type).replaceAll(" ", ""))).slice(0, DIGEST_BYTES);
+}
+
+export function hasDigest(type: Type, digest: Uint8Array): boolean {
+  return toHex(digestOf(type)) === toHex(digest);
 }
 
 function leb128(reader: Reader): number {

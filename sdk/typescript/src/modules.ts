@@ -3,17 +3,19 @@
 import { toHex } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
 import { InterfaceChanged, Unanswered } from "./errors.ts";
-import { interfaceOf, type Declaration, type Type } from "./interface.ts";
+import { hasDigest, interfaceOf, type Declaration, type Type } from "./interface.ts";
 import { keys, only } from "./keys.ts";
 import { cellName, type CellId } from "./network.ts";
 import type { CellRead } from "./paging.ts";
+
+export type Method = Extract<Declaration, { kind: "call" }>;
 
 /** What one client has learned of modules, for all its `Cell`s. Modules are named by their hashes, in hex. */
 export class Modules {
   static readonly #ofClients = new WeakMap<Client, Modules>();
   readonly #interfaces = new Map<string, Declaration[]>();
   readonly #fetching = new Map<string, Promise<void>>();
-  /** For each interface that is said to be current, the first module that was seen through it. */
+  /** For each interface that is said to be current, the module that it was given with, or else the first that was seen through it. */
   readonly #vouchedFor = new WeakMap<Declaration[], string>();
   /** By cell. */
   readonly #newest = new Map<string, Pick<CellRead, "module" | "stamp">>();
@@ -25,9 +27,14 @@ export class Modules {
     return this.#ofClients.get(client)!;
   }
 
+  /** Takes the application's word that the interface is that of this module. */
+  vouch(current: Declaration[], module: Uint8Array): void {
+    this.#vouchedFor.set(current, toHex(module));
+  }
+
   /** Notes what a read has shown. `current` is the reader's interface, if that is said to be current. */
   note(cell: CellId, { module, stamp }: CellRead, current?: Declaration[]): void {
-    if (current && !this.#vouchedFor.has(current)) this.#vouchedFor.set(current, toHex(module));
+    if (current && !this.#vouchedFor.has(current)) this.vouch(current, module);
     if (stamp.height >= (this.#newest.get(cellName(cell))?.stamp.height ?? 0))
       this.#newest.set(cellName(cell), { module, stamp });
   }
@@ -52,6 +59,24 @@ export class Modules {
     const changed = used.find((ours) => !declared.some((theirs) => isKept(ours, theirs)));
     if (changed) throw new InterfaceChanged(cellName(cell), changed);
     return isNew;
+  }
+
+  /** The method as a module that has passed `check` declares it. An enum may be longer there, which gives it another digest. */
+  declaredBy(module: Uint8Array | undefined, ours: Method): Method {
+    const declared = module && this.#interfaces.get(toHex(module));
+    return (declared?.find((theirs) => isKept(ours, theirs)) as Method | undefined) ?? ours;
+  }
+
+  /** Whether a value of the type with that digest can be decoded as this part of our method, as far as the known modules tell. */
+  canDecode(ours: Method, part: "args" | "reply" | "refusal", digest: Uint8Array): boolean {
+    const fits = (theirs: Declaration) =>
+      theirs.kind === "call" &&
+      theirs.name === ours.name &&
+      isSame(ours[part], theirs[part]) &&
+      hasDigest(theirs[part], digest);
+    return (
+      hasDigest(ours[part], digest) || [...this.#interfaces.values()].some((declared) => declared.some(fits))
+    );
   }
 
   /** All who need a module wait for one read of it. That has the default wait, and is repeated for those who have a longer one. */

@@ -72,8 +72,8 @@ export type Outcome<Reply = Uint8Array, Refusal = Uint8Array> = Verdict<Reply, R
   seq: number;
   given: Stamp;
   stamp: Stamp;
-  /** The hash of the module that the cell had just before the call was signed, if that was checked. */
-  signedFor?: Uint8Array;
+  /** If the call named the type of its arguments, the digest of the type in which the reply or refusal is written. */
+  type?: Uint8Array;
 };
 
 /** What a source says to one request. */

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { blake3 } from "@noble/hashes/blake3.js";
 import { Cell, Client, interfaceOf, newSecretKey, parseCell, type CellOptions } from "../src/index.ts";
 import { fleeting } from "../src/memory.ts";
 import { network, patient, ROOT, scratch, tess } from "./network.ts";
@@ -29,10 +30,13 @@ async function counterOf(client: Client, options?: CellOptions) {
     tess("deploy", next, name, "--force");
     catchUp();
   };
-  return { counter, upgrade, count: [counter.value("count")] };
+  const putBack = () => (tess("deploy", module, name, "--force"), catchUp());
+  return { counter, upgrade, putBack, count: [counter.value("count")] };
 }
 
 const signed = (text: string) => text.replaceAll('"u64"', '"i64"');
+const signedReply = (text: string) => text.replaceAll('"reply":"u64"', '"reply":"i64"');
+const storedCount = () => JSON.parse(tess("read", `counter${deployed - 1}`, "count")).value;
 
 for (const isCurrent of [false, true]) {
   const how = isCurrent ? ", whose interface was said to be current" : "";
@@ -77,6 +81,49 @@ test("a program that starts with the types of an old module reads nothing by the
   await assert.rejects(late.read([late.value("count")], patient()), { name: "InterfaceChanged" });
 });
 
+test("nor does one that is served with the hash of an old module", async () => {
+  const { counter, upgrade } = await counterOf(new Client(network));
+  upgrade(signed);
+  const late = new Cell(new Client(network), counter.id, interfaceOf(wasm), { module: blake3(wasm) });
+  late.client.see(0, counter.client.seen(0));
+
+  await assert.rejects(late.read([late.value("count")], patient()), { name: "InterfaceChanged" });
+});
+
+test("a module with no interface is called only by a program that says so", async () => {
+  const { counter, upgrade } = await counterOf(new Client(network));
+  upgrade((text) => text.replaceAll("tess.interface", "tess.something"));
+  const add = (options: CellOptions) =>
+    new Cell(counter.client, counter.id, interfaceOf(wasm), options).call("add", { n: 1 }, patient());
+
+  assert.equal((await add({ isCurrent: true })).kind, "failed");
+  const outcome = await add({ isUndescribed: true });
+  assert.equal(outcome.kind === "replied" && outcome.reply, 2n);
+});
+
+test("enums that have gained variants are still written and read by their old types", async () => {
+  const [old, longer] = ['[["A","u8"]]', '[["A","u8"],["B","u8"]]'].map((variants) => {
+    const type = `{"enum":${variants}}`;
+    const line = `{"kind":"call","name":"add","args":{"tuple":[${type},{"array":["u8",6]}]},"reply":{"tuple":[${type},{"array":["u8",6]}]},"refusal":{"enum":[]}}`;
+    const section = `\x0etess.interface${line}`;
+    const size = String.fromCharCode(128 | (section.length & 127), section.length >> 7);
+    return (text: string) => `${text.replaceAll("tess.interface", "tess.something")}\x00${size}${section}`;
+  });
+  const { counter, upgrade } = await counterOf(new Client(network));
+  // The count goes to 256, so that its first byte is the variant `A`.
+  await counter.call("add", { n: 255 }, patient());
+  upgrade(longer);
+  const older = new Cell(
+    counter.client,
+    counter.id,
+    interfaceOf(Buffer.from(old(wasm.toString("latin1")), "latin1")),
+  );
+
+  const outcome = await older.call("add", [{ A: 2 }, new Uint8Array(6)], patient());
+
+  assert.deepEqual(outcome.kind === "replied" && (outcome.reply as unknown[])[0], { A: 3 });
+});
+
 test("a reply that an old module wrote is not decoded by the types of the new one, after a restart", async () => {
   const user = { secretKey: newSecretKey(), store: fleeting() };
   const [{ client, all }, crash] = [await behindRelays(user), new AbortController()];
@@ -99,27 +146,47 @@ test("a reply that an old module wrote is not decoded by the types of the new on
   await assert.rejects(async () => later.decodeOutcome("add", outcome, patient()), { name: "Undecoded" });
 });
 
-/** The cell is upgraded when the call has been signed, and before it arrives. */
-async function overtakenCall() {
+/** The cell is upgraded when the call has been signed, and before it arrives. It may be put back before the outcome does. */
+async function overtakenCall(edit: (text: string) => string, options?: CellOptions, isPutBack = false) {
   const { client, all } = await behindRelays();
-  const { counter, upgrade } = await counterOf(client);
-  all((request, { forward }) => {
-    if (isCall(request)) (all(undefined), upgrade(signed));
-    forward(request);
+  const { counter, upgrade, putBack } = await counterOf(client, options);
+  let overtaken: Promise<unknown> | undefined;
+  all((request, { forward, askAside }) => {
+    if (!isCall(request)) return forward(request);
+    overtaken ??= (async () => {
+      upgrade(edit);
+      if (!isPutBack) return;
+      while (storedCount() === 1) await askAside(request);
+      putBack();
+    })();
+    void overtaken.then(() => forward(request));
   });
   return counter.call("add", { n: 1 }, patient()).catch((error) => error);
 }
 
-test("a reply that a new module wrote is not decoded by the types of the old one", async () => {
-  assert.equal((await overtakenCall()).name, "Undecoded");
-});
+for (const isCurrent of [false, true]) {
+  const how = isCurrent ? ", whose interface was said to be current" : "";
 
-/** The open part of bug 144. A call does not name the module that its arguments were written for. */
-test("expected to fail: a call that an upgrade overtakes is not run by the new module", async () => {
-  const { outcome } = await overtakenCall();
+  test(`a reply that a new module wrote is not decoded by the types of the old one${how}`, async () => {
+    assert.equal((await overtakenCall(signedReply, { isCurrent })).name, "Undecoded");
+  });
 
-  assert.equal(outcome?.kind, "replied", "the bug is gone, so turn this assertion round");
-});
+  test(`nor is it if the old one is put back${how}`, async () => {
+    assert.equal((await overtakenCall(signedReply, { isCurrent }, true)).name, "Undecoded");
+  });
+
+  test(`a call that an upgrade overtakes is not run by the new module${how}`, async () => {
+    const { kind, failure } = await overtakenCall(signed, { isCurrent });
+
+    assert.deepEqual([kind, failure, storedCount()], ["failed", "Invalid", 1]);
+  });
+
+  test(`a call that a harmless upgrade overtakes runs once${how}`, async () => {
+    const { reply } = await overtakenCall((text) => `${text}\x00\x02\x01x`, { isCurrent });
+
+    assert.deepEqual([reply, storedCount()], [2n, 2]);
+  });
+}
 
 test("a watch is marked as stale while the new module cannot be fetched", async () => {
   const { client, all } = await behindRelays();

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bigEndian } from "../src/bytes.ts";
 import { parseCall, signCall } from "../src/call.ts";
+import { digestOf } from "../src/interface.ts";
 import { Invalid } from "../src/errors.ts";
 import { decode, decodeKey, encode, encodeKey, fromHex, parseCell, Reader, toHex } from "../src/index.ts";
 import { Verifier, type Verified } from "../src/proof.ts";
@@ -34,6 +35,34 @@ test("calls are signed to the same bytes", () => {
     };
     const call = signCall(fromHex(secret_key), fromHex(vectors.network.id), request);
     assert.deepEqual([toHex(call.id), toHex(call.bytes)], [id, bytes]);
+    assert.deepEqual(parseCall(call.bytes), call);
+  }
+});
+
+test("typed calls are signed to the same bytes", () => {
+  for (const {
+    secret_key,
+    cell,
+    nonce,
+    method,
+    args,
+    salt,
+    args_type,
+    digest,
+    id,
+    bytes,
+  } of vectors.typed_calls) {
+    const argsType = digestOf(JSON.parse(args_type));
+    const request = {
+      cell: parseCell(cell),
+      nonce,
+      method,
+      args: fromHex(args),
+      salt: fromHex(salt),
+      argsType,
+    };
+    const call = signCall(fromHex(secret_key), fromHex(vectors.network.id), request);
+    assert.deepEqual([argsType, call.id, call.bytes].map(toHex), [digest, id, bytes]);
     assert.deepEqual(parseCall(call.bytes), call);
   }
 });

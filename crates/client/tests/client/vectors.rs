@@ -20,6 +20,7 @@ fn the_shared_vectors_are_true() {
     let made = json!({
         "network": { "id": network.id, "subnets": network.subnets.iter().map(subnet).collect::<Vec<_>>() },
         "calls": calls(network.id),
+        "typed_calls": typed_calls(network.id),
         "passes": passes(network.id),
         "outcomes": outcomes(&mut chain),
         "rejections": rejections(),
@@ -47,6 +48,22 @@ fn lines(groups: &Value) -> String {
         None => format!("\"{name}\": {vectors}"),
     };
     format!("{{\n{}\n}}\n", groups.as_object().unwrap().iter().map(group).collect::<Vec<_>>().join(",\n"))
+}
+
+fn typed_calls(network: NetworkId) -> Vec<Value> {
+    let call = |args_type: &str| {
+        let (cell, salt, digest) = ("0.1.2", [9; 8], TypeDigest::of_json(args_type));
+        let call = Call { network, cell: cell.parse().unwrap(), nonce: Nonce(3), method: "add", args: &[5] };
+        let signed = call.sign_typed(&SecretKey::from_seed([1; 32]), salt, digest).unwrap();
+        json!({
+            "secret_key": hex::encode([1; 32]), "cell": cell, "nonce": 3, "method": "add", "args": "05",
+            "salt": hex::encode(salt), "args_type": args_type, "digest": hex::encode(digest.0),
+            "id": hex::encode(encode(&signed.id())), "bytes": hex::encode(signed.bytes()),
+        })
+    };
+    [r#"{"struct":[["n","u8"]]}"#, "{ \"struct\": [\n\t[\"größe\", {\"array\": [\"u8\", 1]}]\r\n] }"]
+        .map(call)
+        .into()
 }
 
 fn calls(network: NetworkId) -> Vec<Value> {

@@ -109,6 +109,10 @@ impl Outline {
     /// The index of the handler for this way in.
     pub(super) fn handler(&self, entry: Entry) -> Option<usize> {
         let (kind, name) = entry.export();
+        self.handler_named(kind, name)
+    }
+
+    pub(super) fn handler_named(&self, kind: &str, name: &str) -> Option<usize> {
         self.handlers.binary_search_by_key(&(name.len(), kind.len(), name, kind), Handler::key).ok()
     }
 }

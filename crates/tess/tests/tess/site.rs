@@ -56,6 +56,11 @@ impl Site {
     /// Interrupts a `tess call` that waits for subnet 1, which is paused meanwhile. Returns the command that sends it again.
     /// Its reply is 5, as a `u64`.
     pub(crate) fn interrupted_call(&self) -> String {
+        self.interrupted_call_and(|| {})
+    }
+
+    /// The same. `meanwhile` runs before the other subnet can answer.
+    pub(crate) fn interrupted_call_and(&self, meanwhile: impl FnOnce()) -> String {
         let apply = |fault| {
             self.cluster.apply(SubnetId(1), self.cluster.network().subnets[1].everyone(), fault).unwrap();
             self.cluster.settle();
@@ -75,6 +80,7 @@ impl Site {
         }
         signal(&call, "INT");
         let output = call.wait_with_output().unwrap();
+        meanwhile();
         apply(Fault::Resume);
 
         let said = String::from_utf8(output.stderr).unwrap();

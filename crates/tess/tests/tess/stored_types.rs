@@ -66,10 +66,14 @@ async fn an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_con
     assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
 }
 
-/// Upgrades the counter to a probe that describes its count, and the reply of `run`, as of this type. The upgrade adds 1.
+/// Upgrades the counter to a probe that describes its count, and the reply of `run` and its answer handler, as of this type. The upgrade adds 1.
 fn redescribe(desk: &Desk, kind: &str) {
     let mut wasm = PROBE.clone();
-    for (item, role) in [(r#""name":"count""#, r#""value":""#), (r#""name":"run""#, r#""reply":""#)] {
+    for (item, role) in [
+        (r#""name":"count""#, r#""value":""#),
+        (r#""name":"run""#, r#""reply":""#),
+        (r#""name":"answered""#, r#""reply":""#),
+    ] {
         let after = |from: usize, text: &str| {
             from + wasm[from..].windows(text.len()).position(|it| it == text.as_bytes()).unwrap() + text.len()
         };
@@ -116,6 +120,19 @@ async fn a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it() {
     assert_eq!(site.json(&resend)["value"], 5);
 
     redescribe(&site, "f64");
+
+    assert_eq!(site.json(&resend)["value"], "0500000000000000");
+}
+
+/// Bug 144.
+#[tokio::test]
+async fn nor_is_it_if_the_cell_was_upgraded_and_put_back_while_the_call_was_under_way() {
+    let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
+    redescribe(&site, "u64");
+    let resend = site.interrupted_call_and(|| redescribe(&site, "f64"));
+    site.json(&resend);
+
+    redescribe(&site, "u64");
 
     assert_eq!(site.json(&resend)["value"], "0500000000000000");
 }
