@@ -5,30 +5,43 @@
 
 **Cause.** The interface was fetched at one moment, and the bytes at another. Nothing compared the two modules.
 
-**Fix in `tess`.** A read carries its module's hash, so `tess read` begins again if that is not the module whose interface it has. An outcome carries none. So `tess call` and `tess resend` read the cell's row after it,
-and decode the value only if that module and the one by which the arguments were encoded describe the method alike. Otherwise they show the bytes, and say why. A call that is kept for `tess resend` is kept with its module's hash.
+**Fix for reads.** A read carries its module's hash, so `tess read` begins again if that is not the module whose interface it has. A TypeScript `Cell` fetches each module that is new to its client,
+and a read, watch or call fails with `InterfaceChanged` if that module declares what it uses in another way. The storefront is served with its modules' hashes, so it fetches only those of an upgrade. It then asks for a reload.
 
-**Fix in TypeScript.** A `Cell` fetches each module that is new to its client. A read, watch or call fails with `InterfaceChanged` if that module declares what it uses in another way. A call reads the row before it is signed and after its
-outcome, and is stored with the first module's hash. If either module differs, it fails with `Undecoded`, which holds the saved outcome. The option `isCurrent` takes the application's word for the first module seen, and makes no reads for calls.
-The storefront uses it, since it is served with its cells and watches them. After such an upgrade it asks for a reload, and signs nothing more by the changed types.
+**Fix for calls.** The first fix read the cell's row before a call and after its outcome. That could not stop an upgrade from overtaking a signed call, and the same tester's `set` then stored a balance as a debt.
+Nor did it see an upgrade that was put back. So now execution checks ([rule I7](../docs/routing.md), [typed calls](../docs/api.md#typed-calls)):
+
+- A call may name the type of its arguments, by a digest that its id and signature cover. When its handler is about to run, it fails as `Invalid` unless the module's interface gives the same.
+- Its reply or refusal starts with the digest of the type that the last handler declares. An answer handler cannot be refused, because its chain may hold money, so the client is told what it wrote instead.
+
+`tess call` and the TypeScript `Cell` make such calls, and decode only by a type with that digest. Otherwise `tess` shows the bytes, and a `Cell` fails with `Undecoded`. They no longer read the row after an outcome whose type they know,
+or keep a module's hash beside a call. `decodeArgs` compares the digest too, so a newer storefront does not show an older one's order as another.
+
+| Considered | |
+|---|---|
+| Name the module | Every upgrade would fail the calls under way. To hide that, clients would sign again, which reorders their calls and lets two tabs pay twice |
+| Bit 6 of the method's length as the flag | A method may have 64 bytes. The byte `ff` was never valid there |
+| A new `Failure`, or a field in `Outcome` | A client decodes the whole chunk that holds its outcome, so one new verdict would break old clients that share it |
 
 **Fix in `tess deploy`.** It refuses an upgrade in which a method keeps its name and changes its types, as it does for stored items. Such a method needs a new name, or `--force`. `tess dev` allows it.
 
 **Tests.** `an_upgrade_that_would_misread_calls_under_way_is_refused_unless_they_get_new_names`, `a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height` and `a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it` fail without the fix.
 So do the two named "nothing is decoded or signed by the types of a cell's old module", "a program that starts with the types of an old module reads nothing by them", and the two named "a reply that ... is not decoded by the types of ...".
+For calls, `typed_calls::` in execution, `nor_is_it_if_the_cell_was_upgraded_and_put_back_while_the_call_was_under_way`, "a call that an upgrade overtakes is not run by the new module" and "nor is it if the old one is put back" show the fix.
+All but the tests of what must not change were seen to fail with rule I7 taken out. The first case, with forced upgrades, stored the wrong value in 3 of 12 calls before, and in 0 of 24 after. Six of those failed without running.
 
-**Cost.** `tess call` makes one more read. `tess resend` shows bytes for a call that was made with `--hex`, or kept by an earlier release.
-In TypeScript a call makes two more reads, and a client fetches each module once, unless `isCurrent` is given. A module with no interface needs that option. `decodeOutcome` now returns a promise. A call made during an outage is not signed until the subnet is back.
+**Cost.** A typed call has 9 more bytes, and its reply or refusal 8, which count towards the 128 of rule O4. Loading a module parses its interface, at no new price. Old nodes and gateways do not take typed calls, so clients are upgraded last.
+In TypeScript a call makes one more read, and a client fetches each module once, unless `module` or `isCurrent` is given. A call made during an outage is then not signed until the subnet is back. `decodeOutcome` now returns a promise.
+A module with no interface needs the new option `isUndescribed`, and one that does not describe its answer handlers has their replies left undecoded. `tess resend` shows bytes for a call that was made with `--hex` or kept by an earlier release, or whose type the cell no longer has.
+An upgrade that adds a variant to an enum among a method's arguments fails that method's calls under way, though it is harmless. With `module` or `isCurrent`, later calls fail too, until a read has shown the new module.
 
-**Limits.** These need an upgrade that is forced, or made without `tess deploy`. A call names no module, so one that is under way during an upgrade is read by whichever module runs it.
-If a cell is upgraded and then put back while one call is under way, the reply is decoded by the first module.
-Closing either needs the module in the signed call and its outcome, which changes both formats. "a call that an upgrade overtakes is not run by the new module" is expected to fail until then.
-With `isCurrent`, a reply that comes before any read has shown the upgrade is decoded by the old types, and so is everything if the application's word was wrong. `decodeArgs` checks nothing.
+**Limits.** Only the types are compared, so an upgrade can still change what they mean. Calls that name no type are as they were: those of older clients, of the Rust library unless it is given one, and of other cells.
+For those, `tess deploy` refuses the upgrade unless it is forced. With `isCurrent`, reads are decoded by the wrong types if the application's word is wrong, which `module` avoids.
 
 **Independent attack.** A second tester found that the TypeScript fix had brought [bug 152](bug-152-silence-between-pages.md) back: while a watch fetched a new module, nothing marked its last state as stale. It now does so after a second.
 "a watch is marked as stale while the new module cannot be fetched" fails without that.
 
-The default `Cell`'s extra reads cost most when every gateway is silent, since each must find its way to the replicas. A first call then took 44 s and 47 s, against 22 s with `isCurrent`, and a third ended with `Unanswered`.
+Before calls named their types, the default `Cell`'s extra reads cost most when every gateway is silent, since each must find its way to the replicas. A first call then took 44 s and 47 s, against 22 s with `isCurrent`, and a third ended with `Unanswered`.
 
 A third tester renamed a method, as the refusal advises. A call that had already forwarded was then ended in the new type, and its calling cell stored 0 for 490. An answer handler's reply and refusal are now compared too.
 `nor_may_an_answer_handler_give_another_type_than_its_callers_wait_for` fails without that. Methods are also in `tess.kept` now, so that an argument cannot go from a list to a map.

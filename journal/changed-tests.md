@@ -590,3 +590,9 @@ An independent tester, who wrote neither change, read both.
 - `a_node_that_is_not_needed_serves_steadily_within_20_s` was **not accepted** as it stood. Its first form asked for steady service from exactly 10 s, which is more than the target says. But its second checked nothing for 20 s, so a node that first served at 19 s would have passed.
   In 51 simulated absences, of 1.5 to 23.5 s among 4, 7 and 13 nodes, the node first served by 9.5 s and steadily from 10.5 s. As that tester asked, the test now demands service within 10 s of the return, and without a break from 12 s to 26 s.
   It passes with its five cases and its seed unchanged.
+
+## Calls that name their types (bug 144)
+
+- "a reply that a new module wrote is not decoded by the types of the old one" keeps its assertion. Its upgrade now changes only the reply, since one that changes the arguments too no longer lets the call run.
+- `redescribe`, in the tests of `tess`, changes the probe's answer handler along with its method. The SDK makes the two agree, and a reply now carries the handler's type. No assertion changed.
+- The storefront's make-believe gateways put the type's digest before each reply, true or forged, and `methodOf` skips the 9 new bytes of a call. No assertion or wait changed.
