@@ -30,7 +30,7 @@ So do the two named "nothing is decoded or signed by the types of a cell's old m
 For calls, `typed_calls::` in execution, `nor_is_it_if_the_cell_was_upgraded_and_put_back_while_the_call_was_under_way`, "a call that an upgrade overtakes is not run by the new module" and "nor is it if the old one is put back" show the fix.
 All but the tests of what must not change were seen to fail with rule I7 taken out. The first case, with forced upgrades, stored the wrong value in 3 of 12 calls before, and in 0 of 24 after. Six of those failed without running.
 
-**Cost.** A typed call has 9 more bytes, and its reply or refusal 8, which count towards the 128 of rule O4. Loading a module parses its interface, at no new price. Old nodes and gateways do not take typed calls, so clients are upgraded last.
+**Cost.** A typed call has 9 more bytes, and its reply or refusal 8, which count towards the 128 of rule O4. Loading a module parses its interface, at no new price: the worst that we could write took 7.5 ms, and costs 7.8 million gas to load. Old nodes and gateways do not take typed calls, so clients are upgraded last.
 In TypeScript a call makes one more read, and a client fetches each module once, unless `module` or `isCurrent` is given. A call made during an outage is then not signed until the subnet is back. `decodeOutcome` now returns a promise.
 A module with no interface needs the new option `isUndescribed`, and one that does not describe its answer handlers has their replies left undecoded. `tess resend` shows bytes for a call that was made with `--hex` or kept by an earlier release, or whose type the cell no longer has.
 An upgrade that adds a variant to an enum among a method's arguments fails that method's calls under way, though it is harmless. With `module` or `isCurrent`, later calls fail too, until a read has shown the new module.
