@@ -83,3 +83,4 @@ Streams are as they were. A checkpoint's records are too, but in another order (
 | calls | A call may name the type of its arguments, behind a mark that was no valid method's length. Gateways must be upgraded before clients send such calls | [144](bug-144-decoded-by-another-module.md) |
 | what a block does | Such a call fails without running if its method takes another type, and its reply or refusal starts with the digest of its own type (I7) | 144 |
 | rows and streams | A receipt says in the top bit of its number whether its call is typed. That bit was 0, and other subnets only carry it | 144 |
+| voting | A stream keeps rounds busy for 16 blocks after its last slice, and a maker that lets such a turn pass has failed (L8, M1, B4). No message changes | [174](bug-174-runs-of-lying-makers.md) |

@@ -1,12 +1,14 @@
 //! Streams between whole subnets. See `journal/stream-credit.md`.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tess_consensus::{Message, Proposal};
 use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, StreamMessage};
-use tess_sim::{Lane, Lie, Setup, Sim, Strategy};
+use tess_sim::{Lane, Lie, Sending, Setup, Sim, Strategy, Streams};
 use tess_state::Witness;
 
 use crate::stories::{SECOND, add_at, metric};
@@ -240,9 +242,8 @@ fn liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle() {
     }
 }
 
-/// Bug 174. The first case of the test above, with other beacons.
+/// Bug 174. The first case of the test above, with other seeds. They change the delays, and so the heights that the load meets.
 #[test]
-#[should_panic(expected = "a run of lying makers")]
 fn nor_can_they_hold_calls_across_for_a_second_whatever_the_beacon() {
     for seed in 1..=24 {
         let mut sim = Sim::new(Setup { seed, subnets: 2, real_signatures: false, ..Setup::default() });
@@ -257,6 +258,90 @@ fn nor_can_they_hold_calls_across_for_a_second_whatever_the_beacon() {
             waits[198]
         );
     }
+}
+
+/// Every run has the same keys, and so the same order of makers. Other liars have other runs of turns in it.
+#[test]
+fn nor_can_any_other_four() {
+    for liars in [[13, 14, 15, 16], [22, 23, 24, 25], [13, 16, 21, 24], [14, 18, 22, 25]] {
+        let (mut sim, here, there) = pair();
+        sim.collude(&liars, Strategy::STARVE);
+
+        let waits = waits_beside_bulk(&mut sim, here, there, 0);
+
+        assert!(waits.len() == 200 && waits[198] < SECOND, "{liars:?}: {:?}", waits.last());
+    }
+}
+
+/// Shows `meddler` all that is sent. Returns the nodes that any block of each subnet of a [`pair`] has demoted.
+fn note_demoted(
+    sim: &mut Sim,
+    mut meddler: impl FnMut(&mut Sending) + 'static,
+) -> Rc<RefCell<BTreeSet<usize>>> {
+    let demoted = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = demoted.clone();
+    sim.meddle(move |sending| {
+        if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message {
+            let number = |node: NodeIndex| sending.from / 13 * 13 + usize::from(node.0);
+            noted.borrow_mut().extend(tess_consensus::demoted(&proposal.block, 4).iter().map(number));
+        }
+        meddler(sending);
+    });
+    demoted
+}
+
+/// Rules L8 and B4. The liars make their blocks in time only after a block with batches.
+#[test]
+fn liars_that_let_their_turns_pass_after_an_empty_block_are_demoted_while_a_stream_is_busy() {
+    let (mut sim, here, there) = pair();
+    sim.collude(&[17, 18, 19, 20], Strategy::STARVE);
+    let mut with_batches = BTreeSet::new();
+    let demoted = note_demoted(&mut sim, move |sending| {
+        if let PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) = &sending.message {
+            with_batches.extend((!block.payload.batches.is_empty()).then(|| block.hash()));
+            if (17..21).contains(&sending.from) && !with_batches.contains(&block.parent) {
+                sending.to = NodeSet::EMPTY;
+            }
+        }
+    });
+
+    assert_eq!(late_crossings(&mut sim, here, there, 2 * SECOND), 0);
+
+    assert_eq!(Vec::from_iter(demoted.take()), [17, 18, 19, 20]);
+}
+
+/// Rules L8 and B4. Honest makers get their slices late or never, and the calls come at every distance from the last.
+#[test]
+fn liars_at_both_ends_cannot_have_an_honest_maker_demoted_as_a_stream_falls_idle_and_wakes() {
+    let liars = [0, 1, 2, 3, 17, 18, 19, 20];
+    for late_ms in [40, 5_000] {
+        let (mut sim, here, there) = pair();
+        for liars in liars.chunks(4) {
+            sim.collude(liars, Strategy { streams: Streams::Starve { late_ms }, ..Strategy::STARVE });
+        }
+        let demoted = note_demoted(&mut sim, |_| ());
+
+        for pause in 0..24 {
+            sim.call::<u64>(here, "run", &add_at(there));
+            sim.run_for(pause * SECOND / 20);
+        }
+
+        assert!(demoted.borrow().iter().all(|node| liars.contains(node)), "{late_ms} ms late: {demoted:?}");
+    }
+}
+
+#[test]
+fn a_stream_keeps_a_subnet_busy_for_16_blocks_after_its_last_slice() {
+    let (mut sim, here, there) = pair();
+    sim.run_for(5 * SECOND);
+    let heights = |sim: &Sim| [0, 13].map(|node| sim.status(node).unwrap().finalized.0);
+    let before = heights(&sim);
+
+    sim.call::<u64>(here, "run", &add_at(there));
+    sim.run_for(6 * SECOND);
+
+    let blocks = [0, 1].map(|subnet| heights(&sim)[subnet] - before[subnet]);
+    assert!(blocks.iter().all(|blocks| (17..32).contains(blocks)), "{blocks:?}");
 }
 
 /// Each liar at the source sends one large slice, and from then on only answers watches.

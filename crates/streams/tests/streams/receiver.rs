@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tess_crypto::Hash;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
-use tess_protocol::{BatchId, CertifiedSlice, Height, SubnetId, Time};
+use tess_protocol::{BatchId, Block, CertifiedSlice, Height, Payload, SubnetId, Time};
 use tess_routing::{SliceSpan, StreamHead};
 use tess_streams::{CREDIT, Request, StreamMessage, StreamReceiver};
 
@@ -437,4 +437,37 @@ fn a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog() {
     maker.receiver.note_carried(BatchId(Hash::of(b"one of eight")), vec![span]);
 
     assert_eq!(credit_granted(&mut maker, 4), Some(CREDIT));
+}
+
+/// Rule L8. A node that found a stream busy when its peers do not would blame honest makers.
+#[test]
+fn only_a_block_that_takes_a_slice_makes_a_stream_busy() {
+    let mut maker = Maker::new(&SourceSubnet::new());
+    // A snapshot.
+    maker.head.received = 5;
+    maker.execute(1);
+    maker.head.sent = 1;
+    maker.head.acknowledged = 1;
+    maker.receiver.note_taken(Height(3), &[(SOURCE, maker.head)]);
+    maker.execute(1);
+    assert!(!maker.receiver.is_busy_at(Height(4)));
+
+    maker.head.received = 6;
+    maker.receiver.note_taken(Height(4), &[(SOURCE, maker.head)]);
+
+    assert_eq!([5, 20, 21].map(|height| maker.receiver.is_busy_at(Height(height))), [true, true, false]);
+}
+
+/// Rule L8. Liars can hide a block's batches and its finality from a maker, while the voters execute it.
+#[test]
+fn a_maker_has_work_for_as_long_as_an_unfinalized_batch_could_make_a_stream_busy() {
+    let maker = Maker::new(&SourceSubnet::new());
+    let payload = Payload { batches: vec![BatchId(Hash::of(b"hidden"))], gas: 1 };
+    let (hidden, empty) = (Block { payload, ..Block::default() }, Block::default());
+
+    let has_work_after = |empty_blocks| {
+        maker.receiver.may_be_busy_after(&[vec![&hidden], vec![&empty; empty_blocks]].concat())
+    };
+
+    assert_eq!([0, 15, 16].map(has_work_after), [true, true, false]);
 }

@@ -246,6 +246,10 @@ impl Payloads for Pool<'_> {
         Time(0)
     }
 
+    fn has_busy_stream(&self, _: Height) -> bool {
+        false
+    }
+
     fn has_room(&self, _: Height) -> bool {
         self.has_room
     }
