@@ -18,6 +18,8 @@ const STALLED_BYTES_PER_S: u64 = 120_000_000;
 pub(crate) const STALLED_REQUESTS_PER_SOURCE: usize = 16;
 /// Rule J12. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);
+/// Rule J13. A peer counts as fetching for this long after each request.
+const FETCHING_FOR: Duration = Duration::from_millis(500);
 /// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
 const READ_BYTES: u64 = 400;
 
@@ -28,18 +30,22 @@ pub(crate) struct SnapshotServer {
     clients: BTreeMap<NodeIndex, Client>,
     /// Since when this node has waited for a certificate, with nothing to execute.
     waiting_since: Option<Time>,
+    /// When a peer last asked for a piece.
+    asked_at: Option<Time>,
 }
 
 struct Client {
-    waiting: VecDeque<SnapshotRequest>,
-    /// When the request that is with the state worker was handed over.
+    /// With when each came.
+    waiting: VecDeque<(Time, SnapshotRequest)>,
+    /// When the request that is with the state worker came. It is charged from then, so the requests that have waited for
+    /// the same block can follow it at once.
     serving_since: Option<Time>,
     rate: RateLimiter,
 }
 
 impl SnapshotServer {
     pub(crate) fn new(me: NodeIndex) -> Self {
-        Self { me, clients: BTreeMap::new(), waiting_since: None }
+        Self { me, clients: BTreeMap::new(), waiting_since: None, asked_at: None }
     }
 
     /// Says whether this node is waiting for a certificate. Each that comes ends the wait.
@@ -52,16 +58,24 @@ impl SnapshotServer {
         self.waiting_since.is_some_and(|since| now.since(since) >= STALL)
     }
 
+    /// Rule J13. Whether a peer needs the state worker between blocks.
+    pub(crate) fn has_fetching_peer(&self, now: Time) -> bool {
+        self.asked_at.is_some_and(|at| now.since(at) < FETCHING_FOR)
+    }
+
     /// There is room for a peer's own requests and as many that it has taken from other sources. More are dropped.
     pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, request: SnapshotRequest) {
         let places = if self.is_stalled(now) { STALLED_REQUESTS_PER_SOURCE } else { REQUESTS_PER_SOURCE };
+        if from != self.me {
+            self.asked_at = Some(now);
+        }
         let client = self.clients.entry(from).or_insert_with(|| Client {
             waiting: VecDeque::new(),
             serving_since: None,
             rate: RateLimiter::new(SOURCE_BYTES_PER_S, Duration::ZERO),
         });
         if client.waiting.len() < 2 * places {
-            client.waiting.push_back(request);
+            client.waiting.push_back((now, request));
         } else {
             probe!("catch-up: a source drops a request for pieces");
         }
@@ -71,8 +85,9 @@ impl SnapshotServer {
     pub(crate) fn take_due(&mut self, now: Time) -> impl Iterator<Item = (NodeIndex, SnapshotRequest)> {
         self.clients.iter_mut().filter(move |(_, client)| client.due() <= now).filter_map(
             move |(peer, client)| {
-                client.serving_since = Some(now);
-                Some((*peer, client.waiting.pop_front()?))
+                let (came, request) = client.waiting.pop_front()?;
+                client.serving_since = Some(came);
+                Some((*peer, request))
             },
         )
     }

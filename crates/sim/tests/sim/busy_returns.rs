@@ -1,4 +1,4 @@
-//! Rules J3 and J12. A node that comes back to a subnet whose execution is full cannot replay its way to the present.
+//! Rules H6, J3, J12 and J13. A node that comes back to a subnet whose execution is full cannot replay its way to the present.
 
 use std::time::Duration;
 
@@ -89,6 +89,25 @@ fn a_peer_that_seems_to_trail_for_ever_costs_under_a_sixth_of_the_blocks() {
     assert!((usual * 5 / 6..usual).contains(&beside_it), "{beside_it} of {usual}");
 }
 
+/// Rule J3. No download ever ends here, as if all sources lied, so the pause is in vain. The replay alone takes 8 s.
+#[test]
+fn a_download_that_brings_nothing_lengthens_the_replay_by_under_a_half() {
+    let (mut sim, cell) = after_a_pause(4, 8 * SECOND);
+    sim.meddle(|sending| {
+        if let PeerMessage::Piece(_) = &sending.message {
+            sending.held_for = 600 * SECOND;
+        }
+    });
+
+    sim.kill([0]);
+    let began = sim.now();
+    add(&mut sim, cell, 1);
+
+    let waited = sim.now().since(began);
+    assert_eq!(sim.metric(3, "tess_snapshots_fetched_total"), 0);
+    assert!(waited < 12 * SECOND, "{waited:?}");
+}
+
 /// Each message of `go` writes so many new rows of 4 KB, and burns about 5,000 gas a turn. One of `repeat` also sets a timer for another.
 fn writer(rows: u32, turns: u32) -> Vec<u8> {
     let text = format!(
@@ -135,9 +154,19 @@ fn serves_within(sim: &mut Sim, limit: Duration) -> bool {
     sim.run_until(limit, |sim| sim.status(3).is_some_and(|status| status.phase == Phase::Serving))
 }
 
-/// What is left of bug 149. Rule H6 keeps the node 1.5 s behind, which is more than the 12 heights of H5.
+/// Rule J13. These blocks are under half full, but each takes longer than the quickest round. Without slack the node takes 20 s.
 #[test]
-#[should_panic(expected = "the node with the slow disk stays behind")]
+fn a_node_comes_back_to_a_subnet_that_smaller_blocks_keep_busy() {
+    let mut sim = four_nodes();
+    spin(&mut sim, 4);
+    pause_the_last_node(&mut sim, 5 * SECOND);
+    sim.run_for(SECOND);
+
+    assert!(serves_within(&mut sim, 14 * SECOND), "{}", sim.describe());
+}
+
+/// Bug 149. Rule H6 kept the node 1.5 s behind, which is more than the 12 heights of H5.
+#[test]
 fn a_node_with_a_slow_disk_comes_back_to_a_busy_subnet() {
     comes_back_with_slow_syncs(5, 4 * SLOW_SYNC);
 }
@@ -152,6 +181,20 @@ fn that_node_comes_back_if_the_blocks_are_fewer() {
 #[test]
 fn that_node_comes_back_if_only_its_log_is_slow() {
     comes_back_with_slow_syncs(5, Duration::ZERO);
+}
+
+/// Rule H6. Empty blocks lie between these bursts, and they count for H5 too.
+#[test]
+fn a_node_with_slow_checkpoints_serves_throughout_bursts_of_costly_calls() {
+    let mut sim = four_nodes();
+    let (cell, client) = (sim.install(0, 2, &writer(1, 3_500)), sim.operator());
+    sim.slow([3], Lane::Checkpoint, 8 * SECOND);
+    let is_behind = |sim: &Sim| sim.status(3).unwrap().phase != Phase::Serving;
+
+    for _ in 0..60 {
+        (0..7).for_each(|_| _ = sim.begin_call(&client, cell, "go", &()));
+        assert!(!sim.run_until(SECOND / 2, is_behind), "{}", sim.describe());
+    }
 }
 
 const SLOW_SYNC: Duration = Duration::from_millis(700);
@@ -170,9 +213,8 @@ fn comes_back_with_slow_syncs(timers: u32, checkpoint: Duration) {
     assert!(serves, "the node with the slow disk stays behind, by {lag} blocks");
 }
 
-/// What is left of bug 149. The control without the writes is the first test of this file.
+/// Bug 149. The control without the writes is the first test of this file.
 #[test]
-#[should_panic(expected = "a short download kept the busy subnet waiting")]
 fn a_subnet_whose_busy_tenant_also_writes_answers_within_5_s_of_needing_a_node() {
     answers_beside_a_writer(32, 3_000);
 }
@@ -204,23 +246,54 @@ fn answers_beside_a_writer(timers: u32, turns: u32) {
     assert!(waited < 5 * SECOND, "a short download kept the busy subnet waiting for {waited:?}");
 }
 
-/// What is left of bug 149. The timers write nothing, so there is no more to fetch than in the control.
+/// Bug 149. Each download took so long that the next pin was as far ahead again, for as long as the tenant wrote.
 #[test]
-#[should_panic(expected = "the wiped node is still fetching")]
+fn a_node_that_is_not_needed_comes_back_beside_a_busy_writer() {
+    serves_beside_a_writer_within(20 * SECOND);
+}
+
+/// What is left of bug 149. It takes three downloads, of pins that are 5 s apart.
+#[test]
+#[should_panic(expected = "the node is still behind the writer")]
+fn that_node_serves_within_10_s() {
+    serves_beside_a_writer_within(10 * SECOND);
+}
+
+fn serves_beside_a_writer_within(limit: Duration) {
+    let mut sim = four_nodes();
+    let writer = sim.install(0, 2, &writer(10, 3_000));
+    (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    pause_the_last_node(&mut sim, 18 * SECOND);
+
+    let serves = serves_within(&mut sim, limit);
+
+    assert!(sim.metric(3, "tess_snapshot_received_bytes_total") > 0, "the story needs a download");
+    assert!(serves, "the node is still behind the writer\n{}", sim.describe());
+}
+
+/// Bug 149. The timers write nothing, so there is no more to fetch than in the control.
+#[test]
 fn a_wiped_node_of_a_busy_subnet_serves_within_30_s() {
-    serves_after_a_wipe_of_200_mb(32);
+    serves_after_a_wipe(200, 32);
 }
 
 /// A control.
 #[test]
 fn that_wiped_node_serves_if_the_subnet_is_idle() {
-    serves_after_a_wipe_of_200_mb(0);
+    serves_after_a_wipe(200, 0);
 }
 
-fn serves_after_a_wipe_of_200_mb(timers: u32) {
+/// What is left of bug 149. Rule J5 lets a node of four take 12 MB a second, and it then has the replay to make up.
+#[test]
+#[should_panic(expected = "the wiped node is still fetching")]
+fn that_wiped_node_serves_within_30_s_if_the_state_is_larger() {
+    serves_after_a_wipe(360, 32);
+}
+
+fn serves_after_a_wipe(state_mb: u32, timers: u32) {
     let mut sim = four_nodes();
     let filler = sim.install(0, 1, &writer(500, 1));
-    (0..100).for_each(|_| sim.call::<()>(filler, "go", &()));
+    (0..state_mb / 2).for_each(|_| sim.call::<()>(filler, "go", &()));
     spin(&mut sim, timers);
     pause_the_last_node(&mut sim, 12 * SECOND);
     sim.wipe([3]);
