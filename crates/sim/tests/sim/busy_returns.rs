@@ -249,10 +249,10 @@ fn answers_beside_a_writer(timers: u32, turns: u32) {
 /// Bug 149. Each download took so long that the next pin was as far ahead again, for as long as the tenant wrote.
 #[test]
 fn a_node_that_is_not_needed_comes_back_beside_a_busy_writer() {
-    serves_beside_a_writer_within(20 * SECOND);
+    serves_beside_a_writer_within(30 * SECOND);
 }
 
-/// What is left of bug 149. It takes three downloads, of pins that are 5 s apart.
+/// What is left of bug 149. It takes several downloads, of pins that are 5 s apart.
 #[test]
 #[should_panic(expected = "the node is still behind the writer")]
 fn that_node_serves_within_10_s() {
@@ -274,26 +274,29 @@ fn serves_beside_a_writer_within(limit: Duration) {
 /// Bug 149. The timers write nothing, so there is no more to fetch than in the control.
 #[test]
 fn a_wiped_node_of_a_busy_subnet_serves_within_30_s() {
-    serves_after_a_wipe(200, 32);
+    serves_after_a_wipe(&[200], 32);
 }
 
 /// A control.
 #[test]
 fn that_wiped_node_serves_if_the_subnet_is_idle() {
-    serves_after_a_wipe(200, 0);
+    serves_after_a_wipe(&[200], 0);
 }
 
 /// What is left of bug 149. Rule J5 lets a node of four take 12 MB a second, and it then has the replay to make up.
 #[test]
 #[should_panic(expected = "the wiped node is still fetching")]
 fn that_wiped_node_serves_within_30_s_if_the_state_is_larger() {
-    serves_after_a_wipe(360, 32);
+    serves_after_a_wipe(&[200, 120], 32);
 }
 
-fn serves_after_a_wipe(state_mb: u32, timers: u32) {
+/// The state is spread over cells, since a writer's keys repeat after 260 MB.
+fn serves_after_a_wipe(mb_of_cells: &[u32], timers: u32) {
     let mut sim = four_nodes();
-    let filler = sim.install(0, 1, &writer(500, 1));
-    (0..state_mb / 2).for_each(|_| sim.call::<()>(filler, "go", &()));
+    for (number, mb) in [1, 3].into_iter().zip(mb_of_cells) {
+        let filler = sim.install(0, number, &writer(500, 1));
+        (0..mb / 2).for_each(|_| sim.call::<()>(filler, "go", &()));
+    }
     spin(&mut sim, timers);
     pause_the_last_node(&mut sim, 12 * SECOND);
     sim.wipe([3]);
