@@ -27,20 +27,45 @@ a subnet that needs the node waits for the replay ([bug 29](bug-29-finalizing-wa
 
 **Independent attack.** A tester who did not write the fix made 52 runs on real processes, against it and those of bugs 161 and 166. None showed a lost call, a double call or a wrong answer. The first case now waits 0.4 s, and a returning node serves within about 4 s.
 Upgrade stops during an absence, power cuts just after a snapshot, liars and overload gave no new stall. One power cut of all nodes took 5.5 s on a very crowded machine; side by side afterwards, it took 0.5 to 1.9 s with the fix and 1.7 to 5.5 s without.
-That tester did not try 13 real nodes, or a liar that claims to trail. Three cases still fail, as they did before the fix.
+That tester did not try 13 real nodes, or a liar that claims to trail. Three cases still failed, as they did before the fix.
 
-**What is left.** Each case has an expected failure in `busy_returns::`, with controls that pass. Each costs only time. None of the fixes below has been tried.
+**Second fix.** Each of the three was followed block by block in the simulator. Each one's test is in `busy_returns::`, and was an expected failure with the same limits and load.
 
-1. *A node with a slow disk stays behind for good.* Its syncs took 0.7 s, and after one pause it stayed 12 to 23 blocks behind for the minute that it was watched. When it was then needed, calls waited 5.5 and 4.1 s, mostly for its disk. With syncs of up to 0.5 s it served within 5 s.
-   - *Test:* `a_node_with_a_slow_disk_comes_back_to_a_busy_subnet`, in which it stays about 16 blocks behind. It comes back if only its log is slow, and not its checkpoints, or if the same load comes in fewer blocks. In the simulator it falls behind even without the pause, which a real node did not.
-   - *Likely cause:* its long checkpoints keep it slowed (H6), so it executes each block only once that is 1.5 s old. At over 8 blocks a second, that is more than the 12 heights within which it serves (H5). J13 cannot help a node that waits on purpose, and J3's new rule is off while it is held.
-   - *To try:* have `Ledger::is_left_behind` also excuse a node that is about 8 heights behind. That lengthens its replay after a power cut ([bug 92](bug-92-long-replays.md)).
-2. *A needed node keeps calls waiting if the busy tenant also writes.* At 4 MB of rows a second and after pauses of 12 to 18 s, they waited 4.7 to 7.2 s (6.4 and 7.3 s before the fix). Left alone, the node served after about 15 s, where the target is 10. In a like simulated run it had not served after 30 s.
-   - *Test:* `a_subnet_whose_busy_tenant_also_writes_answers_within_5_s_of_needing_a_node` waits 9.6 s. With the same gas and no writes the wait is at most 3.2 s, and with more writes and little gas 1.1 s. So this is not bug 29: the node has missed 40 MB, which its link carries in under a second.
-   - *Likely cause:* on real processes the pieces came at 8 to 30 MB a second, where J12 allows 120. By the tester's reading, the window of `PieceFetcher::places` opens only as fast as answers come, and each round of pieces waits for a block of a replay that cannot win.
-     The node also settles on a pin (J4) before its peers offer their newest state, and so has more to do afterwards.
-   - *To try:* while the subnet is stalled, open the window at once, turn to the newest state though settled, and stop a replay that would take over a few seconds. The last must not let liars hold up execution (J3).
-3. *A wiped node is slow to fetch from busy peers.* With 360 MB of state, it did not serve within 50 and 55 s under full execution, against 34 s in an idle subnet. The target is 30 s.
-   - *Test:* `a_wiped_node_of_a_busy_subnet_serves_within_30_s` has 69 of 200 MB by then. If the subnet is idle, it serves after 17 s. This is not bug 29 either, since nobody waits for the node, and its link is nearly idle.
-   - *Likely cause:* the node executes nothing, so the delay is at its sources, whose state workers serve pieces only between blocks. That has not been measured.
-   - *To try:* keep more than three requests open at a source that answers slowly (J5), or serve pins beside execution. Even an idle subnet of four sends only about 12 MB a second, so a much larger state misses the target until J5's rates are raised.
+1. *A node with a slow disk stayed behind for good.* Its long checkpoints kept it slowed (H6), so it executed each block only once that was 1.5 s old. That was 17 heights, and a node serves within 12 (H5).
+   It now also executes whatever a quorum is five heights beyond. A node whose share is needed is part of that quorum, so more than f slowed nodes still slow the subnet. Heights are counted, and not payloads, since H5 counts empty blocks too.
+   The tests are `a_node_with_a_slow_disk_comes_back_to_a_busy_subnet` and `a_node_with_slow_checkpoints_serves_throughout_bursts_of_costly_calls`.
+2. *A needed node kept calls waiting if the busy tenant also wrote.* Each round of pieces waited for a block of the node's own replay. So the window of J12 never opened, and 29 MB took 8 s.
+   The replay now pauses for the download (J3), for under half of its own length and at most 5 s. In `a_subnet_whose_busy_tenant_also_writes_answers_within_5_s_of_needing_a_node` the wait fell from 9.6 to 3.7 s.
+   `a_download_that_brings_nothing_lengthens_the_replay_by_under_a_half` checks the bound. With f sources that withheld their pieces and shares, on 4, 7 and 13 nodes, none of 11 stories waited longer than before, or over 3.6 s.
+3. *A wiped node was slow to fetch from busy peers.* A source's state worker was given one piece at a time, and each waited for two blocks, so three sources sent 2.3 MB a second in all.
+   A source now leaves slack for a peer that is fetching (J13). It charges each request from when it came (J5), so all that have waited for a block are served in the rest after it. That gives about 10 MB a second.
+   In `a_wiped_node_of_a_busy_subnet_serves_within_30_s` the node serves after 27 s. The same cause kept a node behind a busy writer for good (`a_node_that_is_not_needed_comes_back_beside_a_busy_writer`).
+
+Varying the load showed a fourth case. Blocks of 60 million gas also fill execution, but got no slack, and a returning node took up to 28 s. J13 now holds from a quarter of a full block (`a_node_comes_back_to_a_subnet_that_smaller_blocks_keep_busy`).
+All of these tests but that of the bound were seen to fail without the fix. The second case's also failed without the pause alone, and the third's without the sources' slack alone.
+
+The tester's scripts were run again on real processes, on a machine with about twice as many busy threads as cores:
+
+| Case | Before | After |
+|---|---|---|
+| Syncs of 0.7 s, and a pause of 12 s: serves steadily after | 7 s (on a quieter machine, never) | 3 s |
+| A writer, and needed after 12 to 16 s away: calls wait | 4.2 to 4.8 s | 2.9 to 3.2 s |
+| The same after 17 or 18 s, when it fetches 60 to 80 MB | 4.2 to 6.0 s | 3.6 s once, and 5.4 to 5.7 s five times |
+| Wiped, with 360 MB: serves after | over 55 s | 44 s |
+
+**Its cost.** No vote or message has changed.
+
+- If a download loses, the pause was in vain. On links of 20 Mbit/s, simulated waits of 5.1, 6.8 and 15.9 s became 5.6, 9.2 and 20.9 s. Shorter ones grew by 0.1 s at most.
+  Ending the pause unless 6 MB a second had come was tried. It helped there, but a download that began slowly then lost its pause for good, and a wait on a fast link went from 3.7 to 8.0 s.
+- A full subnet executes up to 11% fewer blocks while a peer fetches from it. A liar could already cause that by claiming to trail. It can now do so with blocks that are over a quarter full: 8% fewer, at 60 million gas.
+- A source may send a peer several pieces at once, as many as it had queued. Its rate over time is as before.
+
+**What is left.** In the simulator, on links of 100 Mbit/s or more, the node now came back in every story. But the time that it takes grows with what it must fetch, and three limits can still be missed. Each has an expected failure in `busy_returns::`.
+
+1. *A needed node that has missed over about 70 MB keeps calls waiting for over 5 s* (`that_subnet_answers_within_5_s_if_the_node_was_away_for_longer`). Its peers take 1.5 to 2 s to find that they are stalled, and it then fetches a pin and their newest state in turn.
+   Turning to the newest state at once was tried. It saved up to 0.6 s, cost up to 0.8 s on slow links, and would let liars keep a download changing direction (J4), so it was not kept. The rest is the download itself, as in [bug 29](bug-29-finalizing-waits-for-a-download.md).
+2. *Beside a tenant that fills execution and writes 2.5 MB a second, a node that was away for 9 to 18 s serves after 12 to 18 s,* where the target is 10 (`that_node_serves_within_10_s`). After 40 s away it takes 31 s. On links of 20 Mbit/s, which that tenant's writes fill, it had not served after 45 s.
+   It needs several downloads, of pins that are 5 s apart, and slack then closes the gap by under a block a second. A longer pause, and twice as many open requests, did not help.
+   A rest of a third of each block gave 8.4 and 10.0 s, but would let one liar take a quarter of a full subnet's blocks.
+3. *A wiped node of a busy subnet of four misses 30 s from about 200 MB of state on* (`that_wiped_node_serves_within_30_s_if_the_state_is_larger`). With 320 MB it takes 40 s, and 27 s if the subnet is idle, since J5 lets it take only 12 MB a second.
+   Six requests at each source, and a limit of 18 MB a second, gave 28 s. But 260 MB still took 32 s, and the second case became up to 4 s slower, so that was not kept.

@@ -246,6 +246,24 @@ fn answers_beside_a_writer(timers: u32, turns: u32) {
     assert!(waited < 5 * SECOND, "a short download kept the busy subnet waiting for {waited:?}");
 }
 
+/// What is left of bug 149. The node has missed about 120 MB, which its link carries in 2 s.
+#[test]
+#[should_panic(expected = "a longer download kept the busy subnet waiting")]
+fn that_subnet_answers_within_5_s_if_the_node_was_away_for_longer() {
+    let mut sim = four_nodes();
+    let (cell, writer) = (sim.install_probe(0, 1), sim.install(0, 2, &writer(10, 3_000)));
+    (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    pause_the_last_node(&mut sim, 45 * SECOND);
+
+    sim.kill([0]);
+    let began = sim.now();
+    add(&mut sim, cell, 1);
+
+    let waited = sim.now().since(began);
+    assert!(waited < 10 * SECOND, "the wait has grown to {waited:?}");
+    assert!(waited < 5 * SECOND, "a longer download kept the busy subnet waiting for {waited:?}");
+}
+
 /// Bug 149. Each download took so long that the next pin was as far ahead again, for as long as the tenant wrote.
 #[test]
 fn a_node_that_is_not_needed_comes_back_beside_a_busy_writer() {
