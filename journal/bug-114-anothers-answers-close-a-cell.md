@@ -15,7 +15,7 @@ there may be hundreds (Q10), and they were counted as the front cell's own load.
 **Tests.** `the_answers_in_another_tenants_chains_do_not_close_a_congested_tenants_cell`, `nor_do_the_calls_of_several_other_tenants_close_it` and `nor_do_they_hide_the_cells_own_load`, in the execution tests.
 On real processes the front cell's users now wait 2 to 4 s, with as many messages in its inbox as before.
 
-**Cost.** It changes what a block does, and no format. A call that used to be refused now waits behind the other tenants' messages, as it does when its tenant is not congested.
+**Cost.** It changes what a block does, and no format. A call that used to be refused then waited behind the other tenants' messages (see below).
 
 **Limits.** An answer to a chain that the cell's own tenant began is its own load, whoever gave it. So is whatever a cell sends, or sets a timer for, while it runs another tenant's call.
 
@@ -41,9 +41,33 @@ In the same way, another tenant's cheap calls hid the cost of a cell's own.
 **Cost.** It changes what a block does. A cell's row grows by 1 byte, or 5 once it has run another tenant's chain. A cell with no estimate of its own can take 64 costly calls beyond its tenant's limits, once
 (`a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls`). That is fewer than a new cell can take.
 
-**What is left.** The users still *wait* behind the rival's messages. I5 and Q10 bound those mostly by their number, to some hundreds, and a congested tenant's cell runs one costly message in each of its turns.
-If the users' own calls pile up to U8's limit meanwhile, the next are refused. Beside chains that came back to the cell for 15,000,000, that was 13 of 100 users at one in each round, and 32 of 160 at four.
-The expected failure is `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`. Accepting them would only lengthen the wait. A fix would let clients' calls pass other tenants' chains,
-which needs a second queue for each cell and an exception to I1, and has not been tried.
+**A second tester, on real processes.** In the run that showed the costly calls, 0 of 166 users are now refused, against 82 of 118.
 
-**A second tester, on real processes.** In the run that showed the costly calls, 0 of 166 users are now refused, against 82 of 118. What is left shows too: behind costly chains that come back to the cell, 134 of 264 were refused, against 6 without the rival.
+## Waiting behind costly chains
+
+**How it showed.** The same attack found that the users still *waited* behind the rival's messages, until their own calls had piled up to U8's limit and the next were refused. Beside chains that came back to the cell for 15,000,000,
+that was 13 of 100 users at one in each round, and 32 of 160 at four. The second tester saw 134 of 264 refused on real processes, against 6 without the rival.
+
+**Cause.** An inbox was one queue. I5 and Q10 bound the rival's messages mostly by their number, to some hundreds, and a congested tenant's cell runs one costly message in each of its turns.
+
+**Fix.** Rule I8: a cell's own messages overtake those of other tenants' chains. An overtaken message keeps its row, and the inbox's front moves past it, so no second queue is stored.
+
+- *Order.* A new table names the cells that have overtaken messages in an inbox, and their later messages are overtaken too. Clients' calls and timers are never overtaken, so they keep their order.
+- *Starvation.* Overtaking spends only gas that the other tenants' chains have used in that cell, and at most 1,000,000 is saved. In 60 rounds 53 of the rival's steps ran with no users, and 50, 48 and 16 beside
+  floods of calls that burn 0, 200,000 and 15,000,000.
+- *Old rows.* A row without the new field has nothing overtaken, and an old inbox is read as it is. Its calls begin to overtake once one of the other tenant's messages has run.
+
+**Tests.** `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`, `an_answer_that_must_stay_behind_another_tenants_chains_holds_up_no_client` and `an_inbox_of_version_8_is_overtaken_too` were seen to fail without the fix.
+The random stories of `overtaking_loses_nothing_and_keeps_each_senders_order` were seen to fail without the table of senders, and `no_flood_of_a_cells_own_calls_starves_another_tenants_chains` without the credit.
+This was not run on real processes.
+
+**Cost.** It changes what a block does. A cell's row grows by 1 byte, or 17 while its inbox has such chains, and each message that is overtaken costs its cell's tenant about 2,200 gas.
+Another tenant's chains in a cell that its own clients flood may have only one turn in five. A client's call may now run before a message that a cell sent earlier, if that is in another tenant's chain or behind one from the same cell.
+No promise gave those an order. A cell that no other tenant's chain reaches runs as before.
+
+**What is left.** If the rival's chains come to the front cell from a second cell, all that the second sends it later must stay behind them (promise P5), and that includes the answers to the users' own forwards.
+That wait cannot be avoided once the chains have been sent. But those answers are the cell's own load, so 64 of them close it, even to users who do not need the second cell. When each of 4 users in a round was forwarded there,
+112 of 240 were refused. When one in ten was, none. The expected failure is `nor_do_the_answers_to_its_users_calls_pile_up_behind_those_chains`.
+
+We considered two more steps, and built neither. If such answers were left out of the load, one message of a rival's could hide a real flood from G5. And to pace the chains by gas, Q10 would need to know at the first cell
+what a step will cost some cells later, which the rival chooses afresh for each chain.

@@ -84,3 +84,5 @@ Streams are as they were. A checkpoint's records are too, but in another order (
 | what a block does | Such a call fails without running if its method takes another type, and its reply or refusal starts with the digest of its own type (I7) | 144 |
 | rows and streams | A receipt says in the top bit of its number whether its call is typed. That bit was 0, and other subnets only carry it | 144 |
 | voting | A stream keeps rounds busy for 16 blocks after its last slice, and a maker that lets such a turn pass has failed (L8, M1, B4). No message changes | [174](bug-174-runs-of-lying-makers.md) |
+| what a block does | A cell's own messages may overtake those of other tenants' chains (I8) | [114](bug-114-anothers-answers-close-a-cell.md) |
+| rows | Table 18 is new, and a cell's row has a new field at its end | 114 |

@@ -45,6 +45,12 @@ pub const LIGHT_GAS: u64 = BLOCK_GAS_MAX / 32;
 pub const VISITOR_MESSAGES: u64 = LIGHT_MESSAGES / 2;
 pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 
+/// The most gas of a cell's own messages that overtakes other tenants' chains between two messages of those. It is four
+/// turns of the cell, so those chains keep about one in five however cheap and many the cell's own messages are.
+pub const OVERTAKING_GAS_MAX: u64 = 1_000_000;
+/// How many messages are looked through at once for one that may overtake them. That costs about a cell's turn.
+pub const OVERTAKEN_AT_ONCE_MAX: usize = 128;
+
 /// A tenant forwards as many of another's calls at once as were answered in this time, and [`VISITOR_MESSAGES`] more.
 pub const PACING_PERIOD: Duration = Duration::from_secs(1);
 /// But never more than this, since the calls that were answered may have cost far less than the next will.

@@ -1,4 +1,4 @@
-//! Each cell's row and its inbox: first in, first out (rule I1).
+//! Each cell's row and its inbox: first in, first out (rule I1), but for rule I8.
 //!
 //! The front of an inbox is in the state, left there by earlier blocks. What arrives in this block stays in
 //! memory, and is written only if it is still there at the end.
@@ -15,6 +15,7 @@ use tess_state::Foresight;
 use crate::arrivals::Queue;
 use crate::backlogs::GasEstimate;
 use crate::layout::{self, Rows, numbered};
+use crate::overtaking::Overtaking;
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::waiting::Source;
@@ -26,9 +27,9 @@ pub struct CellRow {
     pub summary: CellSummary,
     /// How many lines the cell has ever logged.
     pub logged: u64,
-    /// The numbers of the stored messages are `front..back`.
-    front: u64,
-    back: u64,
+    /// The numbers of the stored messages are `front..back`, but for those that have been overtaken.
+    pub(crate) front: u64,
+    pub(crate) back: u64,
     /// Of all its messages, whoever began their chains (rule I5).
     pub(crate) message_gas: GasEstimate,
     pub(crate) unanswered: Unanswered,
@@ -53,11 +54,14 @@ pub struct CellRow {
     /// How many messages it has taken from its inbox or from those that wait, whether or not they then ran. It wraps round.
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) taken: u32,
+    /// Rule I8.
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) overtaking: Option<Overtaking>,
 }
 
 impl CellRow {
     pub(crate) fn stored(&self) -> u64 {
-        self.back - self.front
+        self.back - self.front + self.overtaking.map_or(0, |it| it.overtaken)
     }
 
     /// Rules G5 and U8. What each message of the cell's own load is expected to take. Another tenant has no say in it, or
@@ -98,7 +102,7 @@ impl OpenCell {
 }
 
 /// Whether it is a call or an answer in a chain that another tenant began.
-fn is_for_another(message: &Message) -> bool {
+pub(crate) fn is_for_another(message: &Message) -> bool {
     message.way_back.origin_other_than(message.to.tenant).is_some()
 }
 
@@ -131,6 +135,7 @@ impl Traffic {
             waiting_for_others: 0,
             own_message_gas: None,
             taken: 0,
+            overtaking: None,
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -230,17 +235,10 @@ impl Traffic {
         if let Some(message) = self.take_released(self.id(slot)).or_else(|| self.take_ready(slot)) {
             return Some(message);
         }
-        self.source = Source::Inbox;
+        let overtaking = self.take_overtaking(slot);
+        self.source = Source::Inbox { has_overtaken: overtaking.is_some() };
+        let message = overtaking.or_else(|| self.take_overtaken(slot)).or_else(|| self.take_front(slot))?;
         let cell = &mut self.cells[slot.0];
-        let message: Message = if cell.row.stored() == 0 {
-            self.arrivals.pop(&mut cell.arrivals)?
-        } else {
-            let key = numbered(layout::inbox(cell.id), cell.row.front);
-            cell.row.front += 1;
-            let message = self.state.read(&key)?;
-            self.state.delete(&key);
-            message
-        };
         cell.row.taken = cell.row.taken.wrapping_add(1);
         // Earlier versions counted only some of them, or none.
         cell.row.waiting_for_others =
@@ -249,6 +247,20 @@ impl Traffic {
         let usage = self.usage_mut(message.to.tenant);
         usage.waiting = usage.waiting.saturating_sub(1);
         self.refill(slot, &message);
+        let row = &mut self.cells[slot.0].row;
+        row.overtaking.take_if(|it| it.overtaken == 0 && row.waiting_for_others == 0);
+        Some(message)
+    }
+
+    fn take_front(&mut self, slot: Slot) -> Option<Message> {
+        let cell = &mut self.cells[slot.0];
+        if cell.row.front == cell.row.back {
+            return self.arrivals.pop(&mut cell.arrivals);
+        }
+        let key = numbered(layout::inbox(cell.id), cell.row.front);
+        cell.row.front += 1;
+        let message = self.state.read(&key)?;
+        self.state.delete(&key);
         Some(message)
     }
 
@@ -278,6 +290,7 @@ impl Traffic {
 
     /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be foreseen.
     pub fn note_cost(&mut self, slot: Slot, gas: u64) {
+        self.update_overtaking_credit(slot, gas);
         let cell = &mut self.cells[slot.0];
         cell.gas_used += gas;
         cell.row.message_gas.note(gas);

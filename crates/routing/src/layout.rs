@@ -23,6 +23,7 @@ const HELD: u8 = 9;
 const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
+const LAST_OVERTAKEN: u8 = 18;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
@@ -85,6 +86,13 @@ pub(crate) fn visitor_queue(cell: CellId, sender: TenantId) -> Vec<u8> {
     let mut key = of_tenant(VISITOR_QUEUES, cell.tenant);
     key.extend(cell.number.to_be_bytes());
     key.extend(sender.0.to_be_bytes());
+    key
+}
+
+/// The number in the cell's inbox of the last message from that sender which has been overtaken, while it is there.
+pub(crate) fn last_overtaken(cell: CellId, sender: CellId) -> Vec<u8> {
+    let mut key = of_tenant(LAST_OVERTAKEN, cell.tenant);
+    append(&(cell.number, sender), &mut key);
     key
 }
 

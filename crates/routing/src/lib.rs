@@ -21,6 +21,7 @@ pub mod layout;
 mod message;
 mod nonces;
 mod outcomes;
+mod overtaking;
 mod pacing;
 mod passes;
 mod quotas;

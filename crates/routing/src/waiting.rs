@@ -228,7 +228,10 @@ fn sender(message: &Message) -> Option<Caller> {
 /// Where the message that was last taken came from.
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
-    Inbox,
+    Inbox {
+        /// Rule I8.
+        has_overtaken: bool,
+    },
     /// With its number, which it keeps if it must wait again.
     Waiting(u64, Place),
     Held,
@@ -263,7 +266,7 @@ impl Traffic {
     /// Keeps a message that has just left the inbox, if an earlier one of its sender's waits. Otherwise gives it back.
     pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
         let waiting = &self.router.waiting;
-        let may_be_behind = matches!(self.source, Source::Inbox) && !waiting.cells.is_empty();
+        let may_be_behind = matches!(self.source, Source::Inbox { .. }) && !waiting.cells.is_empty();
         if !may_be_behind || !sender(&message).is_some_and(|sender| waiting.is_behind(message.to, sender)) {
             return Some(message);
         }

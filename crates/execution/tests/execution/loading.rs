@@ -20,7 +20,7 @@ fn call_each(net: &mut Net, cells: &[CellId]) -> u64 {
     net.block(0).gas_used
 }
 
-fn restart_twin(net: &mut Net) {
+pub(crate) fn restart_twin(net: &mut Net) {
     let executor = Executor::new(net.network.clone(), tess_protocol::SubnetId(0), None);
     net.subnets[0].twin.as_mut().unwrap().0 = executor;
 }
