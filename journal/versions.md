@@ -86,3 +86,4 @@ Streams are as they were. A checkpoint's records are too, but in another order (
 | voting | A stream keeps rounds busy for 16 blocks after its last slice, and a maker that lets such a turn pass has failed (L8, M1, B4). No message changes | [174](bug-174-runs-of-lying-makers.md) |
 | what a block does | A cell's own messages may overtake those of other tenants' chains (I8) | [114](bug-114-anothers-answers-close-a-cell.md) |
 | rows | Table 18 is new, and a cell's row has a new field at its end | 114 |
+| what a block does | A cell's own messages do not lower what other tenants' are expected to cost (I5) | [192](bug-192-cheap-calls-dilute-an-estimate.md) |

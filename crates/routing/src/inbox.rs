@@ -30,7 +30,7 @@ pub struct CellRow {
     /// The numbers of the stored messages are `front..back`, but for those that have been overtaken.
     pub(crate) front: u64,
     pub(crate) back: u64,
-    /// Of all its messages, whoever began their chains (rule I5).
+    /// Of all its messages, whoever began their chains (rule I5). Once it has `own_message_gas`, its own can only raise this.
     pub(crate) message_gas: GasEstimate,
     pub(crate) unanswered: Unanswered,
     /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
@@ -293,7 +293,11 @@ impl Traffic {
         self.update_overtaking_credit(slot, gas);
         let cell = &mut self.cells[slot.0];
         cell.gas_used += gas;
-        cell.row.message_gas.note(gas);
+        // Rule I5. The cell's own cheap messages say nothing of what other tenants' cost.
+        if self.runs_anothers_chain || cell.row.own_message_gas.is_none() || gas > cell.row.message_gas.get()
+        {
+            cell.row.message_gas.note(gas);
+        }
         if !self.runs_anothers_chain {
             cell.row.own_message_gas.iter_mut().for_each(|estimate| estimate.note(gas));
             self.usage_mut(self.id(slot).tenant).message_gas.note(gas);

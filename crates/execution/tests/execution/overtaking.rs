@@ -82,6 +82,49 @@ fn no_flood_of_a_cells_own_calls_starves_another_tenants_chains() {
     }
 }
 
+/// Bug 192. A third tenant's calls overtake nothing, so they depend on rule I5 alone.
+#[test]
+fn a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_into_its_inbox() {
+    let mut net = Net::of(1);
+    net.admit(RIVAL, Quotas::default());
+    let ([front], rival) = (net.probes([0]), net.probe(0, RIVAL, 1));
+    let costly = ask(front, &[Burn(15_000_000)], 0);
+    net.run(rival, &[Flood(costly.clone(), 20)]);
+    net.settle();
+    (0..100).for_each(|user| _ = net.send(user, front, &[]));
+    net.settle();
+
+    net.gas = 20_000_000;
+    net.send(BOB, rival, &[Flood(costly, 100)]);
+    net.block(0);
+
+    let inbox = net.entries(0, layout::inbox(front)).len();
+    assert!((1..=2).contains(&inbox), "{inbox} costly calls are in the inbox");
+}
+
+/// Bug 192, as far as it is open. Nothing shows what a message costs before it has run.
+#[test]
+#[should_panic(expected = "waited behind 32 costly calls")]
+fn nor_do_the_rivals_own_cheap_calls_put_its_costly_ones_ahead_of_a_third_tenants() {
+    let (mut net, third) = (Net::of(1), TenantId(3));
+    [RIVAL, third].into_iter().for_each(|tenant| net.admit(tenant, Quotas::default()));
+    let ([front], rival, caller) = (net.probes([0]), net.probe(0, RIVAL, 1), net.probe(0, third, 1));
+    net.run(rival, &[Flood(ask(front, &[], 0), 100)]);
+    net.settle();
+    net.gas = 20_000_000;
+    net.send(BOB, rival, &[Flood(ask(front, &[Add(1), Burn(15_000_000)], 0), 100)]);
+    net.block(0);
+    let before = net.count(front);
+
+    let call = net.send(ALICE, caller, &[Forward(ask(front, &[], 0))]);
+    while net.outcomes(call).last().is_none_or(|outcome| outcome.verdict == Verdict::Accepted) {
+        net.block(0);
+    }
+
+    let ahead = net.count(front) - before;
+    assert!(ahead <= 4, "it waited behind {} costly calls", ahead.min(32));
+}
+
 #[test]
 fn an_inbox_of_version_8_is_overtaken_too() {
     let mut net = Net::of(1);
