@@ -1,8 +1,9 @@
 //! `tess passes`: requiring passes of a tenant's callers, and issuing them.
 
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tess_cluster::Folder;
 use tess_crypto::PublicKey;
@@ -10,7 +11,7 @@ use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
 
 use crate::Globals;
 use crate::output::{Exit, certified};
-use crate::session::{NOT_ADMITTED, Session};
+use crate::session::{NOT_ADMITTED, Session, on_each};
 
 /// A pass is valid from this long before it is issued, because a subnet's time may be behind the issuer's clock.
 const BACKDATING: Duration = Duration::from_secs(60);
@@ -47,15 +48,16 @@ pub(crate) async fn run(action: Action, globals: &Globals) -> Result<Exit> {
         Action::Require { issuer, guest_calls_per_s, guest_nonce_kib } => {
             let issuer = issuer.map_or_else(|| globals.existing_key().map(|key| key.public()), Ok)?;
             let guest_nonce_bytes = u64::from(guest_nonce_kib) << 10;
-            set_policy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes }), globals).await?;
+            set_policy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes }), globals).await
         }
-        Action::Waive => set_policy(None, globals).await?,
-        Action::Issue { client, seconds } => issue(client, Duration::from_secs(seconds.into()), globals)?,
+        Action::Waive => set_policy(None, globals).await,
+        Action::Issue { client, seconds } => {
+            issue(client, Duration::from_secs(seconds.into()), globals).map(|()| Exit::Done)
+        }
     }
-    Ok(Exit::Done)
 }
 
-async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()> {
+async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
     let tenant = session.tenant;
@@ -72,17 +74,27 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<()>
         );
         Ok(true)
     };
-    let (mut called, mut skipped) = (None, Vec::new());
-    for subnet in session.pool.network().subnet_ids() {
+    let (called, skipped) = (Cell::new(None), RefCell::new(Vec::new()));
+    let first_try = async |subnet| {
         session.catch_up(subnet).await?;
-        if set_if_admitted(subnet).await? { called = Some(subnet) } else { skipped.push(subnet) }
+        if set_if_admitted(subnet).await? {
+            called.set(Some(subnet))
+        } else {
+            skipped.borrow_mut().push(subnet)
+        }
+        Ok(())
+    };
+    let mut errors = on_each(session.pool.network().subnet_ids(), first_try).await;
+    if let Some(called) = called.get() {
+        let second_try = async |subnet| {
+            session.catch_up_with(subnet, called).await?;
+            set_if_admitted(subnet).await.map(drop)
+        };
+        errors.extend(on_each(skipped.take(), second_try).await);
+    } else {
+        ensure!(!errors.is_empty(), "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
     }
-    let called = called.with_context(|| format!("no subnet has a tenant {tenant}. {NOT_ADMITTED}"))?;
-    for subnet in skipped {
-        session.catch_up_with(subnet, called).await?;
-        set_if_admitted(subnet).await?;
-    }
-    Ok(())
+    Ok(session.output.errors(errors))
 }
 
 fn issue(client: PublicKey, lifetime: Duration, globals: &Globals) -> Result<()> {

@@ -32,10 +32,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         anyhow::Ok(())
     };
     // One peer that is down does not keep the others waiting.
-    let mut result = Ok(Exit::Done);
+    let mut errors = Vec::new();
     for peer in pool.network().subnet_ids().filter(|peer| *peer != subnet) {
-        let realigned = realign(peer).await.with_context(|| format!("with subnet {peer}"));
-        result = result.and_then(|exit| realigned.map(|()| exit));
+        errors.extend(realign(peer).await.with_context(|| format!("with subnet {peer}")).err());
     }
-    result
+    Ok(session.output.errors(errors))
 }
