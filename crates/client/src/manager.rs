@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tess_crypto::Hash;
+use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME, Realign,
-    SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
+    ADMIT, Admit, BARRIER, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME,
+    Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{CellId, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
@@ -19,6 +20,8 @@ use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt, Trouble};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
+/// A barrier can lose its nonce to a call that an earlier run left behind. If that keeps happening, the key is in use elsewhere.
+const BARRIER_RETRIES: u32 = 3;
 
 /// One tenant's manager on one subnet. Anyone may look; only the tenant's owner may change anything.
 #[derive(Clone, Debug)]
@@ -37,10 +40,35 @@ impl ConnectionPool {
 impl Manager {
     /// To be called before reading anything on which a call to this manager will depend, such as a row that it writes back.
     ///
-    /// It fixes the nonce of the client's next call, and the client's later reads are no older than that nonce. So the call
-    /// runs only if this key has changed nothing since the state that was read, however old a state a liar showed.
+    /// It waits until this key's earlier calls to the manager have run, and fixes the nonce of the client's next call. So that
+    /// call runs only if this key has changed nothing since the state that was read, however old a state a liar showed.
+    /// Reading the nonce is not enough, because a call takes its nonce when it is accepted, and may run many blocks later.
     pub async fn guard_reads(&self) -> Result<(), Error> {
-        self.pool.learn_nonce(&self.client, self.cell).await
+        let mut retries = 0;
+        loop {
+            let has_run = match self.call(BARRIER, &[]).await {
+                Ok(_) => true,
+                Err(error)
+                    if retries < BARRIER_RETRIES
+                        && matches!(error.rejection(), Some(Rejection::NonceUsed { .. })) =>
+                {
+                    retries += 1;
+                    self.client.see(
+                        self.cell.subnet,
+                        self.pool.newest_certificate(self.cell.subnet).await?.header.height,
+                    );
+                    false
+                }
+                Err(error) => return Err(error),
+            };
+            // The barrier may have filled a gap before early calls (rule U4). Those are now accepted, and queue behind it.
+            let next = self.get(keys::nonce(self.cell, &self.client.public()).into()).await?;
+            let next = next.map_or(Ok(Nonce(0)), |next| decode(&next))?;
+            if has_run && Some(next) <= self.client.next_nonce(self.cell) {
+                return Ok(());
+            }
+            self.client.skip_to(self.cell, next);
+        }
     }
 
     /// For the operator's manager alone.
@@ -111,18 +139,18 @@ impl Manager {
             .await
     }
 
-    pub async fn upgrade(&self, upgrade: &Upgrade) -> Result<Receipt, Error> {
-        self.call(UPGRADE, &encode(upgrade)).await
+    pub async fn upgrade(&self, upgrade: &UpgradeFrom) -> Result<Receipt, Error> {
+        self.call(UPGRADE_FROM, &encode(upgrade)).await
     }
 
     /// Like [`Manager::create_all`].
     pub async fn upgrade_all(
         &self,
-        upgrades: impl IntoIterator<Item = Upgrade>,
+        upgrades: impl IntoIterator<Item = UpgradeFrom>,
         upgraded: impl FnMut(CellId),
     ) -> Result<(), Error> {
-        let calls = upgrades.into_iter().map(|upgrade| (upgrade.number, encode(&upgrade)));
-        self.pipeline(UPGRADE, calls, upgraded).await
+        let calls = upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it)));
+        self.pipeline(UPGRADE_FROM, calls, upgraded).await
     }
 
     /// With `None`, any key may call the tenant's cells on this subnet.

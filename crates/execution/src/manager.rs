@@ -5,8 +5,8 @@ use tess_crypto::Hash;
 use tess_protocol::keys::CellSummary;
 use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
-    Realign, SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, Upgrade,
+    ADMIT, Admit, BARRIER, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN,
+    RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, UPGRADE_FROM, Upgrade, UpgradeFrom,
 };
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, encode, keys};
 use tess_routing::layout::row_bytes;
@@ -69,7 +69,12 @@ impl Runner<'_> {
             }
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
-            UPGRADE => self.upgrade(call, arguments(call)?),
+            UPGRADE => self.upgrade(call, None, arguments(call)?),
+            UPGRADE_FROM => {
+                let UpgradeFrom { from, upgrade } = arguments(call)?;
+                self.upgrade(call, Some(from), upgrade)
+            }
+            BARRIER => Ok(Answer::Replied(Vec::new())),
             SET_PASS_POLICY => {
                 self.traffic().set_pass_policy(call.cell().tenant, arguments(call)?);
                 Ok(Answer::Replied(Vec::new()))
@@ -179,15 +184,27 @@ impl Runner<'_> {
     /// The cell's inbox, timers and calls in flight are untouched, and so is its store unless the module has an
     /// `upgrade` handler. One that succeeds counts in `seq`, because a client that reads a cell page by page relies
     /// on the store not changing while `seq` stands still.
-    fn upgrade(&mut self, call: &SignedCall, upgrade: Upgrade) -> Result<Answer, Failure> {
+    fn upgrade(
+        &mut self,
+        call: &SignedCall,
+        from: Option<Hash>,
+        upgrade: Upgrade,
+    ) -> Result<Answer, Failure> {
         let Upgrade { number, module, args } = upgrade;
         let cell = CellId { number, ..call.cell() };
         if cell.is_manager() {
             return Err(invalid("a manager cannot be upgraded"));
         }
         let slot = self.traffic().open_cell(cell).ok_or(Failure::UnknownCell)?;
-        let task = self.preparation(call, module, Entry::Upgrade, &args)?;
         let before = self.traffic().row(slot).summary;
+        if let Some(from) = from {
+            if before.module == module {
+                return Err(invalid(format!("cell {cell} runs module {module} already")));
+            } else if before.module != from {
+                return Err(invalid(format!("cell {cell} runs module {}, not {from}", before.module)));
+            }
+        }
+        let task = self.preparation(call, module, Entry::Upgrade, &args)?;
         self.traffic().row_mut(slot).summary =
             CellSummary { seq: before.seq + u64::from(task.is_some()), module };
         let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));

@@ -26,6 +26,10 @@ pub const DEPLOY: &str = "deploy";
 pub const CREATE: &str = "create";
 /// Takes an [`Upgrade`].
 pub const UPGRADE: &str = "upgrade";
+/// Takes an [`UpgradeFrom`].
+pub const UPGRADE_FROM: &str = "upgrade_from";
+/// Takes nothing and does nothing. Its reply shows that the owner's earlier calls to this manager have run.
+pub const BARRIER: &str = "barrier";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
 pub const SET_PASS_POLICY: &str = "set_pass_policy";
 /// For the tenant's cells, not its owner. Takes nothing, and replies with 32 random bytes.
@@ -130,4 +134,12 @@ pub struct Upgrade {
     pub module: Hash,
     /// For the new module's `upgrade`, if it has one.
     pub args: Vec<u8>,
+}
+
+/// An upgrade that fails unless the cell runs `from`, and that is another module than the new one. So however many calls ask
+/// for it, and however late they run, a store is converted once, and only from the module that the caller had in mind.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpgradeFrom {
+    pub from: Hash,
+    pub upgrade: Upgrade,
 }

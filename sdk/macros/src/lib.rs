@@ -35,6 +35,9 @@ pub fn init(options: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 /// The handler that runs when a cell is upgraded to this module.
+///
+/// Name it for its conversion, and remove it once that is done: `tess deploy` refuses a handler whose name the cell's present
+/// module has too, unless that name is `on_every_upgrade`.
 #[proc_macro_attribute]
 pub fn upgrade(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options, item, |function| handler::expand(Kind::Upgrade, function))

@@ -160,6 +160,29 @@ fn an_upgrade_to_the_same_module_changes_the_cells_summary() {
     assert_ne!(net.summary_of(cell), before);
 }
 
+/// Bug 184.
+#[test]
+fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let modules = [PROBE.clone(), [&PROBE[..], &[0, 1, 0]].concat(), [&PROBE[..], &[0, 2, 1, b'x']].concat()];
+    let [first, second, third] = modules.map(|wasm| {
+        net.manage(manager(0, SHOP), DEPLOY, &wasm);
+        Hash::of(&wasm)
+    });
+    let mut upgrade = |from, module| {
+        let upgrade = Upgrade { number: cell.number, module, args: script(&[Add(1)]) };
+        net.manage(manager(0, SHOP), UPGRADE_FROM, &encode(&UpgradeFrom { from, upgrade }))
+    };
+
+    assert_eq!(upgrade(first, second), replied(&1u64));
+    assert_invalid(upgrade(first, second), "already");
+    assert_invalid(upgrade(second, second), "already");
+    assert_invalid(upgrade(first, third), &format!("not {first}"));
+
+    assert_eq!((net.count(cell), net.summary_of(cell).unwrap().module), (1, second));
+}
+
 #[test]
 fn a_failed_upgrade_leaves_the_old_code_running() {
     let mut net = Net::of(1);

@@ -1,18 +1,22 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use serde_json::json;
 use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_interface::Interface;
-use tess_protocol::manager::{Create, Upgrade};
-use tess_protocol::{CellId, SubnetId};
+use tess_protocol::manager::{Create, Upgrade, UpgradeFrom};
+use tess_protocol::{CellId, SubnetId, TenantId};
 
 use crate::Globals;
 use crate::commands::build;
 use crate::output::{Exit, count};
 use crate::session::{NOT_ADMITTED, Session};
 use crate::values;
+
+/// The name of an `#[upgrade]` handler that is meant to run at every upgrade. Any other name stands for one conversion.
+const RECURRING_HANDLER: &str = "on_every_upgrade";
 
 #[derive(clap::Args)]
 #[group(id = "deploy")]
@@ -35,7 +39,7 @@ pub(crate) struct Args {
     /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one
     #[arg(long)]
     all: bool,
-    /// Upgrade even if the new module would misread what the old one has stored, or its timers and calls in flight
+    /// Upgrade even if the new module would misread what the old one has stored, or its timers and calls in flight, or would convert it again
     // This allows an upgrade that the comparison of stored types refuses. It is off because such an upgrade can falsify
     // data in silence. Use it when the bytes are known to mean the same, as after renaming a field, or when the old
     // data does not matter. There is no gain in speed to measure. See journal/bug-16-silent-failures.md.
@@ -71,7 +75,6 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals, is_in_development: bo
     };
     match existing {
         Some(cell) => {
-            session.pool.manager(&session.client, cell.subnet, cell.tenant).guard_reads().await?;
             deployment
                 .upgrade(cell, values::handler_args(interface.upgrade(), &args.upgrade)?, args.all)
                 .await
@@ -100,42 +103,59 @@ impl Deployment<'_> {
         let admitted = manager.tenant().await?;
         ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
         let module = manager.deploy(self.module).await?;
-        // This manager checks the name on its own subnet only.
-        for other in self.session.pool.network().subnet_ids().filter(|other| *other != subnet) {
-            self.session.catch_up_with(other, subnet).await?;
-            let namesake = self.session.manager(other).find(self.name).await?;
+        // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
+        // finds the other's cell here, or uses up the nonce that the other has fixed for its `create` by the call above.
+        let check_name = async |other| {
+            let namesake = self.caught_up_manager(other, tenant, subnet).await?.find(self.name).await?;
             ensure!(
                 namesake.is_none(),
                 "subnet {other} has a cell named `{}` after all; run this again",
                 self.name
             );
-        }
+            Ok(())
+        };
+        let others = self.session.pool.network().subnet_ids().filter(|other| *other != subnet);
+        try_join_all(others.map(check_name)).await?;
         let create =
             Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };
         let cell = manager.create(&create).await?;
-        self.report("created", cell, module, 1, format!("Created {}, cell {cell}.", self.name))
+        self.report("created", cell, module, 1, &[], format!("Created {}, cell {cell}.", self.name))
+    }
+
+    /// The tenant's manager on `subnet`, whose reads show all that this key did there before its last call on the subnet `called`.
+    async fn caught_up_manager(
+        &self,
+        subnet: SubnetId,
+        tenant: TenantId,
+        called: SubnetId,
+    ) -> Result<Manager> {
+        let Session { pool, client, .. } = self.session;
+        let manager = pool.manager(client, subnet, tenant);
+        self.session.catch_up_with(subnet, called).await?;
+        if subnet != called && manager.tenant().await?.is_some_and(|it| it.owner == client.public()) {
+            manager.guard_reads().await.with_context(|| format!("on subnet {subnet}"))?;
+        }
+        Ok(manager)
     }
 
     async fn upgrade(&self, cell: CellId, args: Vec<u8>, all: bool) -> Result<()> {
         let Session { pool, client, .. } = self.session;
-        let (old, module) = (pool.read_cell(client, cell, &[]).await?.summary.module, Hash::of(self.module));
-        if !self.force && old != module {
-            self.check_types(cell, old).await?;
-        }
-        // First, and even if the cell runs this module, since this call runs only if `old` is still true.
         let manager = pool.manager(client, cell.subnet, cell.tenant);
-        manager.deploy(self.module).await?;
+        manager.guard_reads().await?;
+        let (old, module) = (self.session.module_of(cell).await?, Hash::of(self.module));
         if old == module {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
             let text = format!("{} runs this module already.{hint}", self.name);
-            return self.report("unchanged", cell, module, 0, text);
+            return self.report("unchanged", cell, module, 0, &[], text);
         }
-        let upgrade = |number| Upgrade { number, module, args: args.clone() };
+        let warnings = if self.force { Vec::new() } else { self.check_types(cell, old).await? };
+        warnings.iter().for_each(|warning| self.session.output.remark(warning));
+        manager.deploy(self.module).await?;
+        let upgrade =
+            |number| UpgradeFrom { from: old, upgrade: Upgrade { number, module, args: args.clone() } };
         let mut upgraded = 1;
         for subnet in pool.network().subnet_ids().filter(|_| all) {
-            self.session.catch_up_with(subnet, cell.subnet).await?;
-            let manager = pool.manager(client, subnet, cell.tenant);
-            manager.guard_reads().await?;
+            let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
             let mut others = manager.cells().await?;
             others.retain(|(other, summary)| summary.module == old && *other != cell);
             if !others.is_empty() {
@@ -153,12 +173,14 @@ impl Deployment<'_> {
             cell,
             module,
             upgraded,
+            &warnings,
             format!("Upgraded {}, cell {cell}{others}.", self.name),
         )
     }
 
     /// Bytes carry no types, so a module that reads them otherwise than they were written gives wrong answers and no error.
-    async fn check_types(&self, cell: CellId, old: Hash) -> Result<()> {
+    /// Returns a warning for each change that is left to the module's `upgrade`.
+    async fn check_types(&self, cell: CellId, old: Hash) -> Result<Vec<String>> {
         const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
         let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
         let old = manager.module(&old).await?.context("the cell's module is missing")?;
@@ -178,16 +200,25 @@ impl Deployment<'_> {
             changes
         };
 
+        // A handler that the old module has too was written for an earlier store, and not for the one that the cell has now.
+        let handler = self.interface.upgrade().map(|handler| &handler.name);
+        let kept_handler = handler.filter(|name| old.upgrade().is_some_and(|old| old.name == **name));
+        if let Some(handler) = kept_handler.filter(|name| *name != RECURRING_HANDLER) {
+            anyhow::bail!(
+                "the #[upgrade] handler `{handler}` would convert the store of {} again, since the module that it runs has \
+                 a handler of that name too.\nRemove it if its work is done. If it is a new conversion, give it a new name. \
+                 If it is meant to run every time, name it `{RECURRING_HANDLER}`. Nothing was changed",
+                self.name
+            );
+        }
         let stored = changes(Interface::stored_changes);
         ensure!(
-            stored.is_empty() || self.interface.upgrade().is_some(),
-            "the new module would misread the store of {}:\n  {}\nConvert it in an #[upgrade] handler. {FORCE}",
+            stored.is_empty() || handler.is_some() && kept_handler.is_none(),
+            "the new module would misread the store of {}:\n  {}\n\
+             Convert it in an #[upgrade] handler, under a name that the old module's does not have. {FORCE}",
             self.name,
             stored.join("\n  ")
         );
-        stored
-            .iter()
-            .for_each(|change| self.session.output.remark(format!("`upgrade` must convert: {change}")));
         // No handler can convert these, since they are not in the store.
         let waiting = changes(Interface::waiting_changes);
         ensure!(
@@ -204,11 +235,19 @@ impl Deployment<'_> {
             self.name,
             calls.join("\n  ")
         );
-        Ok(())
+        Ok(stored.iter().map(|change| format!("`upgrade` must convert: {change}")).collect())
     }
 
-    fn report(&self, action: &str, cell: CellId, module: Hash, cells: usize, text: String) -> Result<()> {
-        let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells });
+    fn report(
+        &self,
+        action: &str,
+        cell: CellId,
+        module: Hash,
+        cells: usize,
+        warnings: &[String],
+        text: String,
+    ) -> Result<()> {
+        let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "warnings": warnings });
         self.session.output.result(json, text);
         Ok(())
     }

@@ -122,8 +122,13 @@ async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {
         session.catch_up(subnet).await?;
         let manager = session.pool.manager(&operator, subnet, TenantId::OPERATOR);
         operator.see(subnet, session.client.seen(subnet));
+        // No tenant is ever removed, so only its absence can be out of date.
+        let dev = session.pool.manager(&operator, subnet, DEV_TENANT);
+        if dev.tenant().await?.is_some() {
+            return Ok(());
+        }
         manager.guard_reads().await?;
-        if session.pool.manager(&operator, subnet, DEV_TENANT).tenant().await?.is_none() {
+        if dev.tenant().await?.is_none() {
             manager.admit(DEV_TENANT, tenant.clone()).await?;
         }
         anyhow::Ok(())

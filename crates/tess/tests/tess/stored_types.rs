@@ -66,6 +66,49 @@ async fn an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_con
     assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
 }
 
+/// Bug 187.
+#[tokio::test]
+async fn an_upgrade_handler_that_was_left_in_the_source_neither_runs_again_nor_excuses_a_change() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let signed = ACCOUNT.replace("u64", "i64");
+    write(&desk, &[ACCOUNT, UPGRADE]);
+    desk.json("deploy bank.wasm");
+
+    for lines in [&[ACCOUNT, SEATS, UPGRADE][..], &[&signed, UPGRADE]] {
+        write(&desk, lines);
+        desk.expect("deploy bank.wasm", 1, "`convert` would convert the store of bank again");
+    }
+
+    write(&desk, &[&signed, &UPGRADE.replace("convert", "make_signed")]);
+    let warnings = desk.json("deploy bank.wasm")["warnings"].to_string();
+    assert!(warnings.contains("must convert: the value `account` was"), "{warnings}");
+
+    let recurring = UPGRADE.replace("convert", "on_every_upgrade");
+    for lines in [&[&signed, &*recurring][..], &[&signed, SEATS, &recurring]] {
+        write(&desk, lines);
+        assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
+    }
+    write(&desk, &[ACCOUNT, SEATS, &recurring]);
+    desk.expect("deploy bank.wasm", 1, "the value `account` was");
+}
+
+/// What is left of bug 187. A cell's row does not tell which modules it has run.
+#[tokio::test]
+#[should_panic(expected = "it would convert the store a second time")]
+async fn nor_does_it_run_again_when_a_cell_goes_back_to_its_module() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    for lines in [&[ACCOUNT][..], &[ACCOUNT, UPGRADE], &[ACCOUNT]] {
+        write(&desk, lines);
+        desk.json("deploy bank.wasm");
+    }
+
+    write(&desk, &[ACCOUNT, UPGRADE]);
+
+    assert_ne!(desk.run("deploy bank.wasm").0, 0, "it would convert the store a second time");
+}
+
 /// Upgrades the counter to a probe that describes its count, and the reply of `run` and its answer handler, as of this type. The upgrade adds 1.
 fn redescribe(desk: &Desk, kind: &str) {
     let mut wasm = PROBE.clone();

@@ -134,7 +134,7 @@ fn init(script: Raw) -> Step<Raw, Raw> {
 }
 
 #[upgrade]
-fn upgrade(script: Raw) -> Step<Raw, Raw> {
+fn on_every_upgrade(script: Raw) -> Step<Raw, Raw> {
     run_encoded(&script.0)
 }
 
