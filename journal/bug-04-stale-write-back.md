@@ -23,7 +23,7 @@ that could reach only two of four nodes could not call a subnet that was working
 | `suspend`, `resume` | nothing | |
 | `call` | the cell's interface | nothing is written back |
 
-The guard covers one key's own calls. If a tenant's owner has changed, it does not tell of the former owner's last upgrade.
+Reading the nonce later proved too little: see [bug 184](bug-184-accepted-but-not-run.md). The guard covers one key's own calls. If a tenant's owner has changed, it does not tell of the former owner's last upgrade.
 
 **Tests.** `a_liar_cannot_make_admit_give_a_tenant_back_to_its_former_owner` and
 `a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_replaced` run `tess` on a machine that has seen nothing, and whose
