@@ -18,7 +18,16 @@ the handler calls for a leftover, and is missing from modules that are deployed 
 **Cost.** Two conversions in a row need two names, and a handler that is meant to run each time must be renamed, as the probe's was. `--force` skips
 the check. The manager, the kit and tenants that call the manager themselves, as Gatehouse does, are not affected.
 
-**What is left.** A cell that goes *back* to an older module runs that module's handler, as cells.md says, and `tess deploy` takes it for a new one.
-A cell's row does not tell which modules it has run. That the subnet has the module already does not tell either, since that is also so when
-an interrupted deployment is run again, or cells are upgraded one by one. Refusing every handler beside unchanged types would refuse honest conversions of values, and miss a return across a changed type.
-A fix needs a history for each cell in the state, which we have not built. `nor_does_it_run_again_when_a_cell_goes_back_to_its_module` is expected to fail.
+## Going back
+
+A cell that went *back* to an older module still ran that module's handler, which `tess deploy` took for a new one. That the subnet has the module already does not tell,
+since that is also so when an interrupted deployment is run again.
+
+**Fix.** The manager notes each module that a cell leaves. `upgrade_from` fails if the new module is one of those, unless the caller allows it. `tess` allows it if that module has no handler or only `on_every_upgrade`, and with `--force`.
+
+**Tests.** `nor_does_it_run_again_when_a_cell_goes_back_to_its_module` was an expected failure. `the_modules_that_a_cell_has_left_are_paid_for_and_a_full_tenant_can_still_upgrade` holds the accounts.
+
+**Cost.** Table 19 is new, with a row for each cell and module that it has left, which counts in the tenant's storage. A tenant with no room for it needs `--force` to convert a store.
+So does a cell that was converted back, and is to be converted again by the very same module.
+
+**Limits.** Nothing is known of the modules that a cell left before protocol version 9, or when its tenant had no room. A module that is built anew from older source may have another hash.

@@ -88,3 +88,4 @@ Streams are as they were. A checkpoint's records are too, but in another order (
 | rows | Table 18 is new, and a cell's row has a new field at its end | 114 |
 | what a block does | A cell's own messages do not lower what other tenants' are expected to cost (I5) | [192](bug-192-cheap-calls-dilute-an-estimate.md) |
 | what a block does | A manager has the methods `upgrade_from` and `barrier`, which `tess deploy` and `tess admit` need | [184](bug-184-accepted-but-not-run.md) |
+| rows | Table 19 is new. It has the modules that each cell has left | [187](bug-187-leftover-upgrade-handlers.md) |

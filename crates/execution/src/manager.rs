@@ -9,7 +9,7 @@ use tess_protocol::manager::{
     RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, UPGRADE_FROM, Upgrade, UpgradeFrom,
 };
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, encode, keys};
-use tess_routing::layout::row_bytes;
+use tess_routing::layout::{self, row_bytes};
 use tess_routing::{Answer, Body, Slot, WayBack};
 
 use crate::draws;
@@ -69,10 +69,10 @@ impl Runner<'_> {
             }
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
-            UPGRADE => self.upgrade(call, None, arguments(call)?),
+            UPGRADE => self.upgrade(call, None, true, arguments(call)?),
             UPGRADE_FROM => {
-                let UpgradeFrom { from, upgrade } = arguments(call)?;
-                self.upgrade(call, Some(from), upgrade)
+                let UpgradeFrom { from, may_go_back, upgrade } = arguments(call)?;
+                self.upgrade(call, Some(from), may_go_back, upgrade)
             }
             BARRIER => Ok(Answer::Replied(Vec::new())),
             SET_PASS_POLICY => {
@@ -188,6 +188,7 @@ impl Runner<'_> {
         &mut self,
         call: &SignedCall,
         from: Option<Hash>,
+        may_go_back: bool,
         upgrade: Upgrade,
     ) -> Result<Answer, Failure> {
         let Upgrade { number, module, args } = upgrade;
@@ -205,11 +206,33 @@ impl Runner<'_> {
             }
         }
         let task = self.preparation(call, module, Entry::Upgrade, &args)?;
+        let traffic = self.traffic();
+        let (left, levels_before) =
+            (layout::former_module(cell, &before.module), traffic.state.levels_descended());
+        let [has_left_before, goes_back] =
+            [&left, &layout::former_module(cell, &module)].map(|key| traffic.state.get(key).is_some());
+        traffic.charge(cell.tenant, gas::of_write_depth(traffic.state.levels_descended() - levels_before));
+        if goes_back && !may_go_back {
+            return Err(invalid(format!(
+                "cell {cell} has run module {module} before, so an `upgrade` handler would convert its store again"
+            )));
+        }
+        // A tenant whose storage is full must still have a way to upgrade, but only if it does without this guard.
+        let account = traffic.account(cell.tenant);
+        let has_room = account.can_store(row_bytes(&left, &[]));
+        if !has_left_before && !has_room && !may_go_back {
+            return Err(storage_is_full());
+        }
+        let bytes = if has_room && !has_left_before { row_bytes(&left, &[]) } else { 0 };
+        account.usage.storage_bytes += bytes;
         self.traffic().row_mut(slot).summary =
             CellSummary { seq: before.seq + u64::from(task.is_some()), module };
         let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));
         if !matches!(answer, Answer::Replied(_)) {
             self.traffic().row_mut(slot).summary = before;
+            self.traffic().usage_mut(cell.tenant).storage_bytes -= bytes;
+        } else if bytes > 0 {
+            self.traffic().state.put(&left, &[]);
         }
         Ok(answer)
     }

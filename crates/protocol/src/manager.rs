@@ -141,5 +141,7 @@ pub struct Upgrade {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UpgradeFrom {
     pub from: Hash,
+    /// Whether the cell may go back to a module that it has left. That module's `upgrade` would convert the store again.
+    pub may_go_back: bool,
     pub upgrade: Upgrade,
 }

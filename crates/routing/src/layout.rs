@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
 use tess_state::{State, VALUE_BYTES_MAX};
@@ -24,6 +25,7 @@ const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
 const LAST_OVERTAKEN: u8 = 18;
+const FORMER_MODULES: u8 = 19;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
@@ -35,7 +37,7 @@ pub(crate) fn ledger() -> Vec<u8> {
     vec![PRIVATE, LEDGER]
 }
 
-pub(crate) fn usage(tenant: TenantId) -> Vec<u8> {
+pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
 }
 
@@ -72,6 +74,14 @@ pub(crate) fn inboxes() -> Vec<u8> {
 pub fn inbox(cell: CellId) -> Vec<u8> {
     let mut key = of_tenant(INBOXES, cell.tenant);
     key.extend(cell.number.to_be_bytes());
+    key
+}
+
+/// An empty row says that the cell has run this module, and has been upgraded from it.
+pub fn former_module(cell: CellId, module: &Hash) -> Vec<u8> {
+    let mut key = of_tenant(FORMER_MODULES, cell.tenant);
+    key.extend(cell.number.to_be_bytes());
+    key.extend(module.0);
     key
 }
 

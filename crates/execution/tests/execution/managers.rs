@@ -8,6 +8,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, LogLine};
 use tess_protocol::manager::*;
 use tess_protocol::{CellId, Failure, TenantId, Verdict, encode};
+use tess_routing::layout;
 
 use crate::net::*;
 
@@ -172,7 +173,11 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
     });
     let mut upgrade = |from, module| {
         let upgrade = Upgrade { number: cell.number, module, args: script(&[Add(1)]) };
-        net.manage(manager(0, SHOP), UPGRADE_FROM, &encode(&UpgradeFrom { from, upgrade }))
+        net.manage(
+            manager(0, SHOP),
+            UPGRADE_FROM,
+            &encode(&UpgradeFrom { from, may_go_back: false, upgrade }),
+        )
     };
 
     assert_eq!(upgrade(first, second), replied(&1u64));
@@ -181,6 +186,34 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
     assert_invalid(upgrade(first, third), &format!("not {first}"));
 
     assert_eq!((net.count(cell), net.summary_of(cell).unwrap().module), (1, second));
+}
+
+/// Bug 187.
+#[test]
+fn the_modules_that_a_cell_has_left_are_paid_for_and_a_full_tenant_can_still_upgrade() {
+    let mut net = Net::of(1);
+    let [cell] = net.probes([0]);
+    let modules = [PROBE.clone(), [&PROBE[..], &[0, 1, 0]].concat(), [&PROBE[..], &[0, 2, 1, b'x']].concat()];
+    let [first, second, third] = modules.map(|wasm| {
+        net.manage(manager(0, SHOP), DEPLOY, &wasm);
+        Hash::of(&wasm)
+    });
+    let upgrade = |net: &mut Net, from, module, may_go_back, ops: &[Op]| {
+        let upgrade = Upgrade { number: cell.number, module, args: script(ops) };
+        net.manage(manager(0, SHOP), UPGRADE_FROM, &encode(&UpgradeFrom { from, may_go_back, upgrade }))
+    };
+    let stored = |net: &mut Net| net.values::<tess_routing::Usage>(0, layout::usage(SHOP))[0].storage_bytes;
+    let (before, row) = (stored(&mut net), layout::row_bytes(&layout::former_module(cell, &first), &[]));
+
+    assert!(matches!(upgrade(&mut net, first, second, false, &[Trap]), Verdict::Failed(Failure::Trapped(_))));
+    assert_eq!(upgrade(&mut net, first, second, false, &[]), replied(&()));
+    assert_invalid(upgrade(&mut net, second, first, false, &[]), "convert its store again");
+    assert_eq!(upgrade(&mut net, second, first, true, &[]), replied(&()));
+    assert_eq!(upgrade(&mut net, first, third, false, &[]), replied(&()));
+    net.admit(SHOP, Quotas { storage_bytes: before + 2 * row, ..Quotas::default() });
+
+    assert!(matches!(upgrade(&mut net, third, first, true, &[]), Verdict::Replied(_)));
+    assert_eq!(stored(&mut net), before + 2 * row);
 }
 
 #[test]

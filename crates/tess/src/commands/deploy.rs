@@ -151,8 +151,13 @@ impl Deployment<'_> {
         let warnings = if self.force { Vec::new() } else { self.check_types(cell, old).await? };
         warnings.iter().for_each(|warning| self.session.output.remark(warning));
         manager.deploy(self.module).await?;
-        let upgrade =
-            |number| UpgradeFrom { from: old, upgrade: Upgrade { number, module, args: args.clone() } };
+        let may_go_back =
+            self.force || self.interface.upgrade().is_none_or(|handler| handler.name == RECURRING_HANDLER);
+        let upgrade = |number| UpgradeFrom {
+            from: old,
+            may_go_back,
+            upgrade: Upgrade { number, module, args: args.clone() },
+        };
         let mut upgraded = 1;
         for subnet in pool.network().subnet_ids().filter(|_| all) {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;

@@ -93,9 +93,8 @@ async fn an_upgrade_handler_that_was_left_in_the_source_neither_runs_again_nor_e
     desk.expect("deploy bank.wasm", 1, "the value `account` was");
 }
 
-/// What is left of bug 187. A cell's row does not tell which modules it has run.
+/// Bug 187.
 #[tokio::test]
-#[should_panic(expected = "it would convert the store a second time")]
 async fn nor_does_it_run_again_when_a_cell_goes_back_to_its_module() {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --nodes 1");
@@ -107,6 +106,7 @@ async fn nor_does_it_run_again_when_a_cell_goes_back_to_its_module() {
     write(&desk, &[ACCOUNT, UPGRADE]);
 
     assert_ne!(desk.run("deploy bank.wasm").0, 0, "it would convert the store a second time");
+    assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
 }
 
 /// Upgrades the counter to a probe that describes its count, and the reply of `run` and its answer handler, as of this type. The upgrade adds 1.
