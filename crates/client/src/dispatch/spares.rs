@@ -1,28 +1,30 @@
 //! Sources are numbered by their places, of which there are 64. If more gateways are listed, the rest are spares, and
 //! take turns at the places for as long as requests are not being served.
 
-use std::time::Duration;
-
 use tess_protocol::{Height, NodeIndex, NodeSet, Time};
 
 use super::Dispatcher;
+use super::health::Kind;
 use super::job::{Pending, Work};
 
-/// A request that has waited this long may have met bad gateways alone.
-const OVERDUE: Duration = Duration::from_secs(2);
+/// A larger call is never sent to all gateways at once, since the copies could fill a slow link.
+const SEARCH_BYTES_MAX: usize = 4 << 10;
 /// A subscription has no start to measure from, so it is overdue once this many sources have had it in vain.
 const OVERDUE_COPIES: usize = 3;
 /// How many places change hands in a turn, beside the unreachable ones. A gateway keeps its place for eight turns.
 const PLACES_A_TURN: usize = 8;
 
 impl Dispatcher {
-    /// The places to give to spares in this turn. A liar can seem well in every way, so no place is kept for its record.
+    /// The places to give to spares in this turn. A liar can seem well in every way, so only the gateways that answered last
+    /// keep theirs. One of them may be waiting for a call's verdict.
     pub(crate) fn places_to_vacate(&self, now: Time, turn: usize) -> NodeSet {
         let is_served = self.verifier.newest(self.subnet) > Height::GENESIS
             && !self.health.usable().is_empty()
             && !self.pending.values().any(|pending| is_overdue(now, pending));
+        let kept = self.health.last_to_answer(Kind::Call).union(self.health.last_to_answer(Kind::Read));
         let is_due = |place: &NodeIndex| {
             usize::from(place.0) / PLACES_A_TURN == turn % self.sources.count.div_ceil(PLACES_A_TURN)
+                && !kept.contains(*place)
                 || !self.health.reachable().contains(*place)
         };
         (0..self.sources.count as u8).map(NodeIndex).filter(|place| !is_served && is_due(place)).collect()
@@ -44,8 +46,9 @@ impl Dispatcher {
     /// Sends one overdue request to every gateway that has not had it, since hedges would reach few of them before they lose
     /// their places. The others follow it to the gateway that answers. Sending them all so would multiply an overload.
     pub(crate) fn search_for_a_good_gateway(&mut self, now: Time, turn: usize) {
-        let can_search = |pending: &Pending| match pending.work {
-            Work::Call { accepted: None, .. } | Work::Read { .. } => pending.exact_height().is_none(),
+        let can_search = |pending: &Pending| match &pending.work {
+            Work::Call { call, .. } => call.args().len() <= SEARCH_BYTES_MAX,
+            Work::Read { .. } => pending.exact_height().is_none(),
             _ => false,
         };
         let overdue = self.pending.iter().filter(|(_, it)| can_search(it) && is_overdue(now, it));
@@ -66,9 +69,10 @@ impl Dispatcher {
     }
 }
 
+/// A request has half of its time before it counts, since it may only be on a slow link, or waiting for another subnet.
 fn is_overdue(now: Time, pending: &Pending) -> bool {
     match pending.work {
         Work::Subscribe { .. } => pending.copies > OVERDUE_COPIES,
-        _ => now.since(pending.started) >= OVERDUE,
+        _ => now.since(pending.started) >= pending.deadline.since(now),
     }
 }

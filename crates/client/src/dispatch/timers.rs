@@ -139,7 +139,10 @@ impl Dispatcher {
             _ => self.hedge(now, &pending),
         };
         // A single copy is best spent on a replica that is known to work, since the others may have failed too.
-        let working = self.health.latest(pending.work.kind()).minus(pending.tried);
+        let mut working = self.health.latest(pending.work.kind()).minus(pending.tried);
+        if self.sources.has_spares && working.is_empty() {
+            working = self.health.latest(Kind::Read).minus(pending.tried);
+        }
         let is_new_call = matches!(pending.work, Work::Call { accepted: None, .. });
         let follows_a_search = self.sources.has_spares && pending.exact_height().is_none();
         if copies == 1
