@@ -204,7 +204,7 @@ impl Pending {
 
 /// Whether the rejection is about the call's bytes alone, which [`Work::disproves`] has checked. Any other is about a state that changes: the call may have
 /// run before its outcome was pruned, and a copy that someone has kept may run once the obstacle is gone.
-fn can_never_run(rejection: &Rejection) -> bool {
+pub(crate) fn can_never_run(rejection: &Rejection) -> bool {
     matches!(rejection, Rejection::BadSignature | Rejection::WrongNetwork)
 }
 

@@ -1,7 +1,7 @@
 use tess_client::{Client, Error};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::api::Rejection;
-use tess_protocol::{NetworkId, Nonce, decode, encode};
+use tess_protocol::{NetworkId, Nonce, SignedCall, decode, encode};
 
 use crate::model::{ALL, CELL, Manner, Model, ms, user};
 
@@ -138,24 +138,27 @@ fn a_client_with_a_past_signs_nothing_until_it_has_learned_its_nonce() {
     assert_eq!(client.sign(NetworkId::default(), CELL, "add", &[]), Err(Error::NonceUnknown(CELL)));
 }
 
-/// Alice signs three calls, and the first is turned away.
-fn with_a_gap() -> (Model, Client, tess_protocol::SignedCall) {
+/// Alice signs three calls, and the first, which is for this network, is turned away.
+fn with_a_gap(network: Option<NetworkId>, why: Rejection) -> (Model, Client, [SignedCall; 3]) {
     let (mut model, alice) = (Model::new(), user(1));
-    let signed = model.sign(&alice);
-    model.make(ALL, Manner::Rejects(Rejection::TenantFull));
+    let signed = network.map_or_else(|| model.sign(&alice), |id| alice.sign(id, CELL, "add", &[]).unwrap());
+    model.make(ALL, Manner::Rejects(why.clone()));
     let refused = model.send(&alice, signed.clone());
-    let later = [(); 2].map(|()| model.sign(&alice));
+    let calls = [signed, model.sign(&alice), model.sign(&alice)];
     model.run(ms(200));
-    assert_eq!(refused.error().rejection(), Some(&Rejection::TenantFull));
+    assert_eq!(refused.error().rejection(), Some(&why));
     model.make(ALL, Manner::Honest);
-    later.into_iter().for_each(|call| drop(model.send(&alice, call)));
-    (model, alice, signed)
+    (model, alice, calls)
 }
 
 #[test]
 fn a_nonce_that_is_given_back_does_not_free_those_of_later_calls() {
     for is_sent_again in [false, true] {
-        let (mut model, alice, refused) = with_a_gap();
+        let (mut model, alice, [refused, later @ ..]) = match is_sent_again {
+            true => with_a_gap(None, Rejection::TenantFull),
+            false => with_a_gap(Some(NetworkId::default()), Rejection::WrongNetwork),
+        };
+        later.into_iter().for_each(|call| drop(model.send(&alice, call)));
 
         let filler = if is_sent_again { model.send(&alice, refused) } else { model.call(&alice) };
         let next = model.call(&alice);
@@ -164,6 +167,38 @@ fn a_nonce_that_is_given_back_does_not_free_those_of_later_calls() {
         assert!(filler.result().is_some_and(Result::is_ok) && next.result().is_some_and(Result::is_ok));
         assert_eq!((model.ran.len(), model.ran.last()), (4, Some(&next.answer().call)));
     }
+}
+
+/// Bug 195.
+#[test]
+fn calls_behind_one_that_was_turned_away_are_not_stuck_and_run_in_the_order_of_signing() {
+    for why in [Rejection::Suspended, Rejection::TenantFull] {
+        let (mut model, alice, [first, second, third]) = with_a_gap(None, why);
+        let fourth = model.sign(&alice);
+
+        model.send(&alice, second.clone());
+        model.run(ms(2000));
+        assert_eq!(model.ran, [first.id(), second.id()]);
+        model.send(&alice, fourth.clone());
+        model.send(&alice, third.clone());
+        model.run(ms(2000));
+
+        assert_eq!(model.ran, [first, second, third, fourth].map(|call| call.id()));
+    }
+}
+
+#[test]
+fn calls_that_are_all_turned_away_are_not_sent_again_with_the_next() {
+    let (mut model, alice, [_, later @ ..]) = with_a_gap(None, Rejection::Suspended);
+    model.make(ALL, Manner::Rejects(Rejection::Suspended));
+    later.into_iter().for_each(|call| drop(model.send(&alice, call)));
+    model.run(ms(2000));
+
+    model.make(ALL, Manner::Honest);
+    let next = model.call(&alice);
+    model.run(ms(2000));
+
+    assert_eq!(model.ran, [next.answer().call]);
 }
 
 #[test]
