@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use tess_protocol::api::Rejection;
@@ -28,6 +29,11 @@ pub enum Error {
     ReadTimedOut { waited: Duration, trouble: Trouble },
     #[error("the replica that kept height {0} no longer serves it, so this page was not read. Start again")]
     HeightExpired(Height),
+    #[error(
+        "outcomes from height {} up to {} were pruned before they were read. Only the cells' state can tell what ran",
+        .0.start, .0.end
+    )]
+    OutcomesPruned(Range<Height>),
     #[error("the keys of cell {0} that were subscribed to do not fit in one page. Subscribe to fewer")]
     TooManyKeys(CellId),
     #[error("there is no cell {cell} at height {height}. Nothing was sent or read")]

@@ -203,6 +203,16 @@ pub fn outcomes() -> Vec<u8> {
     vec![OUTCOMES]
 }
 
+/// The subnet's clock and counters. Clients may rely only on what [`parse_outcomes_from`] reads.
+pub fn ledger() -> Vec<u8> {
+    vec![PRIVATE, 0]
+}
+
+/// From the value under [`ledger`], the height after the last one whose outcomes have been pruned.
+pub fn parse_outcomes_from(ledger: &[u8]) -> Option<Height> {
+    ledger.get(32..)?.first_chunk().copied().map(u64::from_le_bytes).map(Height)
+}
+
 /// The inverse of [`outcome_chunk`].
 pub fn parse_outcome_chunk(key: &[u8]) -> Option<(Height, u32)> {
     let (height, chunk) = key.strip_prefix(&[OUTCOMES])?.split_first_chunk()?;

@@ -11,7 +11,7 @@ use tess_state::{State, VALUE_BYTES_MAX};
 use crate::bounds::ROW_OVERHEAD_BYTES;
 use crate::outcomes::append;
 
-const LEDGER: u8 = 0;
+// Tag 0 is that of `keys::ledger`.
 const USAGE: u8 = 1;
 const OUTCOME_MARKS: u8 = 2;
 const DRAW_WANTED: u8 = 3;
@@ -32,10 +32,6 @@ const CELL_PACES: u8 = 26;
 const WARM_NODES: u8 = 32;
 const RESTS: u8 = 33;
 const OUTCOME_LISTS: u8 = 34;
-
-pub(crate) fn ledger() -> Vec<u8> {
-    vec![PRIVATE, LEDGER]
-}
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)

@@ -100,6 +100,8 @@ fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
 
     assert_eq!(net.entries(0, keys::outcomes()), []);
     assert_eq!(net.subnets[0].summary.outcomes_from, height.next());
+    let ledger = net.subnets[0].state.get(&keys::ledger()).unwrap();
+    assert_eq!(keys::parse_outcomes_from(ledger), Some(height.next()));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tess_client::{ConnectionPool, OutcomeLog, Receipt};
+use tess_client::{ConnectionPool, Error, OutcomeLog, Receipt};
 use tess_protocol::{CallId, Height, SubnetId, Time, Verdict};
 
 use super::ledger::Open;
@@ -51,10 +51,17 @@ impl Unheard {
     pub(super) async fn follow(&self, pool: &ConnectionPool, subnet: SubnetId) {
         let mut log = OutcomeLog::new(subnet, pool.verifier().newest(subnet));
         loop {
-            let receipts = log.next(pool).await;
+            let receipts = log.next_with_gap(pool).await;
             let is_idle = receipts.is_err() || log.is_caught_up();
-            if let Ok(receipts) = receipts {
+            if let Ok((receipts, gap)) = receipts {
                 let mut position = self.position();
+                // The first read may begin among the outcomes of laying out the shop, which nobody needs.
+                if let Some(gap) = gap.filter(|_| position.read_below > Height::GENESIS) {
+                    eprintln!(
+                        "\nwarning: the record of subnet {subnet} has a hole: {}",
+                        Error::OutcomesPruned(gap)
+                    );
+                }
                 receipts.into_iter().for_each(|receipt| self.hear(receipt, &mut position));
                 *self.position.lock() =
                     Position { read_below: log.read_below(), is_caught_up: log.is_caught_up(), ..position };
