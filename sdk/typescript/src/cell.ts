@@ -6,7 +6,7 @@ import { decode, decodeKey, digestOf, encode, encodeKey, type Declaration } from
 import { keys, only, under } from "./keys.ts";
 import { Modules, type Method } from "./modules.ts";
 import { cellName, type CellId } from "./network.ts";
-import { copyOf, type CellRead } from "./paging.ts";
+import { copyOf, copyOfRead, type CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
 import type { Outcome, Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
@@ -225,7 +225,7 @@ export class Cell<S extends Shape = Shape> {
 
   async *#watch<T>(views: View<unknown>[], options?: WatchOptions): AsyncGenerator<Seen<T>> {
     const signal = options?.signal ?? new AbortController().signal;
-    let last: Seen<T> | undefined;
+    let last: CellRead | undefined;
     for (let isAgain = true; isAgain;) {
       isAgain = false;
       for await (const read of this.client.watch(this.id, rangesOf(views), { ...options, signal })) {
@@ -233,14 +233,14 @@ export class Cell<S extends Shape = Shape> {
           const checked = this.#checkRead(views, read, { signal });
           // Rule F8. The client's own timer stands still while a new module is fetched.
           if (last && !last.isStale && !(await endsWithin(checked, MODULE_FETCH_FRESH_MS)))
-            yield (last = { ...last, isStale: true });
+            yield seen<T>(views, (last = { ...last, isStale: true }));
           isAgain = await checked;
         } catch (error) {
           if (error instanceof Unanswered) return;
           throw error;
         }
         if (isAgain) break;
-        yield (last = seen<T>(views, read));
+        yield seen<T>(views, (last = read));
       }
     }
   }
@@ -304,7 +304,8 @@ function rangesOf(views: View<unknown>[]): Selection[] {
   return views.map((view) => view.range);
 }
 
-function seen<T>(views: View<unknown>[], { stamp, isStale, seq, ranges }: CellRead): Seen<T> {
+function seen<T>(views: View<unknown>[], read: CellRead): Seen<T> {
+  const { stamp, isStale, seq, ranges } = copyOfRead(read);
   return { stamp, isStale, seq, values: views.map((view, i) => view.decode(ranges[i])) as T };
 }
 

@@ -8,6 +8,15 @@ export class Invalid extends Error {
   override name = "Invalid";
 }
 
+/** A page could not load the worker that checks signatures. The next check tries again. */
+export class WorkerLost extends Error {
+  override name = "WorkerLost";
+
+  constructor() {
+    super("pairing-worker.js could not be loaded");
+  }
+}
+
 /** Time ran out for a read. From a call it means that the call was never stored or sent, so it cannot run. */
 export class Unanswered extends Error {
   override name = "Unanswered";

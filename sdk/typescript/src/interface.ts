@@ -86,8 +86,9 @@ export function encodeKey(type: Type, value: unknown): Uint8Array {
   return write(type, value, true);
 }
 
+/** The value shares no memory with `bytes`. */
 export function decode(type: Type, bytes: Uint8Array): unknown {
-  return Reader.whole(bytes, (reader) => read(type, reader, false));
+  return Reader.whole(new Uint8Array(bytes), (reader) => read(type, reader, false));
 }
 
 export function decodeKey(type: Type, bytes: Uint8Array): unknown {

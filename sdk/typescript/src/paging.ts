@@ -95,6 +95,13 @@ export function copyOf({ start, end, limit }: Selection): Selection {
   return { start: new Uint8Array(start), end: new Uint8Array(end), limit };
 }
 
+/** A watch keeps its last read to give it again, so the application gets a copy that it may change. */
+export function copyOfRead(read: CellRead): CellRead {
+  const copy = ({ key, value }: Entry) => ({ key: new Uint8Array(key), value: new Uint8Array(value) });
+  const ranges = read.ranges.map((entries) => entries.map(copy));
+  return { ...read, stamp: { ...read.stamp }, module: new Uint8Array(read.module), ranges };
+}
+
 export function withRow(cell: CellId, ranges: Selection[]): Selection[] {
   return [only(keys.row(cell)), ...ranges];
 }

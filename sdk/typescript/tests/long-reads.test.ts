@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { sized } from "../src/borsh.ts";
 import { join, littleEndian } from "../src/bytes.ts";
-import { Client, keys, parseCell, under } from "../src/index.ts";
+import { Cell, Client, keys, parseCell, under, type Entry } from "../src/index.ts";
 import { gateways, largeState, proofOf, type Asked } from "./make-believe.ts";
 
 const CELL = parseCell("0.1.1");
@@ -95,3 +95,27 @@ test("a long watch says that its state is stale when the silence begins between 
 
   assert.deepEqual([value?.isStale, value?.seq], [true, 0]);
 });
+
+/** Bug 193. A silence, and then an update that shows the cell unchanged, both give the last state again. */
+for (const through of ["client", "cell"])
+  test(`a ${through}'s watch never gives back what the application has changed`, async (t) => {
+    const { client, certify, update, patient } = await subnet(t, () => true);
+    const view = { range: RANGES[0], decode: (entries: Entry[]) => entries, uses: [] };
+    const updates =
+      through === "client"
+        ? client.watch(CELL, RANGES, patient)
+        : new Cell(client, CELL, []).watch([view], patient);
+
+    for (const isStale of [false, true, false])
+      for (let state; state?.isStale !== isStale;) {
+        if (!isStale) (certify(0), update());
+        state = (await updates.next()).value;
+        const entries: Entry[] = (state.ranges ?? state.values)[0];
+        assert.deepEqual(
+          entries.map(({ value }) => value[0]),
+          Array(16).fill(0),
+        );
+        entries.pop();
+        for (const { value } of entries) value.fill(99);
+      }
+  });
