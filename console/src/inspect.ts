@@ -19,9 +19,13 @@ import {
 
 const ENTRIES_SHOWN = 200;
 const VALUE_CHARACTERS_SHOWN = 400;
+/** As for a watch, under rule F8 of docs/client-policy.md. */
+const STALE_AFTER_MS = 5000;
 
 export interface Inspection {
   stamp: Stamp;
+  /** From this time on the monotonic clock, it must not be shown as the present state. */
+  staleFromMs: number;
   seq: number;
   module: string;
   entries: { key: string; value: string }[];
@@ -34,7 +38,8 @@ const interfaces = new Map<string, Declaration[]>();
 
 export async function inspect(client: Client, cell: CellId): Promise<Inspection> {
   const ranges = [only(keys.row(cell)), under(keys.logs(cell)), under(keys.stored(cell))];
-  const { stamp, pages } = await client.read(cell.subnet, ranges);
+  const { stamp, isStale, pages } = await client.read(cell.subnet, ranges);
+  const staleFromMs = isStale ? 0 : performance.now() + STALE_AFTER_MS;
   const [[row], logs, stored] = pages.map((page) => page.entries);
   if (!row) throw new Error(`there is no cell ${cellName(cell)}, as proved at height ${stamp.height}`);
 
@@ -50,6 +55,7 @@ export async function inspect(client: Client, cell: CellId): Promise<Inspection>
   const own = stored.map(({ key, value }) => ({ key: key.subarray(keys.stored(cell).length), value }));
   return {
     stamp,
+    staleFromMs,
     seq,
     module: toHex(module),
     entries: own.slice(0, ENTRIES_SHOWN).map((entry) => describe(interfaces.get(toHex(module))!, entry)),

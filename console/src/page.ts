@@ -232,7 +232,19 @@ function inspector(cell: Known["cell"]): TemplateResult {
   </section>`;
 }
 
-function contents({ stamp, seq, module, entries, isCutShort, logs }: Inspection): TemplateResult {
+function contents({
+  stamp,
+  staleFromMs,
+  seq,
+  module,
+  entries,
+  isCutShort,
+  logs,
+}: Inspection): TemplateResult {
+  const freshness =
+    performance.now() < staleFromMs
+      ? html`<span class="verified">✓ verified at height ${count(stamp.height)}</span>`
+      : html`<span class="stale">stale: as it was at height ${count(stamp.height)}</span>`;
   const list = (label: string, pairs: [string, string][]) => html`
     <h3>${label}</h3>
     ${
@@ -248,10 +260,7 @@ function contents({ stamp, seq, module, entries, isCutShort, logs }: Inspection)
     }
   `;
   return html`
-    <small
-      ><span class="verified">✓ verified at height ${count(stamp.height)}</span> · ${count(seq)} messages run
-      · module <code>${module.slice(0, 8)}</code></small
-    >
+    <small>${freshness} · ${count(seq)} messages run · module <code>${module.slice(0, 8)}</code></small>
     ${list(
       "State",
       entries.map(({ key, value }) => [key, value]),
