@@ -11,7 +11,7 @@ use tess_signer::Committee;
 use crate::timing::RANK_DELAY_MAX;
 
 /// Beyond the idle pace, a node that is up sends a heartbeat at least once a second (C3). It is absent after this.
-const ABSENT_AFTER: Duration = Duration::from_millis(2500);
+pub(crate) const ABSENT_AFTER: Duration = Duration::from_millis(2500);
 /// The usual limits on the age of a block or a certificate leave room for this much lag.
 const USUAL_LAG_MAX: Duration = Duration::from_millis(250);
 /// The most that one heartbeat adds to the lag that has lasted.
