@@ -17,6 +17,7 @@ struct Folder {
     files: BTreeMap<String, Arc<Mutex<Contents>>>,
     power_cuts: u64,
     reads: u64,
+    reads_fail: bool,
     /// How many more changes and syncs succeed; `None` on a healthy disk.
     operations_left: Option<u64>,
 }
@@ -97,6 +98,11 @@ impl MemoryDisk {
         lock(&self.0).operations_left = Some(operations);
     }
 
+    /// Makes every read fail, or work again. No byte is harmed.
+    pub fn fail_reads(&self, reads_fail: bool) {
+        lock(&self.0).reads_fail = reads_fail;
+    }
+
     pub fn repair(&self) {
         lock(&self.0).operations_left = None;
     }
@@ -161,6 +167,9 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut folder = self.folder()?;
         folder.reads += 1;
+        if folder.reads_fail {
+            return Err(io::Error::other("the read has failed"));
+        }
         let contents = lock(&self.contents);
         let bytes = contents.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

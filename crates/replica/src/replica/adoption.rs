@@ -52,8 +52,20 @@ impl Replica {
         self.batches.pool.skip_ahead();
     }
 
+    /// Rule J11. The checkpoint with this certificate has been read through, and what is sound of it is kept.
+    pub(super) fn on_salvaged(&mut self, certificate: Certificate) {
+        self.retention.set_salvaged(Some(certificate));
+        // The log's reads may have been failing too, when the damage was found.
+        self.out.log(LogTask::ReadBatches);
+        // No peer will offer a lone node anything. This download completes at once if every record is sound, or else never.
+        if self.consensus.signer().committee().size == 1 {
+            self.out.state(StateTask::Download { certificate, window: 1 });
+        }
+    }
+
     /// To be called while the replica is not current.
     pub(super) fn run_catch_up(&mut self, now: Time) {
+        self.retention.retry_damage(now, &mut self.out);
         self.ledger.keep_batches(now, self.catch_up.target(), &mut self.batches.pool, &mut self.out);
         let finalized = self.consensus.finalized();
         let ahead = self.catch_up.poll(

@@ -28,8 +28,12 @@ enum Mode {
     /// The state has been forgotten, and the pass that finds all the damage has yet to begin.
     Damaged,
     Salvaging,
-    /// Nothing is to be learned until the damaged checkpoint has been replaced.
-    Waiting,
+    /// Until the checkpoint is replaced, each step tries one record again that the `pass` could not read, since a disk may
+    /// fail only for a while. If it can be read now, the pass is repeated.
+    Waiting {
+        pass: Box<Scrub>,
+        retries: usize,
+    },
 }
 
 impl Scrubber {
@@ -45,6 +49,12 @@ impl Scrubber {
                 let Some(scrub) = state.scrub(start) else { return };
                 self.is_reading = true;
                 reports.push(Report::ScrubPart(Box::new(scrub), start.is_empty().then_some(self.passes)));
+            }
+            // A bad sector can take long to fail, and would hold up each part of the checkpoint that replaces it.
+            Mode::Waiting { pass, retries } if !self.is_reading && !state.is_checkpointing() => {
+                let Some(scrub) = pass.retry(*retries) else { return };
+                (self.is_reading, *retries) = (true, *retries + 1);
+                reports.push(Report::ScrubPart(Box::new(scrub), None));
             }
             _ => {}
         }
@@ -83,7 +93,8 @@ impl Scrubber {
         self.is_reading = false;
         let (bytes, damaged_records) = (scrub.bytes_read(), scrub.damage().len() as u64);
         match &mut self.mode {
-            Mode::Damaged | Mode::Waiting => {}
+            Mode::Waiting { .. } if !scrub.is_first_record_damaged() => self.mode = Mode::Damaged,
+            Mode::Damaged | Mode::Waiting { .. } => {}
             // A checkpoint that has been replaced may have been the last to use the record. The step is taken again.
             Mode::Watching { .. } if damaged_records > 0 && !state.is_of_last_checkpoint(&scrub) => {}
             Mode::Watching { start, rest } => {
@@ -104,7 +115,7 @@ impl Scrubber {
                 reports.push(Report::ScrubPart(scrub, None));
             }
             Mode::Salvaging => {
-                self.mode = Mode::Waiting;
+                self.mode = Mode::Waiting { pass: scrub.clone(), retries: 0 };
                 tracing::warn!(bytes, damaged_records, "the damaged checkpoint has been read through");
                 reports.push(Report::Scrubbed { bytes, damaged_records });
                 let note = state.salvage(*scrub)?;

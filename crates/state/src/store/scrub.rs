@@ -16,6 +16,7 @@ const DAMAGED_MAX: usize = 1 << 14;
 
 /// A walk over one checkpoint's records, in the order of their keys. It needs nothing of the state, so it can wait for
 /// the disk on another thread.
+#[derive(Clone)]
 pub struct Scrub {
     segments: Segments,
     version: Version,
@@ -28,6 +29,8 @@ pub struct Scrub {
     /// Of the last sound leaf.
     last_key: Vec<u8>,
     damaged: Vec<(Vec<bool>, Error)>,
+    /// The hash and the place of each of those.
+    unreadable: Vec<(Hash, Place)>,
     bytes_read: u64,
 }
 
@@ -45,6 +48,7 @@ impl State {
             pending: vec![(hash, place, Vec::new())],
             last_key: start.into(),
             damaged: Vec::new(),
+            unreadable: Vec::new(),
             bytes_read: 0,
         })
     }
@@ -60,8 +64,7 @@ impl State {
     /// nothing is kept.
     pub fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
         let is_replaced = self.store.as_ref().is_none_or(|store| store.is_saving_a_version());
-        let is_ruined =
-            scrub.damaged.len() > DAMAGED_MAX || scrub.damaged.iter().any(|(turns, _)| turns.is_empty());
+        let is_ruined = scrub.damaged.len() > DAMAGED_MAX || scrub.is_first_record_damaged();
         if is_replaced || is_ruined || !scrub.is_done() || !self.is_of_last_checkpoint(&scrub) {
             return Ok(None);
         }
@@ -100,7 +103,10 @@ impl Scrub {
                     );
                 }
                 Ok(Record::Leaf(leaf)) => leaf.first_key().clone_into(&mut self.last_key),
-                Err(error) => self.damaged.push((turns, error)),
+                Err(error) => {
+                    self.damaged.push((turns, error));
+                    self.unreadable.push((hash, place));
+                }
             }
             if self.damaged.len() > DAMAGED_MAX {
                 return self.pending.clear();
@@ -146,6 +152,27 @@ impl Scrub {
     pub fn drop_cache(&self, turn: usize) {
         let files = Vec::from_iter(self.segments.live().filter_map(|(_, segment)| segment.file.as_ref()));
         files.get(turn % files.len().max(1)).into_iter().for_each(|file| file.shelve());
+    }
+
+    /// A scrub that begins at one of the records which this one could not read, if there are any. Each `turn` takes the next.
+    pub fn retry(&self, turn: usize) -> Option<Self> {
+        let (hash, place) = self.unreadable[turn.checked_rem(self.unreadable.len())?];
+        Some(Self {
+            segments: self.segments.clone(),
+            note: Vec::new(),
+            start: None,
+            pending: vec![(hash, place, Vec::new())],
+            last_key: Vec::new(),
+            damaged: Vec::new(),
+            unreadable: Vec::new(),
+            bytes_read: 0,
+            ..*self
+        })
+    }
+
+    /// Whether the record at which the walk began has failed its check.
+    pub fn is_first_record_damaged(&self) -> bool {
+        self.damaged.iter().any(|(turns, _)| turns.is_empty())
     }
 
     pub fn is_done(&self) -> bool {
