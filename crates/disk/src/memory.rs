@@ -28,6 +28,8 @@ struct Contents {
     current: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Any read that includes this byte fails.
+    unreadable: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -103,6 +105,11 @@ impl MemoryDisk {
         lock(&self.0).reads_fail = reads_fail;
     }
 
+    /// Makes one byte of a file unreadable for good, as a bad sector does.
+    pub fn make_unreadable(&self, name: &str, offset: u64) {
+        lock(&lock(&self.0).files[name]).unreadable = Some(offset);
+    }
+
     pub fn repair(&self) {
         lock(&self.0).operations_left = None;
     }
@@ -167,10 +174,11 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut folder = self.folder()?;
         folder.reads += 1;
-        if folder.reads_fail {
+        let contents = lock(&self.contents);
+        let is_read = |byte: u64| byte.checked_sub(offset).is_some_and(|index| index < buffer.len() as u64);
+        if folder.reads_fail || contents.unreadable.is_some_and(is_read) {
             return Err(io::Error::other("the read has failed"));
         }
-        let contents = lock(&self.contents);
         let bytes = contents.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -201,7 +209,7 @@ impl File for MemoryFile {
     }
 
     fn shelve(&self) {
-        let Contents { current, synced, unsynced } = &mut *lock(&self.contents);
+        let Contents { current, synced, unsynced, .. } = &mut *lock(&self.contents);
         current.clone_from(synced);
         unsynced.iter().for_each(|change| change.apply(current));
     }

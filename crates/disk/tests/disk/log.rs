@@ -204,3 +204,15 @@ fn the_format_does_not_change_by_accident() {
     let bytes = contents(&disk_with(&[b"vote".as_slice(), b"\xf7\x9c\xd3\x8e"], 100), FIRST);
     assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "521a34bc25288086");
 }
+
+/// Bug 201, which is open.
+#[test]
+#[should_panic(expected = "a bad sector keeps the log from opening")]
+fn a_log_with_a_bad_sector_opens_as_a_damaged_one() {
+    let disk = disk_with(&vec![[7; 1000]; 100], u64::MAX);
+    disk.make_unreadable(FIRST, 50_000);
+
+    let (_, recovered) = Log::open(Arc::new(disk)).expect("a bad sector keeps the log from opening");
+
+    assert!(recovered.damaged);
+}

@@ -163,3 +163,17 @@ fn many_old_versions_are_found_to_take_too_much_of_the_disk() {
     assert!(!state.is_short_of_disk());
     assert_holds(&mut state, 1, &rows(20_000, &mut Rng::with_seed(0)));
 }
+
+/// Bug 201, which is open.
+#[test]
+#[should_panic(expected = "a bad sector keeps the state from opening")]
+fn a_manifest_with_a_bad_sector_is_passed_over() {
+    let (_, disk) = saved(&Model::from([(b"key".to_vec(), b"value".to_vec())]), 1 << 20);
+    let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with("state-manifest"));
+    names.for_each(|name| disk.make_unreadable(&name, 0));
+
+    let (state, _) =
+        State::open(std::sync::Arc::new(disk), 1 << 20).expect("a bad sector keeps the state from opening");
+
+    assert!(!state.damage_at_open().is_empty());
+}
