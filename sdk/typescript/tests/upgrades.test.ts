@@ -146,6 +146,19 @@ test("a reply that an old module wrote is not decoded by the types of the new on
   await assert.rejects(async () => later.decodeOutcome("add", outcome, patient()), { name: "Undecoded" });
 });
 
+test("nor is the reply to a call that named no type, as those of an earlier release do not", async () => {
+  const { client } = await behindRelays();
+  const { counter, upgrade } = await counterOf(client);
+  const outcome = await client.call(counter.id, "add", Uint8Array.of(1, 0, 0, 0, 0, 0, 0, 0), patient());
+  assert.equal(outcome.kind, "replied");
+  upgrade(signedReply);
+  const described = interfaceOf(Buffer.from(signedReply(wasm.toString("latin1")), "latin1"));
+
+  const later = new Cell(client, counter.id, described, { isCurrent: true });
+
+  await assert.rejects(async () => later.decodeOutcome("add", outcome, patient()), { name: "Undecoded" });
+});
+
 /** The cell is upgraded when the call has been signed, and before it arrives. It may be put back before the outcome does. */
 async function overtakenCall(edit: (text: string) => string, options?: CellOptions, isPutBack = false) {
   const { client, all } = await behindRelays();
