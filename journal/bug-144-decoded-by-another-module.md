@@ -48,3 +48,7 @@ A third tester renamed a method, as the refusal advises. A call that had already
 
 A fourth tester found the same on the caller's side: nothing described the types in an answer handler's `Answer`, so a caller that moved to the renamed method misread an answer that was under way. `tess.kept` has them now.
 `nor_may_it_take_another_type_than_it_is_about_to_be_given` fails without that. Nobody has attacked this last change. The comparison also refuses some harmless upgrades, such as a reply that goes from a list to a set.
+
+A fifth tester reran the first cases on typed calls: 0 wrong of 104 reads and calls beside 10 forced upgrades. The fourth tester's case is refused too, if its cells are built with the present SDK. The fifth found that the new client
+decoded a call which an earlier release had stored by whatever module the cell then had. Such an outcome is now `Undecoded`, and "nor is the reply to a call that named no type" fails without that.
+One cost had not been recorded: while a typed call is in a browser's store, a tab with an earlier client can make no call, and must be reloaded.

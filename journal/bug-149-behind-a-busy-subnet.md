@@ -69,3 +69,6 @@ The tester's scripts were run again on real processes, on a machine with about t
    A rest of a third of each block gave 8.4 and 10.0 s, but would let one liar take a quarter of a full subnet's blocks.
 3. *A wiped node of a busy subnet of four misses 30 s from about 200 MB of state on* (`that_wiped_node_serves_within_30_s_if_the_state_is_larger`). With 320 MB it takes 40 s, and 27 s if the subnet is idle, since J5 lets it take only 12 MB a second.
    Six requests at each source, and a limit of 18 MB a second, gave 28 s. But 260 MB still took 32 s, and the second case became up to 4 s slower, so that was not kept.
+
+**An attack on the second fix** lost no call and got no wrong answer. The node with slow syncs served steadily about 5 s after its pause, and beside a liar calls waited at most 3.6 s.
+On a very crowded machine it could not confirm the gain beside a writer: calls waited 3.7 to 7.9 s, against 3.9 and 6.2 s before. No liar was written to abuse the pause or the slack.

@@ -16,10 +16,14 @@
 
 **Cause.** The client used only the first 64 gateways of a network file, since its sets of sources have 64 bits. Behind 64 dead ones it was not served.
 
-**Fix.** The 64 are now places, and the other gateways are spares. While requests are not being served, the unreachable places and eight more change hands each second,
+**Fix.** The 64 are now places, and the other gateways are spares. While the client has no certificate, or a request has used half of its time, the unreachable places and eight more change hands each second,
 and one overdue request goes to every gateway that has not had it. The others follow it to the gateway that answers. Nothing changes for a list of 64 or fewer.
 
-**Tests.** `and_so_does_one_behind_64_dead_ones` was the expected failure. `and_so_does_one_behind_100_that_open_a_socket_and_say_nothing` takes about 20 s.
+**Tests.** `and_so_does_one_behind_64_dead_ones` was the expected failure. `and_so_does_one_behind_100_that_open_a_socket_and_say_nothing` needs the turns too.
 
 **Cost.** With over 64 gateways no rejection is believed, since the one honest gateway may be a spare. Such a request ends at its timeout, as it already did if a listed gateway was down.
-A request that waits 2 s, for whatever reason, then costs such a client up to 64 copies and eight dials a second.
+A request that has used half of its time, for whatever reason, then costs such a client up to 64 copies and eight dials a second.
+
+**A third tester** was served with all of 12 lists of 65 to 301 gateways, but found that the first form of this fix, which began after 2 s, had made two new bugs. It closed the one good gateway while that waited for a slow verdict,
+and it sent a module to 64 healthy gateways at once, which filled a slow link. So the gateways that answered last now keep their places, and no call of over 4 KiB is sent to all.
+`a_slow_call_moves_no_gateway_for_half_its_time_and_never_the_one_that_accepted_it` holds the first rule.

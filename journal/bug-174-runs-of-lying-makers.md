@@ -37,3 +37,6 @@ Without liars it was 0.45 to 0.50 s. A seed changes delays but not keys, so only
 No message or format changes, and a network of one subnet behaves as before.
 
 **Limits.** Liars still waste their own turns. Each costs 50 ms, or just under a rank delay more if they are as late as [B4 allows](ranking.md#what-liars-can-still-do). The first slice after a pause still depends on watches.
+
+**Independent attack.** On real processes, with 4 and 7 nodes a subnet, no honest maker lost a turn or was seen to be demoted, under seven lies at both ends, crashes, restarts and pauses. With one call across about every 1.2 s,
+the destination made 10 blocks a second for 3, and the median call took 20 to 130 ms longer. That tester did not try 13 nodes, or liars that hide finality.

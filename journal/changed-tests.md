@@ -596,3 +596,6 @@ An independent tester, who wrote neither change, read both.
 - "a reply that a new module wrote is not decoded by the types of the old one" keeps its assertion. Its upgrade now changes only the reply, since one that changes the arguments too no longer lets the call run.
 - `redescribe`, in the tests of `tess`, changes the probe's answer handler along with its method. The SDK makes the two agree, and a reply now carries the handler's type. No assertion changed.
 - The storefront's make-believe gateways put the type's digest before each reply, true or forged, and `methodOf` skips the 9 new bytes of a call. No assertion or wait changed.
+
+An independent tester found the first two **as strict** as before, and so the expected failures of bugs 144, 149, 153 and 174 that now pass. The third was **not accepted**: the lie "another call's outcome" had no digest,
+so a client that was broken on purpose made the test hang instead of fail. It now has the form that the tester gave, which fails by name with that client.

@@ -129,7 +129,8 @@ export class Cell<S extends Shape = Shape> {
     const { reply, refusal } = this.#declared("call", method);
     if (outcome.kind === "failed") return outcome;
     try {
-      // The best that can be done for a call that named no type is to check the module that the cell has now.
+      // Any module may have run a call that named no type, such as one that an earlier release left in the store.
+      if (!outcome.type && !this.#isUndescribed) throw new Error("the call named no type");
       if (!outcome.type) await this.#checkCall(method, options);
       else
         await this.#checkType(

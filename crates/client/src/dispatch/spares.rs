@@ -17,7 +17,7 @@ const PLACES_A_TURN: usize = 8;
 impl Dispatcher {
     /// The places to give to spares in this turn. A liar can seem well in every way, so only the gateways that answered last
     /// keep theirs. One of them may be waiting for a call's verdict.
-    pub(crate) fn places_to_vacate(&self, now: Time, turn: usize) -> NodeSet {
+    pub fn places_to_vacate(&self, now: Time, turn: usize) -> NodeSet {
         let is_served = self.verifier.newest(self.subnet) > Height::GENESIS
             && !self.health.usable().is_empty()
             && !self.pending.values().any(|pending| is_overdue(now, pending));

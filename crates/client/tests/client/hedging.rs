@@ -364,3 +364,20 @@ fn a_call_reaches_the_good_gateway_of_13_before_its_timeout() {
         }
     }
 }
+
+/// Bug 153.
+#[test]
+fn a_slow_call_moves_no_gateway_for_half_its_time_and_never_the_one_that_accepted_it() {
+    let mut model = Model::with_sources(|_, seed| Sources::untrusted_gateways(13, seed));
+    model.forwards = true;
+    let _call = model.call(&user(1));
+    model.run(ms(1));
+    let accepter = tess_protocol::NodeIndex(model.last_asked());
+
+    model.run(model.timeout / 2 - ms(100));
+    assert_eq!(model.places_to_vacate(), NodeSet::EMPTY);
+    model.run(ms(200));
+
+    let places = model.places_to_vacate();
+    assert_eq!((places.len(), places.contains(accepter)), (12, false));
+}
