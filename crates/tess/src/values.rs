@@ -40,6 +40,7 @@ pub(crate) fn handler_args(handler: Option<&Handler>, words: &[String]) -> Resul
         return Ok(Vec::new());
     };
     let encode = || {
+        handler.args.check_raw()?;
         let parameters = parameters(handler);
         ensure!(words.len() <= parameters.len(), "there are {} arguments", words.len());
         let mut bytes = Vec::new();
@@ -127,7 +128,12 @@ impl<'a> Selection<'a> {
     pub(crate) fn show(&self, reading: &CellReading) -> Value {
         match self {
             Self::Everything(interface) => {
-                stored(interface).map(|(name, selection)| (name, selection.show(reading))).collect()
+                // A map may have the name of a value, since their keys differ.
+                let label = |name: &str, selection: &Selection| match selection {
+                    Selection::Map { .. } if interface.value(name).is_some() => format!("{name}/"),
+                    _ => name.into(),
+                };
+                stored(interface).map(|(name, it)| (label(name, &it), it.show(reading))).collect()
             }
             Self::One { key, kind } => reading.get(key).map(|bytes| present(show(Some(kind), bytes))).into(),
             Self::Map { prefix, map } => {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use crate::debian::Debian;
 use crate::{lock, run};
 
-const TARGET: &str = "wasm32-unknown-unknown";
+pub(crate) const TARGET: &str = "wasm32-unknown-unknown";
 
 pub(crate) enum Toolchain {
     /// The `cargo` on the path, which has the target.

@@ -42,7 +42,7 @@ impl Read for Reader<'_> {
     }
 }
 
-/// Bytes without a length before them. It takes all that is left, so it can only come last.
+/// Bytes without a length before them. It takes all that is left, so a cell that has it anywhere but last does not build.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Raw(pub Vec<u8>);
 

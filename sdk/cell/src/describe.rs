@@ -14,12 +14,72 @@ pub enum Type {
     Primitive(&'static str),
     Option(&'static Type),
     List(&'static Type),
-    /// A set or a map. It is encoded as a list, but drops repeated keys when it reads one.
+    /// A set. It is encoded as a list, but drops repeated members when it reads one.
     Sorted(&'static Type),
+    /// A map, given the type of its pairs. It is encoded as a list, but drops repeated keys when it reads one.
+    Map(&'static Type),
+    /// A `#[data]` type. Its name adds nothing to the encoding, but says what the bytes mean.
+    Named(&'static str, &'static Type),
     Array(&'static Type, usize),
     Tuple(&'static [Type]),
     Struct(Fields),
     Enum(Fields),
+}
+
+impl Type {
+    /// Panics, and so stops the build, if bytes can follow a `Raw`, which would take them for its own.
+    pub(crate) const fn check_raw(&self, is_last: bool) {
+        let mut index = 0;
+        match *self {
+            Self::Primitive(name) => assert!(
+                is_last || !matches!(name.as_bytes(), b"raw"),
+                "`Raw` takes all the bytes that are left, so it must come last, and not in a collection: use `Vec<u8>`"
+            ),
+            Self::Option(inner) | Self::Named(_, inner) => inner.check_raw(is_last),
+            Self::List(inner) | Self::Sorted(inner) | Self::Map(inner) => inner.check_raw(false),
+            Self::Array(inner, len) => inner.check_raw(is_last && len <= 1),
+            Self::Tuple(members) => {
+                while index < members.len() {
+                    members[index].check_raw(is_last && index + 1 == members.len());
+                    index += 1;
+                }
+            }
+            Self::Struct(members) | Self::Enum(members) => {
+                while index < members.len() {
+                    let ends_it = matches!(self, Self::Enum(_)) || index + 1 == members.len();
+                    members[index].1.check_raw(is_last && ends_it);
+                    index += 1;
+                }
+            }
+        }
+    }
+
+    /// Whether it has a set or a map anywhere in it.
+    pub(crate) const fn drops_repeats(&self) -> bool {
+        match *self {
+            Self::Sorted(_) | Self::Map(_) => true,
+            Self::Option(inner) | Self::List(inner) | Self::Array(inner, _) | Self::Named(_, inner) => {
+                inner.drops_repeats()
+            }
+            Self::Primitive(_) => false,
+            Self::Tuple(mut members) => {
+                while let [first, rest @ ..] = members
+                    && !first.drops_repeats()
+                {
+                    members = rest;
+                }
+                !members.is_empty()
+            }
+            Self::Struct(mut members) | Self::Enum(mut members) => {
+                while let [(_, first), rest @ ..] = members
+                    && !first.drops_repeats()
+                {
+                    members = rest;
+                }
+                !members.is_empty()
+            }
+        }
+    }
 }
 
 #[diagnostic::on_unimplemented(note = "mark the type with `#[data]`")]
@@ -45,7 +105,7 @@ describe! {
     [T: Describe] Option<T> => Type::Option(&T::TYPE);
     [T: Describe] Vec<T> => Type::List(&T::TYPE);
     [T: Describe] BTreeSet<T> => Type::Sorted(&T::TYPE);
-    [K: Describe, V: Describe] BTreeMap<K, V> => Type::Sorted(&<(K, V)>::TYPE);
+    [K: Describe, V: Describe] BTreeMap<K, V> => Type::Map(&<(K, V)>::TYPE);
     [T: Describe, const N: usize] [T; N] => Type::Array(&T::TYPE, N);
     [] () => Type::Tuple(&[]);
     [A: Describe] (A,) => Type::Tuple(&[A::TYPE]);
@@ -70,25 +130,35 @@ impl<R: Describe, E: Describe> Awaited for crate::Answer<R, E> {
     const TYPE: Type = Type::Enum(&[("Reply", R::TYPE), ("Refused", E::TYPE)]);
 }
 
+/// The sections that describe a module. A released section never says more, because the next upgrade compares it with the old module's.
+#[derive(Clone, Copy)]
+pub enum Section {
+    /// `tess.interface` has the encoding alone.
+    Interface,
+    /// `tess.kept` also tells sets and maps from lists.
+    Kept,
+    /// `tess.named` also tells sets from maps, and has the names of `#[data]` types.
+    Named,
+}
+
 /// One line of the description: a handler, or something stored.
 pub struct Item {
     pub kind: &'static str,
     pub name: &'static str,
     pub types: Fields,
-    /// Whether sets and maps are told from lists, as the comparison before an upgrade needs.
-    pub is_exact: bool,
+    pub section: Section,
 }
 
 impl Item {
     pub const fn json_len(&self) -> usize {
-        let mut json = Json { out: &mut [], len: 0, is_exact: self.is_exact };
+        let mut json = Json { out: &mut [], len: 0, section: self.section };
         json.item(self);
         json.len
     }
 
     pub const fn json<const LEN: usize>(&self) -> [u8; LEN] {
         let mut out = [0; LEN];
-        Json { out: &mut out, len: 0, is_exact: self.is_exact }.item(self);
+        Json { out: &mut out, len: 0, section: self.section }.item(self);
         out
     }
 }
@@ -97,7 +167,7 @@ impl Item {
 struct Json<'a> {
     out: &'a mut [u8],
     len: usize,
-    is_exact: bool,
+    section: Section,
 }
 
 impl Json<'_> {
@@ -106,6 +176,7 @@ impl Json<'_> {
         let mut index = 0;
         while index < item.types.len() {
             let (role, shape) = &item.types[index];
+            shape.check_raw(true);
             self.text(",\"").text(role).text("\":").shape(shape);
             index += 1;
         }
@@ -116,10 +187,18 @@ impl Json<'_> {
         match shape {
             Type::Primitive(name) => self.text("\"").text(name).text("\""),
             Type::Option(inner) => self.text(r#"{"option":"#).shape(inner).text("}"),
-            Type::Sorted(inner) if self.is_exact => {
-                self.text(r#"{"struct":[["sorted",{"list":"#).shape(inner).text("}]]}")
-            }
-            Type::List(inner) | Type::Sorted(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
+            Type::Sorted(inner) | Type::Map(inner) => match (self.section, shape) {
+                (Section::Interface, _) => self.shape(&Type::List(inner)),
+                (Section::Kept, _) => self.labelled("sorted", &Type::List(inner)),
+                // No field can have these names.
+                (Section::Named, Type::Map(_)) => self.labelled("map of", &Type::List(inner)),
+                (Section::Named, _) => self.labelled("set of", &Type::List(inner)),
+            },
+            Type::Named(name, inner) => match self.section {
+                Section::Interface | Section::Kept => self.shape(inner),
+                Section::Named => self.labelled(name, inner),
+            },
+            Type::List(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
             Type::Array(inner, len) => {
                 self.text(r#"{"array":["#).shape(inner).text(",").number(*len).text("]}")
             }
@@ -135,6 +214,11 @@ impl Json<'_> {
                 self.text("]}")
             }
         }
+    }
+
+    /// Writes a struct of one field, which has that field's encoding.
+    const fn labelled(&mut self, label: &str, shape: &Type) -> &mut Self {
+        self.text(r#"{"struct":[[""#).text(label).text("\",").shape(shape).text("]]}")
     }
 
     const fn fields(&mut self, fields: Fields) -> &mut Self {

@@ -89,6 +89,6 @@ pub mod prelude {
 /// What the macros expand to.
 #[doc(hidden)]
 pub mod expansion {
-    pub use crate::describe::{Awaited, Item, Stored};
+    pub use crate::describe::{Awaited, Item, Section, Stored};
     pub use crate::entry::{run, run_answer};
 }

@@ -16,6 +16,7 @@ pub struct Value<T> {
 
 impl<T: Data> Value<T> {
     pub const fn new(name: &'static str) -> Self {
+        const { T::TYPE.check_raw(true) };
         Self { name: checked(name), value: PhantomData }
     }
 
@@ -49,6 +50,7 @@ pub struct Map<K, V> {
 
 impl<K: Key, V: Data> Map<K, V> {
     pub const fn new(name: &'static str) -> Self {
+        const { V::TYPE.check_raw(true) };
         Self { name: checked(name), entries: PhantomData }
     }
 
@@ -115,7 +117,13 @@ impl<K: Key, V: Data> Map<K, V> {
 
 #[track_caller]
 fn decode_stored<T: Data>(bytes: &[u8]) -> T {
-    decode(bytes).expect("a stored value is not of its declared type")
+    let value = decode(bytes).expect("a stored value is not of its declared type");
+    // An earlier module may have stored a list or a set here. What was dropped on reading would be lost by the next write.
+    if const { T::TYPE.drops_repeats() } {
+        let is_whole = borsh::object_length(&value).is_ok_and(|len| len >= bytes.len());
+        assert!(is_whole, "a stored value has repeated keys, which its declared type would drop");
+    }
+    value
 }
 
 /// Without a `/` in any name, no two values or maps can share a key.

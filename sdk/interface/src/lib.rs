@@ -6,6 +6,8 @@ mod from_json;
 mod shape;
 mod to_json;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 pub use shape::Type;
@@ -87,6 +89,11 @@ impl Interface {
         Self::of_section(wasm, "tess.kept")
     }
 
+    /// The same again, with sets told from maps, and with the names of `#[data]` types. It is empty for an SDK before version 9.
+    pub fn named_by(wasm: &[u8]) -> Result<Self, Error> {
+        Self::of_section(wasm, "tess.named")
+    }
+
     fn of_section(wasm: &[u8], name: &str) -> Result<Self, Error> {
         let unreadable =
             |error: &dyn std::fmt::Display| Error(format!("the interface is unreadable: {error}"));
@@ -101,6 +108,33 @@ impl Interface {
             }
         }
         Ok(Self { items })
+    }
+
+    /// The name of a value or a map that is described twice, with different types. Nothing says which of them the store has.
+    pub fn ambiguous_name(&self) -> Option<&str> {
+        self.items.iter().find_map(|item| self.name_if_ambiguous(item))
+    }
+
+    /// Describes such values and maps as bytes.
+    pub fn without_ambiguity(mut self) -> Self {
+        let names = self.items.iter().filter_map(|item| self.name_if_ambiguous(item));
+        let names: BTreeSet<String> = names.map(Into::into).collect();
+        for item in &mut self.items {
+            match item {
+                Item::Value(it) if names.contains(&it.name) => it.value = Type::Raw,
+                Item::Map(it) if names.contains(&it.name) => (it.key, it.value) = (Type::Raw, Type::Raw),
+                _ => {}
+            }
+        }
+        self
+    }
+
+    fn name_if_ambiguous<'a>(&self, item: &'a Item) -> Option<&'a str> {
+        match item {
+            Item::Value(it) if self.value(&it.name) != Some(it) => Some(&it.name),
+            Item::Map(it) if self.map(&it.name) != Some(it) => Some(&it.name),
+            _ => None,
+        }
     }
 
     pub fn init(&self) -> Option<&Handler> {
@@ -145,10 +179,12 @@ impl StoredMap {
 impl Type {
     /// A struct, and so a handler's arguments, may be an object or an array in the order of its fields.
     pub fn encode(&self, json: &Value) -> Result<Vec<u8>, Error> {
+        self.check_raw()?;
         from_json::encode(self, json, Encoding::Borsh)
     }
 
     pub fn decode(&self, bytes: &[u8]) -> Result<Value, Error> {
+        self.check_raw()?;
         to_json::decode(self, bytes, Encoding::Borsh)
     }
 }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Type {
@@ -48,6 +50,30 @@ impl Type {
             _ => return None,
         };
         Some(Integer { bytes, signed })
+    }
+
+    /// Fails if bytes can follow a `Raw`, which would take them for its own. An SDK before version 9 allowed that.
+    pub fn check_raw(&self) -> Result<(), Error> {
+        match self.misplaces_raw(true) {
+            true => Err(Error(format!("a `raw` in {self} would take the bytes that follow it"))),
+            false => Ok(()),
+        }
+    }
+
+    fn misplaces_raw(&self, is_last: bool) -> bool {
+        let in_a_row = |from_last: &mut dyn Iterator<Item = &Type>| {
+            from_last.enumerate().any(|(index, member)| member.misplaces_raw(is_last && index == 0))
+        };
+        match self {
+            Self::Raw => !is_last,
+            Self::Option(inner) => inner.misplaces_raw(is_last),
+            Self::List(inner) => inner.misplaces_raw(false),
+            Self::Array(inner, len) => inner.misplaces_raw(is_last && *len <= 1),
+            Self::Tuple(members) => in_a_row(&mut members.iter().rev()),
+            Self::Struct(fields) => in_a_row(&mut fields.iter().rev().map(|(_, field)| field)),
+            Self::Enum(variants) => variants.iter().any(|(_, variant)| variant.misplaces_raw(is_last)),
+            _ => false,
+        }
     }
 
     pub(crate) fn is_unit(&self) -> bool {

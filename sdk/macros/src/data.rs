@@ -24,14 +24,14 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
         parameter.bounds.push(parse_quote!(::tess_cell::Describe));
     }
     let (parameters, arguments, bounds) = generics.split_for_impl();
-    let name = &item.ident;
+    let (name, label) = (&item.ident, item.ident.unraw().to_string());
     Ok(quote! {
         #[derive(::tess_cell::borsh::BorshSerialize, ::tess_cell::borsh::BorshDeserialize)]
         #[borsh(crate = "::tess_cell::borsh", #options)]
         #item
 
         impl #parameters ::tess_cell::Describe for #name #arguments #bounds {
-            const TYPE: ::tess_cell::Type = #shape;
+            const TYPE: ::tess_cell::Type = ::tess_cell::Type::Named(#label, &#shape);
         }
     })
 }

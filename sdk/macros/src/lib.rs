@@ -102,16 +102,17 @@ fn with_attribute_if(is_wanted: bool, attribute: Tokens, item: Tokens) -> Tokens
     }
 }
 
-/// Adds a line to the interface, and if `is_kept` to the description of the bytes that outlast an upgrade. The linker joins sections of one name.
+/// Adds a line to the interface, and if `is_kept` to the two descriptions of the bytes that outlast an upgrade. The linker joins sections of one name.
 fn describe(kind: Tokens, name: Tokens, [types, kept_types]: [Tokens; 2], is_kept: bool) -> Tokens {
-    let line = |is_wanted, section: &str, types: Tokens, is_exact: bool| {
-        let item = quote!(::tess_cell::expansion::Item { kind: #kind, name: #name, types: #types, is_exact: #is_exact });
+    let line = |is_wanted, section: &str, variant: Tokens, types: &Tokens| {
+        let item = quote!(::tess_cell::expansion::Item { kind: #kind, name: #name, types: #types, section: ::tess_cell::expansion::Section::#variant });
         let line = quote!(static __DESCRIPTION: [u8; #item.json_len()] = #item.json(););
         with_attribute_if(is_wanted, quote!(link_section = #section), line)
     };
-    let (interface, kept) =
-        (line(is_the_module(), "tess.interface", types, false), line(is_kept, "tess.kept", kept_types, true));
-    quote!(#interface #kept)
+    let interface = line(is_the_module(), "tess.interface", quote!(Interface), &types);
+    let kept = line(is_kept, "tess.kept", quote!(Kept), &kept_types);
+    let named = line(is_kept, "tess.named", quote!(Named), &kept_types);
+    quote!(#interface #kept #named)
 }
 
 fn type_of(rust: impl quote::ToTokens) -> Tokens {

@@ -33,9 +33,23 @@ export function interfaceOf(wasm: Uint8Array): Declaration[] {
   }
   const lines = text.split("\n").filter((line) => line.trim());
   const declared = lines.map((line): Declaration => JSON.parse(line));
-  const usable = declared.filter(({ kind }) => ["call", "value", "map"].includes(kind));
+  const usable = withoutAmbiguity(declared.filter(({ kind }) => ["call", "value", "map"].includes(kind)));
   // The linker chooses the order, and may choose another next time.
   return usable.sort((a, b) => (`${a.kind} ${a.name}` < `${b.kind} ${b.name}` ? -1 : 1));
+}
+
+/** A value or a map that is described twice, with different types, is described as bytes. Nothing says which of them the store has. */
+function withoutAmbiguity(declared: Declaration[]): Declaration[] {
+  const texts = new Map<string, Set<string>>();
+  const textsOf = ({ kind, name }: Declaration) => {
+    if (!texts.has(`${kind} ${name}`)) texts.set(`${kind} ${name}`, new Set());
+    return texts.get(`${kind} ${name}`)!;
+  };
+  for (const each of declared) textsOf(each).add(JSON.stringify(each));
+  return declared.map((each) => {
+    if (each.kind === "call" || textsOf(each).size === 1) return each;
+    return each.kind === "map" ? { ...each, key: "raw", value: "raw" } : { ...each, value: "raw" };
+  });
 }
 
 export const DIGEST_BYTES = 8;
@@ -78,6 +92,7 @@ function isSome(value: any): boolean {
 
 /** Borsh. A value that does not fit its type is refused before anything is signed. */
 export function encode(type: Type, value: unknown): Uint8Array {
+  checkRaw(type);
   return write(type, value, false);
 }
 
@@ -88,11 +103,26 @@ export function encodeKey(type: Type, value: unknown): Uint8Array {
 
 /** The value shares no memory with `bytes`. */
 export function decode(type: Type, bytes: Uint8Array): unknown {
+  checkRaw(type);
   return Reader.whole(new Uint8Array(bytes), (reader) => read(type, reader, false));
 }
 
 export function decodeKey(type: Type, bytes: Uint8Array): unknown {
   return Reader.whole(bytes, (reader) => read(type, reader, true));
+}
+
+/** Throws if bytes can follow a `raw`, which would take them for its own. An SDK before version 9 allowed that. */
+function checkRaw(type: Type, isLast = true): void {
+  const inARow = (members: Type[]) =>
+    members.forEach((member, i) => checkRaw(member, isLast && i === members.length - 1));
+  if (typeof type === "string") {
+    if (type === "raw" && !isLast) throw new TypeError("a raw would take the bytes that follow it");
+  } else if ("option" in type) checkRaw(type.option, isLast);
+  else if ("struct" in type) inARow(type.struct.map(([, field]) => field));
+  else if ("tuple" in type) inARow(type.tuple);
+  else if ("enum" in type) type.enum.forEach(([, variant]) => checkRaw(variant, isLast));
+  else if ("list" in type) checkRaw(type.list, false);
+  else checkRaw(type.array[0], isLast && type.array[1] <= 1);
 }
 
 function write(type: Type, value: any, asKey: boolean): Uint8Array {

@@ -201,6 +201,16 @@ for (const isCurrent of [false, true]) {
   });
 }
 
+test("an old client's call is not run by a method that has got its name back with other types", async () => {
+  const { counter, upgrade } = await counterOf(new Client(network), { isCurrent: true });
+  upgrade((text) => text.replaceAll('"name":"add"', '"name":"sum"').replaceAll("call:add", "call:sum"));
+  upgrade((text) => text.replaceAll('["n","u64"]', '["n","i64"]'));
+
+  const { kind } = await counter.call("add", { n: 1 }, patient());
+
+  assert.deepEqual([kind, storedCount()], ["failed", 1]);
+});
+
 test("a watch is marked as stale while the new module cannot be fetched", async () => {
   const { client, all } = await behindRelays();
   const { counter, upgrade, count } = await counterOf(client);

@@ -2,7 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decode, encode, encodeKey, fromHex, generateTypes, toHex, type Type } from "../src/index.ts";
+import {
+  decode,
+  encode,
+  encodeKey,
+  fromHex,
+  generateTypes,
+  interfaceOf,
+  toHex,
+  type Type,
+} from "../src/index.ts";
 
 const UNIT: Type = { tuple: [] };
 
@@ -66,4 +75,28 @@ test("a value that does not fit its type is refused, and not changed", () => {
     ["string", "\u{1f3ab}"],
   ] as const)
     assert.equal(decode(type, encode(type, value)), value);
+});
+
+// Bug 188.
+test("raw bytes that are not last are neither encoded nor decoded", () => {
+  const [a, b] = [fromHex("aabb"), fromHex("ccddee")];
+  for (const type of [{ tuple: ["raw", "raw"] }, { list: "raw" }, { array: ["raw", 2] }] as Type[]) {
+    assert.throws(() => encode(type, [a, b]), /would take the bytes that follow it/);
+    assert.throws(() => decode(type, fromHex("02000000aabbccddee")), /would take the bytes that follow it/);
+  }
+  assert.equal(toHex(encode({ tuple: ["u8", { option: "raw" }] }, [7, a])), "0701aabb");
+});
+
+// Bug 189.
+test("a stored value that a module describes with two types is read as bytes", () => {
+  const line = (value: string) => `${JSON.stringify({ kind: "value", name: "n", value })}\n`;
+  const typesOf = (text: string) => {
+    const wasm = Buffer.from(
+      `\0asm\x01\0\0\0\0${String.fromCharCode(15 + text.length)}\x0etess.interface${text}`,
+    );
+    return interfaceOf(wasm).map((declared) => declared.kind === "value" && declared.value);
+  };
+
+  assert.deepEqual(typesOf(line("u64") + line("f64")), ["raw", "raw"]);
+  assert.deepEqual(typesOf(line("u64") + line("u64")), ["u64", "u64"]);
 });

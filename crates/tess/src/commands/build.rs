@@ -1,9 +1,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tess_crypto::Hash;
+use tess_interface::Interface;
 use tess_protocol::limits::MODULE_BYTES_MAX;
 
 use crate::Globals;
@@ -41,6 +42,9 @@ pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
     };
     let bytes = module.len();
     ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
+    if let Some(name) = Interface::of(&module).unwrap_or_default().ambiguous_name() {
+        bail!("two #[stored] items are named `{name}`, with different types. Take #[stored] off the old one");
+    }
     Ok(module)
 }
 

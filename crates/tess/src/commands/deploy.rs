@@ -189,6 +189,7 @@ impl Deployment<'_> {
         const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
         let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
         let old = manager.module(&old).await?.context("the cell's module is missing")?;
+        let (old_named, named) = (Interface::named_by(&old)?, Interface::named_by(self.module)?);
         let described = || {
             anyhow::Ok((Interface::of(&old)?, Interface::kept_by(&old)?, Interface::kept_by(self.module)?))
         };
@@ -199,6 +200,14 @@ impl Deployment<'_> {
             let mut changes = compare(self.interface, &old);
             if !kept.items.is_empty() {
                 changes.extend(compare(&kept, &old_kept));
+            }
+            if !named.items.is_empty() {
+                // The third description repeats in other words what the first two have found.
+                let mut further = compare(&named, &old_named);
+                further.retain(|it| {
+                    !changes.iter().any(|found| found.split(" was ").next() == it.split(" was ").next())
+                });
+                changes.extend(further);
             }
             changes.sort();
             changes.dedup();

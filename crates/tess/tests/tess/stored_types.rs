@@ -1,13 +1,15 @@
 //! Upgrades that change the types of what a cell has written.
 
+use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
 use probe::{Op, script};
+use serde_json::json;
 use tess_cluster::Options;
 
-use crate::desk::Desk;
-use crate::net::{PROBE, room};
+use crate::desk::{Desk, signal};
+use crate::net::{Net, PROBE, room};
 use crate::site::{Site, options};
 
 const ACCOUNT: &str =
@@ -217,10 +219,7 @@ async fn a_step_that_names_a_librarys_handler_commits_nothing() {
 
     desk.expect("call till pay", 3, "the handler `paid` is in a library");
 
-    assert_eq!(
-        desk.json(&format!("read till --hex {}", hex::encode("till")))["value"],
-        serde_json::json!({})
-    );
+    assert_eq!(desk.json(&format!("read till --hex {}", hex::encode("till")))["value"], json!({}));
 }
 
 /// Bug 144.
@@ -291,4 +290,247 @@ async fn nor_may_it_take_another_type_than_it_is_about_to_be_given() {
     fs::write(desk.path("till.wasm"), wasm).unwrap();
 
     desk.expect("deploy till.wasm", 1, "the answer of `counted` was");
+}
+
+/// Builds `NAME.wasm` from this source with the SDK.
+fn build(desk: &Desk, name: &str, source: &str) {
+    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    fs::create_dir_all(desk.path("cell/src")).unwrap();
+    let manifest = format!(
+        "[package]\nname = 'typed'\nedition = '2024'\n[dependencies]\ntess-cell.path = '{root}/sdk/cell'\n[workspace]"
+    );
+    fs::write(desk.path("cell/Cargo.toml"), manifest).unwrap();
+    fs::copy(format!("{root}/Cargo.lock"), desk.path("cell/Cargo.lock")).unwrap();
+    let head = "#![no_std] extern crate alloc; use alloc::collections::*; use tess_cell::prelude::*;";
+    fs::write(desk.path("cell/src/lib.rs"), format!("{head}\n{source}")).unwrap();
+    desk.json(&format!("build cell -o {name}.wasm"));
+}
+
+/// Makes `NAME.wasm` look as if the SDK of version 8 had built it, by hiding the section that is newer.
+fn age(desk: &Desk, name: &str) {
+    let path = desk.path(&format!("{name}.wasm"));
+    let mut wasm = fs::read(&path).unwrap();
+    if let Some(at) = wasm.windows(10).position(|it| it == b"tess.named") {
+        wasm[at] = b'l';
+    }
+    fs::write(path, wasm).unwrap();
+}
+
+const SEAT_SET: &str = r#"#[stored] const SEATS: Value<BTreeSet<(u32, u32)>> = Value::new("seats");
+    #[call] fn sell(user: u32, seat: u32) { let mut all = SEATS.get().unwrap_or_default(); all.insert((user, seat)); SEATS.set(&all) }"#;
+
+fn seat_map() -> String {
+    SEAT_SET.replace("BTreeSet<(u32, u32)>", "BTreeMap<u32, u32>").replace("((user, seat))", "(user, seat)")
+}
+
+/// Bug 185.
+#[tokio::test]
+async fn a_set_of_pairs_may_not_become_a_map() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    build(&desk, "set", SEAT_SET);
+    build(&desk, "map", &seat_map());
+    desk.json("deploy set.wasm");
+
+    desk.expect("deploy map.wasm --name set", 1, "the value `seats` was {set of:");
+}
+
+/// Bug 185. The old module's description does not say which of the two it has.
+#[tokio::test]
+async fn nor_does_a_map_drop_what_a_module_of_version_8_stored_as_a_set() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    build(&desk, "set", SEAT_SET);
+    age(&desk, "set");
+    build(&desk, "map", &seat_map());
+    desk.json("deploy set.wasm");
+    desk.json("call set sell 7 1");
+    desk.json("call set sell 7 2");
+    desk.json("deploy map.wasm --name set");
+
+    desk.expect("call set sell 8 9", 3, "a stored value has repeated keys");
+
+    assert_eq!(desk.json("read set seats")["value"], json!([[7, 1], [7, 2]]));
+}
+
+const WRAPPERS: &str = "#[data] struct Balance(u64); #[data] struct Debt(u64);";
+
+/// Bug 186.
+#[tokio::test]
+async fn two_types_that_are_encoded_alike_may_not_change_places() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let old = format!(
+        r#"{WRAPPERS} #[data] struct From {{ id: u8 }} #[data] struct To {{ id: u8 }}
+        #[stored] const ACCOUNT: Value<(Balance, Debt)> = Value::new("account");
+        #[stored] const MOVES: Map<u8, (From, To)> = Map::new("moves");
+        #[timer] fn due(_sum: Balance) {{}} #[call] fn pay(_paid: Debt) {{}}"#
+    );
+    build(&desk, "bank", &old);
+    desk.json("deploy bank.wasm");
+
+    for (was, is, reason) in [
+        ("(Balance, Debt)", "(Debt, Balance)", "the value `account` was ({Balance: u64}, {Debt: u64})"),
+        ("(From, To)", "(To, From)", "the map `moves` was"),
+        ("_sum: Balance", "_sum: Debt", "the timer `due` was"),
+        ("_paid: Debt", "_paid: Balance", "the argument list of `pay` was"),
+    ] {
+        build(&desk, "bank", &old.replace(was, is));
+        desk.expect("deploy bank.wasm", 1, reason);
+    }
+}
+
+/// Bugs 185 and 186. Clients and the digests of typed calls go by the first description, and upgrades from version 8 by both.
+#[tokio::test]
+async fn the_released_descriptions_of_maps_and_wrappers_are_as_they_were() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let source = format!("{WRAPPERS} #[call] fn pay(debts: BTreeMap<u8, Debt>) {{ drop(debts) }}");
+    build(&desk, "new", &source);
+    let wasm = fs::read(desk.path("new.wasm")).unwrap();
+
+    let list = r#"{"list":{"tuple":["u8","u64"]}}"#;
+    for (section, debts) in
+        [("interface", list.into()), ("kept", format!(r#"{{"struct":[["sorted",{list}]]}}"#))]
+    {
+        let line =
+            format!(r#"tess.{section}{{"kind":"call","name":"pay","args":{{"struct":[["debts",{debts}]]}},"#);
+        assert!(String::from_utf8_lossy(&wasm).contains(&line), "{line}");
+    }
+    fs::write(desk.path("old.wasm"), wasm).unwrap();
+    age(&desk, "old");
+    desk.json("deploy old.wasm");
+    assert_eq!(desk.json("deploy new.wasm --name old")["action"], "upgraded");
+    assert_eq!(desk.json("deploy old.wasm")["action"], "upgraded");
+}
+
+/// Bug 186, which is open for this case.
+#[tokio::test]
+#[should_panic(expected = "Upgraded bank")]
+async fn nor_may_they_in_the_first_upgrade_from_a_module_of_version_8() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let old =
+        format!(r#"{WRAPPERS} #[stored] const ACCOUNT: Value<(Balance, Debt)> = Value::new("account");"#);
+    build(&desk, "bank", &old);
+    age(&desk, "bank");
+    desk.json("deploy bank.wasm");
+
+    build(&desk, "bank", &old.replace("(Balance, Debt)", "(Debt, Balance)"));
+
+    desk.expect("deploy bank.wasm", 1, "the value `account` was");
+}
+
+/// Bug 189.
+#[tokio::test]
+async fn two_stored_items_of_one_name_are_refused_or_else_shown_as_bytes() {
+    let (desk, net) = (Desk::new(), Net::of_any_size(Options { nodes: 1, ..options() }).await);
+    let float = br#"{"kind":"value","name":"count","value":"f64"}"#;
+    let section = [&[0, 15 + float.len() as u8, 14][..], b"tess.interface", float].concat();
+    let wasm = [&PROBE[..], &section].concat();
+    fs::write(desk.path("bank.wasm"), &wasm).unwrap();
+    desk.expect("build bank.wasm -o out.wasm", 1, "two #[stored] items are named `count`");
+
+    let cell = net.install(2, &wasm).await;
+    let tess = |line: String| {
+        desk.json(&format!("--dir {} {line}", net.cluster.folder().path().display()))["value"].take()
+    };
+    tess(format!("call {cell} add 5"));
+
+    assert_eq!(tess(format!("read {cell} count")), "0500000000000000");
+    assert_eq!(tess(format!("read {cell}"))["count"], "0500000000000000");
+}
+
+/// Bug 189.
+#[tokio::test]
+async fn a_value_and_a_map_of_one_name_are_both_shown() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[ACCOUNT, &SEATS.replace("seats", "account")]);
+    desk.json("deploy bank.wasm");
+
+    assert_eq!(desk.json("read bank")["value"], json!({ "account": null, "account/": [] }));
+}
+
+/// Bug 188, in a module of an older SDK.
+#[tokio::test]
+async fn no_call_is_sent_whose_raw_bytes_would_take_the_next_argument() {
+    const PAIR: &str = r#"{"kind":"call","name":"pair","args":{"struct":[["a","raw"],["b","raw"]]},"reply":"u8","refusal":"u8"}"#;
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[PAIR]);
+    desk.json("deploy bank.wasm");
+
+    desk.expect("call bank pair aabb ccddee", 1, "would take the bytes that follow it");
+}
+
+/// A `tess call` of `pay(OLD)` is held up while the method is renamed, and then gets its name back as `pay(NEW)`. It pays a balance of 490.
+async fn pay_after_the_name_has_come_back(old: &str, new: &str, args: &str) {
+    let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    let source = |method: &str, parameters: &str| {
+        format!(
+            r#"{WRAPPERS} #[stored] const DEBT: Value<u64> = Value::new("debt");
+            #[call] fn {method}({parameters}) {{ DEBT.set(&debt.0) }}"#
+        )
+    };
+    for (name, method, parameters) in [("v1", "pay", old), ("v2", "pay2", new), ("v3", "pay", new)] {
+        build(&site, name, &source(method, parameters));
+    }
+    site.json("deploy v1.wasm --name bank");
+
+    site.json("suspend 1");
+    let client = fs::read_dir(site.path(".tess/client")).unwrap().flatten().find(|it| it.path().is_dir());
+    let calls = client.unwrap().path().join("calls");
+    let mut call = site.command(&format!("call bank pay {args}")).stderr(Stdio::piped()).spawn().unwrap();
+    while fs::read_dir(&calls).map_or(0, Iterator::count) == 0 {
+        assert!(call.try_wait().unwrap().is_none(), "it ended before its call was kept");
+        thread::sleep(Duration::from_millis(20));
+    }
+    signal(&call, "INT");
+    let said = String::from_utf8(call.wait_with_output().unwrap().stderr).unwrap();
+    site.json("resume 1");
+    site.json("deploy v2.wasm --name bank");
+    site.json("deploy v3.wasm --name bank");
+
+    let (code, said) = site.run(&said[said.find("resend ").unwrap()..][.."resend ".len() + 16]);
+
+    assert_ne!(site.json("read bank debt")["value"], 490, "the balance was stored as a debt");
+    assert_eq!(code, 3, "{said}");
+}
+
+/// Bug 144.
+#[tokio::test]
+async fn a_typed_call_is_not_misread_by_a_method_that_gets_its_name_back() {
+    pay_after_the_name_has_come_back(
+        "_balance: Balance, debt: Debt",
+        "debt: Debt, _balance: Balance",
+        "490 0",
+    )
+    .await;
+}
+
+/// Bug 144, which is open for this case: a digest does not cover the names of types.
+#[tokio::test]
+#[should_panic(expected = "the balance was stored as a debt")]
+async fn nor_is_it_if_only_the_names_of_its_types_have_changed_places() {
+    pay_after_the_name_has_come_back("(_, debt): (Balance, Debt)", "(debt, _): (Debt, Balance)", "[490,0]")
+        .await;
+}
+
+/// Bug 144, which is open for this case. Calls from other cells and from older clients name no type.
+#[tokio::test]
+#[should_panic(expected = "Upgraded bank")]
+async fn a_method_may_not_get_its_name_back_with_other_types() {
+    const PAY: &str = r#"{"kind":"call","name":"pay","args":{"struct":[["to","u64"],["sum","u64"]]},"reply":"u64","refusal":"u8"}"#;
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let swapped = PAY.replace(r#"["to","u64"],["sum","u64"]"#, r#"["sum","u64"],["to","u64"]"#);
+    for line in [PAY, &swapped.replace("pay", "pay2")] {
+        write(&desk, &[line]);
+        desk.json("deploy bank.wasm");
+    }
+
+    write(&desk, &[&swapped]);
+
+    desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was");
 }

@@ -53,3 +53,41 @@ fn a_tenant_fixes_a_mistake_and_gets_a_module_with_only_its_own_handlers() {
 fn a_folder_without_a_crate_is_named() {
     assert_eq!(build_cell("/nowhere").unwrap_err().to_string(), "there is no Cargo.toml in /nowhere");
 }
+
+/// Bug 188.
+#[test]
+fn raw_bytes_anywhere_but_last_do_not_build() {
+    let tenant = tenant("");
+    for source in [
+        "#[call] fn pair(_a: Raw, _b: Raw) {}",
+        "#[data] struct File(Raw); #[call] fn get() -> (Option<File>, u8) { (None, 0) }",
+        "#[data] enum Body { Some(Raw), None } #[timer] fn due(_bodies: [Body; 2]) {}",
+        "#[stored] const FILES: Value<Vec<Raw>> = Value::new(\"files\");",
+        "const FILES: Map<u8, (Raw, u8)> = Map::new(\"files\"); #[call] fn clear() { FILES.remove(&0) }",
+    ] {
+        edit(&tenant, source);
+        let error = format!("{:#}", build_cell(&tenant).map(drop).expect_err(source));
+        assert!(error.contains("it must come last"), "{error}");
+    }
+
+    edit(&tenant, "#[data] enum Body { Some(u8, Option<Raw>), None } #[call] fn put(_n: u8, _body: Body) {}");
+    build_cell(&tenant).unwrap();
+}
+
+/// Bug 198.
+#[test]
+fn crates_of_one_name_that_share_a_target_folder_get_their_own_modules() {
+    let shared = TempDir::new().unwrap();
+    let tenants = ["first", "second"].map(|method| {
+        let tenant = tenant(&format!("#[call] fn {method}() {{}}"));
+        fs::create_dir(tenant.path().join(".cargo")).unwrap();
+        let config = format!("build.target-dir = {:?}", shared.path());
+        fs::write(tenant.path().join(".cargo/config.toml"), config).unwrap();
+        (method, tenant)
+    });
+
+    for (method, tenant) in tenants.iter().cycle().take(3) {
+        let interface = Interface::of(&build_cell(tenant).unwrap()).unwrap();
+        assert!(interface.call(method).is_some(), "the module of `{method}` has {interface:?}");
+    }
+}
