@@ -238,6 +238,20 @@ impl Manager {
         self.get(keys::module(self.cell.tenant, module)).await
     }
 
+    /// The modules that the cell with this number has been upgraded from, since protocol version 9.
+    pub async fn former_modules(&self, number: u32) -> Result<Vec<Hash>, Error> {
+        let prefix = keys::former_modules(self.cell(number));
+        let (mut modules, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
+        while let Some(range) = unread {
+            let page = self.page(range).await?;
+            for (key, _) in page.entries {
+                modules.push(decode(&key[prefix.len()..])?);
+            }
+            unread = page.rest;
+        }
+        Ok(modules)
+    }
+
     pub fn cell(&self, number: u32) -> CellId {
         CellId { number, ..self.cell }
     }

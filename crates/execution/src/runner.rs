@@ -240,9 +240,9 @@ impl<'a> Runner<'a> {
             return Ending::Failed(failure);
         }
         // Rule I7. A method that is gone fails as it does for any call.
-        if args_type.is_some()
+        if let Some(args_type) = args_type
             && self.sandbox.has_entry(module, entry)
-            && self.sandbox.types_of(module, entry).map(|it| it.args) != args_type
+            && !self.sandbox.types_of(module, entry).is_some_and(|it| it.args.fits(args_type))
         {
             self.traffic().charge(cell.tenant, gas::MESSAGE);
             return Ending::Failed(Failure::other_types());

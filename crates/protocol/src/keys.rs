@@ -208,6 +208,11 @@ pub fn ledger() -> Vec<u8> {
     vec![PRIVATE, 0]
 }
 
+/// Under this prefix, followed by its hash, is an empty row for each module that the cell has been upgraded from.
+pub fn former_modules(cell: CellId) -> Vec<u8> {
+    [&[PRIVATE, 19][..], &cell.tenant.0.to_be_bytes(), &cell.number.to_be_bytes()].concat()
+}
+
 /// From the value under [`ledger`], the height after the last one whose outcomes have been pruned.
 pub fn parse_outcomes_from(ledger: &[u8]) -> Option<Height> {
     ledger.get(32..)?.first_chunk().copied().map(u64::from_le_bytes).map(Height)

@@ -11,7 +11,7 @@ use tess_state::{State, VALUE_BYTES_MAX};
 use crate::bounds::ROW_OVERHEAD_BYTES;
 use crate::outcomes::append;
 
-// Tag 0 is that of `keys::ledger`.
+// Tag 0 is that of `keys::ledger`, and 19 that of `keys::former_modules`.
 const USAGE: u8 = 1;
 const OUTCOME_MARKS: u8 = 2;
 const DRAW_WANTED: u8 = 3;
@@ -25,7 +25,6 @@ const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
 const LAST_OVERTAKEN: u8 = 18;
-const FORMER_MODULES: u8 = 19;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
@@ -75,10 +74,7 @@ pub fn inbox(cell: CellId) -> Vec<u8> {
 
 /// An empty row says that the cell has run this module, and has been upgraded from it.
 pub fn former_module(cell: CellId, module: &Hash) -> Vec<u8> {
-    let mut key = of_tenant(FORMER_MODULES, cell.tenant);
-    key.extend(cell.number.to_be_bytes());
-    key.extend(module.0);
-    key
+    [&keys::former_modules(cell)[..], &module.0].concat()
 }
 
 /// The tenant's held messages of one kind. Under it are the cell's number and then a ticket, both [`numbered`].

@@ -2,9 +2,17 @@ import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
 import type { CallOptions, Client, ReadOptions, WaitOptions, WatchOptions } from "./client.ts";
 import { InterfaceChanged, Unanswered, Undecoded } from "./errors.ts";
-import { decode, decodeKey, digestOf, encode, encodeKey, type Declaration } from "./interface.ts";
+import {
+  decode,
+  decodeKey,
+  digestOf,
+  encode,
+  encodeKey,
+  type Declaration,
+  type Method,
+} from "./interface.ts";
 import { keys, only, under } from "./keys.ts";
-import { Modules, type Method } from "./modules.ts";
+import { Modules } from "./modules.ts";
 import { cellName, type CellId } from "./network.ts";
 import { copyOf, copyOfRead, type CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
@@ -96,8 +104,8 @@ export class Cell<S extends Shape = Shape> {
   async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: CallOptions) {
     const bytes = encode(this.#declared("call", method).args, args);
     const { signal, isUnderWay } = options ?? {};
-    const ready = this.#checkCall(method, options).then(({ args }) =>
-      this.#isUndescribed ? undefined : digestOf(args),
+    const ready = this.#checkCall(method, options).then(({ args, named }) =>
+      this.#isUndescribed ? undefined : digestOf(args, named?.args),
     );
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});

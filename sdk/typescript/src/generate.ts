@@ -19,7 +19,7 @@ export function generateTypes(name: string, described: Declaration[]): string {
   const members = (kind: Declaration["kind"]) =>
     declarations
       .filter((declared) => declared.kind === kind)
-      .map(({ kind: _, name, ...types }) => {
+      .map(({ kind: _kind, named: _named, name, ...types }) => {
         const fields = Object.entries<Type>(types).map(
           ([field, type]) => `      ${field}: ${typeText(type)};\n`,
         );
@@ -43,6 +43,12 @@ ${declarations.map((declared) => `  ${literal(declared)},\n`).join("")}];
 
 /** A copy that has only the fields which this file knows, each of the shape that `Declaration` gives it. */
 function checkedDeclaration(declared: Declaration): Declaration {
+  if (declared.named) {
+    const { named, ...plain } = declared;
+    const other = { ...named, kind: plain.kind, name: plain.name, named: undefined };
+    const { kind: _kind, name: _name, ...types } = checkedDeclaration(other as Declaration);
+    return { ...checkedDeclaration(plain), named: types } as Declaration;
+  }
   const name = checkedName(declared.name);
   switch (declared.kind) {
     case "call": {

@@ -16,26 +16,41 @@ export type Type =
 /** What is present in an `Option<T>`, where `T` can itself be `null`. */
 export type Present<T> = Exclude<T, null> | { Some: T };
 
+/** `named` has the same types again with their names, if the module gives them. They tell apart types that are encoded alike. */
+type Declared<Kind, Types> = { kind: Kind; name: string; named?: Types } & Types;
+
 export type Declaration =
-  | { kind: "call"; name: string; args: Type; reply: Type; refusal: Type }
-  | { kind: "value"; name: string; value: Type }
-  | { kind: "map"; name: string; key: Type; value: Type };
+  | Declared<"call", { args: Type; reply: Type; refusal: Type }>
+  | Declared<"value", { value: Type }>
+  | Declared<"map", { key: Type; value: Type }>;
+
+export type Method = Extract<Declaration, { kind: "call" }>;
+export type Part = "args" | "reply" | "refusal";
 
 /** What a client can use of a module: its calls, and what it stores. */
 export function interfaceOf(wasm: Uint8Array): Declaration[] {
+  const named = new Map<string, object>();
+  for (const { kind, name, ...types } of withoutAmbiguity(declaredIn(wasm, "tess.named")).reverse())
+    named.set(`${kind} ${name}`, types);
+  const usable = withoutAmbiguity(declaredIn(wasm, "tess.interface")).map((declared) => {
+    const types = named.get(`${declared.kind} ${declared.name}`);
+    return types ? ({ ...declared, named: types } as Declaration) : declared;
+  });
+  // The linker chooses the order, and may choose another next time.
+  return usable.sort((a, b) => (`${a.kind} ${a.name}` < `${b.kind} ${b.name}` ? -1 : 1));
+}
+
+function declaredIn(wasm: Uint8Array, name: string): Declaration[] {
   const reader = new Reader(wasm.subarray(8));
   let text = "";
   while (reader.left > 0) {
     const isCustom = reader.u8() === 0;
     const section = new Reader(reader.take(leb128(reader)));
-    if (isCustom && utf8(section.take(leb128(section))) === "tess.interface")
-      text += utf8(section.take(section.left));
+    if (isCustom && utf8(section.take(leb128(section))) === name) text += utf8(section.take(section.left));
   }
   const lines = text.split("\n").filter((line) => line.trim());
   const declared = lines.map((line): Declaration => JSON.parse(line));
-  const usable = withoutAmbiguity(declared.filter(({ kind }) => ["call", "value", "map"].includes(kind)));
-  // The linker chooses the order, and may choose another next time.
-  return usable.sort((a, b) => (`${a.kind} ${a.name}` < `${b.kind} ${b.name}` ? -1 : 1));
+  return declared.filter(({ kind }) => ["call", "value", "map"].includes(kind));
 }
 
 /** A value or a map that is described twice, with different types, is described as bytes. Nothing says which of them the store has. */
@@ -54,13 +69,19 @@ function withoutAmbiguity(declared: Declaration[]): Declaration[] {
 
 export const DIGEST_BYTES = 8;
 
-/** Names a type in a call or an outcome. */
-export function digestOf(type: Type): Uint8Array {
-  return blake3(join(JSON.stringify(type).replaceAll(" ", ""))).slice(0, DIGEST_BYTES);
+const HALF = DIGEST_BYTES / 2;
+
+/** Names a type in a call or an outcome. The second half is of its names, or zeros if those are not known. */
+export function digestOf(type: Type, named?: Type): Uint8Array {
+  const half = (of: Type) => blake3(join(JSON.stringify(of).replaceAll(" ", ""))).slice(0, HALF);
+  return join(half(type), named ? half(named) : new Uint8Array(HALF));
 }
 
-export function hasDigest(type: Type, digest: Uint8Array): boolean {
-  return toHex(digestOf(type)) === toHex(digest);
+/** Names are compared only if both the method and the digest have them. */
+export function hasDigest(method: Method, part: Part, digest: Uint8Array): boolean {
+  const hasNames = method.named && digest.subarray(HALF).some((byte) => byte !== 0);
+  const compared = (of: Uint8Array) => toHex(hasNames ? of : of.subarray(0, HALF));
+  return compared(digestOf(method[part], method.named?.[part])) === compared(digest);
 }
 
 function leb128(reader: Reader): number {

@@ -3,12 +3,10 @@
 import { toHex } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
 import { InterfaceChanged, Unanswered } from "./errors.ts";
-import { hasDigest, interfaceOf, type Declaration, type Type } from "./interface.ts";
+import { hasDigest, interfaceOf, type Declaration, type Method, type Part } from "./interface.ts";
 import { keys, only } from "./keys.ts";
 import { cellName, type CellId } from "./network.ts";
 import type { CellRead } from "./paging.ts";
-
-export type Method = Extract<Declaration, { kind: "call" }>;
 
 /** What one client has learned of modules, for all its `Cell`s. Modules are named by their hashes, in hex. */
 export class Modules {
@@ -68,14 +66,14 @@ export class Modules {
   }
 
   /** Whether a value of the type with that digest can be decoded as this part of our method, as far as the known modules tell. */
-  canDecode(ours: Method, part: "args" | "reply" | "refusal", digest: Uint8Array): boolean {
+  canDecode(ours: Method, part: Part, digest: Uint8Array): boolean {
     const fits = (theirs: Declaration) =>
       theirs.kind === "call" &&
       theirs.name === ours.name &&
-      isSame(ours[part], theirs[part]) &&
-      hasDigest(theirs[part], digest);
+      isSamePart(ours, theirs, part) &&
+      hasDigest(theirs, part, digest);
     return (
-      hasDigest(ours[part], digest) || [...this.#interfaces.values()].some((declared) => declared.some(fits))
+      hasDigest(ours, part, digest) || [...this.#interfaces.values()].some((declared) => declared.some(fits))
     );
   }
 
@@ -114,8 +112,14 @@ export class Modules {
 
 function isKept(ours: Declaration, theirs: Declaration): boolean {
   if (ours.kind !== theirs.kind || ours.name !== theirs.name) return false;
-  const { kind: _kind, name: _name, ...types } = ours;
-  return Object.entries<Type>(types).every(([part, type]) => isSame(type, theirs[part as keyof Declaration]));
+  const { kind: _kind, name: _name, named: _named, ...types } = ours;
+  return Object.keys(types).every((part) => isSamePart(ours, theirs, part));
+}
+
+/** Names are compared only if both declarations have them. */
+function isSamePart(ours: any, theirs: any, part: string): boolean {
+  const hasNames = ours.named && theirs.named;
+  return isSame(ours[part], theirs[part]) && (!hasNames || isSame(ours.named[part], theirs.named[part]));
 }
 
 /** As for `tess deploy`, an enum may have gained variants at its end. A value of one of those cannot be decoded, and says so. */

@@ -211,6 +211,33 @@ test("an old client's call is not run by a method that has got its name back wit
   assert.deepEqual([kind, storedCount()], ["failed", 1]);
 });
 
+/** Changes the types only in `tess.named`, as when two types that are encoded alike change places. */
+const otherNames = (text: string) =>
+  text.replace(/tess\.named[ -~\n]*/g, (section) => section.replaceAll('"u64"', '"i64"'));
+
+test("nor is it run, and nothing is read, if only the names of its types have changed", async () => {
+  const { counter, upgrade, count } = await counterOf(new Client(network), { isCurrent: true });
+  upgrade(otherNames);
+
+  const { kind } = await counter.call("add", { n: 1 }, patient());
+
+  assert.deepEqual([kind, storedCount()], ["failed", 1]);
+  await assert.rejects(counter.read(count, patient()), { name: "InterfaceChanged" });
+});
+
+test("a program whose declarations have no names can use a module that has them", async () => {
+  const client = new Client(network);
+  const { counter } = await counterOf(client);
+  for (const [index, isCurrent] of [true, false].entries()) {
+    const declarations = interfaceOf(wasm).map(({ named: _, ...plain }) => plain);
+    const nameless = new Cell(client, counter.id, declarations, { isCurrent });
+
+    const outcome = await nameless.call("add", { n: 1 }, patient());
+
+    assert.equal(outcome.kind === "replied" && outcome.reply, BigInt(2 + index));
+  }
+});
+
 test("a watch is marked as stale while the new module cannot be fetched", async () => {
   const { client, all } = await behindRelays();
   const { counter, upgrade, count } = await counterOf(client);

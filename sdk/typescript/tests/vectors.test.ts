@@ -48,11 +48,12 @@ test("typed calls are signed to the same bytes", () => {
     args,
     salt,
     args_type,
+    named,
     digest,
     id,
     bytes,
   } of vectors.typed_calls) {
-    const argsType = digestOf(JSON.parse(args_type));
+    const argsType = digestOf(JSON.parse(args_type), named ? JSON.parse(named) : undefined);
     const request = {
       cell: parseCell(cell),
       nonce,

@@ -51,19 +51,24 @@ fn lines(groups: &Value) -> String {
 }
 
 fn typed_calls(network: NetworkId) -> Vec<Value> {
-    let call = |args_type: &str| {
-        let (cell, salt, digest) = ("0.1.2", [9; 8], TypeDigest::of_json(args_type));
+    let call = |(args_type, named): (&str, Option<&str>)| {
+        let (cell, salt, plain) = ("0.1.2", [9; 8], TypeDigest::of_json(args_type));
+        let digest = named.map_or(plain, |named| plain.with_names(named));
         let call = Call { network, cell: cell.parse().unwrap(), nonce: Nonce(3), method: "add", args: &[5] };
         let signed = call.sign_typed(&SecretKey::from_seed([1; 32]), salt, digest).unwrap();
         json!({
             "secret_key": hex::encode([1; 32]), "cell": cell, "nonce": 3, "method": "add", "args": "05",
-            "salt": hex::encode(salt), "args_type": args_type, "digest": hex::encode(digest.0),
+            "salt": hex::encode(salt), "args_type": args_type, "named": named, "digest": hex::encode(digest.0),
             "id": hex::encode(encode(&signed.id())), "bytes": hex::encode(signed.bytes()),
         })
     };
-    [r#"{"struct":[["n","u8"]]}"#, "{ \"struct\": [\n\t[\"größe\", {\"array\": [\"u8\", 1]}]\r\n] }"]
-        .map(call)
-        .into()
+    [
+        (r#"{"struct":[["n","u8"]]}"#, None),
+        ("{ \"struct\": [\n\t[\"größe\", {\"array\": [\"u8\", 1]}]\r\n] }", None),
+        (r#"{"struct":[["n","u8"]]}"#, Some(r#"{"struct":[["n",{"struct":[["Seats","u8"]]}]]}"#)),
+    ]
+    .map(call)
+    .into()
 }
 
 fn calls(network: NetworkId) -> Vec<Value> {

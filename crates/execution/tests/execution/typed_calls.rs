@@ -26,7 +26,7 @@ fn run(net: &mut Net, cell: CellId, ops: &[Op]) -> CallId {
 }
 
 fn typed(kind: &str, value: &[u8]) -> Vec<u8> {
-    [&TypeDigest::of_json(kind).0, value].concat()
+    [&TypeDigest::of_json(kind).with_names(kind).0, value].concat()
 }
 
 /// The place in the probe that is reached by finding each text in turn.
@@ -83,6 +83,30 @@ fn a_call_is_not_run_by_a_module_that_takes_other_arguments_or_does_not_say() {
 }
 
 #[test]
+fn the_names_of_types_are_compared_if_both_the_call_and_the_module_have_them() {
+    let (mut nameless, at) = (PROBE.clone(), after(&["tess.named"]));
+    nameless[at - 1] = b'x';
+    let (plain, other) = (TypeDigest::of_json(N), r#"{"struct":[["n",{"struct":[["Debt","u64"]]}]]}"#);
+    for (wasm, args_type, runs) in [
+        (&*PROBE, plain, true),
+        (&*PROBE, plain.with_names(N), true),
+        (&*PROBE, plain.with_names(other), false),
+        (&nameless, plain.with_names(other), true),
+        (&nameless, TypeDigest::of_json(other).with_names(N), false),
+    ] {
+        let mut net = Net::of(1);
+        let [cell] = net.probes([0]);
+        upgrade(&mut net, cell, wasm);
+
+        let call = net.submit(&sign(&net, cell, 0, "add", &encode(&5u64), args_type));
+        net.settle();
+
+        assert_eq!(net.verdict(call) != Verdict::Failed(Failure::other_types()), runs);
+        assert_eq!(net.count(cell), if runs { 5 } else { 0 });
+    }
+}
+
+#[test]
 fn a_call_that_waits_in_an_inbox_is_checked_when_it_runs() {
     let mut net = Net::of(1);
     let ([cell], wasm) = (net.probes([0]), redescribed("add", "u64", "i64"));
@@ -126,7 +150,8 @@ fn a_chain_that_ends_between_an_upgrade_and_its_undoing_says_which_type_ended_it
     net.settle();
     upgrade(&mut net, cell, &PROBE);
 
-    assert_eq!(net.verdict(call), Verdict::Replied(typed(r#""i64""#, &encode(&5u64))));
+    let digest = TypeDigest::of_json(r#""i64""#).with_names(r#""raw""#);
+    assert_eq!(net.verdict(call), Verdict::Replied([&digest.0[..], &encode(&5u64)].concat()));
     assert_eq!(net.tags(cell), [9]);
 }
 

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -5,7 +6,7 @@ use futures_util::future::try_join_all;
 use serde_json::json;
 use tess_client::Manager;
 use tess_crypto::Hash;
-use tess_interface::Interface;
+use tess_interface::{Interface, Item};
 use tess_protocol::manager::{Create, Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, SubnetId, TenantId};
 
@@ -17,6 +18,8 @@ use crate::values;
 
 /// The name of an `#[upgrade]` handler that is meant to run at every upgrade. Any other name stands for one conversion.
 const RECURRING_HANDLER: &str = "on_every_upgrade";
+
+const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
 
 #[derive(clap::Args)]
 #[group(id = "deploy")]
@@ -149,6 +152,19 @@ impl Deployment<'_> {
             return self.report("unchanged", cell, module, 0, &[], text);
         }
         let warnings = if self.force { Vec::new() } else { self.check_types(cell, old).await? };
+        // Every cell is checked before any is changed.
+        self.check_returning_methods(&manager, &[cell.number], old).await?;
+        let mut others_by_subnet = Vec::new();
+        for subnet in pool.network().subnet_ids().filter(|_| all) {
+            let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
+            let mut others = manager.cells().await?;
+            others.retain(|(other, summary)| summary.module == old && *other != cell);
+            let others = Vec::from_iter(others.iter().map(|(other, _)| other.number));
+            if !others.is_empty() {
+                self.check_returning_methods(&manager, &others, old).await?;
+                others_by_subnet.push((manager, others));
+            }
+        }
         warnings.iter().for_each(|warning| self.session.output.remark(warning));
         manager.deploy(self.module).await?;
         let may_go_back =
@@ -159,16 +175,10 @@ impl Deployment<'_> {
             upgrade: Upgrade { number, module, args: args.clone() },
         };
         let mut upgraded = 1;
-        for subnet in pool.network().subnet_ids().filter(|_| all) {
-            let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
-            let mut others = manager.cells().await?;
-            others.retain(|(other, summary)| summary.module == old && *other != cell);
-            if !others.is_empty() {
-                manager.deploy(self.module).await?;
-                let upgrades = others.iter().map(|(other, _)| upgrade(other.number));
-                let outcome = manager.upgrade_all(upgrades, |_| upgraded += 1).await;
-                outcome.context("only some cells were upgraded; run the same command again for the rest")?;
-            }
+        for (manager, others) in others_by_subnet {
+            manager.deploy(self.module).await?;
+            let outcome = manager.upgrade_all(others.into_iter().map(upgrade), |_| upgraded += 1).await;
+            outcome.context("only some cells were upgraded; run the same command again for the rest")?;
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
         manager.upgrade(&upgrade(cell.number)).await?;
@@ -186,37 +196,15 @@ impl Deployment<'_> {
     /// Bytes carry no types, so a module that reads them otherwise than they were written gives wrong answers and no error.
     /// Returns a warning for each change that is left to the module's `upgrade`.
     async fn check_types(&self, cell: CellId, old: Hash) -> Result<Vec<String>> {
-        const FORCE: &str = "Nothing was changed. If no such data can exist, use --force";
         let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
         let old = manager.module(&old).await?.context("the cell's module is missing")?;
-        let (old_named, named) = (Interface::named_by(&old)?, Interface::named_by(self.module)?);
-        let described = || {
-            anyhow::Ok((Interface::of(&old)?, Interface::kept_by(&old)?, Interface::kept_by(self.module)?))
-        };
-        let (old, old_kept, kept) =
-            described().with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
-        // The second description covers libraries too, but cannot tell their items from the module's own. An older SDK wrote none.
-        let changes = |compare: fn(&Interface, &Interface) -> Vec<String>| {
-            let mut changes = compare(self.interface, &old);
-            if !kept.items.is_empty() {
-                changes.extend(compare(&kept, &old_kept));
-            }
-            if !named.items.is_empty() {
-                // The third description repeats in other words what the first two have found.
-                let mut further = compare(&named, &old_named);
-                further.retain(|it| {
-                    !changes.iter().any(|found| found.split(" was ").next() == it.split(" was ").next())
-                });
-                changes.extend(further);
-            }
-            changes.sort();
-            changes.dedup();
-            changes
-        };
+        let described = || anyhow::Ok((Descriptions::of(&old)?, Descriptions::of(self.module)?));
+        let (old, new) = described().with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
+        let changes = |compare| new.changes(&old, compare);
 
         // A handler that the old module has too was written for an earlier store, and not for the one that the cell has now.
         let handler = self.interface.upgrade().map(|handler| &handler.name);
-        let kept_handler = handler.filter(|name| old.upgrade().is_some_and(|old| old.name == **name));
+        let kept_handler = handler.filter(|name| old.plain.upgrade().is_some_and(|old| old.name == **name));
         if let Some(handler) = kept_handler.filter(|name| *name != RECURRING_HANDLER) {
             anyhow::bail!(
                 "the #[upgrade] handler `{handler}` would convert the store of {} again, since the module that it runs has \
@@ -252,6 +240,40 @@ impl Deployment<'_> {
         Ok(stored.iter().map(|change| format!("`upgrade` must convert: {change}")).collect())
     }
 
+    /// A client or a cell that was written for an earlier module can still call a method that the `present` one lacks. So a
+    /// method that comes back is compared with every module that these cells have run.
+    async fn check_returning_methods(&self, manager: &Manager, cells: &[u32], present: Hash) -> Result<()> {
+        if self.force || self.is_in_development {
+            return Ok(());
+        }
+        let describe = async |module: &Hash| {
+            let wasm = manager.module(module).await?.context("a module of the cell is missing")?;
+            Descriptions::of(&wasm).with_context(|| format!("cannot compare with module {module}. {FORCE}"))
+        };
+        let (present, mut new) = (describe(&present).await?, Descriptions::of(self.module)?);
+        for Interface { items } in [&mut new.plain, &mut new.kept, &mut new.named] {
+            items.retain(|item| matches!(item, Item::Call(it) if present.plain.call(&it.name).is_none()));
+        }
+        if new.plain.items.is_empty() {
+            return Ok(());
+        }
+        let mut compared = BTreeSet::new();
+        for &number in cells {
+            for module in manager.former_modules(number).await?.into_iter().filter(|it| compared.insert(*it))
+            {
+                let calls = new.changes(&describe(&module).await?, Interface::call_changes);
+                ensure!(
+                    calls.is_empty(),
+                    "calls that were written for module {module}, which cell {} has run before, would be misread:\n  {}\n\
+                     Give those methods names that the cell has never had. {FORCE}",
+                    manager.cell(number),
+                    calls.join("\n  ")
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn report(
         &self,
         action: &str,
@@ -264,6 +286,39 @@ impl Deployment<'_> {
         let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "warnings": warnings });
         self.session.output.result(json, text);
         Ok(())
+    }
+}
+
+/// The three descriptions that a module has of its types. An older SDK wrote only the first, or the first two.
+struct Descriptions {
+    plain: Interface,
+    kept: Interface,
+    named: Interface,
+}
+
+impl Descriptions {
+    fn of(wasm: &[u8]) -> Result<Self> {
+        let (plain, kept) = (Interface::of(wasm)?, Interface::kept_by(wasm)?);
+        Ok(Self { plain, kept, named: Interface::named_by(wasm)? })
+    }
+
+    fn changes(&self, old: &Self, compare: fn(&Interface, &Interface) -> Vec<String>) -> Vec<String> {
+        let mut changes = compare(&self.plain, &old.plain);
+        // The second description covers libraries too, but cannot tell their items from the module's own.
+        if !self.kept.items.is_empty() {
+            changes.extend(compare(&self.kept, &old.kept));
+        }
+        if !self.named.items.is_empty() {
+            // The third description repeats in other words what the first two have found.
+            let mut further = compare(&self.named, &old.named);
+            further.retain(|it| {
+                !changes.iter().any(|found| found.split(" was ").next() == it.split(" was ").next())
+            });
+            changes.extend(further);
+        }
+        changes.sort();
+        changes.dedup();
+        changes
     }
 }
 

@@ -490,7 +490,9 @@ async fn pay_after_the_name_has_come_back(old: &str, new: &str, args: &str) {
     let said = String::from_utf8(call.wait_with_output().unwrap().stderr).unwrap();
     site.json("resume 1");
     site.json("deploy v2.wasm --name bank");
-    site.json("deploy v3.wasm --name bank");
+    let (code, refusal) = site.run("deploy v3.wasm --name bank");
+    assert!(code == 1 && refusal.contains("the argument list of `pay` was"), "{refusal}");
+    site.json("deploy v3.wasm --name bank --force");
 
     let (code, said) = site.run(&said[said.find("resend ").unwrap()..][.."resend ".len() + 16]);
 
@@ -509,17 +511,15 @@ async fn a_typed_call_is_not_misread_by_a_method_that_gets_its_name_back() {
     .await;
 }
 
-/// Bug 144, which is open for this case: a digest does not cover the names of types.
+/// Bug 144.
 #[tokio::test]
-#[should_panic(expected = "the balance was stored as a debt")]
 async fn nor_is_it_if_only_the_names_of_its_types_have_changed_places() {
     pay_after_the_name_has_come_back("(_, debt): (Balance, Debt)", "(debt, _): (Debt, Balance)", "[490,0]")
         .await;
 }
 
-/// Bug 144, which is open for this case. Calls from other cells and from older clients name no type.
+/// Bug 144. Calls from other cells and from older clients name no type.
 #[tokio::test]
-#[should_panic(expected = "Upgraded bank")]
 async fn a_method_may_not_get_its_name_back_with_other_types() {
     const PAY: &str = r#"{"kind":"call","name":"pay","args":{"struct":[["to","u64"],["sum","u64"]]},"reply":"u64","refusal":"u8"}"#;
     let (desk, _room) = (Desk::new(), room().await);
@@ -533,4 +533,25 @@ async fn a_method_may_not_get_its_name_back_with_other_types() {
     write(&desk, &[&swapped]);
 
     desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was");
+    write(&desk, &[PAY]);
+    desk.json("deploy bank.wasm");
+}
+
+/// Bug 144. Only one of the two cells has ever had the method.
+#[tokio::test]
+async fn nor_may_it_in_another_cell_that_is_upgraded_with_the_named_one() {
+    const PAY: &str = r#"{"kind":"call","name":"pay","args":"u64","reply":"u64","refusal":"u8"}"#;
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[PAY]);
+    desk.json("deploy bank.wasm --name older");
+    write(&desk, &[&PAY.replace("pay", "pay2")]);
+    for name in ["older", "newer"] {
+        desk.json(&format!("deploy bank.wasm --name {name}"));
+    }
+
+    write(&desk, &[&PAY.replace("u64", "i64")]);
+
+    desk.expect("deploy bank.wasm --name newer --all", 1, "the argument list of `pay` was");
+    assert_eq!(desk.json("deploy bank.wasm --name newer")["action"], "upgraded");
 }
