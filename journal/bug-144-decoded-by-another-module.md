@@ -36,7 +36,7 @@ A module with no interface needs the new option `isUndescribed`, and one that do
 An upgrade that adds a variant to an enum among a method's arguments fails that method's calls under way, though it is harmless. With `module` or `isCurrent`, later calls fail too, until a read has shown the new module.
 
 **Limits.** Only the types are compared, so an upgrade can still change what they mean. Calls that name no type are as they were: those of older clients, of the Rust library unless it is given one, and of other cells.
-For those, `tess deploy` refuses the upgrade unless it is forced, or made in two steps (see below). With `isCurrent`, reads are decoded by the wrong types if the application's word is wrong, which `module` avoids.
+For those, `tess deploy` refuses the upgrade unless it is forced. With `isCurrent`, reads are decoded by the wrong types if the application's word is wrong, which `module` avoids.
 
 **Independent attack.** A second tester found that the TypeScript fix had brought [bug 152](bug-152-silence-between-pages.md) back: while a watch fetched a new module, nothing marked its last state as stale. It now does so after a second.
 "a watch is marked as stale while the new module cannot be fetched" fails without that.
@@ -53,13 +53,22 @@ A fifth tester reran the first cases on typed calls: 0 wrong of 104 reads and ca
 decoded a call which an earlier release had stored by whatever module the cell then had. Such an outcome is now `Undecoded`, and "nor is the reply to a call that named no type" fails without that.
 One cost had not been recorded: while a typed call is in a browser's store, a tab with an earlier client can make no call, and must be reloaded.
 
-**What is left: a name that comes back.** A tester of the clients and a tester of the operator's tools renamed a method, as the refusal advises, and gave it its old name back in the next upgrade. Neither step needs `--force`, since `tess deploy`
-compares only neighbouring modules. A call that was written for the first module then stored a balance as a debt. Typed calls now fail instead, and so does the second tester's `tess resend` (2 of 2). `a_typed_call_is_not_misread_by_a_method_that_gets_its_name_back` and
-"an old client's call is not run by a method that has got its name back with other types" show that. Two cases are open, each after a forced upgrade or a name that comes back. Never reusing a method's name for other types avoids both.
+## A name that comes back
 
-| Open case | Expected to fail | Why it is not fixed |
-|---|---|---|
-| A call that names no type: from another cell, an older client or the Rust library | `a_method_may_not_get_its_name_back_with_other_types` | Nothing records which modules a cell has run. The tenant's modules include those of all its other cells, so comparing with them would refuse a new `get` because an unrelated cell has one. A record in the manager, or types in cells' calls, would fix it, but changes the state or the cell ABI |
-| A typed call whose types differ only as in [bug 185](bug-185-set-becomes-a-map.md) or [186](bug-186-types-change-places.md), such as `(Balance, Debt)` and `(Debt, Balance)` in one argument | `nor_is_it_if_only_the_names_of_its_types_have_changed_places` | The digest is of `tess.interface`, which has neither names of types nor sets. Adding them would change the digests of unchanged source, and what every client reads. A second digest, of `tess.named`, would fix it, but changes execution and every client |
+**How it showed.** A tester of the clients and a tester of the operator's tools renamed a method, as the refusal advises, and gave it its old name back in the next upgrade. Neither step needed `--force`, since `tess deploy`
+compared only neighbouring modules. A call that was written for the first module then stored a balance as a debt. A typed call did so too if only the names of its types had changed, as from `(Balance, Debt)` to `(Debt, Balance)`.
 
-These were weighed, and not built.
+**Fix.**
+- `tess deploy` compares each method that the present module lacks with every module that the cell has left, which the manager notes ([bug 187](bug-187-leftover-upgrade-handlers.md)). With `--all` it does so for every cell before it changes any.
+  An upgrade that removes a method fails if the tenant has no room for that note.
+- A digest now has two halves. The second is of `tess.named`, and is compared if both sides have it. A TypeScript declaration carries those names too, so its reads notice the same changes.
+
+**Tests.** `a_method_may_not_get_its_name_back_with_other_types` and `nor_is_it_if_only_the_names_of_its_types_have_changed_places` were expected failures. `nor_may_it_in_another_cell_that_is_upgraded_with_the_named_one`,
+`nor_may_it_after_an_upgrade_that_had_no_room_to_note_the_old_module`, `the_names_of_types_are_compared_if_both_the_call_and_the_module_have_them` and "nor is it run, and nothing is read, if only the names of its types have changed" are new.
+
+**Cost.** Each half of a digest has 32 bits, which is enough against accidents. An upgrade that adds a method makes one more read for each cell, and fetches its former modules. `--all` now changes nothing while a subnet is down.
+Generated declarations are 60% larger. A forced renaming of a type fails the calls under way, and older clients then get `InterfaceChanged`. Digests, `upgrade_from` and the rows of former modules are all new in version 9, so no released format changed.
+
+**What is left.** Version 8 noted no module that a cell left, and nor does a forced upgrade of a tenant with no room. A method that was removed then can come back with other types unseen, and calls that name no type are misread.
+The state is the same as if only another cell of the tenant had had that method, so nothing can tell the two apart. To refuse both, `tess deploy` would have to fetch all the tenant's modules, and forbid a new `get` because an unrelated cell has one.
+We did not build that. `nor_may_it_if_nothing_says_that_the_cell_has_had_it` is expected to fail. And `--force` still means what it says: calls that name no type are run by the new module, whatever its types.

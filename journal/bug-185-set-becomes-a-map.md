@@ -18,3 +18,6 @@ The testers' upgrade is now refused. From their own module of version 8 it passe
 An `upgrade` handler that wants to drop repeats must read the old value as a list.
 
 **Limits.** In the first upgrade from version 8, a set in the arguments of a waiting timer or call can still become a map unseen. That is the open part of bug 186.
+
+**Independent attack.** A tester of the operator's tools went *back* to a module of version 8, which has no names and no check for repeated keys. The comparison was skipped, and two seats were dropped.
+`tess deploy` now refuses a module that lacks a description which the running one has. `a_cell_does_not_go_to_a_module_of_version_8_unless_that_is_forced` shows it. So a rollback to an old `.wasm` needs `--force`, or a build with the present SDK.

@@ -31,3 +31,12 @@ since that is also so when an interrupted deployment is run again.
 So does a cell that was converted back, and is to be converted again by the very same module.
 
 **Limits.** Nothing is known of the modules that a cell left before protocol version 9, or when its tenant had no room. A module that is built anew from older source may have another hash.
+
+## Independent attack
+
+A tester of the operator's tools found two holes, on real processes with no fault.
+
+- *A refused `--all` had converted other cells.* The named cell is upgraded last, and only it had run the module before. A newer cell's 500 pence became 50,000, and the command said "the manager changed nothing".
+  `tess deploy` now reads the history of every cell before it changes any, and any failure after a change says that some cells were upgraded. `nor_does_it_run_in_a_newer_cell_when_all_are_to_go_back` shows it. It costs one read for each cell.
+  A cell that is named alone, and has never run the module, is still given its handler. Nothing tells it from one that has yet to be converted.
+- *`on_every_upgrade` excused a changed type* whenever the present module had another handler, as in a rollback. It now never does. `a_handler_for_every_upgrade_excuses_no_change_even_where_it_is_new` shows it.

@@ -2,11 +2,13 @@
 
 **How it showed.** A tester of the clients found it. Two folders had crates of one name, and one `CARGO_TARGET_DIR`. `tess build` of the second said "Built", and wrote the first one's module.
 
-**Cause.** Cargo knows a workspace's own crates by their paths within it, and judges them fresh by the times of their files.
+**Cause.** Cargo knows the crates under a workspace's root by their paths within it, and judges them fresh by the times of their files.
 
-**Fix.** `build_cell` records in `target/cells` which folder each crate's name was last built from. If that differs for one of the workspace's crates, it has Cargo clean that crate first, under the lock that it holds anyway.
-A folder for each workspace would have built the SDK again for each, and moved the files that tools look for.
+**A first fix** had Cargo clean a member whose name was last built from another folder. A tester of the operator's tools broke it twice. It missed path dependencies that are not members, and
+Cargo 1.97's nightly refuses to clean a folder that it has not tagged, so every build failed there.
 
-**Test.** `crates_of_one_name_that_share_a_target_folder_get_their_own_modules` was seen to fail without the fix. The tester's script now gives each folder its own module.
+**Fix.** Cells are built in `target/cells` only if that is the workspace's own target folder. In any other, each workspace gets `cells-` and a hash of its root. Nothing is cleaned.
 
-**Cost.** A crate is built again whenever its namesake was built last. The first build in an existing target folder builds the workspace's own crates again. Dependencies from elsewhere stay shared.
+**Tests.** `crates_of_one_name_that_share_a_target_folder_get_their_own_modules` and `and_so_do_cells_whose_own_libraries_have_one_name`.
+
+**Cost.** Workspaces that share a target folder each build the SDK for themselves, and their modules are no longer under `cells` there. `tess build --out` is unchanged.

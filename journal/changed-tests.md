@@ -599,3 +599,11 @@ An independent tester, who wrote neither change, read both.
 
 An independent tester found the first two **as strict** as before, and so the expected failures of bugs 144, 149, 153 and 174 that now pass. The third was **not accepted**: the lie "another call's outcome" had no digest,
 so a client that was broken on purpose made the test hang instead of fail. It now has the form that the tester gave, which fails by name with that client.
+
+## Second fixes of bugs 144, 185, 187 and 209
+
+- `pay_after_the_name_has_come_back` now demands that the third deployment is refused, and then forces it. Its assertions about the call are unchanged.
+- The replies that `typed_calls::` expects have the second half of the digest.
+- `the_released_descriptions_of_maps_and_wrappers_are_as_they_were` no longer goes back to the module of version 8, which is now refused. A new test demands that.
+- `one_command_upgrades_all_cells_that_share_a_module` forces its upgrade from one program to another. The probe's `on_every_upgrade` used to excuse the lost map.
+- The relay of `a_backup_ends_if_its_source_answers_another_question` no longer indexes into the short answers that it never changed. It changes the same pieces.

@@ -10,6 +10,7 @@ mod shelf;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tess_disk::Disk;
@@ -28,6 +29,18 @@ pub struct Copied {
     pub passed_over: Option<String>,
     /// The first damage that was found in what the folder held. All that was damaged has been fetched again.
     pub mended: Option<String>,
+}
+
+/// Waits for the node with this admin address to serve, and returns whether it does. One that does not may offer a state of any age.
+pub fn await_service(admin: &str, timeout: Duration) -> Result<bool> {
+    let began = Instant::now();
+    while !Remote::new(admin).is_serving()? {
+        if began.elapsed() >= timeout {
+            return Ok(false);
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    Ok(true)
 }
 
 /// Makes `folder` a backup of the node with this admin address, or brings it up to date. Until this succeeds, the

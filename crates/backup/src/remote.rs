@@ -13,6 +13,7 @@ use tess_state::{SnapshotRequest, SnapshotResponse};
 use crate::copy::Source;
 
 const PATIENCE: Duration = Duration::from_secs(30);
+const OK: &[u8] = b"HTTP/1.0 200";
 
 pub(crate) struct Remote<'a> {
     address: &'a str,
@@ -28,17 +29,27 @@ impl<'a> Remote<'a> {
             .with_context(|| format!("no snapshot from the admin port {}", self.address))
     }
 
-    fn post(&self, body: &[u8]) -> Result<PeerMessage> {
+    /// Whether the node says that it has a recent state.
+    pub(crate) fn is_serving(&self) -> Result<bool> {
+        let reply = self.request("GET /readyz", &[]);
+        Ok(reply.with_context(|| format!("no answer from the admin port {}", self.address))?.starts_with(OK))
+    }
+
+    fn request(&self, line: &str, body: &[u8]) -> Result<Vec<u8>> {
         let mut socket = TcpStream::connect(self.address)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        let head = format!("POST /snapshot HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        let head = format!("{line} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
         socket.write_all(&[head.as_bytes(), body].concat())?;
         let mut reply = Vec::new();
         socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;
+        Ok(reply)
+    }
 
+    fn post(&self, body: &[u8]) -> Result<PeerMessage> {
+        let reply = self.request("POST /snapshot", body)?;
         let end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("its reply is not HTTP")?;
         let body = &reply[end + 4..];
-        ensure!(reply.starts_with(b"HTTP/1.0 200"), "it says: {}", String::from_utf8_lossy(body).trim());
+        ensure!(reply.starts_with(OK), "it says: {}", String::from_utf8_lossy(body).trim());
         Ok(decode(body)?)
     }
 }

@@ -69,10 +69,10 @@ impl Runner<'_> {
             }
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
-            UPGRADE => self.upgrade(call, None, true, arguments(call)?),
+            UPGRADE => self.upgrade(call, None, true, true, arguments(call)?),
             UPGRADE_FROM => {
-                let UpgradeFrom { from, may_go_back, upgrade } = arguments(call)?;
-                self.upgrade(call, Some(from), may_go_back, upgrade)
+                let UpgradeFrom { from, may_go_back, may_forget, upgrade } = arguments(call)?;
+                self.upgrade(call, Some(from), may_go_back, may_forget, upgrade)
             }
             BARRIER => Ok(Answer::Replied(Vec::new())),
             SET_PASS_POLICY => {
@@ -189,6 +189,7 @@ impl Runner<'_> {
         call: &SignedCall,
         from: Option<Hash>,
         may_go_back: bool,
+        may_forget: bool,
         upgrade: Upgrade,
     ) -> Result<Answer, Failure> {
         let Upgrade { number, module, args } = upgrade;
@@ -220,7 +221,7 @@ impl Runner<'_> {
         // A tenant whose storage is full must still have a way to upgrade, but only if it does without this guard.
         let account = traffic.account(cell.tenant);
         let has_room = account.can_store(row_bytes(&left, &[]));
-        if !has_left_before && !has_room && !may_go_back {
+        if !has_left_before && !has_room && !may_forget {
             return Err(storage_is_full());
         }
         let bytes = if has_room && !has_left_before { row_bytes(&left, &[]) } else { 0 };

@@ -143,5 +143,7 @@ pub struct UpgradeFrom {
     pub from: Hash,
     /// Whether the cell may go back to a module that it has left. That module's `upgrade` would convert the store again.
     pub may_go_back: bool,
+    /// Whether the upgrade may go ahead if the tenant has no room to note the old module.
+    pub may_forget: bool,
     pub upgrade: Upgrade,
 }

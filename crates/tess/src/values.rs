@@ -1,7 +1,7 @@
 //! Words on the command line to a cell's bytes, and its bytes back to JSON, by the cell's own interface.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use tess_client::{CellReading, Keys};
 use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
 
@@ -124,6 +124,14 @@ impl<'a> Selection<'a> {
         }
     }
 
+    fn covers(&self, stored: &[u8]) -> bool {
+        match self {
+            Self::Everything(_) => true,
+            Self::One { key, .. } => key == stored,
+            Self::Map { prefix, .. } => stored.starts_with(prefix),
+        }
+    }
+
     /// What is absent is `null`, and nothing else is. A map is a list of pairs, since its keys need not be strings.
     pub(crate) fn show(&self, reading: &CellReading) -> Value {
         match self {
@@ -133,7 +141,18 @@ impl<'a> Selection<'a> {
                     Selection::Map { .. } if interface.value(name).is_some() => format!("{name}/"),
                     _ => name.into(),
                 };
-                stored(interface).map(|(name, it)| (label(name, &it), it.show(reading))).collect()
+                let mut shown: Map<_, _> =
+                    stored(interface).map(|(name, it)| (label(name, &it), it.show(reading))).collect();
+                // Such as a library's items, or what an earlier module has left.
+                let described = Vec::from_iter(stored(interface).map(|(_, it)| it));
+                let others =
+                    reading.entries.iter().filter(|(key, _)| !described.iter().any(|it| it.covers(key)));
+                let others: Map<_, _> =
+                    others.map(|(key, value)| (hex::encode(key), show(None, value))).collect();
+                if !others.is_empty() {
+                    shown.insert("(not described)".into(), others.into());
+                }
+                shown.into()
             }
             Self::One { key, kind } => reading.get(key).map(|bytes| present(show(Some(kind), bytes))).into(),
             Self::Map { prefix, map } => {

@@ -3,8 +3,8 @@
 mod debian;
 mod toolchain;
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 pub use debian::unpack_debian;
 use serde_json::Value;
 
-use crate::toolchain::{TARGET, Toolchain};
+use crate::toolchain::Toolchain;
 
 /// Set from here, so that a cell's manifest needs nothing but its dependencies.
 const PROFILE: [&str; 8] = [
@@ -36,9 +36,7 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
     let crate_dir = crate_dir.as_ref();
     ensure!(crate_dir.join("Cargo.toml").is_file(), "there is no Cargo.toml in {}", crate_dir.display());
     let toolchain = Toolchain::find()?;
-    let workspace = workspace(&toolchain, crate_dir)?;
-    let target_dir = workspace["target_directory"].as_str().context("cargo named no target folder")?;
-    let target_dir = Path::new(target_dir).join("cells");
+    let target_dir = target_dir(&workspace(&toolchain, crate_dir)?)?;
 
     let mut cargo = toolchain.cargo_rustc();
     cargo.current_dir(crate_dir).arg("--target-dir").arg(&target_dir);
@@ -52,7 +50,6 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
 
     // Cargo's own lock ends before we have read what it made.
     let _lock = lock(&target_dir)?;
-    clean_namesakes(&toolchain, crate_dir, &workspace, &target_dir)?;
     let messages = run(&mut cargo).with_context(|| format!("could not build {}", crate_dir.display()))?;
     let module = messages.lines().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
     fs::read(&module).with_context(|| format!("could not read {}", module.display()))
@@ -64,41 +61,18 @@ fn workspace(toolchain: &Toolchain, crate_dir: &Path) -> Result<Value> {
     Ok(serde_json::from_str(&run(&mut cargo)?)?)
 }
 
-/// Removes what was built from another folder under the name of one of this workspace's crates. Cargo knows those crates only by
-/// their paths within the workspace, so in a shared target folder it would take the other's output for fresh.
-fn clean_namesakes(
-    toolchain: &Toolchain,
-    crate_dir: &Path,
-    workspace: &Value,
-    target_dir: &Path,
-) -> Result<()> {
-    let record = target_dir.join("tess-build.sources.json");
-    let mut sources: BTreeMap<String, Value> =
-        fs::read(&record).ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default();
-    let mut stale = Vec::new();
-    for package in workspace["packages"].as_array().context("cargo named no packages")? {
-        // The library comes first, and gives the module's file its name.
-        let library = package["targets"][0]["name"].as_str().context("cargo named no target")?;
-        let manifest = &package["manifest_path"];
-        if sources.insert(library.replace('-', "_"), manifest.clone()).as_ref() != Some(manifest) {
-            let [name, version] =
-                ["name", "version"].map(|field| package[field].as_str().unwrap_or_default());
-            stale.push(format!("--package={name}@{version}"));
-        }
+/// Where the workspace's cells are built. Cargo knows the crates under a workspace's root only by their paths within it, so in a
+/// target folder that is shared it would take another workspace's output for fresh. There each gets a folder of its own.
+fn target_dir(workspace: &Value) -> Result<PathBuf> {
+    let [root, target] =
+        ["workspace_root", "target_directory"].map(|it| workspace[it].as_str().map(Path::new));
+    let (root, target) = root.zip(target).context("cargo named no target folder")?;
+    if target == root.join("target") && !target.is_symlink() {
+        return Ok(target.join("cells"));
     }
-    if stale.is_empty() {
-        return Ok(());
-    }
-    let mut cargo = toolchain.cargo();
-    cargo.current_dir(crate_dir).args(["clean", "--quiet", "--target", TARGET, "--profile=cell"]);
-    cargo
-        .arg(format!("--config=profile.cell.{}", PROFILE[0]))
-        .arg("--target-dir")
-        .arg(target_dir)
-        .args(stale);
-    run(&mut cargo).with_context(|| format!("could not build {}", crate_dir.display()))?;
-    fs::write(&record, serde_json::to_vec(&sources)?)
-        .with_context(|| format!("could not write {}", record.display()))
+    let mut hasher = DefaultHasher::new();
+    root.hash(&mut hasher);
+    Ok(target.join(format!("cells-{:016x}", hasher.finish())))
 }
 
 fn module_in(message: &str) -> Option<PathBuf> {

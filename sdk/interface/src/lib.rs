@@ -115,6 +115,16 @@ impl Interface {
         self.items.iter().find_map(|item| self.name_if_ambiguous(item))
     }
 
+    /// The names of this interface's values and maps that `all`, which has the libraries' too, describes with several types.
+    pub fn names_shared_in<'a>(&self, all: &'a Self) -> impl Iterator<Item = &'a str> {
+        let is_ours = |item: &&Item| match item {
+            Item::Value(it) => self.value(&it.name).is_some(),
+            Item::Map(it) => self.map(&it.name).is_some(),
+            _ => false,
+        };
+        all.items.iter().filter(is_ours).filter_map(|item| all.name_if_ambiguous(item))
+    }
+
     /// Describes such values and maps as bytes.
     pub fn without_ambiguity(mut self) -> Self {
         let names = self.items.iter().filter_map(|item| self.name_if_ambiguous(item));

@@ -109,11 +109,12 @@ export class Cell<S extends Shape = Shape> {
     );
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});
-    return this.decodeOutcome(
-      method,
-      await this.client.call(this.id, method, bytes, { signal, isUnderWay, ready }),
-      options,
-    );
+    let decoded!: OutcomeOf<S, M>;
+    // Decoding may need the network, and if the program ends meanwhile, `resume` must still find the call.
+    const beforeForgetting = async (outcome: Outcome) =>
+      void (decoded = await this.decodeOutcome(method, outcome, options));
+    await this.client.call(this.id, method, bytes, { signal, isUnderWay, ready, beforeForgetting });
+    return decoded;
   }
 
   /** For a call from `Client.resume`, as is `decodeOutcome`. Give its `argsType` too, since it may be from before an upgrade. */
@@ -237,7 +238,11 @@ export class Cell<S extends Shape = Shape> {
     let last: CellRead | undefined;
     for (let isAgain = true; isAgain;) {
       isAgain = false;
-      for await (const read of this.client.watch(this.id, rangesOf(views), { ...options, signal })) {
+      for await (const read of this.#reads(views, { ...options, signal })) {
+        if (!read) {
+          if (last && !last.isStale) yield seen<T>(views, (last = { ...last, isStale: true }));
+          continue;
+        }
         try {
           const checked = this.#checkRead(views, read, { signal });
           // Rule F8. The client's own timer stands still while a new module is fetched.
@@ -251,6 +256,21 @@ export class Cell<S extends Shape = Shape> {
         if (isAgain) break;
         yield seen<T>(views, (last = read));
       }
+    }
+  }
+
+  /** The client's watch, after `undefined` if its first read is slow. It cannot mark as stale what an earlier watch has given. */
+  async *#reads(views: View<unknown>[], options: WatchOptions & { signal: AbortSignal }) {
+    const ended = new AbortController();
+    const signal = AbortSignal.any([options.signal, ended.signal]);
+    const reads = this.client.watch(this.id, rangesOf(views), { ...options, signal });
+    try {
+      const first = reads.next();
+      if (!(await endsWithin(first, MODULE_FETCH_FRESH_MS))) yield undefined;
+      for (let next = await first; !next.done; next = await reads.next()) yield next.value;
+    } finally {
+      ended.abort();
+      await reads.return(undefined);
     }
   }
 

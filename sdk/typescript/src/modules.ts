@@ -77,11 +77,12 @@ export class Modules {
     );
   }
 
-  /** All who need a module wait for one read of it. That has the default wait, and is repeated for those who have a longer one. */
+  /** All who need a module from one subnet wait for one read of it. That has the default wait, and is repeated for those who have a longer one. */
   async #fetch(cell: CellId, module: Uint8Array, options: WaitOptions): Promise<void> {
     // A signal of its own, since Node.js takes more than ten listeners on one for a leak.
     const signal = options.signal && AbortSignal.any([options.signal]);
     const hash = toHex(module);
+    const place = `${cell.subnet}.${cell.tenant} ${hash}`;
     const read = async () => {
       const { pages } = await this.client.read(cell.subnet, [only(keys.module(cell.tenant, module))]);
       for (const { value } of pages[0].entries) this.#interfaces.set(hash, interfaceOf(value));
@@ -91,13 +92,13 @@ export class Modules {
     signal?.addEventListener("abort", giveUp);
     try {
       while (!signal?.aborted) {
-        if (!this.#fetching.has(hash))
+        if (!this.#fetching.has(place))
           this.#fetching.set(
-            hash,
-            read().finally(() => this.#fetching.delete(hash)),
+            place,
+            read().finally(() => this.#fetching.delete(place)),
           );
         try {
-          await Promise.race([this.#fetching.get(hash), givenUp]);
+          await Promise.race([this.#fetching.get(place), givenUp]);
           if (!signal?.aborted) return;
         } catch (error) {
           if (!signal || !(error instanceof Unanswered)) throw error;

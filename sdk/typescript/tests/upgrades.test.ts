@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { Cell, Client, interfaceOf, newSecretKey, parseCell, type CellOptions } from "../src/index.ts";
 import { fleeting } from "../src/memory.ts";
+import { Modules } from "../src/modules.ts";
 import { network, patient, ROOT, scratch, tess } from "./network.ts";
 import { behindRelays, isCall } from "./relays.ts";
 
@@ -14,6 +15,7 @@ const module = join(scratch, "counter.wasm");
 tess("build", join(ROOT, "examples/counter"), `--out=${module}`);
 const wasm = readFileSync(module);
 let deployed = 0;
+const [QUERY, SUBSCRIBE] = [5, 6];
 
 /** A counter at 1. `upgrade` gives it the same code, with the interface that `edit` makes, which must be as long. */
 async function counterOf(client: Client, options?: CellOptions) {
@@ -243,11 +245,61 @@ test("a watch is marked as stale while the new module cannot be fetched", async 
   const { counter, upgrade, count } = await counterOf(client);
   const updates = counter.watch(count, patient());
   assert.equal((await updates.next()).value.isStale, false);
-  const QUERY = 5;
   all((request, { forward }) => request[4] === QUERY || forward(request));
 
   upgrade((text) => `${text}\x00\x02\x01x`);
 
   for await (const { isStale } of updates) if (isStale) return;
   assert.fail("it showed the old state as fresh until it ended");
+});
+
+// Bug 204.
+test("and also if the links go dark just after it has been fetched", async () => {
+  const { client, all } = await behindRelays();
+  const { counter, upgrade, count } = await counterOf(client);
+  const updates = counter.watch(count, patient());
+  assert.equal((await updates.next()).value.isStale, false);
+  all((request, { forward }) => request[4] === SUBSCRIBE || forward(request));
+
+  upgrade((text) => `${text}\x00\x02\x01x`);
+
+  for await (const { isStale } of updates) if (isStale) return;
+  assert.fail("it showed the old state as fresh until it ended");
+});
+
+// Bug 205.
+test("a module's fetch from a subnet that is down does not hold up its fetch from another", async () => {
+  const [hash, asked] = [blake3(wasm), [] as number[]];
+  const read = async (subnet: number) => {
+    asked.push(subnet);
+    return subnet === 1 ? new Promise(() => {}) : { pages: [{ entries: [{ value: wasm }] }] };
+  };
+  const modules = Modules.of({ read } as unknown as Client);
+  void modules.check(parseCell("1.1.1"), hash, interfaceOf(wasm), {});
+
+  const checked = modules.check(parseCell("0.1.1"), hash, interfaceOf(wasm), {});
+
+  assert.deepEqual(asked, [1, 0]);
+  assert.equal(await checked, true);
+});
+
+// Bug 207.
+test("a call stays in the store while its outcome is being decoded", async () => {
+  const user = { secretKey: newSecretKey(), store: fleeting() };
+  const [{ client, all }, crash] = [await behindRelays(user), new AbortController()];
+  const { counter, upgrade } = await counterOf(client, { isCurrent: true });
+  upgrade(signedReply);
+  const isDecoding = new Promise((resolve) =>
+    all((request, { forward }) => (request[4] === QUERY ? resolve(true) : forward(request))),
+  );
+
+  const outcome = counter.call("add", { n: 1 }, crash);
+  await isDecoding;
+
+  const resumed = new Client(network, user).resume(patient());
+  crash.abort();
+  await assert.rejects(outcome, { name: "Undecoded" });
+  assert.equal(resumed.length, 1);
+  assert.equal((await resumed[0].outcome).kind, "replied");
+  assert.deepEqual(client.resume(patient()), []);
 });

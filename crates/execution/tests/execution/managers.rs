@@ -176,7 +176,7 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
         net.manage(
             manager(0, SHOP),
             UPGRADE_FROM,
-            &encode(&UpgradeFrom { from, may_go_back: false, upgrade }),
+            &encode(&UpgradeFrom { from, may_go_back: false, may_forget: false, upgrade }),
         )
     };
 
@@ -200,7 +200,11 @@ fn the_modules_that_a_cell_has_left_are_paid_for_and_a_full_tenant_can_still_upg
     });
     let upgrade = |net: &mut Net, from, module, may_go_back, ops: &[Op]| {
         let upgrade = Upgrade { number: cell.number, module, args: script(ops) };
-        net.manage(manager(0, SHOP), UPGRADE_FROM, &encode(&UpgradeFrom { from, may_go_back, upgrade }))
+        net.manage(
+            manager(0, SHOP),
+            UPGRADE_FROM,
+            &encode(&UpgradeFrom { from, may_go_back, may_forget: may_go_back, upgrade }),
+        )
     };
     let stored = |net: &mut Net| net.values::<tess_routing::Usage>(0, layout::usage(SHOP))[0].storage_bytes;
     let (before, row) = (stored(&mut net), layout::row_bytes(&layout::former_module(cell, &first), &[]));

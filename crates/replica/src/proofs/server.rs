@@ -9,7 +9,7 @@ use tess_fair::{Cost, FairQueue};
 use tess_protocol::api::{self, Query, ReadAt, Rejection, Request, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
-use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
+use tess_protocol::{CellId, Certificate, Height, Proof, SubnetId, TenantId, Time};
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
 use super::metrics::{Counts, ProofMetrics};
@@ -337,7 +337,7 @@ impl ProofServer {
             self.closing.extend(proof.is_none().then_some(connection));
             return proof.map(Response::Outcomes);
         }
-        let serving = prover.newest.filter(|_| now < self.progress.serving_until);
+        let serving = self.current(prover).filter(|_| now < self.progress.serving_until);
         let (read, update) = self.update(connection, |backlog| {
             let prefers_sweep = backlog.last_served_read && backlog.subscriptions.is_sweeping();
             let read = if prefers_sweep { None } else { backlog.pop_read() };
@@ -348,6 +348,12 @@ impl ProofServer {
         update.or_else(|| self.answer(now, connection, read?, prover))
     }
 
+    /// The certificate that reads are answered under. If the newest one's state has been freed (rule H7), an older one is held,
+    /// of whose age `serving_until` says nothing.
+    fn current(&self, prover: &Prover) -> Option<Certificate> {
+        prover.newest.filter(|it| it.header.height >= self.certified())
+    }
+
     /// Rule H3. A read is never answered from below the height that its client has seen.
     fn answer(
         &mut self,
@@ -356,7 +362,7 @@ impl ProofServer {
         read: PendingRead,
         prover: &mut Prover,
     ) -> Option<Response> {
-        let certificate = match (prover.newest.filter(|_| self.serves(now, &read.ranges)), read.at) {
+        let certificate = match (self.current(prover).filter(|_| self.serves(now, &read.ranges)), read.at) {
             (None, _) => Err(Rejection::Unavailable),
             (Some(newest), at) if newest.header.height < height_min(at) => {
                 Err(Rejection::Stale { at: newest.header.height, seen: height_min(at) })
@@ -387,10 +393,14 @@ impl ProofServer {
     }
 }
 
-/// While the state is being replaced there is no proof.
+/// While the state is being replaced there is no proof. Nor is there while the certified state that is held is from before an
+/// outcome (rule H7), since that would prove it absent.
 fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
-    let chunks = std::iter::from_fn(|| backlog.outcomes.pop_first()).take(PROOF_CHUNKS_MAX);
-    let ranges: Vec<_> = chunks.map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))).collect();
+    let chunks = Vec::from_iter(std::iter::from_fn(|| backlog.outcomes.pop_first()).take(PROOF_CHUNKS_MAX));
+    let certificate =
+        prover.newest.filter(|newest| chunks.iter().all(|it| it.height <= newest.header.height))?;
+    let ranges =
+        Vec::from_iter(chunks.iter().map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))));
     prover.prefetch(ranges.iter());
-    prover.prove(prover.newest?, &ranges, FRAME_BYTES_MAX * 3 / 4)
+    prover.prove(certificate, &ranges, FRAME_BYTES_MAX * 3 / 4)
 }

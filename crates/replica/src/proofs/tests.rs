@@ -322,6 +322,21 @@ fn outcomes_go_before_a_connections_reads_even_when_reads_are_not_served() {
     assert_eq!(shown(proof).get(&key), Ok(Some(&b"chunk"[..])));
 }
 
+/// Bug 208.
+#[test]
+fn an_older_state_does_not_stand_in_for_one_that_was_freed_before_its_certificate_came() {
+    let mut it = Fixture::new();
+    let mut freed = it.query(ReadAt::Newest { min: Height(1) }, x()).unwrap().certificate;
+    freed.header.height = Height(2);
+
+    it.notice(Some(freed), vec![(B, ChunkId { height: Height(2), number: 0 })]);
+    it.ask(A, read(0, x()));
+    it.ask(A, subscribe(1, 0, 0));
+
+    assert_eq!(it.results(0), [Err(Rejection::Unavailable), Err(Rejection::Unavailable)]);
+    assert_eq!(it.clients.closed, [B]);
+}
+
 #[test]
 fn a_replica_that_lags_answers_only_the_operators_nonce() {
     let mut it = Fixture::new();

@@ -1,9 +1,10 @@
 //! `tess backup`, `tess verify` and `tess restore`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tess_backup::Copied;
 use tess_ceremony::Charter;
@@ -40,7 +41,17 @@ pub(crate) struct Restore {
 }
 
 pub(crate) fn backup(args: &Backup, globals: &Globals) -> Result<Exit> {
-    let copied = tess_backup::export(&read_network(&network_file(globals)?)?, &args.from, &args.folder)?;
+    let network = read_network(&network_file(globals)?)?;
+    let is_serving = tess_backup::await_service(&args.from, Duration::from_secs(globals.timeout.into()))?;
+    // In a disaster an old state is worth copying, but a schedule that names this node must not take it for a fresh one.
+    let copied = tess_backup::export(&network, &args.from, &args.folder)?;
+    ensure!(
+        is_serving,
+        "the node is not serving, so its state may be of any age. {} now holds that state, {}, and can be restored. \
+         For the present state, name a node that serves",
+        args.folder.display(),
+        certified(&copied.certificate)
+    );
     report(globals, &args.folder, &copied, "fetched")
 }
 

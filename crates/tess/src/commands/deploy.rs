@@ -103,6 +103,9 @@ struct Deployment<'a> {
 impl Deployment<'_> {
     async fn create(&self, subnet: SubnetId, args: Vec<u8>) -> Result<()> {
         let (manager, tenant) = (self.session.manager(subnet), self.session.tenant);
+        if !self.force {
+            Descriptions::of(self.module)?.check_namesakes(None)?;
+        }
         let admitted = manager.tenant().await?;
         ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
         let module = manager.deploy(self.module).await?;
@@ -151,9 +154,11 @@ impl Deployment<'_> {
             let text = format!("{} runs this module already.{hint}", self.name);
             return self.report("unchanged", cell, module, 0, &[], text);
         }
-        let warnings = if self.force { Vec::new() } else { self.check_types(cell, old).await? };
+        // Nothing is compared if the upgrade is forced.
+        let compared = if self.force { None } else { Some(self.describe_both(&manager, old).await?) };
+        let warnings = compared.as_ref().map_or(Ok(Vec::new()), |it| self.check_types(it))?;
         // Every cell is checked before any is changed.
-        self.check_returning_methods(&manager, &[cell.number], old).await?;
+        self.check_history(&manager, &[cell.number], compared.as_ref()).await?;
         let mut others_by_subnet = Vec::new();
         for subnet in pool.network().subnet_ids().filter(|_| all) {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
@@ -161,27 +166,36 @@ impl Deployment<'_> {
             others.retain(|(other, summary)| summary.module == old && *other != cell);
             let others = Vec::from_iter(others.iter().map(|(other, _)| other.number));
             if !others.is_empty() {
-                self.check_returning_methods(&manager, &others, old).await?;
+                self.check_history(&manager, &others, compared.as_ref()).await?;
                 others_by_subnet.push((manager, others));
             }
         }
         warnings.iter().for_each(|warning| self.session.output.remark(warning));
         manager.deploy(self.module).await?;
-        let may_go_back =
-            self.force || self.interface.upgrade().is_none_or(|handler| handler.name == RECURRING_HANDLER);
+        for (manager, _) in &others_by_subnet {
+            manager.deploy(self.module).await?;
+        }
+        // A later upgrade must know of the old module if its handler, or a method that only it has, could come back.
+        let may_forget = compared.as_ref().is_none_or(|Compared { old, .. }| {
+            conversion(&old.plain).is_none()
+                && (self.is_in_development || methods(&old.plain).all(|it| self.interface.call(it).is_some()))
+        });
         let upgrade = |number| UpgradeFrom {
             from: old,
-            may_go_back,
+            may_go_back: self.force || conversion(self.interface).is_none(),
+            may_forget,
             upgrade: Upgrade { number, module, args: args.clone() },
         };
+        const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
         let mut upgraded = 1;
         for (manager, others) in others_by_subnet {
-            manager.deploy(self.module).await?;
-            let outcome = manager.upgrade_all(others.into_iter().map(upgrade), |_| upgraded += 1).await;
-            outcome.context("only some cells were upgraded; run the same command again for the rest")?;
+            manager.upgrade_all(others.into_iter().map(upgrade), |_| upgraded += 1).await.context(PARTLY)?;
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
-        manager.upgrade(&upgrade(cell.number)).await?;
+        match manager.upgrade(&upgrade(cell.number)).await {
+            Err(error) if upgraded > 1 => return Err(error).context(PARTLY),
+            outcome => outcome?,
+        };
         let others = if all { format!(", and {}", count(upgraded - 1, "other")) } else { String::new() };
         self.report(
             "upgraded",
@@ -193,19 +207,21 @@ impl Deployment<'_> {
         )
     }
 
+    async fn describe_both(&self, manager: &Manager, old: Hash) -> Result<Compared> {
+        let old = manager.module(&old).await?.context("the cell's module is missing")?;
+        let both =
+            || anyhow::Ok(Compared { old: Descriptions::of(&old)?, new: Descriptions::of(self.module)? });
+        both().with_context(|| format!("cannot compare the two modules. {FORCE}"))
+    }
+
     /// Bytes carry no types, so a module that reads them otherwise than they were written gives wrong answers and no error.
     /// Returns a warning for each change that is left to the module's `upgrade`.
-    async fn check_types(&self, cell: CellId, old: Hash) -> Result<Vec<String>> {
-        let manager = self.session.pool.manager(&self.session.client, cell.subnet, cell.tenant);
-        let old = manager.module(&old).await?.context("the cell's module is missing")?;
-        let described = || anyhow::Ok((Descriptions::of(&old)?, Descriptions::of(self.module)?));
-        let (old, new) = described().with_context(|| format!("cannot compare the two modules. {FORCE}"))?;
-        let changes = |compare| new.changes(&old, compare);
+    fn check_types(&self, Compared { old, new }: &Compared) -> Result<Vec<String>> {
+        let changes = |compare| new.changes(old, compare);
 
         // A handler that the old module has too was written for an earlier store, and not for the one that the cell has now.
-        let handler = self.interface.upgrade().map(|handler| &handler.name);
-        let kept_handler = handler.filter(|name| old.plain.upgrade().is_some_and(|old| old.name == **name));
-        if let Some(handler) = kept_handler.filter(|name| *name != RECURRING_HANDLER) {
+        let handler = conversion(self.interface);
+        if let Some(handler) = handler.filter(|name| conversion(&old.plain) == Some(name)) {
             anyhow::bail!(
                 "the #[upgrade] handler `{handler}` would convert the store of {} again, since the module that it runs has \
                  a handler of that name too.\nRemove it if its work is done. If it is a new conversion, give it a new name. \
@@ -215,9 +231,9 @@ impl Deployment<'_> {
         }
         let stored = changes(Interface::stored_changes);
         ensure!(
-            stored.is_empty() || handler.is_some() && kept_handler.is_none(),
+            stored.is_empty() || handler.is_some(),
             "the new module would misread the store of {}:\n  {}\n\
-             Convert it in an #[upgrade] handler, under a name that the old module's does not have. {FORCE}",
+             Convert it in an #[upgrade] handler, under a new name other than `{RECURRING_HANDLER}`. {FORCE}",
             self.name,
             stored.join("\n  ")
         );
@@ -237,36 +253,49 @@ impl Deployment<'_> {
             self.name,
             calls.join("\n  ")
         );
+        ensure!(
+            !new.says_less_than(old),
+            "the new module was built with an older SDK than the one that {} runs, and says too little of its types to be \
+             compared.\nBuild it again with the present SDK. {FORCE}",
+            self.name
+        );
+        new.check_namesakes(Some(old))?;
         Ok(stored.iter().map(|change| format!("`upgrade` must convert: {change}")).collect())
     }
 
-    /// A client or a cell that was written for an earlier module can still call a method that the `present` one lacks. So a
-    /// method that comes back is compared with every module that these cells have run.
-    async fn check_returning_methods(&self, manager: &Manager, cells: &[u32], present: Hash) -> Result<()> {
-        if self.force || self.is_in_development {
-            return Ok(());
+    /// Checks the new module against those that these cells have left. It must not convert a store that it has converted before.
+    /// And a client or a cell that was written for one of them can still call a method that comes back.
+    async fn check_history(
+        &self,
+        manager: &Manager,
+        cells: &[u32],
+        compared: Option<&Compared>,
+    ) -> Result<()> {
+        let Some(Compared { old, new }) = compared else { return Ok(()) };
+        let mut returning = new.clone();
+        for Interface { items } in [&mut returning.plain, &mut returning.kept, &mut returning.named] {
+            items.retain(|item| matches!(item, Item::Call(it) if old.plain.call(&it.name).is_none()));
         }
-        let describe = async |module: &Hash| {
-            let wasm = manager.module(module).await?.context("a module of the cell is missing")?;
-            Descriptions::of(&wasm).with_context(|| format!("cannot compare with module {module}. {FORCE}"))
-        };
-        let (present, mut new) = (describe(&present).await?, Descriptions::of(self.module)?);
-        for Interface { items } in [&mut new.plain, &mut new.kept, &mut new.named] {
-            items.retain(|item| matches!(item, Item::Call(it) if present.plain.call(&it.name).is_none()));
-        }
-        if new.plain.items.is_empty() {
-            return Ok(());
-        }
-        let mut compared = BTreeSet::new();
-        for &number in cells {
-            for module in manager.former_modules(number).await?.into_iter().filter(|it| compared.insert(*it))
-            {
-                let calls = new.changes(&describe(&module).await?, Interface::call_changes);
+        let adds_methods = !returning.plain.items.is_empty() && !self.is_in_development;
+        let converts = conversion(self.interface).is_some();
+        let (new_module, mut seen) = (Hash::of(self.module), BTreeSet::new());
+        for &number in cells.iter().filter(|_| adds_methods || converts) {
+            let (cell, former) = (manager.cell(number), manager.former_modules(number).await?);
+            ensure!(
+                !converts || !former.contains(&new_module),
+                "cell {cell} has run this module before, so its #[upgrade] handler would convert the store again.\n\
+                 Build it without the handler. {FORCE}"
+            );
+            for module in former.into_iter().filter(|it| adds_methods && seen.insert(*it)) {
+                let wasm =
+                    manager.module(&module).await?.context("a former module of the cell is missing")?;
+                let former = Descriptions::of(&wasm)
+                    .with_context(|| format!("cannot compare with the former module {module}. {FORCE}"))?;
+                let calls = returning.changes(&former, Interface::call_changes);
                 ensure!(
                     calls.is_empty(),
-                    "calls that were written for module {module}, which cell {} has run before, would be misread:\n  {}\n\
+                    "calls that were written for module {module}, which cell {cell} has run before, would be misread:\n  {}\n\
                      Give those methods names that the cell has never had. {FORCE}",
-                    manager.cell(number),
                     calls.join("\n  ")
                 );
             }
@@ -289,7 +318,23 @@ impl Deployment<'_> {
     }
 }
 
+/// The name of the module's `#[upgrade]` handler, if that stands for one conversion.
+fn conversion(interface: &Interface) -> Option<&str> {
+    interface.upgrade().map(|handler| &*handler.name).filter(|name| *name != RECURRING_HANDLER)
+}
+
+fn methods(interface: &Interface) -> impl Iterator<Item = &str> {
+    interface.items.iter().filter_map(|item| if let Item::Call(it) = item { Some(&*it.name) } else { None })
+}
+
+/// The module that the cell runs, and the one that is being deployed.
+struct Compared {
+    old: Descriptions,
+    new: Descriptions,
+}
+
 /// The three descriptions that a module has of its types. An older SDK wrote only the first, or the first two.
+#[derive(Clone)]
 struct Descriptions {
     plain: Interface,
     kept: Interface,
@@ -300,6 +345,29 @@ impl Descriptions {
     fn of(wasm: &[u8]) -> Result<Self> {
         let (plain, kept) = (Interface::of(wasm)?, Interface::kept_by(wasm)?);
         Ok(Self { plain, kept, named: Interface::named_by(wasm)? })
+    }
+
+    /// Fails if a library has a namesake of one of the module's stored items, of another type. Nothing says which of the two is
+    /// stored, and clients would read it as the module's. A cell that has such a pair already may keep it.
+    fn check_namesakes(&self, old: Option<&Self>) -> Result<()> {
+        let is_new = |name: &&str| old.is_none_or(|old| old.shared_names().all(|it| it != *name));
+        let Some(name) = self.shared_names().find(is_new) else { return Ok(()) };
+        anyhow::bail!(
+            "the cell and one of its libraries each have a #[stored] item named `{name}`, of different types, and clients \
+             would read it as the cell's.\nRename one, or take #[stored] off the one that is not stored. Nothing was changed. \
+             If the library's is never stored in this cell, use --force"
+        )
+    }
+
+    fn shared_names(&self) -> impl Iterator<Item = &str> {
+        [&self.kept, &self.named].into_iter().flat_map(|all| self.plain.names_shared_in(all))
+    }
+
+    /// Whether this module has types, but lacks a description of them that the old one has.
+    fn says_less_than(&self, old: &Self) -> bool {
+        let lacks = |new: &Interface, old: &Interface| new.items.is_empty() && !old.items.is_empty();
+        self.plain.items.iter().any(|item| !matches!(item, Item::Init(_) | Item::Upgrade(_)))
+            && (lacks(&self.kept, &old.kept) || lacks(&self.named, &old.named))
     }
 
     fn changes(&self, old: &Self, compare: fn(&Interface, &Interface) -> Vec<String>) -> Vec<String> {

@@ -111,6 +111,37 @@ async fn nor_does_it_run_again_when_a_cell_goes_back_to_its_module() {
     assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
 }
 
+/// Bug 187. The newer cell has never left the module with the handler.
+#[tokio::test]
+async fn nor_does_it_run_in_a_newer_cell_when_all_are_to_go_back() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    for lines in [&[ACCOUNT][..], &[ACCOUNT, UPGRADE], &[ACCOUNT, SEATS]] {
+        write(&desk, lines);
+        desk.json("deploy bank.wasm");
+    }
+    desk.json("deploy bank.wasm --name newer");
+
+    write(&desk, &[ACCOUNT, UPGRADE]);
+    assert_ne!(desk.run("deploy bank.wasm --all").0, 0);
+
+    write(&desk, &[ACCOUNT, SEATS]);
+    assert_eq!(desk.json("deploy bank.wasm --name newer")["action"], "unchanged");
+}
+
+/// Bug 187.
+#[tokio::test]
+async fn a_handler_for_every_upgrade_excuses_no_change_even_where_it_is_new() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[ACCOUNT, UPGRADE]);
+    desk.json("deploy bank.wasm");
+
+    write(&desk, &[&ACCOUNT.replace("u64", "i64"), &UPGRADE.replace("convert", "on_every_upgrade")]);
+
+    desk.expect("deploy bank.wasm", 1, "the value `account` was");
+}
+
 /// Upgrades the counter to a probe that describes its count, and the reply of `run` and its answer handler, as of this type. The upgrade adds 1.
 fn redescribe(desk: &Desk, kind: &str) {
     let mut wasm = PROBE.clone();
@@ -401,7 +432,22 @@ async fn the_released_descriptions_of_maps_and_wrappers_are_as_they_were() {
     age(&desk, "old");
     desk.json("deploy old.wasm");
     assert_eq!(desk.json("deploy new.wasm --name old")["action"], "upgraded");
-    assert_eq!(desk.json("deploy old.wasm")["action"], "upgraded");
+}
+
+/// Bugs 185 and 186. The old module does not say whether it has a map or a set.
+#[tokio::test]
+async fn a_cell_does_not_go_to_a_module_of_version_8_unless_that_is_forced() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let seats = |kind| format!(r#"{WRAPPERS} #[stored] const SEATS: Value<{kind}> = Value::new("seats");"#);
+    build(&desk, "bank", &seats("BTreeSet<(u32, u32)>"));
+    desk.json("deploy bank.wasm");
+
+    build(&desk, "bank", &seats("BTreeMap<u32, u32>"));
+    age(&desk, "bank");
+
+    desk.expect("deploy bank.wasm", 1, "an older SDK");
+    assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
 }
 
 /// Bug 186, which is open for this case.
@@ -554,4 +600,72 @@ async fn nor_may_it_in_another_cell_that_is_upgraded_with_the_named_one() {
 
     desk.expect("deploy bank.wasm --name newer --all", 1, "the argument list of `pay` was");
     assert_eq!(desk.json("deploy bank.wasm --name newer")["action"], "upgraded");
+}
+
+/// Has a cell of a tenant whose storage is full leave a module with `pay`, with these options, and then brings `pay` back with other types.
+async fn come_back_after_an_upgrade_without_room(options: &str) {
+    const PAY: &str = r#"{"kind":"call","name":"pay","args":"u64","reply":"u64","refusal":"u8"}"#;
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[PAY]);
+    desk.json("deploy bank.wasm");
+    write(&desk, &[&PAY.replace("pay", "pay2")]);
+    desk.json("deploy bank.wasm --name other");
+    desk.json("admit 1 --storage-mib 0");
+    desk.run(&format!("deploy bank.wasm {options}"));
+    desk.json("admit 1 --storage-mib 9");
+    desk.json("deploy bank.wasm");
+
+    write(&desk, &[&PAY.replace("u64", "i64")]);
+
+    desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was");
+}
+
+/// Bug 144.
+#[tokio::test]
+async fn nor_may_it_after_an_upgrade_that_had_no_room_to_note_the_old_module() {
+    come_back_after_an_upgrade_without_room("").await;
+}
+
+/// Bug 144, which is open for this case. Version 8 noted no module that a cell left, and nor does this forced upgrade.
+#[tokio::test]
+#[should_panic(expected = "Upgraded bank")]
+async fn nor_may_it_if_nothing_says_that_the_cell_has_had_it() {
+    come_back_after_an_upgrade_without_room("--force").await;
+}
+
+/// Bug 189.
+#[tokio::test]
+async fn a_stored_item_may_not_get_a_namesake_of_another_type_in_a_library() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let signed = ACCOUNT.replace("u64", "i64");
+
+    write_with_kept(&desk, &[ACCOUNT], &[ACCOUNT, &signed]);
+
+    desk.expect("deploy bank.wasm", 1, "each have a #[stored] item named `account`");
+    desk.json("deploy bank.wasm --force");
+    write_with_kept(&desk, &[ACCOUNT, SEATS], &[ACCOUNT, &signed, SEATS]);
+    assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
+    let (rows, wider) =
+        (SEATS.replace("seats", "rows"), SEATS.replace("seats", "rows").replace("u16", "u32"));
+    write_with_kept(&desk, &[ACCOUNT, SEATS, &rows], &[ACCOUNT, &signed, SEATS, &rows, &wider]);
+    desk.expect("deploy bank.wasm", 1, "each have a #[stored] item named `rows`");
+}
+
+/// Bug 206. A library's items are not in the interface either.
+#[tokio::test]
+async fn a_read_of_everything_shows_the_entries_that_the_interface_does_not_describe() {
+    let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    site.add(5);
+    assert_eq!(site.json("read counter")["value"].get("(not described)"), None);
+    write(&site, &[SEATS]);
+    site.json("deploy bank.wasm --name counter --force");
+
+    let shown = site.json("read counter")["value"].take();
+
+    assert_eq!(
+        shown,
+        json!({ "seats": [], "(not described)": { hex::encode("count"): "0500000000000000" } })
+    );
 }

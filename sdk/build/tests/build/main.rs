@@ -91,3 +91,28 @@ fn crates_of_one_name_that_share_a_target_folder_get_their_own_modules() {
         assert!(interface.call(method).is_some(), "the module of `{method}` has {interface:?}");
     }
 }
+
+/// Bug 198. Cargo's list of a workspace's members lacks these.
+#[test]
+fn and_so_do_cells_whose_own_libraries_have_one_name() {
+    let shared = TempDir::new().unwrap();
+    let tenants = ["u8", "u16"].map(|kind| {
+        let tenant = tenant("#[call] fn price(_price: prices::Price) {}");
+        let write = |file: &str, text: String| {
+            fs::create_dir_all(tenant.path().join(file).parent().unwrap()).unwrap();
+            fs::write(tenant.path().join(file), text).unwrap();
+        };
+        write("prices/Cargo.toml", "[package]\nname = 'prices'\nedition = '2024'".into());
+        write("prices/src/lib.rs", format!("#![no_std] pub type Price = {kind};"));
+        write(".cargo/config.toml", format!("build.target-dir = {:?}", shared.path()));
+        let manifest = fs::read_to_string(tenant.path().join("Cargo.toml")).unwrap();
+        write("Cargo.toml", format!("{manifest}prices.path = 'prices'\n"));
+        (kind, tenant)
+    });
+
+    for (kind, tenant) in &tenants {
+        let interface = Interface::of(&build_cell(tenant).unwrap()).unwrap();
+        let args = interface.call("price").unwrap().args.to_string();
+        assert!(args.contains(kind), "the cell whose price is a {kind} takes {args}");
+    }
+}

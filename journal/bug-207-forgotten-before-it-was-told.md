@@ -1,0 +1,12 @@
+# Bug 207: the TypeScript client forgot a call before it had told the application
+
+**How it showed.** A tester of the clients found it, on real nodes. After an upgrade had added a variant to a reply, `Cell.call` had to fetch the module to decode its outcome. The links went dark, and the program was killed.
+Its next run's `resume()` gave no call, though the payment had run and nobody had heard of it.
+
+**Cause.** A call left the store at its verdict. Since the fix of [bug 144](bug-144-decoded-by-another-module.md), decoding can need the network after that.
+
+**Fix.** The call stays in the store until its decoding has ended, in either way.
+
+**Test.** "a call stays in the store while its outcome is being decoded".
+
+**Cost.** None that can be measured. `Client.call` has the option `beforeForgetting`.
