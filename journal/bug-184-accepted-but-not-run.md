@@ -26,3 +26,6 @@ only a cell that runs the module which it was compared with.
 **Cost.** Two new methods in protocol version 9, so this `tess` cannot deploy or admit on older nodes. An upgrade and an `admit` take one more call.
 A new cell, and `--all`, take one more on every other subnet of the tenant, and wait for the owner's backlog there. If two machines deploy at once, one may fail and have to be run again.
 `Manager::upgrade` and `upgrade_all` of the Rust client take the old module too.
+
+**Independent attack.** It held with 90 cells and two machines that ran `--all` at once and were killed at random, and in 15 races for one name. In 9 of those all three machines failed, and had to run again.
+One more cost came out: a tenant that is suspended on one subnet cannot create a cell on another.

@@ -13,3 +13,5 @@ The tester's cell no longer builds, and `tess call` sends nothing to `pair` of t
 **Cost.** Such a cell must change to `Vec<u8>`. Until then those methods need `--hex`.
 
 **Limits.** `encode` and `Call::new` take any Borsh, so they still join what they are given. A module that is deployed already goes on misreading its own `Vec<Raw>`.
+
+**Independent attack.** It held on a module of version 8. The check in the build was only read.

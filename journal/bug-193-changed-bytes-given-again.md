@@ -9,3 +9,5 @@
 **Tests.** "a client's watch never gives back what the application has changed", and the same for a cell's. Both were seen to fail without the fix. The tester's case now gives the cell's byte every time.
 
 **Cost.** Up to three copies of each state that is yielded, and one more decoding when it goes stale. Not measured.
+
+**Independent attack.** It held, by reading and in one small watch on real nodes.

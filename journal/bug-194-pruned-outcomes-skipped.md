@@ -12,3 +12,5 @@ that is 45 s or more of block time beyond what it has read. If an unread height 
 `an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still` pins the field's place. The tester's late reader now gets the error.
 
 **Cost.** One more read at the start, and for each page while a reader is 45 s behind. The error can be needless: the pruning may have come between the two reads, or have taken only heights beyond the end of a bounded log.
+
+**Independent attack.** Twelve readers that were up to 100 s late, beside 17,552 calls, missed nothing in silence.

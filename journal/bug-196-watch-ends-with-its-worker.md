@@ -9,3 +9,5 @@
 **Test.** "seats and balance are shown once the worker's script can be fetched", seen to fail without the fix. The tester's page now shows both.
 
 **Cost.** While the script is missing, each watch subscribes once a second. If it is never served, a watch waits and no longer throws, so only the browser's own log and failing reads say why.
+
+**Independent attack.** It held in Chromium.

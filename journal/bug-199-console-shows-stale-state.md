@@ -9,3 +9,5 @@
 **Test.** "the console marks a cell's state as stale while its subnet has no quorum", seen to fail without the fix. The tester's case now shows the mark.
 
 **Cost.** A console whose reads take over 4 s shows the mark between them.
+
+**Independent attack.** It held in Chromium.

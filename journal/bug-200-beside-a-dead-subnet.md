@@ -11,3 +11,5 @@ and exit as after the one that leaves most in doubt: unknown, then pending, then
 **Test.** `a_command_changes_every_healthy_subnet_and_names_every_other`, seen to fail for all five with the old `tess`.
 
 **Cost.** The results of `admit` and `passes` come in no fixed order, and `--json` may print several errors.
+
+**Independent attack.** Five commands beside a subnet without a quorum named it, and served the others.

@@ -219,6 +219,7 @@ const otherNames = (text: string) =>
 
 test("nor is it run, and nothing is read, if only the names of its types have changed", async () => {
   const { counter, upgrade, count } = await counterOf(new Client(network), { isCurrent: true });
+  await counter.read(count, patient());
   upgrade(otherNames);
 
   const { kind } = await counter.call("add", { n: 1 }, patient());

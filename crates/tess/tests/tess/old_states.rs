@@ -230,6 +230,8 @@ async fn a_liar_cannot_make_realign_go_by_an_old_head() {
     let (code, said) = liar.run(&site, "realign 0 --timeout 5").await;
 
     assert_ne!(code, 0, "{said}");
+    // The other machine has used the operator's key, and its call may still be under way. This waits until it has run or cannot.
+    site.json("admit 1 --subnet 0 --cells 9");
     site.expect("realign 0", 0, "");
 }
 
