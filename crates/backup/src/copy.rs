@@ -37,6 +37,10 @@ pub(crate) fn copy(
     // The cache would hide damage. A file that cannot be opened is an error only if it is needed.
     old_files.iter().flat_map(|name| to.open(name)).for_each(|file| file.shelve());
     let (mut state, held) = State::open(to, MEMORY_BUDGET_BYTES)?;
+    // A checkpoint that may be sound and newer than the source's must not be replaced.
+    if let Some(unread) = state.unread_at_open().first() {
+        anyhow::bail!("{unread}; try again, or use an empty folder on another disk");
+    }
     let ruined = state.damage_at_open().first().filter(|_| held.is_none()).cloned();
     let (held, mut bytes) = (held.map_or(0, |held| held.version), 0);
     let mut attempt = |state: &mut State| {

@@ -7,12 +7,14 @@ mod log;
 mod memory;
 mod real;
 mod segment;
+mod unread;
 
 use std::io;
 use std::sync::Arc;
 
 pub use log::{Log, OpenError, RECORD_BYTES_MAX, Recovered};
 pub use memory::MemoryDisk;
+pub use unread::Unread;
 
 /// A flat folder of files.
 pub trait Disk: Send + Sync {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tess_failpoints::probe;
 
 use crate::segment::{self, Encoder, Frame, VERSION};
-use crate::{Disk, File};
+use crate::{Disk, File, Unread};
 
 /// The longest record that [`Log::append`] takes.
 pub const RECORD_BYTES_MAX: usize = 4 << 20;
@@ -17,6 +17,9 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 const NAME_PREFIX: &str = "log-";
 const TRANSIENT_SEGMENT_BYTES: u64 = 8 << 10;
 const TRANSIENT_NAME_PREFIX: &str = "transient-";
+const SECTOR_BYTES: usize = 4096;
+/// The rest of a segment is left unread after so many bad sectors, since each can take seconds to fail.
+const BAD_SECTORS_MAX: usize = 16;
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -41,6 +44,8 @@ pub struct Recovered {
     /// Synced bytes no longer check, so records may be missing from anywhere. This is reported at
     /// every opening until the log is pruned past every height that it held at the last one.
     pub damaged: bool,
+    /// The sectors that could not be read. They count as damage, but stay as they are, so a later opening may find their records.
+    pub unread: Vec<Unread>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,7 +89,7 @@ impl Log {
         let mut recovered = Recovered::default();
         let mut damaged = Vec::new();
         for &segment in &segments {
-            let is_whole = log.recover(segment, Some(&segment) == segments.last(), &mut recovered.records)?;
+            let is_whole = log.recover(segment, Some(&segment) == segments.last(), &mut recovered)?;
             damaged.extend((!is_whole).then_some(segment));
         }
         // What they lost may be of any height, and pruning them would erase the evidence.
@@ -138,12 +143,15 @@ impl Log {
         self.commit().inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
     }
 
-    /// Reads back what has been synced and not pruned, a segment at a time. What cannot be read is left out.
-    pub fn records(&self) -> impl Iterator<Item = Bytes> {
+    /// Reads back what has been synced and not pruned, a segment at a time. What cannot be read is left out, and
+    /// added to `unread`.
+    pub fn records(&self, unread: &mut Vec<Unread>) -> impl Iterator<Item = Bytes> {
         let written = self.heights.keys().filter(|it| **it < self.pending.segment || self.file.is_some());
         let frames = written.filter_map(|&segment| {
-            let file = self.disk.open(&name_of(self.prefix, segment)).ok()?;
-            Some(segment::decode(segment, &read_all(&*file).ok()?))
+            let name = name_of(self.prefix, segment);
+            let bytes = self.disk.open(&name).and_then(|file| read_all(&name, &file, unread));
+            let bytes = bytes.map_err(|error| unread.push(Unread::unopened(&name, error))).ok()?;
+            Some(segment::decode(segment, &bytes))
         });
         frames.flatten().filter_map(|(_, frame)| match frame {
             Frame::Record { body, .. } => Some(body),
@@ -200,13 +208,18 @@ impl Log {
     }
 
     /// Returns whether all that the segment had synced is still there.
-    fn recover(&mut self, segment: u64, is_last: bool, records: &mut Vec<Bytes>) -> Result<bool, OpenError> {
+    fn recover(&mut self, segment: u64, is_last: bool, found: &mut Recovered) -> Result<bool, OpenError> {
         let name = name_of(self.prefix, segment);
         let file = self.disk.open(&name)?;
         if is_last {
             file.settle()?;
         }
-        let bytes = read_all(&*file)?;
+        let unread_before = found.unread.len();
+        let bytes = read_all(&name, &file, &mut found.unread)?;
+        let is_read = found.unread.len() == unread_before;
+        // The end of a segment that was not all read cannot be told from a torn write. So it is left as it is, and another is begun.
+        self.pending = Encoder::at(segment.saturating_add(1), 0);
+        let is_last = is_last && is_read;
         if let Some(version) = segment::version(&bytes).filter(|&version| version != VERSION) {
             return Err(OpenError::UnknownVersion { name, version });
         }
@@ -223,7 +236,7 @@ impl Log {
 
         let holds = |wanted| frames.iter().any(|(_, frame)| *frame == wanted);
         let closed = holds(Frame::Close);
-        let is_whole = !holds(Frame::Gap) && (closed || is_last);
+        let is_whole = is_read && !holds(Frame::Gap) && (closed || is_last);
 
         if is_last {
             probe!("log: a torn tail is cut off", tear.is_some());
@@ -242,7 +255,7 @@ impl Log {
         for (_, frame) in frames {
             if let Frame::Record { height, body } = frame {
                 self.note_height(segment, height);
-                records.push(body);
+                found.records.push(body);
             }
         }
         Ok(is_whole)
@@ -270,11 +283,21 @@ fn segment_named(prefix: &str, name: &str) -> Option<u64> {
     (name == name_of(prefix, segment)).then_some(segment)
 }
 
-fn read_all(file: &dyn File) -> io::Result<Bytes> {
+/// Has zeros in place of the sectors that cannot be read, and adds those to `unread`.
+fn read_all(name: &str, file: &Arc<dyn File>, unread: &mut Vec<Unread>) -> io::Result<Bytes> {
     let size = usize::try_from(file.size()?).map_err(io::Error::other)?;
     let mut bytes = Vec::new();
     bytes.try_reserve_exact(size)?;
     bytes.resize(size, 0);
-    file.read_at(0, &mut bytes)?;
+    if file.read_at(0, &mut bytes).is_err() {
+        bytes.fill(0);
+        let sectors = (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES));
+        let bad = sectors.filter_map(|(offset, sector)| {
+            let error = file.read_at(offset, sector).err()?;
+            sector.fill(0);
+            Some(Unread::new(name, file.clone(), offset, sector.len(), error))
+        });
+        unread.extend(bad.take(BAD_SECTORS_MAX));
+    }
     Ok(bytes.into())
 }

@@ -105,9 +105,14 @@ impl MemoryDisk {
         lock(&self.0).reads_fail = reads_fail;
     }
 
-    /// Makes one byte of a file unreadable for good, as a bad sector does.
+    /// Makes one byte of a file unreadable until it is cut off, as a bad sector does.
     pub fn make_unreadable(&self, name: &str, offset: u64) {
         lock(&lock(&self.0).files[name]).unreadable = Some(offset);
+    }
+
+    /// Undoes every [`Self::make_unreadable`].
+    pub fn make_readable(&self) {
+        lock(&self.0).files.values().for_each(|contents| lock(contents).unreadable = None);
     }
 
     pub fn repair(&self) {
@@ -196,6 +201,7 @@ impl File for MemoryFile {
         let mut folder = self.folder()?;
         folder.spend_operation()?;
         self.change(Change::Truncate { size: size as usize });
+        lock(&self.contents).unreadable.take_if(|byte| *byte >= size);
         Ok(())
     }
 

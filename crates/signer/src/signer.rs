@@ -31,6 +31,8 @@ pub struct Signer {
     stop: StopRule<Header>,
     /// Rule S9. The stop's header, once it is on disk.
     durable_stop: Option<Header>,
+    /// See [`Signer::set_has_unread`].
+    has_unread: bool,
 }
 
 enum Stage {
@@ -82,6 +84,7 @@ impl Signer {
             finalized: Height::GENESIS,
             stop: StopRule::start(None),
             durable_stop: None,
+            has_unread: false,
         }
     }
 
@@ -108,6 +111,27 @@ impl Signer {
             Stage::Starting { nonce, .. } => Some(nonce),
             Stage::Started(..) => None,
         }
+    }
+
+    /// Rule S11. Whether the node is doing without part of its disk, which it could not read at its start.
+    pub fn set_has_unread(&mut self, has_unread: bool) {
+        self.has_unread = has_unread;
+    }
+
+    /// Rule S11. Whether peers may be given a [`Self::report`].
+    pub fn may_report(&self) -> bool {
+        !self.has_unread
+    }
+
+    /// Rule S11. Whether too few peers have reported for this node to do without what it could not read.
+    pub fn awaits_peers(&self) -> bool {
+        matches!(&self.stage, Stage::Starting { reports, .. } if !self.are_enough_for_unread(reports.len()))
+    }
+
+    /// Rule S11. Reads can fail on any number of nodes at once, so such a node does not count itself. Where f is 0, every
+    /// quorum has all nodes, so the others are enough if there are any.
+    fn are_enough_for_unread(&self, reports: usize) -> bool {
+        !self.has_unread || reports >= self.committee.quorum().min(self.committee.size - 1).max(1)
     }
 
     /// Rule S6. This signer's round, for a peer that is starting.
@@ -140,6 +164,9 @@ impl Signer {
     pub fn try_start(&mut self, reached: Height) -> bool {
         let Stage::Starting { mark, own_report, reports, .. } = &self.stage else { return false };
         let reports: Vec<_> = reports.values().copied().filter(|round| *round <= reached).collect();
+        if !self.are_enough_for_unread(reports.len()) {
+            return false;
+        }
         let own = own_report.unwrap_or(*mark);
         let Some((mut votes, headers)) = VoteRules::start(own, &reports, self.committee.quorum()) else {
             return false;

@@ -13,6 +13,11 @@ impl Consensus {
         self.signer.is_repaired()
     }
 
+    /// See [`tess_signer::Signer::awaits_peers`].
+    pub fn awaits_peers(&self) -> bool {
+        self.signer.awaits_peers()
+    }
+
     pub(super) fn replay(&mut self, records: Vec<Record>) {
         for record in records {
             match record {

@@ -205,9 +205,8 @@ fn the_format_does_not_change_by_accident() {
     assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "521a34bc25288086");
 }
 
-/// Bug 201, which is open.
+/// Bug 201.
 #[test]
-#[should_panic(expected = "a bad sector keeps the log from opening")]
 fn a_log_with_a_bad_sector_opens_as_a_damaged_one() {
     let disk = disk_with(&vec![[7; 1000]; 100], u64::MAX);
     disk.make_unreadable(FIRST, 50_000);
@@ -215,4 +214,28 @@ fn a_log_with_a_bad_sector_opens_as_a_damaged_one() {
     let (_, recovered) = Log::open(Arc::new(disk)).expect("a bad sector keeps the log from opening");
 
     assert!(recovered.damaged);
+    assert_eq!((recovered.records.len(), recovered.unread.len()), (95, 1));
+}
+
+/// Bug 201. The end of the last segment would pass for a torn write.
+#[test]
+fn what_could_not_be_read_is_not_cut_off() {
+    let records = Vec::from_iter((0..100).map(|number| vec![number; 1000]));
+    for all_reads_fail in [false, true] {
+        let disk = disk_with(&records, u64::MAX);
+        let before = contents(&disk, FIRST);
+        disk.make_unreadable(FIRST, before.len() as u64 - 1);
+        disk.fail_reads(all_reads_fail);
+
+        let (mut log, recovered) = open(&disk, u64::MAX);
+        log.append(100, b"later");
+        log.sync().unwrap();
+        assert!(recovered.damaged && !recovered.unread[0].retry());
+        disk.fail_reads(false);
+        disk.make_readable();
+
+        assert!(recovered.unread[0].retry());
+        assert_eq!(contents(&disk, FIRST), before);
+        assert_eq!(recover(&disk).records, [&records[..], &[b"later".into()]].concat());
+    }
 }

@@ -13,6 +13,7 @@ impl Worker for CheckpointWorker {
                 scrub.read();
                 Some(Done(Report::ScrubRead(scrub)))
             }
+            Task::RetryRead(read, unread) => Some(Done(Report::ReadRetried(read, unread.retry()))),
             _ => None,
         };
         jobs.into_iter().filter_map(write).collect()

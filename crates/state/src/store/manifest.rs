@@ -6,7 +6,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
-use tess_disk::Disk;
+use tess_disk::{Disk, Unread};
 
 use super::record::Place;
 use super::segments;
@@ -57,17 +57,26 @@ pub(super) fn write_checked(disk: &dyn Disk, name: &str, body: &impl BorshSerial
     let mut bytes = borsh::to_vec(&(FORMAT, body))?;
     bytes.extend(Hash::of(&bytes).0);
     let file = disk.open(name)?;
+    // Writing to part of a sector makes the system read it first, which would fail on a bad one.
+    file.truncate(0)?;
     file.write_at(0, &bytes)?;
-    file.truncate(bytes.len() as u64)?;
     file.sync()
 }
 
-pub(super) fn read_checked<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> Result<T, Error> {
+/// A file that cannot be read is damaged, and is added to `unread`.
+pub(super) fn read_checked<T: BorshDeserialize>(
+    disk: &dyn Disk,
+    name: &str,
+    unread: &mut Vec<Unread>,
+) -> Result<T, Error> {
     let file = disk.open(name)?;
     // The manifest before this one is about to go.
     file.settle()?;
     let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
+    if let Err(error) = file.read_at(0, &mut bytes) {
+        unread.push(Unread::new(name, file, 0, bytes.len(), &error));
+        return Err(Error::Damaged(format!("{name} cannot be read: {error}")));
+    }
     let garbled = || Error::Damaged(format!("{name} is torn or garbled"));
     let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
     match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {

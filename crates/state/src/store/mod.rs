@@ -19,7 +19,7 @@ mod segments;
 
 use std::sync::Arc;
 
-use tess_disk::Disk;
+use tess_disk::{Disk, Unread};
 
 pub use checkpoint::Progress;
 pub use part::{Checkpoint, Written};
@@ -52,6 +52,7 @@ pub(crate) struct Store {
     /// Execution is waiting for the writer, so a long pause for a part delays nothing.
     is_hurried: bool,
     damage_at_open: Vec<String>,
+    unread_at_open: Vec<Unread>,
     repair: Option<Repair>,
 }
 
@@ -68,6 +69,7 @@ impl Store {
             writing: false,
             is_hurried: false,
             damage_at_open: Vec::new(),
+            unread_at_open: Vec::new(),
             repair: None,
         }
     }

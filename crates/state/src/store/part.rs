@@ -43,6 +43,11 @@ pub struct Written {
 }
 
 impl Checkpoint {
+    /// Whether this part replaces the last checkpoint's manifest, and any that was passed over.
+    pub fn writes_manifest(&self) -> bool {
+        self.ending.as_ref().is_some_and(|ending| ending.manifest.is_some())
+    }
+
     /// Writes and syncs. After a failure the state can take no more checkpoints.
     pub fn write(mut self) -> io::Result<Written> {
         self.first_repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use tess_disk::Disk;
+use tess_disk::{Disk, Unread};
 use tess_failpoints::probe;
 
 use super::manifest::{self, Manifest};
@@ -30,7 +30,7 @@ impl State {
         let mut store = Store::new(disk.clone());
         let mut manifests = Vec::new();
         for name in names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str())) {
-            match manifest::read_checked::<Manifest>(&*disk, name) {
+            match manifest::read_checked::<Manifest>(&*disk, name, &mut store.unread_at_open) {
                 Ok(manifest) => manifests.push(manifest),
                 Err(Error::Damaged(damage)) => store.damage_at_open.push(damage),
                 Err(error) => return Err(error),
@@ -42,7 +42,7 @@ impl State {
 
         let (mut state, mut base) = (Self::in_memory(), None);
         for manifest in &manifests {
-            match Self::restore(&*disk, &names, manifest) {
+            match Self::restore(&*disk, &names, manifest, &mut store.unread_at_open) {
                 Ok(restored) => {
                     (state, store.manifest, base) = (restored, manifest.clone(), Some(manifest));
                     break;
@@ -88,7 +88,7 @@ impl State {
         let mut files = Vec::from_iter(found.iter().map(|record| record.file_name().to_string()));
         if let Some(record) = &found {
             next_number = next_number.max(record.manifest.next_segment_number);
-            match Self::restore(&*store.disk, names, &record.manifest) {
+            match Self::restore(&*store.disk, names, &record.manifest, &mut Vec::new()) {
                 Ok(restored) => (*self, store.manifest) = (restored, record.manifest.clone()),
                 Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),
@@ -117,7 +117,12 @@ impl State {
         Ok(())
     }
 
-    fn restore(disk: &dyn Disk, names: &[String], manifest: &Manifest) -> Result<Self, Error> {
+    fn restore(
+        disk: &dyn Disk,
+        names: &[String],
+        manifest: &Manifest,
+        unread: &mut Vec<Unread>,
+    ) -> Result<Self, Error> {
         let mut state = Self::in_memory();
         for entry in &manifest.segments {
             let name = segments::file_name(entry.number);
@@ -132,7 +137,10 @@ impl State {
         }
         if let Some(saved) = &manifest.saved {
             state.working = saved.root.map(|(hash, place)| state.trie.nodes.add_cold(hash, place));
-            state.working.map(|root| state.trie.open(root)).transpose()?;
+            if let Some(Err(error)) = state.working.map(|root| state.trie.open(root)) {
+                unread.extend(saved.root.and_then(|(hash, place)| state.trie.segments.unread(place, hash)));
+                return Err(error);
+            }
             state.frozen.insert(saved.version, state.trie.hold(state.working));
         }
         for &(hash, place, fetched_bytes) in &manifest.drafts {
@@ -147,6 +155,11 @@ impl State {
     /// Why [`State::open`] passed over any checkpoint that it found.
     pub fn damage_at_open(&self) -> &[String] {
         self.store.as_ref().map_or(&[], |store| &store.damage_at_open)
+    }
+
+    /// The manifests and roots that it passed over because they could not be read. They may be sound, and of a newer checkpoint.
+    pub fn unread_at_open(&self) -> &[Unread] {
+        self.store.as_ref().map_or(&[], |store| &store.unread_at_open)
     }
 
     /// Forgets everything in memory, and with it any failure. The last checkpoint stays on disk until the next

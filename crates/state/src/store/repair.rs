@@ -39,7 +39,8 @@ impl RepairRecord {
     pub(super) fn find(disk: &dyn Disk, names: &[String], base: Option<u64>) -> Result<Option<Self>, Error> {
         let mut records = Vec::new();
         for name in names.iter().filter(|name| FILE_NAMES.contains(&name.as_str())) {
-            match manifest::read_checked::<Self>(disk, name) {
+            // A record names only what can be fetched again, so one that cannot be read is not tried again.
+            match manifest::read_checked::<Self>(disk, name, &mut Vec::new()) {
                 Ok(record) => records.push(record),
                 Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),

@@ -164,9 +164,8 @@ fn many_old_versions_are_found_to_take_too_much_of_the_disk() {
     assert_holds(&mut state, 1, &rows(20_000, &mut Rng::with_seed(0)));
 }
 
-/// Bug 201, which is open.
+/// Bug 201.
 #[test]
-#[should_panic(expected = "a bad sector keeps the state from opening")]
 fn a_manifest_with_a_bad_sector_is_passed_over() {
     let (_, disk) = saved(&Model::from([(b"key".to_vec(), b"value".to_vec())]), 1 << 20);
     let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with("state-manifest"));
@@ -176,4 +175,22 @@ fn a_manifest_with_a_bad_sector_is_passed_over() {
         State::open(std::sync::Arc::new(disk), 1 << 20).expect("a bad sector keeps the state from opening");
 
     assert!(!state.damage_at_open().is_empty());
+}
+
+/// Bug 201. The root is the last record of the segment.
+#[test]
+fn a_checkpoint_that_could_not_be_read_is_there_when_it_can() {
+    let model = rows(100, &mut Rng::with_seed(0));
+    for prefix in ["state-manifest", "state-segment"] {
+        let (_, disk) = saved(&model, 1 << 20);
+        let name = disk.list().unwrap().into_iter().find(|name| name.starts_with(prefix)).unwrap();
+        disk.make_unreadable(&name, disk.open(&name).unwrap().size().unwrap() - 1);
+
+        let (state, restored) = State::open(std::sync::Arc::new(disk.clone()), 1 << 20).unwrap();
+        assert!(restored.is_none() && !state.unread_at_open()[0].retry());
+        disk.make_readable();
+
+        assert!(state.unread_at_open()[0].retry());
+        assert_holds(&mut open(&disk, 0).0, 1, &model);
+    }
 }

@@ -1,0 +1,79 @@
+//! Rule J14. What the disk has failed to read is tried again until the replica serves.
+
+use std::time::Duration;
+
+use tess_disk::Unread;
+use tess_protocol::Time;
+
+use crate::job::{LogTask, Task};
+use crate::outbox::Outbox;
+
+/// From the end of one try to the start of the next, since a bad sector can take long to fail.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The read that failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Read {
+    LogAtStart,
+    CheckpointAtStart,
+    /// Rule J11.
+    Batches,
+}
+
+/// Has the failed reads tried again, one at a time and in turn.
+#[derive(Default)]
+pub(crate) struct ReadRetries {
+    failed: Vec<(Read, Unread)>,
+    turn: usize,
+    due: Time,
+    is_reading: bool,
+}
+
+impl ReadRetries {
+    /// Replaces what is known of this read.
+    pub(crate) fn set(&mut self, now: Time, read: Read, unread: Vec<Unread>) {
+        unread.iter().for_each(|unread| tracing::warn!("{unread}"));
+        self.forget(read);
+        self.failed.extend(unread.into_iter().map(|unread| (read, unread)));
+        self.due = now + RETRY_INTERVAL;
+    }
+
+    pub(crate) fn forget(&mut self, read: Read) {
+        self.failed.retain(|(failed, _)| *failed != read);
+    }
+
+    pub(crate) fn forget_all(&mut self) {
+        self.failed.clear();
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.failed.is_empty()
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        if self.is_empty() || self.is_reading { Time::NEVER } else { self.due }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, out: &mut Outbox) {
+        if now >= self.deadline() {
+            let (read, unread) = self.failed[self.turn % self.failed.len()].clone();
+            (self.turn, self.is_reading) = (self.turn + 1, true);
+            out.work(Task::RetryRead(read, unread));
+        }
+    }
+
+    pub(crate) fn retried(&mut self, now: Time, read: Read, is_readable: bool, out: &mut Outbox) {
+        (self.due, self.is_reading) = (now + RETRY_INTERVAL, false);
+        if !is_readable || self.failed.iter().all(|(failed, _)| *failed != read) {
+            return;
+        }
+        self.forget(read);
+        match read {
+            Read::Batches => out.log(LogTask::ReadBatches),
+            // Only a start can take up votes and checkpoints.
+            Read::LogAtStart | Read::CheckpointAtStart => out.halt(
+                "what the disk could not read at the start can be read now; start the node again".into(),
+            ),
+        }
+    }
+}

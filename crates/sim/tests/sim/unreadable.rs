@@ -1,0 +1,214 @@
+//! Rules S11 and J14 (bugs 191 and 201). Parts of a disk cannot be read, for a while or for good.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use probe::Op;
+use tess_consensus::{Message, Report};
+use tess_disk::Disk;
+use tess_protocol::{CellId, NodeSet};
+use tess_replica::PeerMessage;
+use tess_sim::Sim;
+
+use crate::cold_states::{flip, row, with_rows};
+use crate::stories::{SECOND, add, comes_back};
+
+#[derive(Clone, Copy, Debug)]
+enum Part {
+    EndOfLog,
+    /// A byte in the middle of each segment.
+    AllOverLog,
+    Manifests,
+    Root,
+    Everything,
+}
+
+const PARTS: [Part; 5] = [Part::EndOfLog, Part::AllOverLog, Part::Manifests, Part::Root, Part::Everything];
+
+fn make_unreadable(sim: &mut Sim, node: usize, part: Part) {
+    let (prefix, files) = match part {
+        Part::EndOfLog => ("log-", 1),
+        Part::AllOverLog => ("log-", usize::MAX),
+        Part::Manifests => ("state-manifest", 2),
+        Part::Root => ("state-segment", 1),
+        Part::Everything => return sim.fail_reads([node], true),
+    };
+    let disk = sim.disk(node);
+    for name in disk.list().unwrap().iter().rev().filter(|name| name.starts_with(prefix)).take(files) {
+        let size = disk.open(name).unwrap().size().unwrap();
+        sim.make_unreadable(node, name, if matches!(part, Part::AllOverLog) { size / 2 } else { size - 1 });
+    }
+}
+
+/// Ends the failures, and starts each node that halts, as its service manager would.
+fn heal(sim: &mut Sim, nodes: Range<usize>) {
+    sim.fail_reads(nodes.clone(), false);
+    sim.make_readable(nodes.clone());
+    for _ in 0..3 {
+        sim.run_for(SECOND);
+        sim.start(nodes.clone());
+    }
+}
+
+/// The count is 5, and the last calls are in no checkpoint.
+fn with_saved_calls(nodes: u8) -> (Sim, CellId) {
+    let (mut sim, cell) = with_rows(nodes);
+    (0..5).for_each(|_| _ = add(&mut sim, cell, 1));
+    (sim, cell)
+}
+
+/// Counts what these nodes send that a quorum or a start could rest on.
+fn count_signatures(sim: &mut Sim, nodes: Range<usize>) -> Rc<Cell<usize>> {
+    let signatures = Rc::new(Cell::new(0));
+    let counted = signatures.clone();
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::HeaderShare(_)
+        | PeerMessage::Consensus(
+            Message::Vote(_) | Message::Proposal(_) | Message::Report(Report { round: Some(_), .. }),
+        ) if nodes.contains(&sending.from) => counted.update(|count| count + 1),
+        _ => {}
+    });
+    signatures
+}
+
+#[test]
+fn a_node_with_a_bad_sector_repairs_itself_and_then_needs_no_help_to_start() {
+    for (nodes, part) in [4, 2].into_iter().flat_map(|nodes| PARTS[..4].iter().map(move |it| (nodes, *it))) {
+        let (mut sim, cell) = with_saved_calls(nodes);
+        sim.kill([0]);
+        make_unreadable(&mut sim, 0, part);
+
+        sim.start([0]);
+
+        comes_back(&mut sim, 0, 10 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 6, "{part:?}");
+        sim.run_for(90 * SECOND);
+        sim.kill([0].into_iter().chain(3..nodes.into()));
+        sim.start([0]);
+        comes_back(&mut sim, 0, 10 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 7, "{part:?}");
+    }
+}
+
+/// They start after a power cut, and cannot read for a minute.
+fn loses_nothing(nodes: u8, failing: Range<usize>) {
+    for part in PARTS {
+        let ((mut sim, cell), all) = (with_saved_calls(nodes), 0..usize::from(nodes));
+        sim.power_off(all.clone());
+        failing.clone().for_each(|node| make_unreadable(&mut sim, node, part));
+        let files =
+            |sim: &Sim| failing.clone().map(|node| sim.disk(node).list().unwrap()).collect::<Vec<_>>();
+        let (signatures, before) = (count_signatures(&mut sim, failing.clone()), files(&sim));
+
+        sim.start(all.clone());
+        sim.run_for(60 * SECOND);
+
+        assert_eq!(signatures.get(), 0, "{part:?}: a node has signed without what it could not read");
+        for (before, after) in before.iter().zip(files(&sim)) {
+            let mut logs = before.iter().filter(|name| name.starts_with("log-"));
+            assert!(logs.all(|name| after.contains(name)), "{part:?}: the log was pruned");
+        }
+        heal(&mut sim, all.clone());
+        all.for_each(|node| comes_back(&mut sim, node, 5 * SECOND));
+        assert_eq!(add(&mut sim, cell, 1), 6, "{part:?}");
+    }
+}
+
+#[test]
+fn a_subnet_that_starts_while_its_reads_fail_loses_nothing() {
+    loses_nothing(4, 0..4);
+}
+
+#[test]
+fn nor_does_it_if_they_fail_on_one_node_too_many() {
+    loses_nothing(4, 0..2);
+}
+
+#[test]
+fn nor_does_a_lone_node() {
+    loses_nothing(1, 0..1);
+}
+
+/// Node 3 has missed the last calls, and offers an older checkpoint than those which the others cannot read.
+#[test]
+fn nor_does_a_peer_that_lags_lead_the_others_back() {
+    for part in PARTS {
+        let (mut sim, cell) = with_rows(4);
+        sim.kill([3]);
+        for _ in 0..5 {
+            add(&mut sim, cell, 1);
+            sim.run_for(20 * SECOND);
+        }
+        sim.power_off(0..3);
+        (0..3).for_each(|node| make_unreadable(&mut sim, node, part));
+
+        sim.start(0..4);
+        sim.run_for(90 * SECOND);
+        heal(&mut sim, 0..4);
+
+        (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+        assert_eq!(add(&mut sim, cell, 1), 6, "{part:?}");
+    }
+}
+
+/// Node 0 may go on, but gets no pieces. Node 1 must not follow it until it is repaired.
+#[test]
+fn no_more_than_f_nodes_do_without_what_they_cannot_read() {
+    let (mut sim, cell) = with_saved_calls(4);
+    let has_voted = Rc::new(Cell::new(false));
+    let noted = has_voted.clone();
+    sim.kill([0]);
+    make_unreadable(&mut sim, 0, Part::Manifests);
+    sim.meddle(move |sending| match (sending.from, &sending.message) {
+        (0, PeerMessage::FetchPiece(_)) => sending.to = NodeSet::EMPTY,
+        (1, PeerMessage::Consensus(Message::Vote(_))) => noted.set(true),
+        _ => {}
+    });
+    sim.start([0]);
+    sim.run_for(2 * SECOND);
+    sim.kill([1]);
+    make_unreadable(&mut sim, 1, Part::EndOfLog);
+    has_voted.set(false);
+
+    sim.start([1]);
+    sim.run_for(20 * SECOND);
+
+    assert!(!has_voted.get());
+    sim.meddle(|_| {});
+    heal(&mut sim, 0..2);
+    (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+    assert_eq!(add(&mut sim, cell, 1), 6);
+}
+
+/// Bug 191. Every node loses its state to rot, and cannot read its log's batches back until long after it has salvaged the
+/// rest. Whether those are needed depends on how old the newest checkpoint is.
+#[test]
+fn batches_that_could_not_be_read_back_are_tried_again() {
+    let mut were_needed = false;
+    for later in 0..6 {
+        let (mut sim, cell) = with_rows(4);
+        sim.kill(0..4);
+        sim.start(0..4);
+        (0..4).for_each(|node| comes_back(&mut sim, node, 5 * SECOND));
+        let (began, mut count) = (sim.now(), 0);
+        while sim.now().since(began) < (30 + 5 * later) * SECOND {
+            count = add(&mut sim, cell, 1);
+        }
+        for node in 0..4 {
+            flip(&sim, node);
+            make_unreadable(&mut sim, node, Part::AllOverLog);
+        }
+        let (client, script) = (sim.new_client(), Vec::from_iter((0..4).map(|it| Op::Get(row(555 + it).0))));
+        let call = sim.begin_call(&client, cell, "run", &script);
+        sim.run_for(10 * SECOND);
+        were_needed |= call.answer().is_none();
+
+        sim.make_readable(0..4);
+
+        assert!(sim.run_until(10 * SECOND, |_| call.answer().is_some()), "{later}\n{}", sim.describe());
+        (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+        assert_eq!(add(&mut sim, cell, 1), count + 1);
+    }
+    assert!(were_needed, "the story needs the batches");
+}
