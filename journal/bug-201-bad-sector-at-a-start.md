@@ -1,16 +1,28 @@
-# Bug 201: a bad sector in the log or a manifest keeps a node from starting (open)
+# Bug 201: a bad sector in the log or a manifest kept a node from starting
 
-**How it showed.** A tester of the core found it by reading, and two tests confirm it. A node whose log or manifest has bytes that cannot be read at all exits at every start with the disk's error.
-If the same bytes are only garbled, it starts and repairs itself from its peers. So does a node with a bad sector in a segment of its state.
+**How it showed.** A tester of the core found it by reading, and two tests confirmed it. A node whose log or manifest had bytes that could not be read at all exited at every start with the disk's error.
+If the same bytes were only garbled, it started and repaired itself from its peers.
 
-**Cause.** `Log::open` and `State::open` read each of these files whole, and return any error of that read.
+**Cause.** `Log::open` and `State::open` read each of these files whole, and returned any error of that read.
 
-**What it harms.** The node is down, and says why, until an operator gives it an empty data folder or a new disk. That counts as one of the f faults. No data is changed or lost, and no answer is wrong.
+**Why unreadable bytes cannot simply count as garbled.** Reads can fail for a moment on every node at once ([bug 191](bug-191-reads-that-fail-for-a-while.md)), and no node can tell that from a bad sector.
+All would cut the end off their logs as a torn write, or go on without their last votes and calls, or wait for each other's checkpoints for ever.
 
-**Why it is open.** No fix was built. We worked through the plain one, which takes unreadable bytes for garbled ones, and it is worse than the bug, because reads can fail for a moment on every node at once ([bug 191](bug-191-reads-that-fail-for-a-while.md)):
-- The unreadable end of the last segment would look like a torn write, and be cut off, with saved calls in it.
-- A manifest that is passed over is not read again until the next start. So nodes that start during such a moment would wait for each other for ever, where they now exit and are started again.
+**Fix (rules S11 and J14).** A node does without such bytes only when its peers show that at most f nodes do so.
+- If a segment of the log cannot be read whole, it is read by sectors. If one of those fails, the segment is neither cut nor appended to. An unreadable manifest or root is passed over, and its files are kept.
+- The node then waits for the reports of n - f *other* nodes. Until then it signs, fetches and executes nothing, so it prunes and replaces nothing.
+  Those n - f share f + 1 nodes with any quorum that it was ever part of, so it learns of every round that matters even if f of them lie.
+- It gives no report itself until it serves again. So the last of any group to start needs n - f nodes outside that group, and the group has at most f.
+- Until it serves, it tries one failed read again each second. If that works, it exits and is started again, as it was before this fix.
+- A manifest's file is emptied before it is written, since a write to part of a bad sector would fail.
+- `tess backup` still refuses a folder whose checkpoint it cannot read, since that may be newer than the source's.
 
-A fix must read sector by sector, never truncate a segment that it could not read, and try again later what it has passed over.
+**Tests.** `a_log_with_a_bad_sector_opens_as_a_damaged_one` and `a_manifest_with_a_bad_sector_is_passed_over` were the expected failures. `what_could_not_be_read_is_not_cut_off` and
+`a_checkpoint_that_could_not_be_read_is_there_when_it_can` are beside them. The simulator's `unreadable` has a lasting bad sector on one node, and passing failures on all nodes, on f + 1,
+on a lone node, and beside a peer that lags. `nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start` does both to 13 real processes.
 
-**Tests.** `a_log_with_a_bad_sector_opens_as_a_damaged_one` and `a_manifest_with_a_bad_sector_is_passed_over` are expected to fail.
+**Cost.** No message or format has changed, and nothing changes while disks can be read.
+- Such a node counts as one of the f that are down until it has its reports. So it waits if f others are down too, where a node with garbled bytes would go on. That is new for a bad sector in a checkpoint's root.
+- A lone node waits until the bytes come back or an operator acts, and so do over f nodes that start with bad sectors together. They may hold the only copies of saved calls.
+  [The manual](../docs/operations.md#nodenotcatchingup) says what to do.
+- A node whose reads come back before it serves must be started once more.

@@ -1,12 +1,14 @@
-//! Disks that are empty, old or full.
+//! Disks that are empty, old, full or unreadable.
 
-use std::os::unix::fs::symlink;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::process::Command;
 
 use futures_util::future::join_all;
 use tess_client::{Error, Trouble};
 use tess_cluster::Fault;
 use tess_protocol::Height;
-use tess_protocol::api::Rejection;
+use tess_protocol::api::{Phase, Rejection};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::ARGS_BYTES_MAX;
 
@@ -77,4 +79,76 @@ async fn a_node_whose_disk_fills_stops_and_says_why_and_mends_once_there_is_room
     std::fs::remove_file(next_file).unwrap();
     net.start(0..1);
     net.expect_unharmed(0).await;
+}
+
+/// Fails every read of the byte whose offset is the size of the file in `BAD` that is named after the inode.
+const BAD_SECTORS: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <unistd.h>
+ssize_t pread64(int file, void *buffer, size_t bytes, off64_t offset) {
+    ssize_t (*real)(int, void *, size_t, off64_t) = dlsym(RTLD_NEXT, "pread64");
+    struct stat found;
+    char mark[4096];
+    fstat(file, &found);
+    snprintf(mark, sizeof mark, BAD "/%llu", (unsigned long long)found.st_ino);
+    if (!stat(mark, &found) && offset <= found.st_size && found.st_size < offset + bytes) return errno = EIO, -1;
+    return real(file, buffer, bytes, offset);
+}"#;
+
+/// Bug 201.
+#[tokio::test]
+async fn nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start() {
+    let dir = tempfile::tempdir().unwrap();
+    // Another process writes the launcher, so that no child of ours can be holding it open when it is run.
+    let install = r#"printf %s "$2" | cc -shared -fPIC -x c -DBAD="\"$PWD/bad\"" -o sectors.so - -ldl &&
+        printf '#!/bin/sh\nLD_PRELOAD="%s" exec "%s" "$@"\n' "$PWD/sectors.so" "$1" >tess && chmod +x tess"#;
+    let installed =
+        Command::new("sh").current_dir(&dir).args(["-c", install, "sh", TESS, BAD_SECTORS]).status();
+    assert!(installed.unwrap().success());
+    let mut net = Net::launched_with(tess_cluster::Options::new(dir.path().join("tess"))).await;
+    let (bad, folder) = (dir.path().join("bad"), net.cluster.folder().clone());
+    let spoil_ends = |index, prefix| {
+        fs::create_dir_all(&bad).unwrap();
+        let files = fs::read_dir(folder.data(node(index))).unwrap().map(Result::unwrap);
+        for file in files.filter(|file| file.file_name().to_string_lossy().starts_with(prefix)) {
+            let found = file.metadata().unwrap();
+            let mark = bad.join(found.ino().to_string());
+            // The second name keeps the inode from going to another file.
+            fs::hard_link(file.path(), mark.with_extension("kept")).unwrap();
+            fs::File::create(mark).unwrap().set_len(found.len().saturating_sub(1)).unwrap();
+        }
+    };
+    net.add(&user(1), 5).await;
+
+    // For a while, no node can read the end of its log, which has the saved call.
+    net.kill(ALL);
+    ALL.for_each(|index| spoil_ends(index, "log-"));
+    net.start(ALL);
+    for index in ALL {
+        let status = eventually("a start", async || net.cluster.status(node(index)).ok()).await;
+        assert_eq!(status.phase, Phase::Behind);
+    }
+    fs::remove_dir_all(&bad).unwrap();
+    eventually("all to stop", async || (net.cluster.unexpected_exits().len() == ALL.len()).then_some(()))
+        .await;
+    net.exits_expected = ALL.len();
+    assert!(net.cluster.unexpected_exits().iter().all(|exit| exit.log_tail.contains("can be read now")));
+    net.start(ALL);
+    net.expect_unharmed(5).await;
+
+    // Four nodes have bad sectors for good.
+    net.kill(0..4);
+    (0..3).for_each(|index| spoil_ends(index, "log-"));
+    (2..4).for_each(|index| spoil_ends(index, "state-manifest"));
+    net.start(0..4);
+    for index in 0..4 {
+        let serves = async || net.cluster.status(node(index)).ok().filter(|it| it.phase == Phase::Serving);
+        eventually("a repair", serves).await;
+    }
+    net.kill(9..13);
+    assert_eq!(sum(&net.add(&user(2), 10).await), 15);
 }
