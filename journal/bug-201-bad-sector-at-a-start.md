@@ -15,11 +15,12 @@ All would cut the end off their logs as a torn write, or go on without their las
 - It gives no report itself until it serves again. So the last of any group to start needs n - f nodes outside that group, and the group has at most f.
 - Until it serves, it tries one failed read again each second. If that works, it exits and is started again, as it was before this fix.
 - A manifest's file is emptied before it is written, since a write to part of a bad sector would fail.
-- `tess backup` still refuses a folder whose checkpoint it cannot read, since that may be newer than the source's.
+- `tess backup`, `verify` and `restore` still refuse a folder with a manifest that they cannot read, since it may be the newest. The same now goes for a root.
 
 **Tests.** `a_log_with_a_bad_sector_opens_as_a_damaged_one` and `a_manifest_with_a_bad_sector_is_passed_over` were the expected failures. `what_could_not_be_read_is_not_cut_off` and
 `a_checkpoint_that_could_not_be_read_is_there_when_it_can` are beside them. The simulator's `unreadable` has a lasting bad sector on one node, and passing failures on all nodes, on f + 1,
 on a lone node, and beside a peer that lags. `nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start` does both to 13 real processes.
+The simulator's tests were seen to fail with each of four parts taken out: the extra report, the withheld report, the wait before fetching and executing, and the retries. Without the first or the third, a node voted against its earlier vote.
 
 **Cost.** No message or format has changed, and nothing changes while disks can be read.
 - Such a node counts as one of the f that are down until it has its reports. So it waits if f others are down too, where a node with garbled bytes would go on. That is new for a bad sector in a checkpoint's root.

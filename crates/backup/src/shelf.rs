@@ -22,6 +22,10 @@ impl Shelf {
     pub(crate) fn open(path: &Path, network: &Network) -> Result<(Self, NodeId)> {
         let (folder, owner) = DataFolder::borrow(path, network.id)?;
         let (state, saved) = State::open(Arc::new(Untouched(folder)), MEMORY_BUDGET_BYTES)?;
+        // What cannot be read may be the newest backup, and may be readable at the next try.
+        if let Some(unread) = state.unread_at_open().first() {
+            anyhow::bail!("the backup is damaged, unless another try reads it: {unread}");
+        }
         // A backup that was interrupted may leave a torn manifest beside the last whole one.
         let saved = saved.with_context(|| match state.damage_at_open().first() {
             Some(damage) => format!("the backup is damaged: {damage}"),
