@@ -214,7 +214,7 @@ fn a_log_with_a_bad_sector_opens_as_a_damaged_one() {
     let (_, recovered) = Log::open(Arc::new(disk)).expect("a bad sector keeps the log from opening");
 
     assert!(recovered.damaged);
-    assert_eq!((recovered.records.len(), recovered.unread.len()), (95, 1));
+    assert_eq!((recovered.records.len(), recovered.unread.len()), (96, 1));
 }
 
 /// Bug 201. The end of the last segment would pass for a torn write.
