@@ -13,7 +13,7 @@ All would cut the end off their logs as a torn write, or go on without their las
 - The node then waits for the reports of n - f *other* nodes. Until then it signs, fetches and executes nothing, so it prunes and replaces nothing.
   Those n - f share f + 1 nodes with any quorum that it was ever part of, so it learns of every round that matters even if f of them lie.
 - It gives no report itself until it serves again. So the last of any group to start needs n - f nodes outside that group, and the group has at most f.
-- Until it serves, it tries one failed read again each second. If that works, it exits and is started again, as it was before this fix.
+- Until it serves, it tries one failed read again each second. If that works, it closes its ports and its folder, and starts again within the same process.
 - A manifest's file is emptied before it is written, since a write to part of a bad sector would fail.
 - `tess backup`, `verify` and `restore` still refuse a folder with a manifest that they cannot read, since it may be the newest. The same now goes for a root.
 
@@ -26,4 +26,4 @@ The simulator's tests were seen to fail with each of four parts taken out: the e
 - Such a node counts as one of the f that are down until it has its reports. So it waits if f others are down too, where a node with garbled bytes would go on. That is new for a bad sector in a checkpoint's root.
 - A lone node waits until the bytes come back or an operator acts, and so do over f nodes that start with bad sectors together. They may hold the only copies of saved calls.
   [The manual](../docs/operations.md#nodenotcatchingup) says what to do.
-- A node whose reads come back before it serves must be started once more.
+- A node whose reads come back before it serves starts once more, which ends its connections.

@@ -603,5 +603,4 @@ so a client that was broken on purpose made the test hang instead of fail. It no
 ## Bad sectors at a start (bug 201)
 
 - `a_log_with_a_bad_sector_opens_as_a_damaged_one` and `a_manifest_with_a_bad_sector_is_passed_over` are no longer expected to fail. The first also counts the records that are kept.
-- The simulator lets a node halt with "can be read now" (J14) if a test has made its reads fail. Any other halt on a disk that takes writes is still a finding.
 - On the disk in memory, an unreadable byte goes away when the file is cut off before it, as a bad sector does.

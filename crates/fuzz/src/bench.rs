@@ -224,6 +224,7 @@ impl Bench {
                         has_worked = true;
                     }
                     Effect::Halt(why) => panic!("node {node} halted: {why}"),
+                    Effect::Restart => panic!("node {node} restarts, though no read has failed"),
                 }
             }
         }

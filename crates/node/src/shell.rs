@@ -35,6 +35,14 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Strangers must not be able to fill the log.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How the replica's life has ended, if not in an error.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Ended {
+    Stopped,
+    /// See [`Effect::Restart`].
+    ToRestart,
+}
+
 pub(crate) struct Shell {
     pub(crate) clock: Clock,
     pub(crate) wire: Arc<Wire>,
@@ -106,13 +114,15 @@ impl Shell {
         mut workers: Workers,
         mut reports: UnboundedReceiver<Vec<Done>>,
         stop: Rc<Notify>,
-    ) -> Result<()> {
+    ) -> Result<Ended> {
         let mut cpu_timer = CpuTimer::new();
-        loop {
+        let ended = loop {
             if let Some(time) = cpu_timer.take() {
                 self.core.borrow_mut().handle(self.clock.now(), Input::CpuTime(time));
             }
-            self.poll(&links, &mut workers)?;
+            if let Some(ended) = self.poll(&links, &mut workers)? {
+                break ended;
+            }
             let wait = self
                 .core
                 .borrow()
@@ -122,7 +132,7 @@ impl Shell {
                 .min(self.api.sleep_max());
             tokio::select! {
                 biased;
-                () = stop.notified() => break,
+                () = stop.notified() => break Ended::Stopped,
                 Some(done) = reports.recv() => self.collect(done),
                 () = self.fed.notified() => {}
                 () = self.routine_input_is_due() => {}
@@ -137,10 +147,10 @@ impl Shell {
             // The coming poll covers all that has been fed so far.
             self.fed.notified().now_or_never();
             self.fed_routine.notified().now_or_never();
-        }
+        };
         drop(reports);
         workers.finish();
-        Ok(())
+        Ok(ended)
     }
 
     fn collect(&self, done: Vec<Done>) {
@@ -148,7 +158,7 @@ impl Shell {
         done.into_iter().for_each(|done| core.handle(now, Input::Done(done)));
     }
 
-    fn poll(&self, links: &Links, workers: &mut Workers) -> Result<()> {
+    fn poll(&self, links: &Links, workers: &mut Workers) -> Result<Option<Ended>> {
         self.counters.polls.add(1);
         let (wall, now) = (Clock::wall(), self.clock.now());
         self.core.borrow_mut().handle(now, Input::WallClock(wall));
@@ -167,11 +177,12 @@ impl Shell {
                 Effect::Notice(notice) => for_clients.push(ForClients::Notice(notice)),
                 Effect::Work(job) => workers.assign(job),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
+                Effect::Restart => return Ok(Some(Ended::ToRestart)),
             }
         }
         self.api.send(for_clients);
         workers.dispatch();
-        Ok(())
+        Ok(None)
     }
 }
 

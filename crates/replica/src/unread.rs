@@ -71,9 +71,10 @@ impl ReadRetries {
         match read {
             Read::Batches => out.log(LogTask::ReadBatches),
             // Only a start can take up votes and checkpoints.
-            Read::LogAtStart | Read::CheckpointAtStart => out.halt(
-                "what the disk could not read at the start can be read now; start the node again".into(),
-            ),
+            Read::LogAtStart | Read::CheckpointAtStart => {
+                tracing::warn!("what could not be read at the start can be read now; starting again");
+                out.restart()
+            }
         }
     }
 }

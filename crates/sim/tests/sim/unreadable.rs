@@ -41,7 +41,7 @@ fn make_unreadable(sim: &mut Sim, node: usize, part: Part) {
     }
 }
 
-/// Ends the failures, and starts each node that halts, as its service manager would.
+/// Ends the failures, and starts each node that asks for it, as its shell would.
 fn heal(sim: &mut Sim, nodes: Range<usize>) {
     sim.fail_reads(nodes.clone(), false);
     sim.make_readable(nodes.clone());

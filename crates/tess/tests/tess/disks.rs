@@ -109,7 +109,7 @@ async fn nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start() {
     let installed =
         Command::new("sh").current_dir(&dir).args(["-c", install, "sh", TESS, BAD_SECTORS]).status();
     assert!(installed.unwrap().success());
-    let mut net = Net::launched_with(tess_cluster::Options::new(dir.path().join("tess"))).await;
+    let net = Net::launched_with(tess_cluster::Options::new(dir.path().join("tess"))).await;
     let (bad, folder) = (dir.path().join("bad"), net.cluster.folder().clone());
     let spoil_ends = |index, prefix| {
         fs::create_dir_all(&bad).unwrap();
@@ -133,11 +133,6 @@ async fn nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start() {
         assert_eq!(status.phase, Phase::Behind);
     }
     fs::remove_dir_all(&bad).unwrap();
-    eventually("all to stop", async || (net.cluster.unexpected_exits().len() == ALL.len()).then_some(()))
-        .await;
-    net.exits_expected = ALL.len();
-    assert!(net.cluster.unexpected_exits().iter().all(|exit| exit.log_tail.contains("can be read now")));
-    net.start(ALL);
     net.expect_unharmed(5).await;
 
     // Four nodes have bad sectors for good.
