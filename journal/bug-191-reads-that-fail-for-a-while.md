@@ -20,6 +20,6 @@ and `a_lone_node_goes_on_after_its_reads_have_failed_for_a_while`. All were seen
 **Cost.** A node with real damage reads one bad record a second until it is mended, and reads its log twice where it read it once. No message or format has changed.
 
 **Two cases that this fix left,** and that rule J14 has since fixed along with [bug 201](bug-201-bad-sector-at-a-start.md). A tester who attacked the fix showed that each could stop a subnet of real nodes until a restart:
-by starting them while their state's segments could not be read for 5 s, and by letting the log's reads fail for 4 s longer than the rest.
+by starting them while their state's segments could not be read for 5 s, and by letting the log's reads fail for 4 s longer than the rest. Both attacks now pass, on 4 nodes and on 1.
 - A checkpoint whose root could not be read at a start was passed over until the next start. The root is now tried again like a manifest. The tests of bug 201 cover it.
 - If the log's reads alone failed just after a pass, they were not tried a third time. They now are, and a bad sector no longer hides the rest of its segment. The test is `batches_that_could_not_be_read_back_are_tried_again`.
