@@ -612,3 +612,7 @@ so a client that was broken on purpose made the test hang instead of fail. It no
 
 A tester read the tests that the first fixes of bugs 184 to 189 changed, and found them **as strict**: two expected failures that now pass, the sum of storage in `stories.rs`, which includes the former modules, and the probe's renamed handler.
 Another found `a_nonce_that_is_given_back_does_not_free_those_of_later_calls` as strict, and saw it fail with a client that was broken on purpose.
+## Bad sectors at a start (bug 201)
+
+- `a_log_with_a_bad_sector_opens_as_a_damaged_one` and `a_manifest_with_a_bad_sector_is_passed_over` are no longer expected to fail. The first also counts the records that are kept.
+- On the disk in memory, an unreadable byte goes away when the file is cut off before it, as a bad sector does.
