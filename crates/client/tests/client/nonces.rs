@@ -187,12 +187,43 @@ fn calls_behind_one_that_was_turned_away_are_not_stuck_and_run_in_the_order_of_s
     }
 }
 
+/// Bug 195. Whichever is turned away first, and whichever call goes out next.
 #[test]
-fn calls_that_are_all_turned_away_are_not_sent_again_with_the_next() {
-    let (mut model, alice, [_, later @ ..]) = with_a_gap(None, Rejection::Suspended);
+fn calls_that_are_all_turned_away_are_not_stuck_and_run_in_the_order_of_signing() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        for sent_again in [None, Some(0), Some(1), Some(2)] {
+            let (mut model, alice) = (Model::new(), user(1));
+            let signed = [(); 3].map(|()| model.sign(&alice));
+            model.make(ALL, Manner::Rejects(Rejection::Suspended));
+            for place in order {
+                let refused = model.send(&alice, signed[place].clone());
+                model.run(ms(400));
+                assert_eq!(refused.error().rejection(), Some(&Rejection::Suspended));
+            }
+
+            model.make(ALL, Manner::Honest);
+            if let Some(place) = sent_again {
+                let again = model.resend(&alice, signed[place].clone());
+                model.run(ms(2000));
+                assert!(again.result().is_some_and(Result::is_ok), "call {place} is stuck after {order:?}");
+            }
+            let next = model.call(&alice);
+            model.run(ms(2000));
+
+            let [first, second, third] = signed.map(|call| call.id());
+            assert_eq!(model.ran, [first, second, third, next.answer().call], "{order:?}, {sent_again:?}");
+        }
+    }
+}
+
+#[test]
+fn calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next() {
+    let (mut model, alice) = (Model::new(), user(1));
     model.make(ALL, Manner::Rejects(Rejection::Suspended));
-    later.into_iter().for_each(|call| drop(model.send(&alice, call)));
-    model.run(ms(2000));
+    for _ in 0..3 {
+        model.call(&alice);
+        model.run(ms(400));
+    }
 
     model.make(ALL, Manner::Honest);
     let next = model.call(&alice);
