@@ -65,6 +65,8 @@ This was not run on real processes.
 Another tenant's chains in a cell that its own clients flood may have only one turn in five. A client's call may now run before a message that a cell sent earlier, if that is in another tenant's chain or behind one from the same cell.
 No promise gave those an order. A cell that no other tenant's chain reaches runs as before.
 
+**Independent attack.** A tester who did not write rule I8 attacked it on real processes, and it held. Three runs of tangled tenants with backlogs in their inboxes and a lying node, two of them with cut links, broke no promise.
+
 **What is left.** If the rival's chains come to the front cell from a second cell, all that the second sends it later must stay behind them (promise P5), and that includes the answers to the users' own forwards.
 That wait cannot be avoided once the chains have been sent. But those answers are the cell's own load, so 64 of them close it, even to users who do not need the second cell. When each of 4 users in a round was forwarded there,
 112 of 240 were refused. When one in ten was, none. The expected failure is `nor_do_the_answers_to_its_users_calls_pile_up_behind_those_chains`.

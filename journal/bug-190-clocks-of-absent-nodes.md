@@ -17,4 +17,23 @@ passes before and after it, and guards against the simpler rule. The tester's ca
 
 **Cost.** No message has changed. If f nodes went down with slow clocks, f + 1 fast clocks among the rest now move block time. No rule avoids that: it looks the same as f + 1 true clocks against f slow ones.
 
-**Limits.** A node counts as running for 4 s after its last heartbeat, so two groups of wrong clocks that are less than that apart still add up.
+## Heartbeats that waited for a paused node
+
+**How it showed.** An independent tester broke that fix on 7 and 13 real nodes, in 4 runs of 4. While f clocks were a day ahead, the other nodes were paused, and the f were killed. 20 s later the others resumed,
+f of them with clocks a day ahead. Block time jumped by a day.
+
+**Cause.** A heartbeat counted from when it was read, however long it had lain in a socket. So the dead nodes' clocks had their say for 4 s more.
+
+**Fix (rule T2).** A heartbeat gives a reading only if its echo shows that it was sent in the last 4 s, or since its peer's last silence of 4 s ended. A node that died during the silence can show neither.
+A peer that is always far away shows the second after one round trip. A liar gains nothing: it could always send a fresh heartbeat, or none, and it moves only its own reading.
+
+**Tests.** `heartbeats_that_waited_for_a_paused_node_give_no_say_to_the_clocks_of_nodes_that_are_off`, in `after_outages`, and `late_heartbeats_give_no_reading_after_any_number_of_silences`, in `clocks.rs`,
+were seen to fail without the fix. `peers_that_are_always_far_away_still_overrule_a_wrong_clock` passes before and after it, and guards against dropping every old heartbeat.
+
+**Cost.** No message has changed. A node reads a peer's clock only once that peer has heard it, so a node that starts with a slow clock is overruled up to one round trip later. So is one whose round trips take over 4 s,
+after each silence. If such a peer's heartbeats are also always over 4 s apart, its clock is never read.
+
+## Limits
+
+A node counts as running for 4 s after its last heartbeat arrives, and that may have waited for 4 s. So two groups of wrong clocks that are less than 8 s apart can still add up.
+A link that holds heartbeats back for longer, but never falls silent for 4 s, adds its delay to that: it cannot be told from a long one.

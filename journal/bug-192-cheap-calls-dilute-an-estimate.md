@@ -12,6 +12,8 @@ and with that rule alone the tester's case waited 0.7 s.
 
 **Cost.** It changes what a block does. After costly messages, another tenant's cheap ones get few places until some dozens of them have run.
 
+**Independent attack.** A tester who did not write the fix attacked it on real processes, and it held. The outside check's run `costly` now passes, even on an overloaded machine.
+
 **What is left.** The rival can still lower the estimate with cheap calls of its own. Its next 32 then go ahead of a *third tenant's* calls to that cell, whatever they cost.
 `nor_do_the_rivals_own_cheap_calls_put_its_costly_ones_ahead_of_a_third_tenants` is expected to fail. No estimate can end that, since a message's cost is not known until it has run.
 The other tenants would have to take turns at the cell by the gas that each has used, which has not been built.

@@ -599,3 +599,15 @@ An independent tester, who wrote neither change, read both.
 
 An independent tester found the first two **as strict** as before, and so the expected failures of bugs 144, 149, 153 and 174 that now pass. The third was **not accepted**: the lie "another call's outcome" had no digest,
 so a client that was broken on purpose made the test hang instead of fail. It now has the form that the tester gave, which fails by name with that client.
+
+## Overtaking (bug 114)
+
+An independent tester, who did not write the change, found the edit of `lockouts.rs` in 4c56700 **as strict** as before.
+
+- `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains` is no longer expected to fail. Its body is unchanged.
+- `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own` makes a row of version 7 by cutting off the newer fields, and now cuts off one more. Two functions became visible to other tests.
+
+## Calls that are all turned away (bug 195)
+
+`calls_that_are_all_turned_away_are_not_sent_again_with_the_next` required the bug: three calls that "may yet run" gave their nonces to a later one. `calls_that_are_all_turned_away_are_not_stuck_and_run_in_the_order_of_signing`
+replaces it, and demands the exact order of all four calls in 24 cases. The old assertion is kept for calls that are made one at a time, in `calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next`.
