@@ -29,6 +29,7 @@ A peer that is always far away shows the second after one round trip. A liar gai
 
 **Tests.** `heartbeats_that_waited_for_a_paused_node_give_no_say_to_the_clocks_of_nodes_that_are_off`, in `after_outages`, and `late_heartbeats_give_no_reading_after_any_number_of_silences`, in `clocks.rs`,
 were seen to fail without the fix. `peers_that_are_always_far_away_still_overrule_a_wrong_clock` passes before and after it, and guards against dropping every old heartbeat.
+The tester's case passes on 7 and on 13 real nodes.
 
 **Cost.** No message has changed. A node reads a peer's clock only once that peer has heard it, so a node that starts with a slow clock is overruled up to one round trip later. So is one whose round trips take over 4 s,
 after each silence. If such a peer's heartbeats are also always over 4 s apart, its clock is never read.

@@ -24,6 +24,6 @@ Half of `a_nonce_that_is_given_back_does_not_free_those_of_later_calls` required
 Every other call is kept as given up. The lone call is not kept, as it is in TypeScript, so that a program which makes one call at a time does not have each refused attempt run with its next.
 
 **Tests.** `calls_that_are_all_turned_away_are_not_stuck_and_run_in_the_order_of_signing` was seen to fail without the fix. It replaces a test that required the old behaviour ([changed tests](changed-tests.md)).
-`calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next` passes before and after it.
+`calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next` passes before and after it. The tester's cases now run in order, through nodes and through gateways.
 
 **Cost.** Once two calls to a cell have been turned away together, they and every later one are kept, and go out again with each new call, until the obstacle is gone. Then all of them run, as in TypeScript.

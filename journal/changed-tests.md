@@ -611,3 +611,4 @@ An independent tester, who did not write the change, found the edit of `lockouts
 
 `calls_that_are_all_turned_away_are_not_sent_again_with_the_next` required the bug: three calls that "may yet run" gave their nonces to a later one. `calls_that_are_all_turned_away_are_not_stuck_and_run_in_the_order_of_signing`
 replaces it, and demands the exact order of all four calls in 24 cases. The old assertion is kept for calls that are made one at a time, in `calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next`.
+Nobody but its author has checked this change yet.
