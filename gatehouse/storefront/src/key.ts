@@ -9,7 +9,17 @@ export async function visitorKey(
   networkId: string,
 ): Promise<{ secretKey: Uint8Array; isNewKey: boolean }> {
   const [name, made] = [`gatehouse.${networkId}.key`, toHex(newSecretKey())];
-  const key = await store.save(name, (saved) => saved ?? store.getItem(name) ?? made);
+  // This item is written only once the transaction is on disk, so a page that finds it need not wait for a paused tab's lock.
+  const chosenName = `${name}.chosen`;
+  const chosen = store.getItem(chosenName);
+  // It is saved again all the same, in case the durable copy has been lost.
+  const saving = store.save(
+    name,
+    (saved) => saved ?? store.getItem(chosenName) ?? store.getItem(name) ?? made,
+  );
+  saving.catch(() => {});
+  const key = chosen ?? (await saving);
+  store.setItem(chosenName, key);
   if (store.getItem(name) === null) store.setItem(name, key);
   // Unless it grants this, a browser that is short of space may delete a site's data.
   navigator.storage?.persist().catch(() => {});

@@ -83,13 +83,18 @@ export class Festival {
   }
 
   /** A buyer whose browser keeps its data on disk, in the profile of that name, until `kill` ends it as a crash would. */
-  async buyerOn(profile: string, section: number): Promise<{ buyer: Buyer; kill(): Promise<void> }> {
+  async buyerOn(
+    profile: string,
+    section: number,
+    initScript?: string,
+  ): Promise<{ buyer: Buyer; kill(): Promise<void> }> {
     const context = await launchChromiumOn(join(this.#out, profile));
     const [browser, buyer] = [context.browser()!, new Buyer(context.pages()[0])];
     this.#browsers.push(browser);
     const { processInfo } = await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
     buyer.page.setDefaultTimeout(PATIENCE_MS);
     await buyer.interceptSockets();
+    if (initScript) await buyer.page.addInitScript(initScript);
     await buyer.page.goto(`${this.url}#${section}`);
     const kill = async () => {
       this.#browsers = this.#browsers.filter((other) => other !== browser);
@@ -99,6 +104,16 @@ export class Festival {
       await context.close();
     };
     return { buyer, kill };
+  }
+
+  /** The same buyer in another tab. Their browser must be one from `buyerOn`. */
+  async tabBeside({ page }: Buyer, section: number): Promise<Buyer> {
+    const tab = new Buyer(await page.context().newPage());
+    tab.page.setDefaultTimeout(PATIENCE_MS);
+    tab.page.on("pageerror", (error) => this.#errors.push(error));
+    await tab.interceptSockets();
+    await tab.page.goto(`${this.url}#${section}`);
+    return tab;
   }
 
   /** Closes every browser, and fails if any page threw an error. */
