@@ -26,5 +26,25 @@ to a second database. The key and the calls stay where they were, and the number
 "a tab that is paused while it saves a height does not hold up a call" and "a call that waits for its store ends with its signal, and is never stored or sent" were seen to fail without that. With the tester's pauses the hold then took 0.3 s. It costs a page one more database to open.
 Storing has a default wait of its own, or a call whose checks were slow would now be dropped: "a call whose checks outlast the default wait still has time to be stored" failed without it.
 
-**Still open.** A tab that is paused while it saves a call or its end holds up the others' calls, and one that is paused while it saves a height holds up a page that opens. Writes that read nothing would need no script while they
-hold the lock, but they need a record for each call, which is a new format. "expected to fail: nor does one that is paused while it saves a call of its own" shows the first.
+**A paused tab, again.** One that was paused while it saved a call or its end still held up the others' calls, and one that was saving anything held up a page that opened.
+We had meant to use writes that read nothing and are committed at once. But a process can be stopped between the write and the commit, so that would only have made the wait rarer, and it needs a new format. Instead a tab does without a locked database.
+
+- *A call* that has not got its lock in 0.5 s asks a spare database too, and so on up to seven. It is written, and synced, in the first that grants its lock, and the other attempts are aborted. The spares have the old format, a page that opens merges
+  them all, and a call's end is written to each that has it. The key never goes to a spare.
+- *A page that opens* cannot tell a locked database from a slow one, and after a crash a slow one may have the only copy of a call. So it skips one only on proof that there has been no crash since `localStorage` was restored: a shared Web Lock,
+  which each page takes once it has its store and keeps while it is paused. The page then knows what an open tab knows. What it skipped stays on disk.
+- *The key* is still chosen in one transaction on the first database. Once that is on disk, it is noted under a second name in `localStorage`, and a page that finds it there does not wait.
+
+As before, a tab does not know of a call that a paused tab has signed but not yet stored, and may give its own the same nonce. Only one of them runs, and the other's tab says "Unknown".
+
+These tests were seen to fail without the change: "nor does one that is paused while it saves a call of its own", "a tab that is paused while it saves a height does not hold up a page that opens" and its twin for a call,
+"a purchase that went round two paused tabs survives a killed browser, and is then forgotten", and "a purchase that is made again while its first tab is paused is paid for once".
+We also stopped a tab's process at random while it saved without a break. With the old store, 4 of 12 stops held up another tab's write and a page that opened until we ended them after 6 s. With the new one, none of 120 held up either for 0.6 s, though in 40 the stopped tab had the
+old store. The key and every write were there after the browser was killed.
+
+It costs a call 0.5 s for each locked database, and a page that opens as much. A disk that stalls for 0.5 s makes spares too, and they are never deleted. A page that holds a Web Lock may be kept out of the browser's back/forward cache.
+A call in a spare is sent again on the next visit if only a tab that had not opened that spare saw its end, which is safe. Pages of the earlier release find such a call in `localStorage`, but cannot restore it after a crash. It stays on disk for the next new page.
+
+**Still open.** A page that opens still waits for a paused tab's lock if no open page has the Web Lock: all are of an earlier release, or the site is not a secure context. We found no other proof that there has been no crash, since browsers may restore
+`sessionStorage` and session cookies, and a time limit would hide a purchase from a buyer whose disk is slow. "expected to fail: a paused tab that has no Web Lock does not hold up a page that opens" shows it.
+It also waits for a tab that is paused on a first visit, as it makes the databases or the key. To go on without that one could make a second key. And a call waits if all eight databases are locked.

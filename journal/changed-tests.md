@@ -599,3 +599,8 @@ An independent tester, who wrote neither change, read both.
 
 An independent tester found the first two **as strict** as before, and so the expected failures of bugs 144, 149, 153 and 174 that now pass. The third was **not accepted**: the lie "another call's outcome" had no digest,
 so a client that was broken on purpose made the test hang instead of fail. It now has the form that the tester gave, which fails by name with that client.
+
+## A paused tab (bug 143)
+
+- "nor does one that is paused while it saves a call of its own" is no longer expected to fail. Its assertion is turned round, and it keeps its lock, its 5 s and its check of the receipt.
+- `buyerOn` can now run a script before the page's own. The tests that used it pass none.
