@@ -628,3 +628,7 @@ An independent tester, who did not write the change, found the edit of `lockouts
 `calls_that_are_all_turned_away_are_not_sent_again_with_the_next` required the bug: three calls that "may yet run" gave their nonces to a later one. `calls_that_are_all_turned_away_are_not_stuck_and_run_in_the_order_of_signing`
 replaces it, and demands the exact order of all four calls in 24 cases. The old assertion is kept for calls that are made one at a time, in `calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next`.
 Nobody but its author has checked this change yet.
+## A paused tab (bug 143)
+
+- "nor does one that is paused while it saves a call of its own" is no longer expected to fail. Its assertion is turned round, and it keeps its lock, its 5 s and its check of the receipt.
+- `buyerOn` can now run a script before the page's own. The tests that used it pass none.
