@@ -27,3 +27,9 @@ A request that has used half of its time, for whatever reason, then costs such a
 **A third tester** was served with all of 12 lists of 65 to 301 gateways, but found that the first form of this fix, which began after 2 s, had made two new bugs. It closed the one good gateway while that waited for a slow verdict,
 and it sent a module to 64 healthy gateways at once, which filled a slow link. So the gateways that answered last now keep their places, and no call of over 4 KiB is sent to all.
 `a_slow_call_moves_no_gateway_for_half_its_time_and_never_the_one_that_accepted_it` holds the first rule.
+
+**A fourth tester** found that this had left large calls to luck: with 65 to 100 gateways, all but one of which swallowed calls, `tess deploy` was served in 6 of 12 runs. The search now has a budget of 256 KiB of copies a second,
+in place of a limit on the call's size. `a_large_call_is_searched_for_with_as_many_copies_as_a_slow_link_can_take` shows it.
+
+A search takes time, whatever the rule. It reaches eight more gateways in each second of a request's second half, so the default 20 s cover about 144, and a longer list needs a longer `--timeout`. A call of over 32 KiB
+reaches fewer, and one of over 256 KiB only those that its hedges meet. Such a call ends as unknown, and can be sent again.

@@ -38,3 +38,5 @@ after each silence. If such a peer's heartbeats are also always over 4 s apart, 
 
 A node counts as running for 4 s after its last heartbeat arrives, and that may have waited for 4 s. So two groups of wrong clocks that are less than 8 s apart can still add up.
 A link that holds heartbeats back for longer, but never falls silent for 4 s, adds its delay to that: it cannot be told from a long one.
+
+No wait can end that: until it has passed, a node that is off looks the same as one that runs, and f + 1 true clocks must be able to overrule the rest. `wrong_clocks_that_were_switched_off_a_moment_ago_have_no_say` is expected to fail.

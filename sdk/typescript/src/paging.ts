@@ -92,6 +92,9 @@ export class PagedRead {
 }
 
 export function copyOf({ start, end, limit }: Selection): Selection {
+  // A request is encoded again from timers, where an error would end the program.
+  if (limit !== undefined && !(limit >= 0 && Math.floor(limit) === limit))
+    throw new RangeError(`a limit is a whole number of entries, and cannot be ${limit}`);
   return { start: new Uint8Array(start), end: new Uint8Array(end), limit };
 }
 

@@ -543,3 +543,12 @@ test("a node answers as the OpenAPI description says", async () => {
     if (schema) assert(schemas.validate(schema, await response.json()), `${target}: ${schemas.errorsText()}`);
   }
 });
+
+// Bug 211.
+test("a limit that is no whole number fails its read, and nothing else", async () => {
+  const client = new Client(network);
+  for (const limit of [1.5, -1, NaN]) {
+    const range = { start: Uint8Array.of(1), end: Uint8Array.of(2), limit };
+    await assert.rejects(client.read(0, [range], patient()), /a limit is a whole number/);
+  }
+});

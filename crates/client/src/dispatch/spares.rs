@@ -7,8 +7,8 @@ use super::Dispatcher;
 use super::health::Kind;
 use super::job::{Pending, Work};
 
-/// A larger call is never sent to all gateways at once, since the copies could fill a slow link.
-const SEARCH_BYTES_MAX: usize = 4 << 10;
+/// What the copies of a call may take in one turn, since more could fill a slow link.
+const SEARCH_BYTES_MAX: usize = 256 << 10;
 /// A subscription has no start to measure from, so it is overdue once this many sources have had it in vain.
 const OVERDUE_COPIES: usize = 3;
 /// How many places change hands in a turn, beside the unreachable ones. A gateway keeps its place for eight turns.
@@ -43,9 +43,9 @@ impl Dispatcher {
         }
     }
 
-    /// Sends one overdue request to every gateway that has not had it, since hedges would reach few of them before they lose
+    /// Sends one overdue request to the gateways that have not had it, since hedges would reach few of them before they lose
     /// their places. The others follow it to the gateway that answers. Sending them all so would multiply an overload.
-    pub(crate) fn search_for_a_good_gateway(&mut self, now: Time, turn: usize) {
+    pub fn search_for_a_good_gateway(&mut self, now: Time, turn: usize) {
         let can_search = |pending: &Pending| match &pending.work {
             Work::Call { call, .. } => call.args().len() <= SEARCH_BYTES_MAX,
             Work::Read { .. } => pending.exact_height().is_none(),
@@ -60,7 +60,9 @@ impl Dispatcher {
         else {
             return;
         };
+        let bytes = if let Work::Call { call, .. } = &pending.work { call.args().len() } else { 0 };
         let untried = self.health.usable().minus(pending.tried);
+        let untried: NodeSet = untried.iter().take(SEARCH_BYTES_MAX / bytes.max(1)).collect();
         if untried.is_empty() {
             self.pending.insert(tag, pending);
         } else {

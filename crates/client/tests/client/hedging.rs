@@ -7,7 +7,7 @@ use tess_client::{Client, Error, Reading, Receipt, Trouble};
 use tess_protocol::api::{Rejection, Request};
 use tess_protocol::{Height, NodeSet, Verdict};
 
-use crate::model::{ALL, GOOD_PASS, Manner, Model, Slot, ms, user};
+use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, Slot, ms, user};
 
 const FOUR: [u8; 4] = [2, 3, 7, 11];
 
@@ -380,4 +380,21 @@ fn a_slow_call_moves_no_gateway_for_half_its_time_and_never_the_one_that_accepte
 
     let places = model.places_to_vacate();
     assert_eq!((places.len(), places.contains(accepter)), (12, false));
+}
+
+/// Bug 153.
+#[test]
+fn a_large_call_is_searched_for_with_as_many_copies_as_a_slow_link_can_take() {
+    let mut model = Model::with_sources(|_, seed| Sources::untrusted_gateways(13, seed));
+    model.forwards = true;
+    let client = user(1);
+    let call = client.sign(model.chain.verifier.network().id, CELL, "add", &[0; 100 << 10]).unwrap();
+    let _call = model.send(&client, call);
+    model.run(model.timeout / 2 + ms(100));
+    let before = model.sent.len();
+
+    model.search_for_a_good_gateway();
+    model.run(ms(1));
+
+    assert_eq!(model.sent.len() - before, 2);
 }

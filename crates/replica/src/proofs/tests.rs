@@ -399,6 +399,20 @@ fn a_range_that_changes_in_every_block_is_paged_at_one_height_until_ten_seconds_
     it.state.with_state(&mut |state| assert_eq!(state.versions().count(), 1));
 }
 
+/// Bug 210, which is open.
+#[test]
+#[should_panic(expected = "HeightNotRetained")]
+fn a_height_stays_retained_when_the_node_finds_its_state_damaged() {
+    let mut it = Fixture::new();
+    it.query(ReadAt::Retained { min: Height(1) }, rows()).unwrap();
+
+    // The node forgets its state, and gets a later one from its peers.
+    it.state.with_state(&mut State::reset);
+    it.set_x("1");
+
+    it.query(ReadAt::Exactly(Height(1)), rows()).unwrap();
+}
+
 #[test]
 fn readers_keep_at_most_sixteen_old_heights_and_none_for_over_two_minutes() {
     let mut it = Fixture::new();
