@@ -467,3 +467,32 @@ At that commit 1,500 new seeds passed, and so did 400 of `--unscripted` and 200 
 |---|---|---|---|
 | 9ec18d6 | 377; 494; 296 | 750; 934; 626 | 21.9; 21.1; 22.2 |
 | 9fe5895 | **738; 1,009; 661** | **1,318; 1,620; 1,222** | 23.9; 23.8; 23.8 |
+
+## A ninth check, on protocol version 9
+
+Twice more, three testers who had written none of the code took the core, the clients and the operator's tools, and others attacked each fix. The first three found bugs 184 to 201.
+The next three, and the attackers, found 204 to 211, and holes in the fixes of 153, 185, 187, 189, 190, 191, 195 and 198. Each bug's page says what was mended. **No round of testers has yet ended without a find.**
+
+The runs of the outside check have their first workloads again, so none is shortened now. No run forked, lost a saved call or gave a wrong certified answer.
+
+| Commit | Runs | Saved calls | Kept | Load average on 32 cores |
+|---|---|---|---|---|
+| 6e23bba | 77 | 484,000 | 62 | high, and not recorded |
+| f4a36d5 | the same 77, and 37 new or repeated ones | 670,000 | 58 of the 77 | 100 to 220 |
+
+| Failed runs | At 6e23bba | At f4a36d5 | Cause |
+|---|---|---|---|
+| `delay4`, `disks4`, `slow3` | yes | yes | bug 94 |
+| `stuck`; `endless`; `silentgw`; `allow3` | yes | yes | bugs 42 and 107; 70 and 78; 125; 48 |
+| `guard4`, `strag4`, `fast4` | yes | yes, and `guard13`, `down7` | waits of 5 to 8 s, mostly for a needed node's download (bug 29). They did not come back at a low load, which does not undo the miss |
+| `lw7`; `black1` | the first | the second | waits of just over 5 s on a starved machine |
+| `damage1` | yes, and `rot4` | yes | bug 210 |
+| `tools` | yes | yes | the check left its gateway with old addresses |
+| `up8` | yes | | it needs two different protocol versions |
+| `thin7`, `starve4`, `clk13`, `allow1` | | yes | the machine's clock stepped by 30 to 45 s. Their records are clean when judged with the step |
+| new: `ret1`, `ret16`, `small2`; `blind1`, `blind4`; `hasty`; `reads4`, `rare1`, `rare2` | | yes | bugs 208; 191; 190; 210, and 208 in the last |
+
+The run `costly` showed bug 192 at the first commit. B12, X24, X33, X48, X52 to X54, X57 and the speed targets were not checked.
+
+A run of the on-sale with chaos, at 9ec18d6 and a77a760 in turn, was spoiled: its machine was starved by its host, and four of the six runs did not end within the 300 s allowed. Of the other two, the one at 9ec18d6 had holds of 569 ms,
+and the one at a77a760 left 20,118 events unanswered, with no violation.
