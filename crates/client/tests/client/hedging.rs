@@ -5,7 +5,7 @@ use std::time::Duration;
 use tess_client::dispatch::Sources;
 use tess_client::{Client, Error, Reading, Receipt, Trouble};
 use tess_protocol::api::{Rejection, Request};
-use tess_protocol::{Height, NodeSet, Verdict};
+use tess_protocol::{CellId, Height, NodeSet, Verdict};
 
 use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, Slot, ms, user};
 
@@ -388,7 +388,8 @@ fn a_large_call_is_searched_for_with_as_many_copies_as_a_slow_link_can_take() {
     let mut model = Model::with_sources(|_, seed| Sources::untrusted_gateways(13, seed));
     model.forwards = true;
     let client = user(1);
-    let call = client.sign(model.chain.verifier.network().id, CELL, "add", &[0; 100 << 10]).unwrap();
+    let (network, manager) = (model.chain.verifier.network().id, CellId { number: 0, ..CELL });
+    let call = client.sign(network, manager, "deploy", &[0; 100 << 10]).unwrap();
     let _call = model.send(&client, call);
     model.run(model.timeout / 2 + ms(100));
     let before = model.sent.len();
