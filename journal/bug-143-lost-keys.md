@@ -48,3 +48,7 @@ A call in a spare is sent again on the next visit if only a tab that had not ope
 **Still open.** A page that opens still waits for a paused tab's lock if no open page has the Web Lock: all are of an earlier release, or the site is not a secure context. We found no other proof that there has been no crash, since browsers may restore
 `sessionStorage` and session cookies, and a time limit would hide a purchase from a buyer whose disk is slow. "expected to fail: a paused tab that has no Web Lock does not hold up a page that opens" shows it.
 It also waits for a tab that is paused on a first visit, as it makes the databases or the key. To go on without that one could make a second key. And a call waits if all eight databases are locked.
+
+**A further attack.** The spares and the Web Lock held under paused tabs, killed browsers, aborts and quota errors. But the note of the chosen key had made a new way to lose one. After both stores were emptied, a crash brought the old note back,
+and that hid the new key for good (5 of 5). The database's answer now counts, and replaces the note. The note stands in only for a visit on which that answer takes over half a second.
+"an older note of the chosen key does not hide the key that is on disk" shows it.

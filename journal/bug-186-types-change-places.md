@@ -28,3 +28,6 @@ The last two rows are changes of meaning under one name, which the comparison do
 
 **What is left.** A module of version 8 has no names, so the first upgrade from one is compared as before. No fix is possible that also lets it be upgraded to its own source: both orders give the same old description, and
 the same new module is right for one and wrong for the other. Deploy the unchanged source with the new SDK first. `nor_may_they_in_the_first_upgrade_from_a_module_of_version_8` is expected to fail.
+
+A tester showed the same gap in two more places. TypeScript declarations that were generated from a module of version 8 have no names, so their client misreads such a swap even after a proper conversion, until they are generated again.
+And a method that is removed in the first upgrade from version 8 can come back with two such types swapped.

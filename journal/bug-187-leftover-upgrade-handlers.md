@@ -37,6 +37,14 @@ So does a cell that was converted back, and is to be converted again by the very
 A tester of the operator's tools found two holes, on real processes with no fault.
 
 - *A refused `--all` had converted other cells.* The named cell is upgraded last, and only it had run the module before. A newer cell's 500 pence became 50,000, and the command said "the manager changed nothing".
-  `tess deploy` now reads the history of every cell before it changes any, and any failure after a change says that some cells were upgraded. `nor_does_it_run_in_a_newer_cell_when_all_are_to_go_back` shows it. It costs one read for each cell.
-  A cell that is named alone, and has never run the module, is still given its handler. Nothing tells it from one that has yet to be converted.
+  `tess deploy` now checks every cell before it changes any, and any failure after a change says that some cells were upgraded. `nor_does_it_run_in_a_newer_cell_when_all_are_to_go_back` shows it.
 - *`on_every_upgrade` excused a changed type* whenever the present module had another handler, as in a rollback. It now never does. `a_handler_for_every_upgrade_excuses_no_change_even_where_it_is_new` shows it.
+
+A second tester found that the newer cell was still converted if it was named alone, and that any cell was if the old module had been built again, and so had another hash.
+
+**Fix.** The history is now searched for the handler's name, and it is the whole tenant's. A conversion is refused if one of the cells to be upgraded has had it, or if any cell had it before it ran the module that they run now.
+A cell that is really behind still gets it, since its module came before the conversion. For that order, the row of a former module has the height at which it was left.
+`nor_does_it_run_in_a_cell_that_is_past_it_but_it_does_in_one_that_is_behind` shows all of these.
+
+**Cost.** A handler's name can be used once for each cell. An upgrade with a conversion reads the tenant's former modules on every subnet, so it waits for them all, and fails while one is down or has suspended the tenant.
+If no cell has gone from the conversion to the present module since version 9, nothing says which came first, and the handler runs as it was asked to.

@@ -15,3 +15,5 @@ The tester's two cells are now refused. With one of them deployed by the old `te
 
 **Independent attack.** A tester of the operator's tools moved the true constant to a library, whose items are not in the interface, and `tess read` showed the false value again. `tess deploy` now refuses a cell's item that has a namesake
 of another type in a library. `a_stored_item_may_not_get_a_namesake_of_another_type_in_a_library` shows it. A cell that only calls another cell's crate may have such a pair rightly, so `--force` allows it, and later upgrades may keep it.
+
+A second tester found that this refused the first upgrade from version 8 to unchanged source, if a pair differed only in the names of types. Such a pair now counts as one that the old module had.

@@ -34,6 +34,8 @@ The tester's case passes on 7 and on 13 real nodes.
 **Cost.** No message has changed. A node reads a peer's clock only once that peer has heard it, so a node that starts with a slow clock is overruled up to one round trip later. So is one whose round trips take over 4 s,
 after each silence. If such a peer's heartbeats are also always over 4 s apart, its clock is never read.
 
+**A second attack** found that this held, with links of 0.7 and 2.3 s, wrong clocks, restarts and pauses.
+
 ## Limits
 
 A node counts as running for 4 s after its last heartbeat arrives, and that may have waited for 4 s. So two groups of wrong clocks that are less than 8 s apart can still add up.

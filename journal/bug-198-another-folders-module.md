@@ -12,3 +12,5 @@ Cargo 1.97's nightly refuses to clean a folder that it has not tagged, so every 
 **Tests.** `crates_of_one_name_that_share_a_target_folder_get_their_own_modules` and `and_so_do_cells_whose_own_libraries_have_one_name`.
 
 **Cost.** Workspaces that share a target folder each build the SDK for themselves, and their modules are no longer under `cells` there. `tess build --out` is unchanged.
+
+**Independent attack.** A second tester brought the bug back with a shared `build.build-dir`, which `--target-dir` does not move. That folder now follows the target folder. `and_so_do_those_that_share_a_build_folder` shows it.

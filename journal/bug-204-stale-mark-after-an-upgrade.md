@@ -4,8 +4,10 @@
 
 **Cause.** The fix of [bug 144](bug-144-decoded-by-another-module.md) begins the client's watch again after a fetch. The new watch has no last state to mark.
 
-**Fix.** The `Cell` marks its own last state as stale if the new watch gives nothing for a second, as it does during the fetch.
+**Fix.** The `Cell` marks its last state as stale before it begins the watch again.
 
-**Test.** "and also if the links go dark just after it has been fetched".
+A first fix gave that mark only if the new watch was slow. A second tester found that it had made a wrong answer: the read that it had begun was handed over later as fresh, though the application had made a call meanwhile.
 
-**Cost.** On a slow link, an upgrade can show as a moment of staleness.
+**Tests.** "and also if the links go dark just after it has been fetched", and "and the state after that mark is not older than a call that was made meanwhile".
+
+**Cost.** Every upgrade shows as a moment of staleness.

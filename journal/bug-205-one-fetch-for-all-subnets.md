@@ -9,3 +9,5 @@
 **Test.** "a module's fetch from a subnet that is down does not hold up its fetch from another".
 
 **Cost.** A client that meets a module on several subnets at once fetches it from each.
+
+**Independent attack.** The first case passed twice, and the fix held.

@@ -9,3 +9,5 @@
 **Test.** `a_read_of_everything_shows_the_entries_that_the_interface_does_not_describe`.
 
 **Cost.** The result has one more member if there are such entries.
+
+**Independent attack.** The first case passed, and the fix held.

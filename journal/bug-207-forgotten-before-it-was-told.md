@@ -9,4 +9,7 @@ Its next run's `resume()` gave no call, though the payment had run and nobody ha
 
 **Test.** "a call stays in the store while its outcome is being decoded".
 
-**Cost.** None that can be measured. `Client.call` has the option `beforeForgetting`.
+**Independent attack.** It held for `Cell.call`, but a call from `resume` was still forgotten before `decodeOutcome` had ended. `Cell.resend` now does both steps, the storefront uses it, and the test covers it.
+A program that takes the raw outcome and decodes it later has been told, and must keep it itself.
+
+**Cost.** `Client.call` and `resend` have the option `beforeForgetting`, and `Cell` has one more method.

@@ -11,3 +11,5 @@ Reads could be answered from that older state too, as if it were as fresh as the
 **Test.** `an_older_state_does_not_stand_in_for_one_that_was_freed_before_its_certificate_came`.
 
 **Cost.** Such a node closes some connections, a gateway's included, and refuses some reads while it catches up.
+
+**Independent attack.** In the first cases no call went without a word. The check, which never sends a call twice, then counted 13 accepted calls with no later verdict, all on sockets that had been closed with that reason. With resending, both runs pass.

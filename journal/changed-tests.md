@@ -604,11 +604,13 @@ so a client that was broken on purpose made the test hang instead of fail. It no
 
 - `pay_after_the_name_has_come_back` now demands that the third deployment is refused, and then forces it. Its assertions about the call are unchanged.
 - The replies that `typed_calls::` expects have the second half of the digest.
-- `the_released_descriptions_of_maps_and_wrappers_are_as_they_were` no longer goes back to the module of version 8, which is now refused. A new test demands that.
+- `the_released_descriptions_of_maps_and_wrappers_are_as_they_were` now demands that going back to the module of version 8 is refused, for its older SDK alone.
 - `one_command_upgrades_all_cells_that_share_a_module` forces its upgrade from one program to another. The probe's `on_every_upgrade` used to excuse the lost map.
 - The relay of `a_backup_ends_if_its_source_answers_another_question` no longer indexes into the short answers that it never changed. It changes the same pieces.
 - `a_liar_cannot_make_realign_go_by_an_old_head` failed once in 33 runs, on a busy machine, in its control: that signed the nonce which the liar's run had just used from another folder, and `tess` rightly said so.
   The control now settles the key's nonce first. The liar's run and both assertions are unchanged.
+
+An independent tester found these **as strict** as before, but for the third in its first form, which had lost its last comparison. It now has the line that the tester gave.
 
 A tester read the tests that the first fixes of bugs 184 to 189 changed, and found them **as strict**: two expected failures that now pass, the sum of storage in `stories.rs`, which includes the former modules, and the probe's renamed handler.
 Another found `a_nonce_that_is_given_back_does_not_free_those_of_later_calls` as strict, and saw it fail with a client that was broken on purpose.
@@ -632,3 +634,6 @@ Nobody but its author has checked this change yet.
 
 - "nor does one that is paused while it saves a call of its own" is no longer expected to fail. Its assertion is turned round, and it keeps its lock, its 5 s and its check of the receipt.
 - `buyerOn` can now run a script before the page's own. The tests that used it pass none.
+
+Independent testers also found the changed tests of bugs 143, 195 and 201 as strict as before. One asked that "nor does one that is paused while it saves a call of its own" wait for its call, and not for a fixed 5 s which a busy disk could outlast.
+Its lock never ends, so that is as strict, and it now does.

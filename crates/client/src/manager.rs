@@ -1,6 +1,6 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tess_crypto::Hash;
@@ -11,7 +11,7 @@ use tess_protocol::manager::{
     ADMIT, Admit, BARRIER, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME,
     Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Height, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
@@ -238,14 +238,20 @@ impl Manager {
         self.get(keys::module(self.cell.tenant, module)).await
     }
 
-    /// The modules that the cell with this number has been upgraded from, since protocol version 9.
-    pub async fn former_modules(&self, number: u32) -> Result<Vec<Hash>, Error> {
-        let prefix = keys::former_modules(self.cell(number));
-        let (mut modules, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
+    /// By their numbers, the modules that cells have been upgraded from since protocol version 9, each with the height at which
+    /// it first was. It reads those of one cell, or of all.
+    pub async fn former_modules(
+        &self,
+        only: Option<u32>,
+    ) -> Result<BTreeMap<u32, BTreeMap<Hash, Height>>, Error> {
+        let of_all = keys::former_modules_of(self.cell.tenant);
+        let prefix = only.map_or(of_all.clone(), |number| keys::former_modules(self.cell(number)));
+        let (mut modules, mut unread) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Some(KeyRange::under(prefix)));
         while let Some(range) = unread {
             let page = self.page(range).await?;
-            for (key, _) in page.entries {
-                modules.push(decode(&key[prefix.len()..])?);
+            for (key, left_at) in page.entries {
+                let (number, module) = decode(&key[of_all.len()..])?;
+                modules.entry(u32::from_be_bytes(number)).or_default().insert(module, decode(&left_at)?);
             }
             unread = page.rest;
         }

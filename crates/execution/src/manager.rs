@@ -219,12 +219,13 @@ impl Runner<'_> {
             )));
         }
         // A tenant whose storage is full must still have a way to upgrade, but only if it does without this guard.
+        let left_at = encode(&traffic.height());
         let account = traffic.account(cell.tenant);
-        let has_room = account.can_store(row_bytes(&left, &[]));
+        let has_room = account.can_store(row_bytes(&left, &left_at));
         if !has_left_before && !has_room && !may_forget {
             return Err(storage_is_full());
         }
-        let bytes = if has_room && !has_left_before { row_bytes(&left, &[]) } else { 0 };
+        let bytes = if has_room && !has_left_before { row_bytes(&left, &left_at) } else { 0 };
         account.usage.storage_bytes += bytes;
         self.traffic().row_mut(slot).summary =
             CellSummary { seq: before.seq + u64::from(task.is_some()), module };
@@ -233,7 +234,7 @@ impl Runner<'_> {
             self.traffic().row_mut(slot).summary = before;
             self.traffic().usage_mut(cell.tenant).storage_bytes -= bytes;
         } else if bytes > 0 {
-            self.traffic().state.put(&left, &[]);
+            self.traffic().state.put(&left, &left_at);
         }
         Ok(answer)
     }

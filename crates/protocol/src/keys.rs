@@ -208,9 +208,14 @@ pub fn ledger() -> Vec<u8> {
     vec![PRIVATE, 0]
 }
 
-/// Under this prefix, followed by its hash, is an empty row for each module that the cell has been upgraded from.
+/// Under this prefix, followed by its hash, is each module that the cell has been upgraded from. The value is the [`Height`]
+/// at which it first left that module.
 pub fn former_modules(cell: CellId) -> Vec<u8> {
-    [&[PRIVATE, 19][..], &cell.tenant.0.to_be_bytes(), &cell.number.to_be_bytes()].concat()
+    [&former_modules_of(cell.tenant)[..], &cell.number.to_be_bytes()].concat()
+}
+
+pub fn former_modules_of(tenant: TenantId) -> Vec<u8> {
+    [&[PRIVATE, 19][..], &tenant.0.to_be_bytes()].concat()
 }
 
 /// From the value under [`ledger`], the height after the last one whose outcomes have been pruned.

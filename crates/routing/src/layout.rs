@@ -72,7 +72,7 @@ pub fn inbox(cell: CellId) -> Vec<u8> {
     key
 }
 
-/// An empty row says that the cell has run this module, and has been upgraded from it.
+/// See [`keys::former_modules`].
 pub fn former_module(cell: CellId, module: &Hash) -> Vec<u8> {
     [&keys::former_modules(cell)[..], &module.0].concat()
 }

@@ -1,5 +1,7 @@
 import { fromHex, newSecretKey, toHex, type Store } from "@tessellate/client";
 
+const LOCKED_AFTER_MS = 500;
+
 /**
  * The visitor's key, which is on disk when this resolves. It cannot be replaced, so it is chosen in one transaction, and
  * tabs that open together get the same one. Earlier pages kept it only in `localStorage`, which now has a second copy.
@@ -17,9 +19,12 @@ export async function visitorKey(
     name,
     (saved) => saved ?? store.getItem(chosenName) ?? store.getItem(name) ?? made,
   );
-  saving.catch(() => {});
-  const key = chosen ?? (await saving);
-  store.setItem(chosenName, key);
+  // A crash can bring an older note back, so the database's answer counts, unless it is late. Then it counts from the next visit.
+  const saved = saving.then((key) => (store.setItem(chosenName, key), key));
+  const late = new Promise<void>((resolve) => setTimeout(resolve, LOCKED_AFTER_MS));
+  const key = await (chosen === null
+    ? saved
+    : Promise.race([saved.catch(() => chosen), late.then(() => chosen)]));
   if (store.getItem(name) === null) store.setItem(name, key);
   // Unless it grants this, a browser that is short of space may delete a site's data.
   navigator.storage?.persist().catch(() => {});

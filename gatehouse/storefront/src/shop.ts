@@ -172,10 +172,9 @@ export class Shop {
   }
 
   async #resend(order: Order, call: Call, options: CallOptions): Promise<Answer> {
-    const outcome = this.#client.resend(call, options);
     if (order.op === "hold" || order.op === "release")
-      return this.#sectionCell(order.section).decodeOutcome(order.op, await outcome, options);
-    return this.#wallet.decodeOutcome(order.op, await outcome, options);
+      return this.#sectionCell(order.section).resend(order.op, call, options);
+    return this.#wallet.resend(order.op, call, options);
   }
 
   async #follow(order: Order, send: (options: CallOptions) => Promise<Answer>): Promise<void> {

@@ -36,10 +36,15 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
     let crate_dir = crate_dir.as_ref();
     ensure!(crate_dir.join("Cargo.toml").is_file(), "there is no Cargo.toml in {}", crate_dir.display());
     let toolchain = Toolchain::find()?;
-    let target_dir = target_dir(&workspace(&toolchain, crate_dir)?)?;
+    let workspace = workspace(&toolchain, crate_dir)?;
+    let target_dir = target_dir(&workspace)?;
 
     let mut cargo = toolchain.cargo_rustc();
     cargo.current_dir(crate_dir).arg("--target-dir").arg(&target_dir);
+    // A build folder that is set apart may be shared too, and `--target-dir` does not move it.
+    if workspace.get("build_directory").is_some_and(|it| *it != workspace["target_directory"]) {
+        cargo.env("CARGO_BUILD_BUILD_DIR", &target_dir);
+    }
     cargo.args(["--lib", "--crate-type=cdylib", "--profile=cell", "--quiet"]);
     cargo.arg("--message-format=json-render-diagnostics");
     cargo.args(PROFILE.map(|setting| format!("--config=profile.cell.{setting}")));

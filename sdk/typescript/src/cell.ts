@@ -1,5 +1,6 @@
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
+import type { Call } from "./call.ts";
 import type { CallOptions, Client, ReadOptions, WaitOptions, WatchOptions } from "./client.ts";
 import { InterfaceChanged, Unanswered, Undecoded } from "./errors.ts";
 import {
@@ -109,11 +110,26 @@ export class Cell<S extends Shape = Shape> {
     );
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});
+    return this.#decoded(method, options, (beforeForgetting) =>
+      this.client.call(this.id, method, bytes, { signal, isUnderWay, ready, beforeForgetting }),
+    );
+  }
+
+  /** As `Client.resend`, for a call of this method. Use it for the calls from `Client.resume`, as soon as you have them. */
+  resend<M extends Name<S["calls"]>>(method: M, call: Call, options?: CallOptions) {
+    return this.#decoded(method, options, (beforeForgetting) =>
+      this.client.resend(call, { ...options, beforeForgetting }),
+    );
+  }
+
+  /** Decoding may need the network, and if the program ends meanwhile, `resume` must still find the call. */
+  async #decoded<M extends Name<S["calls"]>>(
+    method: M,
+    options: WaitOptions | undefined,
+    send: (beforeForgetting: (outcome: Outcome) => Promise<void>) => Promise<unknown>,
+  ): Promise<OutcomeOf<S, M>> {
     let decoded!: OutcomeOf<S, M>;
-    // Decoding may need the network, and if the program ends meanwhile, `resume` must still find the call.
-    const beforeForgetting = async (outcome: Outcome) =>
-      void (decoded = await this.decodeOutcome(method, outcome, options));
-    await this.client.call(this.id, method, bytes, { signal, isUnderWay, ready, beforeForgetting });
+    await send(async (outcome) => void (decoded = await this.decodeOutcome(method, outcome, options)));
     return decoded;
   }
 
@@ -238,11 +254,7 @@ export class Cell<S extends Shape = Shape> {
     let last: CellRead | undefined;
     for (let isAgain = true; isAgain;) {
       isAgain = false;
-      for await (const read of this.#reads(views, { ...options, signal })) {
-        if (!read) {
-          if (last && !last.isStale) yield seen<T>(views, (last = { ...last, isStale: true }));
-          continue;
-        }
+      for await (const read of this.client.watch(this.id, rangesOf(views), { ...options, signal })) {
         try {
           const checked = this.#checkRead(views, read, { signal });
           // Rule F8. The client's own timer stands still while a new module is fetched.
@@ -256,21 +268,8 @@ export class Cell<S extends Shape = Shape> {
         if (isAgain) break;
         yield seen<T>(views, (last = read));
       }
-    }
-  }
-
-  /** The client's watch, after `undefined` if its first read is slow. It cannot mark as stale what an earlier watch has given. */
-  async *#reads(views: View<unknown>[], options: WatchOptions & { signal: AbortSignal }) {
-    const ended = new AbortController();
-    const signal = AbortSignal.any([options.signal, ended.signal]);
-    const reads = this.client.watch(this.id, rangesOf(views), { ...options, signal });
-    try {
-      const first = reads.next();
-      if (!(await endsWithin(first, MODULE_FETCH_FRESH_MS))) yield undefined;
-      for (let next = await first; !next.done; next = await reads.next()) yield next.value;
-    } finally {
-      ended.abort();
-      await reads.return(undefined);
+      // A newer state is known to exist, and the next watch cannot mark as stale what this one has given.
+      if (isAgain && last && !last.isStale) yield seen<T>(views, (last = { ...last, isStale: true }));
     }
   }
 

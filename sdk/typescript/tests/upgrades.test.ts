@@ -268,6 +268,23 @@ test("and also if the links go dark just after it has been fetched", async () =>
   assert.fail("it showed the old state as fresh until it ended");
 });
 
+// The first fix of bug 204 read ahead while it gave the mark.
+test("and the state after that mark is not older than a call that was made meanwhile", async () => {
+  const { client, all } = await behindRelays();
+  const { counter, upgrade, count } = await counterOf(client);
+  const updates = counter.watch(count, patient());
+  await updates.next();
+  all((request, { forward }) => setTimeout(forward, request[4] === SUBSCRIBE ? 1500 : 0, request));
+  upgrade((text) => `${text}\x00\x02\x01x`);
+  while (!(await updates.next()).value.isStale);
+  await new Promise((resolve) => setTimeout(resolve, 2000));
+
+  await counter.call("add", { n: 100 }, patient());
+
+  for await (const { isStale, values } of updates) if (!isStale) return assert.deepEqual(values, [101n]);
+  assert.fail("it never showed a fresh state");
+});
+
 // Bug 205.
 test("a module's fetch from a subnet that is down does not hold up its fetch from another", async () => {
   const [hash, asked] = [blake3(wasm), [] as number[]];
@@ -294,13 +311,20 @@ test("a call stays in the store while its outcome is being decoded", async () =>
     all((request, { forward }) => (request[4] === QUERY ? resolve(true) : forward(request))),
   );
 
-  const outcome = counter.call("add", { n: 1 }, crash);
+  const first = new AbortController();
+  const outcome = counter.call("add", { n: 1 }, first);
   await isDecoding;
 
-  const resumed = new Client(network, user).resume(patient());
-  crash.abort();
+  const resumed = client.resume(crash);
+  const again = resumed.map(({ call }) => counter.resend("add", call, crash));
+  assert.equal((await resumed[0]?.outcome)?.kind, "replied");
+  first.abort();
   await assert.rejects(outcome, { name: "Undecoded" });
-  assert.equal(resumed.length, 1);
-  assert.equal((await resumed[0].outcome).kind, "replied");
+  const left = new Client(network, user).resume({ signal: AbortSignal.abort() });
+  await Promise.allSettled(left.map((it) => it.outcome));
+  assert.equal(left.length, 1);
+
+  crash.abort();
+  await assert.rejects(again[0], { name: "Undecoded" });
   assert.deepEqual(client.resume(patient()), []);
 });

@@ -207,7 +207,7 @@ fn the_modules_that_a_cell_has_left_are_paid_for_and_a_full_tenant_can_still_upg
         )
     };
     let stored = |net: &mut Net| net.values::<tess_routing::Usage>(0, layout::usage(SHOP))[0].storage_bytes;
-    let (before, row) = (stored(&mut net), layout::row_bytes(&layout::former_module(cell, &first), &[]));
+    let (before, row) = (stored(&mut net), layout::row_bytes(&layout::former_module(cell, &first), &[0; 8]));
 
     assert!(matches!(upgrade(&mut net, first, second, false, &[Trap]), Verdict::Failed(Failure::Trapped(_))));
     assert_eq!(upgrade(&mut net, first, second, false, &[]), replied(&()));

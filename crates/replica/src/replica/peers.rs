@@ -4,7 +4,7 @@ use tess_failpoints::probe;
 use tess_protocol::{Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
-use super::Replica;
+use super::{Replica, STALE_AFTER};
 use crate::PeerMessage;
 use crate::budgets::is_question;
 
@@ -82,7 +82,10 @@ impl Replica {
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
                 let is_stalled = from != self.me.index && self.snapshot_server.is_stalled(now);
-                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from, is_stalled)));
+                // A backup of a subnet that has stopped must have its last calls.
+                let has_stopped = self.certified_at.is_none_or(|at| now.since(at) >= STALE_AFTER / 2);
+                let stands_still = is_stalled || from == self.me.index && has_stopped;
+                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from, stands_still)));
                 if is_stalled {
                     out.tell(from, PeerMessage::Stalled);
                 }

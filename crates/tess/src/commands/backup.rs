@@ -48,7 +48,7 @@ pub(crate) fn backup(args: &Backup, globals: &Globals) -> Result<Exit> {
     ensure!(
         is_serving,
         "the node is not serving, so its state may be of any age. {} now holds that state, {}, and can be restored. \
-         For the present state, name a node that serves",
+         Unless the whole subnet has stopped, name a node that serves",
         args.folder.display(),
         certified(&copied.certificate)
     );

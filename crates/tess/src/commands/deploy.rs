@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -157,16 +157,24 @@ impl Deployment<'_> {
         // Nothing is compared if the upgrade is forced.
         let compared = if self.force { None } else { Some(self.describe_both(&manager, old).await?) };
         let warnings = compared.as_ref().map_or(Ok(Vec::new()), |it| self.check_types(it))?;
-        // Every cell is checked before any is changed.
-        self.check_history(&manager, &[cell.number], compared.as_ref()).await?;
+        // Every cell is checked before any is changed. A conversion is checked against the tenant's history on all subnets.
+        let handler = conversion(self.interface).filter(|_| !self.force);
         let mut others_by_subnet = Vec::new();
-        for subnet in pool.network().subnet_ids().filter(|_| all) {
+        for subnet in pool.network().subnet_ids().filter(|it| all || handler.is_some() || *it == cell.subnet)
+        {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
-            let mut others = manager.cells().await?;
+            let mut others = if all { manager.cells().await? } else { Vec::new() };
             others.retain(|(other, summary)| summary.module == old && *other != cell);
             let others = Vec::from_iter(others.iter().map(|(other, _)| other.number));
+            let named = (subnet == cell.subnet).then_some(cell.number);
+            let cells = Vec::from_iter(others.iter().copied().chain(named));
+            if let Some(handler) = handler {
+                self.check_conversion(&manager, &cells, handler, old).await?;
+            }
+            if let Some(compared) = compared.as_ref().filter(|_| !cells.is_empty()) {
+                self.check_returning(&manager, &cells, compared).await?;
+            }
             if !others.is_empty() {
-                self.check_history(&manager, &others, compared.as_ref()).await?;
                 others_by_subnet.push((manager, others));
             }
         }
@@ -263,40 +271,78 @@ impl Deployment<'_> {
         Ok(stored.iter().map(|change| format!("`upgrade` must convert: {change}")).collect())
     }
 
-    /// Checks the new module against those that these cells have left. It must not convert a store that it has converted before.
-    /// And a client or a cell that was written for one of them can still call a method that comes back.
-    async fn check_history(
+    /// A client or a cell that was written for an earlier module can still call a method that comes back, and the store may still
+    /// have the bytes of an item that does. So these are compared with every module that the cells have left.
+    async fn check_returning(
         &self,
         manager: &Manager,
         cells: &[u32],
-        compared: Option<&Compared>,
+        Compared { old, new }: &Compared,
     ) -> Result<()> {
-        let Some(Compared { old, new }) = compared else { return Ok(()) };
-        let mut returning = new.clone();
+        let (mut returning, converts) = (new.clone(), conversion(self.interface).is_some());
+        let had = |find: &dyn Fn(&Interface) -> bool| find(&old.plain) || find(&old.kept);
         for Interface { items } in [&mut returning.plain, &mut returning.kept, &mut returning.named] {
-            items.retain(|item| matches!(item, Item::Call(it) if old.plain.call(&it.name).is_none()));
+            items.retain(|item| match item {
+                Item::Call(it) => !had(&|old| old.call(&it.name).is_some()),
+                Item::Value(it) => !converts && !had(&|old| old.value(&it.name).is_some()),
+                Item::Map(it) => !converts && !had(&|old| old.map(&it.name).is_some()),
+                _ => false,
+            });
         }
-        let adds_methods = !returning.plain.items.is_empty() && !self.is_in_development;
-        let converts = conversion(self.interface).is_some();
-        let (new_module, mut seen) = (Hash::of(self.module), BTreeSet::new());
-        for &number in cells.iter().filter(|_| adds_methods || converts) {
-            let (cell, former) = (manager.cell(number), manager.former_modules(number).await?);
-            ensure!(
-                !converts || !former.contains(&new_module),
-                "cell {cell} has run this module before, so its #[upgrade] handler would convert the store again.\n\
-                 Build it without the handler. {FORCE}"
-            );
-            for module in former.into_iter().filter(|it| adds_methods && seen.insert(*it)) {
-                let wasm =
-                    manager.module(&module).await?.context("a former module of the cell is missing")?;
-                let former = Descriptions::of(&wasm)
-                    .with_context(|| format!("cannot compare with the former module {module}. {FORCE}"))?;
-                let calls = returning.changes(&former, Interface::call_changes);
+        if self.is_in_development || returning.plain.items.is_empty() && returning.kept.items.is_empty() {
+            return Ok(());
+        }
+        let history = manager.former_modules(if let [only] = cells { Some(*only) } else { None }).await?;
+        let mut seen = BTreeSet::new();
+        for number in cells {
+            for module in
+                history.get(number).into_iter().flat_map(BTreeMap::keys).filter(|it| seen.insert(*it))
+            {
+                let former = describe_former(manager, module).await?;
+                let mut changes = returning.changes(&former, Interface::stored_changes);
+                changes.retain(|change| !change.ends_with(" is gone"));
+                changes.extend(returning.changes(&former, Interface::call_changes));
                 ensure!(
-                    calls.is_empty(),
-                    "calls that were written for module {module}, which cell {cell} has run before, would be misread:\n  {}\n\
-                     Give those methods names that the cell has never had. {FORCE}",
-                    calls.join("\n  ")
+                    changes.is_empty(),
+                    "cell {} has run module {module} before, and calls or stored items of that module would be misread:\n  {}\n\
+                     Give them names that the cell has never had. {FORCE}",
+                    manager.cell(*number),
+                    changes.join("\n  ")
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the conversion named `handler` is one that came before the module `old`. That is so if one of the `cells` has had
+    /// it, or if another cell of the tenant went on from it to `old`, since a cell that was created later has no history.
+    async fn check_conversion(
+        &self,
+        manager: &Manager,
+        cells: &[u32],
+        handler: &str,
+        old: Hash,
+    ) -> Result<()> {
+        let (cells, mut has_handler) = (BTreeSet::from_iter(cells), BTreeMap::new());
+        for (number, history) in manager.former_modules(None).await? {
+            for (module, left_at) in &history {
+                if !has_handler.contains_key(module) {
+                    let wasm = manager.module(module).await?.unwrap_or_default();
+                    let has = Interface::of(&wasm).is_ok_and(|it| conversion(&it) == Some(handler));
+                    has_handler.insert(*module, has);
+                }
+                let came_before = has_handler[module]
+                    && match history.get(&old) {
+                        _ if cells.contains(&number) => true,
+                        Some(old_left_at) => old_left_at >= left_at,
+                        None => manager.summary(number).await?.is_some_and(|it| it.module == old),
+                    };
+                ensure!(
+                    !came_before,
+                    "the #[upgrade] handler `{handler}` would convert the store again: cell {} had it before it ran the module \
+                     that {} runs now.\nBuild the module without it. If it is a new conversion, give it a new name. {FORCE}",
+                    manager.cell(number),
+                    self.name
                 );
             }
         }
@@ -321,6 +367,12 @@ impl Deployment<'_> {
 /// The name of the module's `#[upgrade]` handler, if that stands for one conversion.
 fn conversion(interface: &Interface) -> Option<&str> {
     interface.upgrade().map(|handler| &*handler.name).filter(|name| *name != RECURRING_HANDLER)
+}
+
+async fn describe_former(manager: &Manager, module: &Hash) -> Result<Descriptions> {
+    let wasm = manager.module(module).await?.context("a former module of the cell is missing")?;
+    Descriptions::of(&wasm)
+        .with_context(|| format!("cannot compare with the former module {module}. {FORCE}"))
 }
 
 fn methods(interface: &Interface) -> impl Iterator<Item = &str> {
@@ -351,7 +403,10 @@ impl Descriptions {
     /// stored, and clients would read it as the module's. A cell that has such a pair already may keep it.
     fn check_namesakes(&self, old: Option<&Self>) -> Result<()> {
         let is_new = |name: &&str| old.is_none_or(|old| old.shared_names().all(|it| it != *name));
-        let Some(name) = self.shared_names().find(is_new) else { return Ok(()) };
+        // An old module without names of types may have had a pair that differs only in those.
+        let all = if old.is_some_and(|old| old.named.items.is_empty()) { &self.kept } else { &self.named };
+        let mut shared = [&self.kept, all].into_iter().flat_map(|all| self.plain.names_shared_in(all));
+        let Some(name) = shared.find(is_new) else { return Ok(()) };
         anyhow::bail!(
             "the cell and one of its libraries each have a #[stored] item named `{name}`, of different types, and clients \
              would read it as the cell's.\nRename one, or take #[stored] off the one that is not stored. Nothing was changed. \

@@ -129,6 +129,49 @@ async fn nor_does_it_run_in_a_newer_cell_when_all_are_to_go_back() {
     assert_eq!(desk.json("deploy bank.wasm --name newer")["action"], "unchanged");
 }
 
+/// Bug 187. The module that goes back is built anew, and so has another hash.
+#[tokio::test]
+async fn nor_does_it_run_in_a_cell_that_is_past_it_but_it_does_in_one_that_is_behind() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --subnets 2 --nodes 1");
+    let deploy = |lines: &[&str], cell: &str| {
+        write(&desk, lines);
+        desk.run(&format!("deploy bank.wasm --name {cell}"))
+    };
+    let assert_refused = |cell: &str| {
+        let (code, said) = deploy(&[SEATS, UPGRADE, ACCOUNT], cell);
+        assert!(code == 1 && said.contains("`convert` would convert the store again"), "{cell}: {said}");
+    };
+    for lines in [&[ACCOUNT][..], &[ACCOUNT, UPGRADE], &[ACCOUNT, SEATS]] {
+        assert_eq!(deploy(lines, "first").0, 0);
+    }
+    assert_eq!([deploy(&[ACCOUNT], "behind").0, deploy(&[ACCOUNT, SEATS], "newer --subnet 1").0], [0, 0]);
+
+    assert_refused("first");
+    assert_refused("newer");
+    assert_eq!(deploy(&[ACCOUNT, SEATS, TIMER], "first").0, 0);
+    assert_refused("newer");
+
+    assert_eq!(deploy(&[ACCOUNT, UPGRADE], "behind").0, 0);
+}
+
+/// Bug 144. The handler need not have removed the old bytes.
+#[tokio::test]
+async fn a_stored_item_may_not_get_its_name_back_with_another_type() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    for lines in [&[ACCOUNT, SEATS][..], &[UPGRADE]] {
+        write(&desk, lines);
+        desk.json("deploy bank.wasm");
+    }
+
+    write(&desk, &[&ACCOUNT.replace("u64", "i64")]);
+
+    desk.expect("deploy bank.wasm", 1, "the value `account` was");
+    write(&desk, &[ACCOUNT]);
+    desk.json("deploy bank.wasm");
+}
+
 /// Bug 187.
 #[tokio::test]
 async fn a_handler_for_every_upgrade_excuses_no_change_even_where_it_is_new() {
@@ -432,6 +475,7 @@ async fn the_released_descriptions_of_maps_and_wrappers_are_as_they_were() {
     age(&desk, "old");
     desk.json("deploy old.wasm");
     assert_eq!(desk.json("deploy new.wasm --name old")["action"], "upgraded");
+    desk.expect("deploy old.wasm", 1, "an older SDK");
 }
 
 /// Bugs 185 and 186. The old module does not say whether it has a map or a set.

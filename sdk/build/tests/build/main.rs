@@ -77,11 +77,20 @@ fn raw_bytes_anywhere_but_last_do_not_build() {
 /// Bug 198.
 #[test]
 fn crates_of_one_name_that_share_a_target_folder_get_their_own_modules() {
+    get_their_own_modules_though_they_share("target-dir");
+}
+
+#[test]
+fn and_so_do_those_that_share_a_build_folder() {
+    get_their_own_modules_though_they_share("build-dir");
+}
+
+fn get_their_own_modules_though_they_share(setting: &str) {
     let shared = TempDir::new().unwrap();
     let tenants = ["first", "second"].map(|method| {
         let tenant = tenant(&format!("#[call] fn {method}() {{}}"));
         fs::create_dir(tenant.path().join(".cargo")).unwrap();
-        let config = format!("build.target-dir = {:?}", shared.path());
+        let config = format!("build.{setting} = {:?}", shared.path());
         fs::write(tenant.path().join(".cargo/config.toml"), config).unwrap();
         (method, tenant)
     });
