@@ -69,8 +69,8 @@ compared only neighbouring modules. A call that was written for the first module
 **Cost.** Each half of a digest has 32 bits, which is enough against accidents. An upgrade that adds a method or a stored item reads the cell's history, and fetches its former modules. `--all` now changes nothing while a subnet is down.
 Generated declarations are 60% larger. A forced renaming of a type fails the calls under way, and older clients then get `InterfaceChanged`. Digests, `upgrade_from` and the rows of former modules are all new in version 9, so no released format changed.
 
-**Independent attack.** It held for modules of version 9, in execution, `tess call` and TypeScript. The tester brought a *stored item* back with another type, over bytes that a handler had left, so those are now compared with former modules too,
-unless the upgrade has a conversion. `a_stored_item_may_not_get_its_name_back_with_another_type` shows it. What has no names of types is [bug 186](bug-186-types-change-places.md).
+**Independent attack.** It held for modules of version 9, in execution, `tess call` and TypeScript. The tester brought a *stored item* back with another type, over bytes that a handler had left, so those are now compared with former modules too.
+If the upgrade has a conversion, the change is left to it with a warning, as any other is. `a_stored_item_may_not_get_its_name_back_with_another_type` shows it. What has no names of types is [bug 186](bug-186-types-change-places.md).
 
 **What is left.** Version 8 noted no module that a cell left, and nor does a forced upgrade of a tenant with no room. A method that was removed then can come back with other types unseen, and calls that name no type are misread.
 The state is the same as if only another cell of the tenant had had that method, so nothing can tell the two apart. To refuse both, `tess deploy` would have to fetch all the tenant's modules, and forbid a new `get` because an unrelated cell has one.

@@ -33,3 +33,5 @@ in place of a limit on the call's size. `a_large_call_is_searched_for_with_as_ma
 
 A search takes time, whatever the rule. It reaches eight more gateways in each second of a request's second half, so the default 20 s cover about 144, and a longer list needs a longer `--timeout`. A call of over 32 KiB
 reaches fewer, and one of over 256 KiB only those that its hedges meet. Such a call ends as unknown, and can be sent again.
+
+A fifth tester was served in 15 of 15 deployments, with 65, 70 and 100 gateways.

@@ -636,4 +636,4 @@ Nobody but its author has checked this change yet.
 - `buyerOn` can now run a script before the page's own. The tests that used it pass none.
 
 Independent testers also found the changed tests of bugs 143, 195 and 201 as strict as before. One asked that "nor does one that is paused while it saves a call of its own" wait for its call, and not for a fixed 5 s which a busy disk could outlast.
-Its lock never ends, so that is as strict, and it now does.
+Another found that form **less strict**, since it had lost its limit. As that tester proposed, the test now demands that the page turns to a spare within the same 5 s, and then that the call ends while the lock is still held.

@@ -496,3 +496,15 @@ The run `costly` showed bug 192 at the first commit. B12, X24, X33, X48, X52 to 
 
 A run of the on-sale with chaos, at 9ec18d6 and a77a760 in turn, was spoiled: its machine was starved by its host, and four of the six runs did not end within the 300 s allowed. Of the other two, the one at 9ec18d6 had holds of 569 ms,
 and the one at a77a760 left 20,118 events unanswered, with no violation.
+
+### Cost
+
+`onsale --subnets 4 --scale 0.25`, three times at each commit in turn, on a 32-core EPYC VM that ran nothing else. No run broke a promise or left an event unanswered.
+The figures are the slowest 1% of waits in the worst 10 s. **The fixes cost both targets, and most under chaos**, where the longest hold took 31 s against 1 s. The machine is then close to full, which may magnify it. This was not profiled.
+
+| Faults | Commit | Holds, ms | Buys, ms | Replicas' cores |
+|---|---|---|---|---|
+| none (500; 1,000) | 9ec18d6 | 295; 294; 294 | 625; 625; 627 | 22.4; 22.4; 22.3 |
+| | b3947f8 | **789; 629; 909** | **1,365; 1,176; 1,482** | 23.8; 23.6; 23.8 |
+| chaos (1,000; 2,000) | 9ec18d6 | 667; 678; 694 | 1,227; 1,254; 1,165 | 22.9; 22.7; 22.7 |
+| | b3947f8 | **5,351; 11,674; 9,842** | **5,354; 11,081; 9,650** | 24.6; 24.8; 24.8 |

@@ -156,36 +156,31 @@ impl Deployment<'_> {
         }
         // Nothing is compared if the upgrade is forced.
         let compared = if self.force { None } else { Some(self.describe_both(&manager, old).await?) };
-        let warnings = compared.as_ref().map_or(Ok(Vec::new()), |it| self.check_types(it))?;
-        // Every cell is checked before any is changed. A conversion is checked against the tenant's history on all subnets.
-        let handler = conversion(self.interface).filter(|_| !self.force);
-        let mut others_by_subnet = Vec::new();
-        for subnet in pool.network().subnet_ids().filter(|it| all || handler.is_some() || *it == cell.subnet)
-        {
+        let mut warnings = compared.as_ref().map_or(Ok(Vec::new()), |it| self.check_types(it))?;
+        // Every cell is checked before any is changed.
+        let mut by_subnet = Vec::new();
+        for subnet in pool.network().subnet_ids().filter(|it| all || *it == cell.subnet) {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
             let mut others = if all { manager.cells().await? } else { Vec::new() };
             others.retain(|(other, summary)| summary.module == old && *other != cell);
-            let others = Vec::from_iter(others.iter().map(|(other, _)| other.number));
-            let named = (subnet == cell.subnet).then_some(cell.number);
-            let cells = Vec::from_iter(others.iter().copied().chain(named));
-            if let Some(handler) = handler {
-                self.check_conversion(&manager, &cells, handler, old).await?;
-            }
-            if let Some(compared) = compared.as_ref().filter(|_| !cells.is_empty()) {
-                self.check_returning(&manager, &cells, compared).await?;
-            }
-            if !others.is_empty() {
-                others_by_subnet.push((manager, others));
+            by_subnet.push((manager, Vec::from_iter(others.into_iter().map(|(other, _)| other))));
+        }
+        if let Some(compared) = &compared {
+            let cells: BTreeSet<_> = by_subnet.iter().flat_map(|(_, it)| it).copied().chain([cell]).collect();
+            self.check_conversion(cell, &cells, old).await?;
+            for (manager, _) in &by_subnet {
+                warnings.extend(self.check_returning(manager, &cells, compared).await?);
             }
         }
+        let others_by_subnet = Vec::from_iter(by_subnet.into_iter().filter(|(_, others)| !others.is_empty()));
         warnings.iter().for_each(|warning| self.session.output.remark(warning));
         manager.deploy(self.module).await?;
         for (manager, _) in &others_by_subnet {
             manager.deploy(self.module).await?;
         }
-        // A later upgrade must know of the old module if its handler, or a method that only it has, could come back.
+        // A later upgrade must know of the old module if its handler, or a method or an item that only it has, could come back.
         let may_forget = compared.as_ref().is_none_or(|Compared { old, .. }| {
-            conversion(&old.plain).is_none()
+            conversion(&old.plain).or(conversion(self.interface)).is_none()
                 && (self.is_in_development || methods(&old.plain).all(|it| self.interface.call(it).is_some()))
         });
         let upgrade = |number| UpgradeFrom {
@@ -197,7 +192,10 @@ impl Deployment<'_> {
         const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
         let mut upgraded = 1;
         for (manager, others) in others_by_subnet {
-            manager.upgrade_all(others.into_iter().map(upgrade), |_| upgraded += 1).await.context(PARTLY)?;
+            manager
+                .upgrade_all(others.iter().map(|other| upgrade(other.number)), |_| upgraded += 1)
+                .await
+                .context(PARTLY)?;
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
         match manager.upgrade(&upgrade(cell.number)).await {
@@ -273,75 +271,91 @@ impl Deployment<'_> {
 
     /// A client or a cell that was written for an earlier module can still call a method that comes back, and the store may still
     /// have the bytes of an item that does. So these are compared with every module that the cells have left.
+    /// Returns a warning for each change that is left to the module's `upgrade`.
     async fn check_returning(
         &self,
         manager: &Manager,
-        cells: &[u32],
+        cells: &BTreeSet<CellId>,
         Compared { old, new }: &Compared,
-    ) -> Result<()> {
-        let (mut returning, converts) = (new.clone(), conversion(self.interface).is_some());
+    ) -> Result<Vec<String>> {
+        let mut returning = new.clone();
         let had = |find: &dyn Fn(&Interface) -> bool| find(&old.plain) || find(&old.kept);
         for Interface { items } in [&mut returning.plain, &mut returning.kept, &mut returning.named] {
             items.retain(|item| match item {
-                Item::Call(it) => !had(&|old| old.call(&it.name).is_some()),
-                Item::Value(it) => !converts && !had(&|old| old.value(&it.name).is_some()),
-                Item::Map(it) => !converts && !had(&|old| old.map(&it.name).is_some()),
+                Item::Call(it) => !self.is_in_development && !had(&|old| old.call(&it.name).is_some()),
+                Item::Value(it) => !had(&|old| old.value(&it.name).is_some()),
+                Item::Map(it) => !had(&|old| old.map(&it.name).is_some()),
                 _ => false,
             });
         }
-        if self.is_in_development || returning.plain.items.is_empty() && returning.kept.items.is_empty() {
-            return Ok(());
+        let cells = Vec::from_iter(cells.iter().filter(|it| **it == manager.cell(it.number)));
+        if cells.is_empty() || returning.plain.items.is_empty() && returning.kept.items.is_empty() {
+            return Ok(Vec::new());
         }
-        let history = manager.former_modules(if let [only] = cells { Some(*only) } else { None }).await?;
-        let mut seen = BTreeSet::new();
-        for number in cells {
+        let history =
+            manager.former_modules(if let [only] = cells[..] { Some(only.number) } else { None }).await?;
+        let (mut seen, mut warnings) = (BTreeSet::new(), BTreeSet::new());
+        for cell in cells {
             for module in
-                history.get(number).into_iter().flat_map(BTreeMap::keys).filter(|it| seen.insert(*it))
+                history.get(&cell.number).into_iter().flat_map(BTreeMap::keys).filter(|it| seen.insert(*it))
             {
                 let former = describe_former(manager, module).await?;
                 let mut changes = returning.changes(&former, Interface::stored_changes);
                 changes.retain(|change| !change.ends_with(" is gone"));
+                if conversion(self.interface).is_some() {
+                    warnings.extend(
+                        changes.drain(..).map(|it| format!("`upgrade` must convert or remove: {it}")),
+                    );
+                }
                 changes.extend(returning.changes(&former, Interface::call_changes));
                 ensure!(
                     changes.is_empty(),
-                    "cell {} has run module {module} before, and calls or stored items of that module would be misread:\n  {}\n\
+                    "cell {cell} has run module {module} before, and calls or stored items of that module would be misread:\n  {}\n\
                      Give them names that the cell has never had. {FORCE}",
-                    manager.cell(*number),
                     changes.join("\n  ")
                 );
             }
         }
-        Ok(())
+        Ok(Vec::from_iter(warnings))
     }
 
-    /// Fails if the conversion named `handler` is one that came before the module `old`. That is so if one of the `cells` has had
-    /// it, or if another cell of the tenant went on from it to `old`, since a cell that was created later has no history.
-    async fn check_conversion(
-        &self,
-        manager: &Manager,
-        cells: &[u32],
-        handler: &str,
-        old: Hash,
-    ) -> Result<()> {
-        let (cells, mut has_handler) = (BTreeSet::from_iter(cells), BTreeMap::new());
-        for (number, history) in manager.former_modules(None).await? {
-            for (module, left_at) in &history {
+    /// Fails if the module's conversion is older than the `cells`, which run `old`. That is so if one of them has had it, or if any
+    /// cell of the tenant went on from it to a module that they have run, since a cell that was created later never had it.
+    async fn check_conversion(&self, named: CellId, cells: &BTreeSet<CellId>, old: Hash) -> Result<()> {
+        let Some(handler) = conversion(self.interface) else { return Ok(()) };
+        let Session { pool, client, .. } = self.session;
+        let mut histories = Vec::new();
+        for subnet in pool.network().subnet_ids() {
+            let manager = pool.manager(client, subnet, named.tenant);
+            self.session.catch_up_with(subnet, named.subnet).await?;
+            let of_cells = manager.former_modules(None).await?.into_iter();
+            histories.extend(of_cells.map(|(number, history)| (manager.cell(number), history)));
+        }
+        let own = histories.iter().filter(|(cell, _)| cells.contains(cell));
+        let have_run: BTreeSet<_> = own.flat_map(|(_, history)| history.keys()).chain([&old]).collect();
+
+        let mut has_handler = BTreeMap::new();
+        for (cell, history) in &histories {
+            let manager = pool.manager(client, cell.subnet, cell.tenant);
+            for (module, left_at) in history {
                 if !has_handler.contains_key(module) {
                     let wasm = manager.module(module).await?.unwrap_or_default();
-                    let has = Interface::of(&wasm).is_ok_and(|it| conversion(&it) == Some(handler));
-                    has_handler.insert(*module, has);
+                    has_handler.insert(
+                        module,
+                        Interface::of(&wasm).is_ok_and(|it| conversion(&it) == Some(handler)),
+                    );
                 }
-                let came_before = has_handler[module]
-                    && match history.get(&old) {
-                        _ if cells.contains(&number) => true,
-                        Some(old_left_at) => old_left_at >= left_at,
-                        None => manager.summary(number).await?.is_some_and(|it| it.module == old),
-                    };
+                if !has_handler[module] {
+                    continue;
+                }
+                let present = manager.summary(cell.number).await?.map(|it| it.module);
+                let present = present.filter(|it| !history.contains_key(it));
+                let later = history.iter().filter(|(_, at)| *at >= left_at).map(|(module, _)| module);
                 ensure!(
-                    !came_before,
-                    "the #[upgrade] handler `{handler}` would convert the store again: cell {} had it before it ran the module \
-                     that {} runs now.\nBuild the module without it. If it is a new conversion, give it a new name. {FORCE}",
-                    manager.cell(number),
+                    later.chain(&present).all(|module| !have_run.contains(module)),
+                    "the #[upgrade] handler `{handler}` would convert the store again: cell {cell} had it before it ran a module \
+                     that {} has run.\nIf the store is converted already, build the module without the handler. If it is not, give \
+                     the handler a new name. Nothing was changed",
                     self.name
                 );
             }

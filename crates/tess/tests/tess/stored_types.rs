@@ -151,6 +151,8 @@ async fn nor_does_it_run_in_a_cell_that_is_past_it_but_it_does_in_one_that_is_be
     assert_refused("newer");
     assert_eq!(deploy(&[ACCOUNT, SEATS, TIMER], "first").0, 0);
     assert_refused("newer");
+    assert_eq!(deploy(&[ACCOUNT, SEATS, &SEATS.replace("seats", "rows")], "newer").0, 0);
+    assert_refused("newer");
 
     assert_eq!(deploy(&[ACCOUNT, UPGRADE], "behind").0, 0);
 }
@@ -170,6 +172,9 @@ async fn a_stored_item_may_not_get_its_name_back_with_another_type() {
     desk.expect("deploy bank.wasm", 1, "the value `account` was");
     write(&desk, &[ACCOUNT]);
     desk.json("deploy bank.wasm");
+    write(&desk, &[ACCOUNT, &SEATS.replace("u16", "u32"), &UPGRADE.replace("convert", "other")]);
+    let warnings = desk.json("deploy bank.wasm")["warnings"].to_string();
+    assert!(warnings.contains("must convert or remove: the key of `seats` was"), "{warnings}");
 }
 
 /// Bug 187.
