@@ -3,12 +3,16 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
 use probe::Op;
-use tess_consensus::{Message, Report};
-use tess_disk::Disk;
-use tess_protocol::{CellId, NodeSet};
-use tess_replica::PeerMessage;
+use tess_consensus::{Message, Record, Report};
+use tess_disk::{Disk, Log};
+use tess_protocol::api::Phase;
+use tess_protocol::{CellId, Height, NodeSet, encode};
+use tess_replica::{Entry, PeerMessage};
+use tess_signer::Mark;
 use tess_sim::Sim;
 
 use crate::cold_states::{flip, row, with_rows};
@@ -22,6 +26,7 @@ enum Part {
     Manifests,
     Root,
     Everything,
+    TransientLog,
 }
 
 const PARTS: [Part; 5] = [Part::EndOfLog, Part::AllOverLog, Part::Manifests, Part::Root, Part::Everything];
@@ -32,6 +37,7 @@ fn make_unreadable(sim: &mut Sim, node: usize, part: Part) {
         Part::AllOverLog => ("log-", usize::MAX),
         Part::Manifests => ("state-manifest", 2),
         Part::Root => ("state-segment", 1),
+        Part::TransientLog => ("transient-", 1),
         Part::Everything => return sim.fail_reads([node], true),
     };
     let disk = sim.disk(node);
@@ -89,6 +95,64 @@ fn a_node_with_a_bad_sector_repairs_itself_and_then_needs_no_help_to_start() {
         comes_back(&mut sim, 0, 10 * SECOND);
         assert_eq!(add(&mut sim, cell, 1), 7, "{part:?}");
     }
+}
+
+/// Where f is 0, the others need this node's report to start, and it needs their votes to serve.
+#[test]
+fn a_small_subnet_starts_beside_a_bad_sector() {
+    for (nodes, part) in [2, 3].into_iter().flat_map(|nodes| PARTS[..4].iter().map(move |it| (nodes, *it))) {
+        let ((mut sim, cell), all) = (with_saved_calls(nodes), 0..usize::from(nodes));
+        sim.power_off(all.clone());
+        make_unreadable(&mut sim, 0, part);
+
+        sim.start(all.clone());
+
+        all.for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+        assert_eq!(add(&mut sim, cell, 1), 6, "{nodes} {part:?}");
+    }
+}
+
+/// Nodes 0 and 1 each repair a bad sector, one after the other. After the pause, all four restart.
+fn starts_after_two_repairs(mut sim: Sim, cell: CellId, part: Part, pause: Duration) {
+    for node in 0..2 {
+        sim.kill([node]);
+        make_unreadable(&mut sim, node, part);
+        sim.start([node]);
+        comes_back(&mut sim, node, 10 * SECOND);
+    }
+    let count = add(&mut sim, cell, 1);
+    sim.run_for(pause);
+    sim.power_off(0..4);
+
+    sim.start(0..4);
+
+    sim.run_for(10 * SECOND);
+    let serves = |node| sim.status(node).is_some_and(|status| status.phase == Phase::Serving);
+    assert!((0..4).all(serves), "sectors that were got over stop the subnet");
+    assert_eq!(add(&mut sim, cell, 1), count + 1);
+}
+
+#[test]
+fn a_bad_sector_in_the_transient_log_does_not_count_for_ever() {
+    let (mut sim, cell) = with_saved_calls(4);
+    sim.kill(0..2);
+    for node in 0..2 {
+        // A spare mark, as a spell of slow syncs leaves behind.
+        let (mut log, _) = Log::open_transient(Arc::new(sim.disk(node))).unwrap();
+        log.append(0, &encode(&Entry::Consensus(Box::new(Record::Mark(Mark::entering(Height(1)))))));
+        log.sync().unwrap();
+    }
+    sim.start(0..2);
+    (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+
+    starts_after_two_repairs(sim, cell, Part::TransientLog, 90 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "sectors that were got over stop the subnet")]
+fn a_bad_sector_stops_counting_once_its_node_serves() {
+    let (sim, cell) = with_saved_calls(4);
+    starts_after_two_repairs(sim, cell, Part::EndOfLog, Duration::ZERO);
 }
 
 /// They start after a power cut, and cannot read for a minute.
