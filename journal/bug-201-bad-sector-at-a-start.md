@@ -12,7 +12,7 @@ All would cut the end off their logs as a torn write, or go on without their las
 - If a segment of the log cannot be read whole, it is read by sectors. If one of those fails, the segment is neither cut nor appended to. An unreadable manifest or root is passed over, and its files are kept.
 - The node then waits for the reports of n - f *other* nodes. Until then it signs, fetches and executes nothing, so it prunes and replaces nothing.
   Those n - f share f + 1 nodes with any quorum that it was ever part of, so it learns of every round that matters even if f of them lie.
-- It gives no report itself until it serves again. So the last of any group to start needs n - f nodes outside that group, and the group has at most f.
+- It gives no report itself until it serves again (but see below for f = 0). So the last of any group to start needs n - f nodes outside that group, and the group has at most f.
 - Until it serves, it tries one failed read again each second. If that works, it closes its ports and its folder, and starts again within the same process.
 - A manifest's file is emptied before it is written, since a write to part of a bad sector would fail.
 - `tess backup`, `verify` and `restore` still refuse a folder with a manifest that they cannot read, since it may be the newest. The same now goes for a root.
@@ -27,3 +27,20 @@ The simulator's tests were seen to fail with each of four parts taken out: the e
 - A lone node waits until the bytes come back or an operator acts, and so do over f nodes that start with bad sectors together. They may hold the only copies of saved calls.
   [The manual](../docs/operations.md#nodenotcatchingup) says what to do.
 - A node whose reads come back before it serves starts once more, which ends its connections.
+
+## The attack on the fix
+
+A tester ran real processes with lasting and passing bad sectors, power cuts, and many starts within one process. No saved call was lost and no answer was wrong. It found three faults, of which the fix had made the last two.
+Each test below was seen to fail without its mending.
+
+1. **A bad sector in the transient log counted for ever.** That log was pruned only in the next outage. So sectors that nodes had got over, one at a time, added up to f + 1, and the next power cut stopped the subnet.
+   It is now also pruned whenever the main log is, below the same height. Test: `a_bad_sector_in_the_transient_log_does_not_count_for_ever`. It costs no sync, only the removal of small files.
+2. **Two or three nodes waited for each other** if all restarted and one had a bad sector. With f = 0 the sound ones need its report, and it cannot serve without their votes. There it now reports as soon as its signer has started,
+   when its mark has been raised to the rounds of all the others. It signs that report in another namespace, which a node with unread bytes of its own does not accept. So still no two nodes go on without their bytes together.
+   Tests: `a_small_subnet_starts_beside_a_bad_sector` and `where_f_is_0_a_node_with_unread_bytes_reports_once_started_and_only_sound_peers_count_it`. It costs a second check of a signature at such a start. Nothing changes with four nodes or more.
+   Like any node with an old disk, the damaged one may vote for a rival at the one height W ([Old disks](../docs/protocol.md#old-disks)). The first test meets that, and so holds it to the votes of a wiped node.
+3. **A SIGTERM was lost** if it came just as the node started again within its process, since each life had its own listener. One now serves them all. Test: `a_sigterm_between_two_lives_stops_the_node`. It costs nothing.
+
+**Still open.** In either log, a bad sector counts at each start until its segment is pruned. The tester's subnet stopped when all restarted 10 s after the second node's repair, and recovered when that was 20 s.
+The segment cannot go sooner, since its other records are needed. A node would have to record on its disk which sectors it has got over, and that has not been tried.
+`a_bad_sector_stops_counting_once_its_node_serves` is the expected failure.

@@ -104,6 +104,7 @@ fn a_small_subnet_starts_beside_a_bad_sector() {
         let ((mut sim, cell), all) = (with_saved_calls(nodes), 0..usize::from(nodes));
         sim.power_off(all.clone());
         make_unreadable(&mut sim, 0, part);
+        sim.excuse_forgotten_votes(0);
 
         sim.start(all.clone());
 
