@@ -42,7 +42,7 @@ A tester of the operator's tools found two holes, on real processes with no faul
 
 A second tester found that the newer cell was still converted if it was named alone, and that any cell was if the old module had been built again, and so had another hash.
 
-**Fix.** The history is now searched for the handler's name, and it is the whole tenant's. A conversion is refused if one of the cells to be upgraded has had it, or if any cell had it before it ran a module that they have run.
+**Fix.** The history is now searched for the handler's name, and it is the whole tenant's. A conversion is refused if one of the cells to be upgraded has had it, or if the tenant's cells have gone on from it to a module that they have run.
 A cell that is really behind still gets it, since its module came before the conversion. For that order, the row of a former module has the height at which it was left.
 `nor_does_it_run_in_a_cell_that_is_past_it_but_it_does_in_one_that_is_behind` shows all of these.
 
@@ -50,4 +50,8 @@ A cell that is really behind still gets it, since its module came before the con
 A trial cell that was created with the conversion and then went back makes it look old, so the handler then needs a new name.
 If no cell has gone from the conversion to one of their modules since version 9, nothing says which came first, and the handler runs as it was asked to.
 
-A third tester killed `--all` 43 times, and each cell was converted once. That tester found that a newer cell escaped once it had been upgraded alone, since only its present module was looked up. All its modules now are. Nobody has attacked that last change.
+A third tester killed `--all` 43 times, and each cell was converted once. That tester found that a newer cell escaped once it had been upgraded alone, since only its present module was looked up. All its modules now are.
+A fourth found that the order was not followed from one cell's history to another's. It now is, for one more read of each cell that has a history, and only if the handler's name is in some history.
+
+**What is left.** A cell that was created under a later release is converted by an older one's handler if no cell has gone from that one to the later. Its state and history are then exactly those of a cell that needs the conversion, so no rule can tell.
+Never deploy old source with its handler. `nor_in_one_that_is_past_it_though_no_cell_has_gone_that_way` is expected to fail.

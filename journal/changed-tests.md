@@ -635,5 +635,5 @@ Nobody but its author has checked this change yet.
 - "nor does one that is paused while it saves a call of its own" is no longer expected to fail. Its assertion is turned round, and it keeps its lock, its 5 s and its check of the receipt.
 - `buyerOn` can now run a script before the page's own. The tests that used it pass none.
 
-Independent testers also found the changed tests of bugs 143, 195 and 201 as strict as before. One asked that "nor does one that is paused while it saves a call of its own" wait for its call, and not for a fixed 5 s which a busy disk could outlast.
-Another found that form **less strict**, since it had lost its limit. As that tester proposed, the test now demands that the page turns to a spare within the same 5 s, and then that the call ends while the lock is still held.
+Independent testers also found the changed tests of bugs 143, 195 and 201 as strict as before. "nor does one that is paused while it saves a call of its own" keeps its 5 s, and now also demands that the call ends while the lock is held.
+Two forms of it that spared a busy disk were found less strict, and were undone.

@@ -35,6 +35,8 @@ pub struct Signer {
     durable_stop: Option<Header>,
     /// See [`Signer::set_has_unread`].
     has_unread: bool,
+    /// See [`Signer::set_has_read_logs`].
+    has_read_logs: bool,
 }
 
 enum Stage {
@@ -87,6 +89,7 @@ impl Signer {
             stop: StopRule::start(None),
             durable_stop: None,
             has_unread: false,
+            has_read_logs: false,
         }
     }
 
@@ -120,9 +123,16 @@ impl Signer {
         self.has_unread = has_unread;
     }
 
-    /// Rule S11. Whether peers may be given a [`Self::report`]. Once started, the mark covers whatever could not be read.
+    /// Rule S11. Whether none of what could not be read is in the logs, so that no mark or block is missing.
+    pub fn set_has_read_logs(&mut self, has_read_logs: bool) {
+        self.has_read_logs = has_read_logs;
+    }
+
+    /// Rule S11. Whether peers may be given a [`Self::report`]. An unread log may be the only copy of saved calls, and a peer
+    /// with an empty disk would go on without them.
     pub fn may_report(&self) -> bool {
-        !self.has_unread || self.needs_every_node() && matches!(self.stage, Stage::Started(..))
+        !self.has_unread
+            || self.needs_every_node() && self.has_read_logs && matches!(self.stage, Stage::Started(..))
     }
 
     fn needs_every_node(&self) -> bool {

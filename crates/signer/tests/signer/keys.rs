@@ -103,6 +103,8 @@ fn where_f_is_0_a_node_with_unread_bytes_reports_once_started_and_only_sound_pee
             .for_each(|peer| first.hear(NodeIndex(peer), signer(peer, false).report(NodeIndex(0), NONCE)));
         assert!(!first.may_report());
         assert!(first.try_start(Height(1)));
+        assert!(!first.may_report());
+        first.set_has_read_logs(true);
         assert_eq!(first.may_report(), nodes < 4);
 
         for has_unread in [false, true] {

@@ -219,3 +219,17 @@ fn a_stop_that_the_log_has_passed_is_refused() {
     }
     assert_eq!(add(&mut sim, cell, 1), 4);
 }
+
+/// Bug 212, which is open. The node is wrong from the stop's block on, and then comes back right, with a disk from before it.
+#[test]
+#[should_panic(expected = "signed two headers")]
+fn a_node_that_was_wrong_at_the_stop_signs_no_second_header_after_a_rewind() {
+    let (mut sim, _) = about_to_stop();
+    sim.save_disk([0]);
+    sim.follow_other_rules([0]);
+    sim.run_for(30 * SECOND);
+
+    sim.rewind([0]);
+
+    sim.run_for(30 * SECOND);
+}

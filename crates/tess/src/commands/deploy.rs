@@ -319,8 +319,8 @@ impl Deployment<'_> {
         Ok(Vec::from_iter(warnings))
     }
 
-    /// Fails if the module's conversion is older than the `cells`, which run `old`. That is so if one of them has had it, or if any
-    /// cell of the tenant went on from it to a module that they have run, since a cell that was created later never had it.
+    /// Fails if the module's conversion is older than the `cells`, which run `old`. That is so if one of them has had it, or if the
+    /// tenant's cells have gone on from it to a module that they have run, since a cell that was created later never had it.
     async fn check_conversion(&self, named: CellId, cells: &BTreeSet<CellId>, old: Hash) -> Result<()> {
         let Some(handler) = conversion(self.interface) else { return Ok(()) };
         let Session { pool, client, .. } = self.session;
@@ -334,32 +334,40 @@ impl Deployment<'_> {
         let own = histories.iter().filter(|(cell, _)| cells.contains(cell));
         let have_run: BTreeSet<_> = own.flat_map(|(_, history)| history.keys()).chain([&old]).collect();
 
-        let mut has_handler = BTreeMap::new();
+        let (mut seen, mut later) = (BTreeSet::new(), BTreeSet::new());
         for (cell, history) in &histories {
-            let manager = pool.manager(client, cell.subnet, cell.tenant);
-            for (module, left_at) in history {
-                if !has_handler.contains_key(module) {
-                    let wasm = manager.module(module).await?.unwrap_or_default();
-                    has_handler.insert(
-                        module,
-                        Interface::of(&wasm).is_ok_and(|it| conversion(&it) == Some(handler)),
-                    );
-                }
-                if !has_handler[module] {
-                    continue;
-                }
-                let present = manager.summary(cell.number).await?.map(|it| it.module);
-                let present = present.filter(|it| !history.contains_key(it));
-                let later = history.iter().filter(|(_, at)| *at >= left_at).map(|(module, _)| module);
-                ensure!(
-                    later.chain(&present).all(|module| !have_run.contains(module)),
-                    "the #[upgrade] handler `{handler}` would convert the store again: cell {cell} had it before it ran a module \
-                     that {} has run.\nIf the store is converted already, build the module without the handler. If it is not, give \
-                     the handler a new name. Nothing was changed",
-                    self.name
+            for module in history.keys().filter(|it| seen.insert(*it)) {
+                let wasm =
+                    pool.manager(client, cell.subnet, cell.tenant).module(module).await?.unwrap_or_default();
+                later.extend(
+                    Interface::of(&wasm).is_ok_and(|it| conversion(&it) == Some(handler)).then_some(*module),
                 );
             }
         }
+        // Each cell's modules, in the order in which it first ran them.
+        let mut orders = Vec::new();
+        for (cell, history) in histories.iter().filter(|_| !later.is_empty()) {
+            let mut order = Vec::from_iter(history.keys().copied());
+            order.sort_by_key(|module| history[module]);
+            let present = pool.manager(client, cell.subnet, cell.tenant).summary(cell.number).await?;
+            order.extend(present.map(|it| it.module).filter(|it| !history.contains_key(it)));
+            orders.push(order);
+        }
+        let next = |later: &BTreeSet<Hash>| {
+            let mut following =
+                orders.iter().flat_map(|order| order.iter().skip_while(|it| !later.contains(*it)));
+            following.find(|it| !later.contains(*it)).copied()
+        };
+        while let Some(module) = next(&later) {
+            later.insert(module);
+        }
+        ensure!(
+            have_run.into_iter().all(|module| !later.contains(module)),
+            "the #[upgrade] handler `{handler}` would convert the store again: the tenant's cells had it before a module that \
+             {} has run.\nIf the store is converted already, build the module without the handler. If it is not, give the \
+             handler a new name. Nothing was changed",
+            self.name
+        );
         Ok(())
     }
 

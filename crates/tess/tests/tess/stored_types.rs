@@ -153,8 +153,24 @@ async fn nor_does_it_run_in_a_cell_that_is_past_it_but_it_does_in_one_that_is_be
     assert_refused("newer");
     assert_eq!(deploy(&[ACCOUNT, SEATS, &SEATS.replace("seats", "rows")], "newer").0, 0);
     assert_refused("newer");
+    assert_eq!(deploy(&[ACCOUNT, SEATS, &SEATS.replace("seats", "rows")], "newest").0, 0);
+    assert_refused("newest");
 
     assert_eq!(deploy(&[ACCOUNT, UPGRADE], "behind").0, 0);
+}
+
+/// Bug 187, which is open for this case. The cell is created under the release after the conversion, which no cell has had.
+#[tokio::test]
+#[should_panic(expected = "Upgraded bank")]
+async fn nor_in_one_that_is_past_it_though_no_cell_has_gone_that_way() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    write(&desk, &[ACCOUNT]);
+    desk.json("deploy bank.wasm");
+
+    write(&desk, &[ACCOUNT, UPGRADE]);
+
+    desk.expect("deploy bank.wasm", 1, "would convert the store again");
 }
 
 /// Bug 144. The handler need not have removed the old bytes.
