@@ -54,4 +54,6 @@ A third tester killed `--all` 43 times, and each cell was converted once. That t
 A fourth found that the order was not followed from one cell's history to another's. It now is, for one more read of each cell that has a history, and only if the handler's name is in some history.
 
 **What is left.** A cell that was created under a later release is converted by an older one's handler if no cell has gone from that one to the later. Its state and history are then exactly those of a cell that needs the conversion, so no rule can tell.
-Never deploy old source with its handler. `nor_in_one_that_is_past_it_though_no_cell_has_gone_that_way` is expected to fail.
+Never deploy old source with its handler. `nor_in_one_that_is_past_it_though_no_cell_has_gone_that_way` is expected to fail. It looks just like a first conversion, so only a release that says what it follows could make it pass.
+
+A fifth tester found that these last changes held.

@@ -31,21 +31,21 @@ The simulator's tests were seen to fail with each of four parts taken out: the e
 ## The attack on the fix
 
 A tester ran real processes with lasting and passing bad sectors, power cuts, and many starts within one process. No saved call was lost and no answer was wrong. It found three faults, of which the fix had made the last two.
-Each test below was seen to fail without its mending.
+The tests of the first and third were seen to fail without their mendings, which held under a second tester's attack.
 
 1. **A bad sector in the transient log counted for ever.** That log was pruned only in the next outage. So sectors that nodes had got over, one at a time, added up to f + 1, and the next power cut stopped the subnet.
    It is now also pruned whenever the main log is, below the same height. Test: `a_bad_sector_in_the_transient_log_does_not_count_for_ever`. It costs no sync, only the removal of small files.
-2. **Two or three nodes waited for each other** if all restarted and one had a bad sector. With f = 0 the sound ones need its report, and it cannot serve without their votes. There it now reports as soon as its signer has started,
-   when its mark has been raised to the rounds of all the others. It signs that report in another namespace, which a node with unread bytes of its own does not accept. So still no two nodes go on without their bytes together.
-   Tests: `a_small_subnet_starts_beside_a_bad_sector` and `where_f_is_0_a_node_with_unread_bytes_reports_once_started_and_only_sound_peers_count_it`. It costs a second check of a signature at such a start. Nothing changes with four nodes or more.
-   A second tester found that the first form of this **lost saved calls and forked**: if the other node's disk was empty and the log was only unreadable for a while, both went on from an old checkpoint. So that report is now given
-   only if both logs were read whole, as that tester proposed after trying such cases. `a_pair_loses_nothing_if_one_disk_is_empty_and_the_other_cannot_be_read_for_a_while` shows it.
-   A node without part of its log may vote for a rival, like any with an [old disk](../docs/protocol.md#old-disks), so these tests hold it to the votes of a wiped node. That tester found this honest, for the log alone.
+2. **Two or three nodes wait for each other** if all restart and one has a bad sector. With f = 0 the sound ones need its report, and it cannot serve without their votes. Two fixes were built, and **both were undone, since they lost saved calls**.
+   - The first let it report as soon as its signer had started. A second tester gave the other node an empty disk, and made the log unreadable for a while. Both then went on from an old checkpoint, and the chain forked.
+     `a_pair_loses_nothing_if_one_disk_is_empty_and_the_other_cannot_be_read_for_a_while` fails with that fix.
+   - The second allowed that only if both logs were read whole. A third tester did the same with a node that had a checkpoint and no log yet, as after a restore. All went on from the empty state. The code from before bug 201's fix did so too, if the root was unreadable.
+
+   So waiting is what keeps the only copy. A node without part of its log may vote for a rival, like any with an [old disk](../docs/protocol.md#old-disks), so these tests hold it to the votes of a wiped node. The second tester found that honest.
 3. **A SIGTERM was lost** if it came just as the node started again within its process, since each life had its own listener. One now serves them all. Test: `a_sigterm_between_two_lives_stops_the_node`. It costs nothing.
 
 **Still open.** In either log, a bad sector counts at each start until its segment is pruned. The tester's subnet stopped when all restarted 10 s after the second node's repair, and recovered when that was 20 s.
 The segment cannot go sooner, since its other records are needed. A node would have to record on its disk which sectors it has got over, and that has not been tried.
 `a_bad_sector_stops_counting_once_its_node_serves` is the expected failure.
 
-And a subnet of two or three whose nodes have all restarted waits for an operator if one has a lasting bad sector in a log. Before the fix that node did not start at all. Letting it go on is what lost calls above.
-`and_also_if_that_is_in_a_log` is expected to fail.
+And a subnet of two or three whose nodes have all restarted waits for an operator if one has a lasting bad sector. For a sector in a log or a manifest, that node did not start at all before. For one at the checkpoint's root it is new,
+but the old way could fork. `a_small_subnet_starts_beside_a_bad_sector` is expected to fail.

@@ -5,8 +5,9 @@ It executed the block again, rightly, and signed that header too. No second cert
 
 **Cause.** The block at a stop has no successor to be certified through. So rule S9 signs its header whatever the peers report, and only the node's own disk says whether it has signed another.
 
-**Why it is open.** No fix is possible while a stop is reached with a bare quorum. To a node with an old disk, the history in which it has signed looks the same as the one in which it has not, and there its share is needed.
-[protocol.md](../docs/protocol.md) already counts such a node among the f for that height. The two headers differ only if the node has also computed wrongly, and two certificates would take f + 1 such nodes.
+**Why it is open.** We found no fix that keeps rule S9's purpose, and built none. To a node with an old disk, the history in which it has signed looks the same as the one in which it has not, and there a bare quorum needs its share.
+It could withhold that share and wait for the operator to move the stop, but any restarted node would have to, since none knows that its disk is old. That is [bug 26](bug-26-upgrade-stop.md) again.
+[protocol.md](../docs/protocol.md) already counts such a node among the f for that height. The two headers differ only if the node has also computed wrongly, and two certificates would take f + 1 nodes that do so or lie.
 The simulator's check has been left as it is, so a search can still report this.
 
 **Test.** `a_node_that_was_wrong_at_the_stop_signs_no_second_header_after_a_rewind` is expected to fail.

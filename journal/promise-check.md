@@ -508,3 +508,17 @@ The figures are the slowest 1% of waits in the worst 10 s. **The fixes cost both
 | | b3947f8 | **789; 629; 909** | **1,365; 1,176; 1,482** | 23.8; 23.6; 23.8 |
 | chaos (1,000; 2,000) | 9ec18d6 | 667; 678; 694 | 1,227; 1,254; 1,165 | 22.9; 22.7; 22.7 |
 | | b3947f8 | **5,351; 11,674; 9,842** | **5,354; 11,081; 9,650** | 24.6; 24.8; 24.8 |
+
+### Seeds
+
+| Search | Commit | Result |
+|---|---|---|
+| 1,500 seeds | 4576a27 | passed |
+| 4,000 seeds | d686b7f | one failed: [bug 212](bug-212-second-header-at-a-stop.md) |
+| 2,000 seeds | 351671b | passed |
+| 1,500 of `--unscripted` | 351671b | one failed, 161001162: "node 1 has stopped serving" |
+
+In that seed a write of a checkpoint was slowed by 5 s, and began 2 s before the faults were ended. The node had no memory to spare, so it waited for the write (rule H6), and rightly stopped serving. The search waits for messages that are
+still delayed, but not for such writes, so the fault is the check's. It has been left as it is.
+
+27 of the gauntlet's 28 trials were run at 4185a26, four at a time, at a load average of 25 to 92, and passed. The other, `rush`, needs a quiet machine, and is with [the drills](../docs/drills.md#since-the-fixes).

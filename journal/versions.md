@@ -89,5 +89,5 @@ Streams are as they were. A checkpoint's records are too, but in another order (
 | what a block does | A cell's own messages do not lower what other tenants' are expected to cost (I5) | [192](bug-192-cheap-calls-dilute-an-estimate.md) |
 | what a block does | A manager has the methods `upgrade_from` and `barrier`, which `tess deploy` and `tess admit` need | [184](bug-184-accepted-but-not-run.md) |
 | rows | Table 19 is new. It has the modules that each cell has left | [187](bug-187-leftover-upgrade-handlers.md) |
-| voting | A node that could not read part of its disk starts with one more report, and gives none until it serves (S11). Where f is 0 and its logs are read, it gives one sooner, signed in a namespace of its own. No format changes, nor any vote while disks can be read | [201](bug-201-bad-sector-at-a-start.md) |
+| voting | A node that could not read part of its disk starts with one more report, and gives none until it serves (S11). No format changes, nor any vote while disks can be read | [201](bug-201-bad-sector-at-a-start.md) |
 | voting | A reading of a wrong clock lapses once its node is absent, and a heartbeat of unknown age, or that waited out a silence, gives none (T2). No message changes, nor any vote while clocks agree | [190](bug-190-clocks-of-absent-nodes.md) |

@@ -46,10 +46,6 @@ impl ReadRetries {
         self.failed.clear();
     }
 
-    pub(crate) fn has_failed(&self, read: Read) -> bool {
-        self.failed.iter().any(|(failed, _)| *failed == read)
-    }
-
     pub(crate) fn is_empty(&self) -> bool {
         self.failed.is_empty()
     }
@@ -68,7 +64,7 @@ impl ReadRetries {
 
     pub(crate) fn retried(&mut self, now: Time, read: Read, is_readable: bool, out: &mut Outbox) {
         (self.due, self.is_reading) = (now + RETRY_INTERVAL, false);
-        if !is_readable || !self.has_failed(read) {
+        if !is_readable || self.failed.iter().all(|(failed, _)| *failed != read) {
             return;
         }
         self.forget(read);

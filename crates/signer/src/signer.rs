@@ -16,8 +16,6 @@ use crate::{
 };
 
 const REPORT_NAMESPACE: &[u8] = b"tess/report";
-/// Rule S11. For the report of a node that is doing without part of its disk.
-const UNREAD_REPORT_NAMESPACE: &[u8] = b"tess/unread-report";
 
 /// Signs a node's votes, headers and draws. Each method returns `None` if a rule forbids what it is asked.
 pub struct Signer {
@@ -35,8 +33,6 @@ pub struct Signer {
     durable_stop: Option<Header>,
     /// See [`Signer::set_has_unread`].
     has_unread: bool,
-    /// See [`Signer::set_has_read_logs`].
-    has_read_logs: bool,
 }
 
 enum Stage {
@@ -89,7 +85,6 @@ impl Signer {
             stop: StopRule::start(None),
             durable_stop: None,
             has_unread: false,
-            has_read_logs: false,
         }
     }
 
@@ -123,20 +118,9 @@ impl Signer {
         self.has_unread = has_unread;
     }
 
-    /// Rule S11. Whether none of what could not be read is in the logs, so that no mark or block is missing.
-    pub fn set_has_read_logs(&mut self, has_read_logs: bool) {
-        self.has_read_logs = has_read_logs;
-    }
-
-    /// Rule S11. Whether peers may be given a [`Self::report`]. An unread log may be the only copy of saved calls, and a peer
-    /// with an empty disk would go on without them.
+    /// Rule S11. Whether peers may be given a [`Self::report`].
     pub fn may_report(&self) -> bool {
         !self.has_unread
-            || self.needs_every_node() && self.has_read_logs && matches!(self.stage, Stage::Started(..))
-    }
-
-    fn needs_every_node(&self) -> bool {
-        self.committee.quorum() == self.committee.size
     }
 
     /// Rule S11. Whether too few peers have reported for this node to do without what it could not read.
@@ -154,21 +138,18 @@ impl Signer {
     pub fn report(&self, asker: NodeIndex, nonce: Time) -> RoundReport {
         let round = self.mark().round;
         let message = report_message(&self.committee, asker, nonce, round);
-        let namespace = if self.has_unread { UNREAD_REPORT_NAMESPACE } else { REPORT_NAMESPACE };
-        RoundReport { round, signature: self.voting.sign(namespace, &message) }
+        RoundReport { round, signature: self.voting.sign(REPORT_NAMESPACE, &message) }
     }
 
     /// Rule S6. Keeps a peer's lowest report, if that peer has signed it for this start.
     pub fn hear(&mut self, peer: NodeIndex, RoundReport { round, signature }: RoundReport) {
-        // Rule S11. A node that is doing without part of its disk must not let a second do so.
-        let (committee, takes_unread) = (&self.committee, self.needs_every_node() && !self.has_unread);
+        let committee = &self.committee;
         if let Stage::Starting { mark, own_report, nonce, reports } = &mut self.stage
             && let Some(member) = committee.subnet().member(peer).filter(|_| peer != committee.me)
             && reports.get(&peer).is_none_or(|lowest| round < *lowest)
         {
             let message = report_message(committee, committee.me, *nonce, round);
-            let is_signed = |namespace| member.voting.verify(namespace, &message, &signature);
-            if is_signed(REPORT_NAMESPACE) || takes_unread && is_signed(UNREAD_REPORT_NAMESPACE) {
+            if member.voting.verify(REPORT_NAMESPACE, &message, &signature) {
                 reports.insert(peer, round);
                 own_report.get_or_insert(*mark);
             }

@@ -86,38 +86,6 @@ fn a_report_counts_only_if_that_peer_signed_it_for_this_start_of_this_node() {
     assert!(subnet.signer.try_start(Height(1)));
 }
 
-/// Rule S11.
-#[test]
-fn where_f_is_0_a_node_with_unread_bytes_reports_once_started_and_only_sound_peers_count_it() {
-    let operator = SecretKey::from_seed([1; 32]).public();
-    for nodes in [2, 3, 4] {
-        let (network, identities) = Network::deal([2; 32], operator, 1, nodes, |_| Addresses::default());
-        let network = Arc::new(network);
-        let signer = |node: u8, has_unread| {
-            let mut signer = Signer::new(network.clone(), &identities[usize::from(node)], None, NONCE);
-            signer.set_has_unread(has_unread);
-            signer
-        };
-        let mut first = signer(0, true);
-        (1..nodes)
-            .for_each(|peer| first.hear(NodeIndex(peer), signer(peer, false).report(NodeIndex(0), NONCE)));
-        assert!(!first.may_report());
-        assert!(first.try_start(Height(1)));
-        assert!(!first.may_report());
-        first.set_has_read_logs(true);
-        assert_eq!(first.may_report(), nodes < 4);
-
-        for has_unread in [false, true] {
-            let mut second = signer(1, has_unread);
-            second.hear(NodeIndex(0), first.report(NodeIndex(1), NONCE));
-            if nodes > 2 {
-                second.hear(NodeIndex(2), signer(2, false).report(NodeIndex(1), NONCE));
-            }
-            assert_eq!(second.try_start(Height(1)), nodes < 4 && !has_unread);
-        }
-    }
-}
-
 #[test]
 fn a_vote_needs_a_proof_of_that_very_parent() {
     let (mut subnet, genesis) = (Subnet::started(), Finalized::genesis().notarized());
