@@ -471,7 +471,7 @@ At that commit 1,500 new seeds passed, and so did 400 of `--unscripted` and 200 
 ## A ninth check, on protocol version 9
 
 Twice more, three testers who had written none of the code took the core, the clients and the operator's tools, and others attacked each fix. The first three found bugs 184 to 201.
-The next three, and the attackers, found 204 to 211, and holes in the fixes of 153, 185, 187, 189, 190, 191, 195 and 198. Each bug's page says what was mended. **No round of testers has yet ended without a find.**
+The next three, and the attackers, found 204 to 211, and holes or new bugs in the fixes of 143, 144, 153, 185, 187, 189, 190, 191, 195, 198, 201, 204, 207 and 209. Each bug's page says what was mended. **No round of testers has yet ended without a find.**
 
 The runs of the outside check have their first workloads again, so none is shortened now. No run forked, lost a saved call or gave a wrong certified answer.
 
@@ -496,6 +496,20 @@ The run `costly` showed bug 192 at the first commit. B12, X24, X33, X48, X52 to 
 
 A run of the on-sale with chaos, at 9ec18d6 and a77a760 in turn, was spoiled: its machine was starved by its host, and four of the six runs did not end within the 300 s allowed. Of the other two, the one at 9ec18d6 had holds of 569 ms,
 and the one at a77a760 left 20,118 events unanswered, with no violation.
+
+### After the fixes
+
+Another tester played all 87 runs, and four of the finds' cases, at 351671b, at a load average of 31 to 98. They had 656,000 saved calls and 9,400 faults. **74 were kept.** No run forked, lost a saved call or gave a false read.
+After that commit, only `tess deploy`'s search of histories changed, and one fix of bug 201 was undone, which concerns subnets of under four nodes.
+
+| Failed runs | Cause |
+|---|---|
+| `delay4`, `slow3`, `disks4`; `stuck`; `endless`; `allow3`; `silentgw` | bugs 94; 42 and 107; 70 and 78; 48; 125 |
+| `damage1`, `reads4`, `rare2`; `guard4`, `guard13` | bugs 210; 29, with waits of 6.7 and 5.1 s |
+| `typed0`, `typed1` | the check still wrote the first form of the digest and of `upgrade_from`. Both pass with those two lines changed |
+| `ret1` | the check never sends a call again, though its socket was closed with that advice (bug 208) |
+| `tools` | probably the check's, whose gateway keeps old addresses and whose record ends within that gateway's 60 s |
+| `chaos13b` | one call that never ran had had no word after 63.6 s, when the record ended. A replica waits 60 s (X5), and looks for ended waits every 5 s, where the check allows 2. We count that as kept, and the tester did not |
 
 ### Cost
 
