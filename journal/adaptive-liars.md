@@ -15,7 +15,7 @@ All figures are from a 32-core Xeon VM that was shared with other work. Simulate
 | An attacker that controls the simulator's network | the strongest | cannot run on real nodes, and breaks the assumption of a timely network under which waits are promised |
 | **A record of independent choices, carried out by a wrapper around an honest replica** | a seed can draw it, a search can vary it, and real nodes run the same code | limited to the choices that the record has |
 
-A [strategy](../crates/liar/src/strategy.rs) says who is shown which made-up batches, what the liars' own blocks hold,
+A [strategy](../testing/liar/src/strategy.rs) says who is shown which made-up batches, what the liars' own blocks hold,
 what their heartbeats and opinions claim, what they flood with, and whether each kind of message to each group of honest
 nodes is sent, delayed, withheld, repeated or garbled. The liars choose their victims from what they hear: the slowest,
 the fastest or the best ranked. They hear the same broadcasts, so they need no channel of their own.
@@ -23,7 +23,7 @@ the fastest or the best ranked. They hear the same broadcasts, so they need no c
 ## The simulator charges for work
 
 Each node has a thread for the replica and one for each worker. A turn is charged for its signatures, messages, bytes and
-gas, at [measured prices](../crates/sim/src/costs.rs), and its effects appear when it ends. Each node has a network card of
+gas, at [measured prices](../testing/sim/src/costs.rs), and its effects appear when it ends. Each node has a network card of
 480 Mbit/s, or another speed in a storm. Adaptive liars pay for neither. Charging the real time that a turn took was
 rejected, because a seed would no longer give one history. The price is that a slow data structure does not show: the old
 pool's 256 look-ups for each empty batch were seen only on real nodes, which is why those play the flood too.

@@ -97,8 +97,7 @@ async fn lay_out(cluster: &Cluster, pool: &ConnectionPool) -> Result<()> {
     let tenant = Tenant { name: "bench".into(), owner: owner.public(), quotas: Quotas::default() };
     pool.manager(&operator, SUBNET, TenantId::OPERATOR).admit(TENANT, tenant).await?;
     let manager = pool.manager(&owner, SUBNET, TENANT);
-    let probe =
-        tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/probe"))?;
+    let probe = tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/probe"))?;
     let module = manager.deploy(&probe).await?;
     let args = script(&[Op::Put(b"map".into(), vec![7; 2048])]);
     let creates = (1..=CELLS).map(|number| Create { number, name: None, module, args: args.clone() });

@@ -19,7 +19,7 @@ import { Venue, type ShopFile } from "../src/venue.ts";
 
 const STALE_TRIES_MAX = 30;
 
-/** `gatehouse/drills/src/browsers/plan.rs` writes this. */
+/** `testing/drills/src/browsers/plan.rs` writes this. */
 export interface Plan {
   network: NetworkFile;
   shop: ShopFile;

@@ -26,7 +26,7 @@ pub(crate) struct Neighbour {
 impl Neighbour {
     /// Each of its cells starts by running `init`.
     pub(crate) fn move_in(stage: &Stage, quotas: Quotas, init: &[Op]) -> Result<Self> {
-        let module = gatehouse_onsale::shop::module("probe", "crates/execution/tests/cells/probe")?;
+        let module = gatehouse_onsale::shop::module("probe", "testing/cells/probe")?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
         let pool =

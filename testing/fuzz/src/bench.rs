@@ -19,7 +19,7 @@ use tess_replica::{
 use tess_state::Download;
 
 pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/probe");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe");
     tess_build::build_cell(source).expect("the probe cell builds")
 });
 

@@ -45,10 +45,11 @@ impl fmt::Display for Coverage {
     }
 }
 
-/// The name of every probe in `crates/`. They are read from the sources, so that adding one takes one line.
+/// The name of every probe in `crates/` and `testing/`. They are read from the sources, so that adding one takes one line.
 pub fn declared_probes() -> Vec<String> {
     let mut names = Vec::new();
-    let mut paths = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("..")];
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut paths = vec![root.join("crates"), root.join("testing")];
     while let Some(path) = paths.pop() {
         if let Ok(entries) = fs::read_dir(&path) {
             paths.extend(entries.flatten().map(|entry| entry.path()));

@@ -20,7 +20,7 @@ use crate::{Setup, Sim};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/probe");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe");
     tess_build::build_cell(source).expect("the probe cell builds")
 });
 

@@ -1,4 +1,4 @@
-//! One replica by itself, fed by hand. Whole subnets are tested in `crates/sim`.
+//! One replica by itself, fed by hand. Whole subnets are tested in `testing/sim`.
 
 mod other_subnets;
 mod questions;

@@ -1,4 +1,4 @@
-//! Each part of the transport by itself. Whole subnets are tested in `crates/sim`.
+//! Each part of the transport by itself. Whole subnets are tested in `testing/sim`.
 
 mod endorser;
 mod fixture;

@@ -1,4 +1,4 @@
-//! The story of `crates/sim/tests/sim/lost_batches.rs` on real sockets. Of four nodes one lies, and one is down for a while.
+//! The story of `testing/sim/tests/sim/lost_batches.rs` on real sockets. Of four nodes one lies, and one is down for a while.
 
 use std::io::{self, Write};
 use std::sync::Arc;

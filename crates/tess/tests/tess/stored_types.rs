@@ -278,7 +278,7 @@ async fn nor_is_it_if_the_cell_was_upgraded_and_put_back_while_the_call_was_unde
 }
 
 fn borrower() -> Vec<u8> {
-    tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../execution/tests/cells/borrower")).unwrap()
+    tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/borrower")).unwrap()
 }
 
 /// Bug 156. Each older module is the same but for a few bytes of its description.

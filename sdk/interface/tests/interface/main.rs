@@ -48,7 +48,7 @@ fn nested_arguments_go_both_ways() {
         {"Send": {"to": {"subnet": 1, "tenant": 2, "number": 3}, "method": "add", "args": "09", "tag": 4, "then": ""}},
     ]});
     let bytes = script(&[Op::Spin, Op::Put(vec![0, 0xff], vec![]), Op::Send(call)]);
-    check(&interface("crates/execution/tests/cells/probe").call("run").unwrap().args, json, bytes);
+    check(&interface("testing/cells/probe").call("run").unwrap().args, json, bytes);
 }
 
 #[test]

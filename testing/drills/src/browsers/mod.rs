@@ -164,7 +164,7 @@ fn draw_clients(shop: &Shop, count: usize, standard: &Standard) -> Vec<Vec<Visit
 
 fn start_player(plan: &Path, place: &str, certificate: &Path) -> Result<Player> {
     let mut command = Command::new("node");
-    command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../storefront"));
+    command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../gatehouse/storefront"));
     command.env("NODE_EXTRA_CA_CERTS", certificate);
     Player::start(command.args(["--import", "tsx", "drill/main.ts"]).arg(plan).arg(place))
 }

@@ -84,7 +84,8 @@ pub(super) fn network_file() -> Box<dyn Target> {
 }
 
 pub(super) fn config() -> Box<dyn Target> {
-    let lines = include_str!("../../../node/node.toml").lines().map(|line| line.trim_start_matches("# "));
+    let lines =
+        include_str!("../../../../crates/node/node.toml").lines().map(|line| line.trim_start_matches("# "));
     let settings: Vec<_> = lines.filter(|line| line.starts_with('[') || line.contains(" = ")).collect();
     fixed(vec![settings.join("\n").into(), settings[..3].join("\n").into()], |input| {
         toml::from_slice::<Config>(input).is_ok()

@@ -74,7 +74,7 @@ fn every_ending_comes_out_as_itself() {
 
 #[test]
 fn a_panic_gives_its_message_file_and_line() {
-    let source = include_str!("../../cells/probe/src/lib.rs");
+    let source = include_str!("../../../../../testing/cells/probe/src/lib.rs");
     let line = 1 + source.lines().position(|line| line.contains("panic!")).unwrap();
     let ending = run(&mut Rig::new(&PROBE), &[Op::Panic("14C is gone".into())]);
     assert_trapped(ending, &format!("probe/src/lib.rs:{line}: 14C is gone"));
@@ -165,7 +165,9 @@ fn burning_gas_burns_about_that_much() {
 }
 
 fn scanner() -> Rig {
-    Rig::new(&tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cells/scanner")).unwrap())
+    Rig::new(
+        &tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/scanner")).unwrap(),
+    )
 }
 
 #[test]
