@@ -36,9 +36,30 @@ after each silence. If such a peer's heartbeats are also always over 4 s apart, 
 
 **A second attack** found that this held, with links of 0.7 and 2.3 s, wrong clocks, restarts and pauses.
 
+## Groups that follow each other within seconds
+
+**How it showed.** A node still counted for up to 8 s after it was switched off. On seven real nodes, two clocks went a day ahead and were killed, and a second later two others went ahead.
+Block time jumped by a day, stayed there after all nodes had restarted, and later timers did not fire.
+
+**A wrong argument.** This page said that no wait could end that, since a node that is off looks like one that runs until the wait has passed. That is true of waits. But a node need not
+find out who is off. It can demand proof that the clocks ran *together*, and keep its own clock until it has that.
+
+**Fix (rule `time.at-once`).** Each reading now has an interval in which the clock certainly had that offset. It ends at the moment that the heartbeat echoes, which is before the heartbeat was sent.
+It begins at the arrival, less the time for which the sender says that it has run without a jump. A node leaves its own clock only as far as half of the nodes that it hears, and at least f + 1, share a
+moment. So with at most f wrong at once, one of those clocks was true.
+
+| Option | Verdict |
+|---|---|
+| After the median jumps, demand a second heartbeat from each node of that majority | Not built. It needs no new field, but shows only that a clock was wrong before and after a moment. Two groups that are restarted in turn pass it. It also costs a wrong node a round trip more |
+| **The sender says how long its clock has been steady** | Chosen. Four bytes in a heartbeat. The search runs only on a node whose clock is far from the median |
+| Only intervals, without the lapse of outvoted readings | Not built. Four dead fast clocks beside four live ones look like four dead true clocks beside four live ones. Only the history tells them apart, and in the first case the live fast nodes would never be overruled |
+
+**Tests.** The simulator's `wrong_clocks_that_follow_each_other_closely_do_not_move_block_time` was seen to fail without the fix. `wrong_clocks_that_were_switched_off_a_moment_ago_have_no_say` is no longer expected to fail,
+and also plays the groups that restart in turn.
+
+**Cost.** The second group goes by its own wrong clocks until the first group's readings lapse, so its blocks lose for up to 8 s.
+
 ## Limits
 
-A node counts as running for 4 s after its last heartbeat arrives, and that may have waited for 4 s. So two groups of wrong clocks that are less than 8 s apart can still add up.
-A link that holds heartbeats back for longer, but never falls silent for 4 s, adds its delay to that: it cannot be told from a long one.
-
-No wait can end that: until it has passed, a node that is off looks the same as one that runs, and f + 1 true clocks must be able to overrule the rest. `wrong_clocks_that_were_switched_off_a_moment_ago_have_no_say` is expected to fail.
+A vote does not expire. So if n - f nodes each go by a fast clock at some time *within one round*, they can notarize a block that is dated ahead, though their clocks were never wrong together.
+A node goes by its wrong clock only if it has just started with it, or in the 8 s above, so that takes three such groups in one round. This was reasoned, and not played.

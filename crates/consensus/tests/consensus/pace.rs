@@ -274,6 +274,7 @@ fn liars_cannot_make_a_maker_late_by_telling_only_some_nodes_to_stretch() {
                 let heartbeat = Heartbeat {
                     sent: now,
                     wall: now,
+                    steady_ms: u32::MAX,
                     echoes: Vec::new(),
                     sync_ms: 0,
                     stretch,
@@ -305,6 +306,7 @@ fn liars_alone_can_neither_cause_a_stretch_nor_prevent_one() {
         let heartbeat = Heartbeat {
             sent: net.now,
             wall: net.now,
+            steady_ms: u32::MAX,
             echoes: Vec::new(),
             sync_ms: 0,
             stretch,

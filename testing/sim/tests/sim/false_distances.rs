@@ -111,8 +111,15 @@ impl Attack {
         for _ in 0..if claimed <= 10 * MS { 2 } else { 6 } {
             let (now, stretch, ready_at) = (self.sim.now(), Default::default(), Height::GENESIS);
             let echoes = vec![now + 15 * MS - claimed; 13];
-            let message =
-                Message::Heartbeat(Heartbeat { sent: now, wall: now, echoes, sync_ms: 0, stretch, ready_at });
+            let message = Message::Heartbeat(Heartbeat {
+                sent: now,
+                wall: now,
+                steady_ms: u32::MAX,
+                echoes,
+                sync_ms: 0,
+                stretch,
+                ready_at,
+            });
             LIARS.for_each(|liar| to.clone().for_each(|node| self.tell(liar, node, message.clone())));
             self.sim.run_for(3 * MS);
         }

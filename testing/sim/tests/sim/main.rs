@@ -2,6 +2,7 @@ mod adaptive;
 mod admitted;
 mod after_outages;
 mod attacks;
+mod block_time;
 mod busy_returns;
 mod certificates;
 mod cold_states;

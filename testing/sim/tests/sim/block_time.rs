@@ -1,0 +1,85 @@
+//! Whether block time stays near real time (P14) beside wrong clocks, liars and slow nodes.
+
+use std::time::Duration;
+
+use tess_protocol::Height;
+use tess_sim::{Lane, Setup, Sim, Weather};
+
+use crate::stories::SECOND;
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Bug 190. There are never more than f wrong clocks at once.
+#[test]
+fn wrong_clocks_that_follow_each_other_closely_do_not_move_block_time() {
+    for (nodes, gap_ms) in [(7, 0), (7, 1000), (13, 0), (13, 1000)] {
+        let mut sim = Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() });
+        let (all, f) = (usize::from(nodes), usize::from(nodes - 1) / 3);
+        sim.jump_clock(0..f, 86_400);
+        sim.run_for(8 * SECOND);
+        sim.kill(0..f);
+        sim.run_for(gap_ms * MS);
+
+        sim.jump_clock(f..2 * f, 86_400);
+        sim.run_for(15 * SECOND);
+
+        let time = sim.status(all - 1).unwrap().certificate.unwrap().header.time;
+        let error = Duration::from_micros(time.0.abs_diff(sim.now().0));
+        assert!(error < 2 * SECOND, "P14: block time is {error:?} out, with {nodes} nodes");
+    }
+}
+
+/// Prints how long calls wait on slow subnets: four calls a second for two minutes, on three seeds.
+#[test]
+#[ignore = "a measurement"]
+fn survey_of_slow_subnets() {
+    // Nodes, how many are down, the latency in ms, the loss in 1,000, and a sync in ms.
+    for (nodes, down, latency, loss, sync) in [
+        (7, 0, 15..=15, 0, 0),
+        (7, 0, 400..=400, 0, 0),
+        (7, 2, 900..=900, 0, 0),
+        (7, 0, 2000..=2000, 0, 0),
+        (7, 2, 2000..=2000, 0, 0),
+        (4, 1, 4000..=4000, 0, 0),
+        (7, 0, 100..=2000, 0, 0),
+        (7, 2, 100..=4000, 0, 0),
+        (7, 0, 700..=700, 100, 0),
+        (7, 2, 700..=700, 100, 0),
+        (7, 0, 1500..=1500, 300, 0),
+        (7, 2, 15..=15, 0, 600),
+        (7, 0, 15..=15, 0, 1000),
+        (7, 2, 15..=15, 0, 2000),
+        (7, 2, 700..=700, 0, 1000),
+    ] {
+        let (mut waits, mut failed, mut pause) = (Vec::new(), 0, Duration::ZERO);
+        for seed in 0..3 {
+            let latency_us = latency.start() * 1000..=latency.end() * 1000;
+            let weather = Weather { latency_us, loss_per_mille: loss, ..Weather::default() };
+            let mut sim = Sim::new(Setup { seed, nodes, real_signatures: false, ..Setup::default() });
+            let cell = sim.install_probe(0, 1);
+            sim.calm(weather);
+            sim.kill(0..down);
+            sim.slow(down..usize::from(nodes), Lane::Log, sync * MS);
+            let (mut waiting, mut finalized, mut since) = (Vec::new(), Height::GENESIS, sim.now());
+            for step in 0..800 {
+                if step < 480 {
+                    let client = sim.new_client();
+                    waiting.push((sim.now(), sim.begin_call(&client, cell, "add", &1u64)));
+                }
+                sim.run_for(250 * MS);
+                let done = waiting.extract_if(.., |(_, it)| matches!(it.answer(), Some(Ok(_))));
+                waits.extend(done.map(|(sent, _)| sim.now().since(sent)));
+                pause = pause.max(sim.now().since(since));
+                if sim.status(down).unwrap().finalized > finalized {
+                    (finalized, since) = (sim.status(down).unwrap().finalized, sim.now());
+                }
+            }
+            failed += waiting.len();
+        }
+        let mean = waits.iter().sum::<Duration>() / waits.len().max(1) as u32;
+        println!(
+            "{nodes} nodes, {down} down, {latency:?} ms, loss {loss}, sync {sync}: mean {mean:.2?}, longest {:.1?}, pause {pause:.1?}, {failed} unanswered",
+            waits.iter().max().copied().unwrap_or_default()
+        );
+    }
+}
