@@ -1,120 +1,26 @@
-//! The built-in cell through which a tenant deploys modules, and creates and upgrades cells.
+//! A tenant's methods, which deploy modules, and create and upgrade cells.
 
-use borsh::BorshDeserialize;
 use tess_crypto::Hash;
 use tess_protocol::keys::CellSummary;
-use tess_protocol::limits::{INIT_ARGS_BYTES_MAX, NAME_BYTES_MAX};
-use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN,
-    RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, UPGRADE, UPGRADE_FROM, Upgrade, UpgradeFrom,
-};
-use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, decode, encode, keys};
+use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
+use tess_protocol::manager::{Create, Upgrade};
+use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, encode, keys};
 use tess_routing::layout::{self, row_bytes};
-use tess_routing::{Answer, Body, Slot, WayBack};
+use tess_routing::{Answer, Slot};
 
-use crate::draws;
+use super::{check_name, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
 use crate::world::{StorageLimit, storage_is_full};
 
-const MANAGER_GAS: u64 = 20_000;
 /// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
 const DEPLOYMENT_GAS: u64 = 100_000;
 const DEPLOYED_BYTE_GAS: u64 = 40;
-/// Decoding a manager's arguments.
-const ARGUMENT_BYTE_GAS: u64 = 1;
 /// What a cell's own row counts for in its tenant's storage.
 const CELL_ROW_BYTES: u64 = 128;
 
 impl Runner<'_> {
-    pub(crate) fn manage(&mut self, slot: Slot, body: &Body, way_back: WayBack) {
-        let tenant = self.traffic().id(slot).tenant;
-        self.traffic().charge(tenant, MANAGER_GAS);
-        let answer = match body {
-            Body::Client(call) => self.obey(call),
-            Body::Call { from, method, .. } if method == RANDOM && from.tenant == tenant => {
-                return draws::ask(self.traffic(), slot, way_back);
-            }
-            _ => Err(Failure::UnknownMethod),
-        };
-        self.traffic().answer(slot, way_back, answer.unwrap_or_else(Answer::Failed));
-    }
-
-    fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
-        let tenant = call.cell().tenant;
-        // Routing lets no client through but the owner, who may have been replaced while the call waited.
-        if call.sender() != self.traffic().account(tenant).terms.owner {
-            return Err(invalid("the tenant has a new owner"));
-        }
-        // Rule I7. A manager describes no method.
-        if call.args_type().is_some() {
-            return Err(Failure::other_types());
-        }
-        self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
-        match call.method() {
-            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN if tenant != TenantId::OPERATOR => {
-                Err(invalid(format!("only the operator may call `{}`", call.method())))
-            }
-            ADMIT => self.admit(arguments(call)?),
-            SUSPEND => self.suspend(arguments(call)?),
-            RESUME => self.control(arguments(call)?, |controls| controls.is_suspended = false),
-            LIMIT_MODULES => {
-                let LimitModules { id, modules } = arguments(call)?;
-                self.control(id, |controls| controls.modules = modules)
-            }
-            REALIGN => {
-                let Realign { peer, head } = arguments(call)?;
-                let head = decode(&head).map_err(|_| invalid("that is not the head of a stream"))?;
-                Ok(Answer::Replied(encode(&self.traffic().realign(peer, &head))))
-            }
-            DEPLOY => self.deploy(tenant, call.args()),
-            CREATE => self.create(call, arguments(call)?),
-            UPGRADE => self.upgrade(call, None, true, true, arguments(call)?),
-            UPGRADE_FROM => {
-                let UpgradeFrom { from, may_go_back, may_forget, upgrade } = arguments(call)?;
-                self.upgrade(call, Some(from), may_go_back, may_forget, upgrade)
-            }
-            BARRIER => Ok(Answer::Replied(Vec::new())),
-            SET_PASS_POLICY => {
-                self.traffic().set_pass_policy(call.cell().tenant, arguments(call)?);
-                Ok(Answer::Replied(Vec::new()))
-            }
-            _ => Err(Failure::UnknownMethod),
-        }
-    }
-
-    fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
-        check_name(&tenant.name)?;
-        // Whoever owns that tenant is the operator, so nobody could undo a slip.
-        if id == TenantId::OPERATOR && tenant.owner != self.traffic().account(id).terms.owner {
-            return Err(invalid("tenant 0 is the operator's own, and cannot be given another owner"));
-        }
-        self.traffic().admit_tenant(id, tenant);
-        Ok(Answer::Replied(Vec::new()))
-    }
-
-    /// Rule G9.
-    fn suspend(&mut self, Suspend { id, grace_gas }: Suspend) -> Result<Answer, Failure> {
-        if id == TenantId::OPERATOR {
-            return Err(invalid("the operator cannot be suspended"));
-        }
-        let answer = self.control(id, |controls| controls.is_suspended = true)?;
-        let now = self.traffic().time();
-        let usage = self.traffic().usage_mut(id);
-        (usage.grace_gas, usage.renewed_at) = (grace_gas, now);
-        Ok(answer)
-    }
-
-    fn control(&mut self, id: TenantId, change: impl FnOnce(&mut Controls)) -> Result<Answer, Failure> {
-        let traffic = self.traffic();
-        let account = traffic.router().account(id);
-        let mut controls = account.ok_or_else(|| invalid(format!("there is no tenant {id}")))?.controls;
-        change(&mut controls);
-        traffic.set_controls(id, controls);
-        Ok(Answer::Replied(Vec::new()))
-    }
-
-    fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
+    pub(super) fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
         let traffic = self.traffic();
         traffic.charge(tenant, DEPLOYMENT_GAS + wasm.len() as u64 * DEPLOYED_BYTE_GAS);
         let module = Hash::of(wasm);
@@ -136,7 +42,7 @@ impl Runner<'_> {
         Ok(Answer::Replied(module.0.to_vec()))
     }
 
-    fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
+    pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
         let cell = CellId { number, ..call.cell() };
         let traffic = self.traffic();
@@ -184,7 +90,7 @@ impl Runner<'_> {
     /// The cell's inbox, timers and calls in flight are untouched, and so is its store unless the module has an
     /// `upgrade` handler. One that succeeds counts in `seq`, because a client that reads a cell page by page relies
     /// on the store not changing while `seq` stands still.
-    fn upgrade(
+    pub(super) fn upgrade(
         &mut self,
         call: &SignedCall,
         from: Option<Hash>,
@@ -289,19 +195,4 @@ impl Runner<'_> {
         }
         answer
     }
-}
-
-fn arguments<T: BorshDeserialize>(call: &SignedCall) -> Result<T, Failure> {
-    decode(call.args()).map_err(|_| invalid(format!("those are not the arguments of `{}`", call.method())))
-}
-
-fn check_name(name: &str) -> Result<(), Failure> {
-    match name.len() {
-        1..=NAME_BYTES_MAX => Ok(()),
-        len => Err(invalid(format!("a name has 1 to {NAME_BYTES_MAX} bytes, not {len}"))),
-    }
-}
-
-fn invalid(why: impl Into<String>) -> Failure {
-    Failure::Invalid(why.into())
 }

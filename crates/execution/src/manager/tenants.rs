@@ -1,0 +1,50 @@
+//! The operator's methods, which admit and control tenants and realign streams.
+
+use tess_protocol::manager::{Admit, Controls, Realign, Suspend};
+use tess_protocol::{Failure, TenantId, decode, encode};
+use tess_routing::Answer;
+
+use super::{check_name, invalid};
+use crate::runner::Runner;
+
+impl Runner<'_> {
+    pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
+        check_name(&tenant.name)?;
+        // Whoever owns that tenant is the operator, so nobody could undo a slip.
+        if id == TenantId::OPERATOR && tenant.owner != self.traffic().account(id).terms.owner {
+            return Err(invalid("tenant 0 is the operator's own, and cannot be given another owner"));
+        }
+        self.traffic().admit_tenant(id, tenant);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Rule G9.
+    pub(super) fn suspend(&mut self, Suspend { id, grace_gas }: Suspend) -> Result<Answer, Failure> {
+        if id == TenantId::OPERATOR {
+            return Err(invalid("the operator cannot be suspended"));
+        }
+        let answer = self.control(id, |controls| controls.is_suspended = true)?;
+        let now = self.traffic().time();
+        let usage = self.traffic().usage_mut(id);
+        (usage.grace_gas, usage.renewed_at) = (grace_gas, now);
+        Ok(answer)
+    }
+
+    pub(super) fn control(
+        &mut self,
+        id: TenantId,
+        change: impl FnOnce(&mut Controls),
+    ) -> Result<Answer, Failure> {
+        let traffic = self.traffic();
+        let account = traffic.router().account(id);
+        let mut controls = account.ok_or_else(|| invalid(format!("there is no tenant {id}")))?.controls;
+        change(&mut controls);
+        traffic.set_controls(id, controls);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
+        let head = decode(&head).map_err(|_| invalid("that is not the head of a stream"))?;
+        Ok(Answer::Replied(encode(&self.traffic().realign(peer, &head))))
+    }
+}
