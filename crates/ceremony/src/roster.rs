@@ -73,8 +73,11 @@ impl Roster {
 
     pub fn new(operator: PublicKey, mut entries: Vec<Entry>) -> Result<Self> {
         ensure!(!entries.is_empty(), "it has no nodes");
+        operator.refuse_small_order()?;
         let mut taken = BTreeSet::new();
         for Entry { name, peer, voting, link, .. } in &entries {
+            voting.refuse_small_order()?;
+            link.refuse_small_order()?;
             for claim in [name.clone(), peer.clone(), voting.to_string(), link.to_string()] {
                 ensure!(
                     taken.insert(claim.clone()),

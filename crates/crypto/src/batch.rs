@@ -89,6 +89,9 @@ impl SignatureBatch {
 
     fn all_valid(&self, run: Range<usize>) -> bool {
         let entries = &self.entries[run];
+        if entries.iter().any(|entry| PublicKey(*self.array(entry.start)).has_small_order()) {
+            return false;
+        }
         if entries.len() < EQUATION_ENTRIES_MIN {
             return entries.iter().all(|&entry| self.is_valid(entry));
         }

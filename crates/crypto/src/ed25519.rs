@@ -1,4 +1,5 @@
-//! Ed25519 under the ZIP-215 rules, the only ones where batch and single checks always agree.
+//! Ed25519 under the ZIP-215 rules, the only ones where batch and single checks always agree. Unlike ZIP-215, it
+//! accepts no signature for a key of small order.
 //!
 //! The signed bytes are `varint(len(namespace)) || namespace || message`.
 
@@ -15,8 +16,25 @@ use crate::{memo, stand_in};
 
 const VERIFY: &str = "ed25519 verify";
 
+/// The y coordinates of the eight points of small order, as they are encoded, in two halves each. With p = 2^255 - 19 they
+/// are 0, 1, p - 1, the two of order 8, and p and p + 1, which are second encodings of 0 and 1.
+const SMALL_ORDER_YS: [[u128; 2]; 7] = [
+    [0x00000000000000000000000000000000, 0x00000000000000000000000000000000],
+    [0x01000000000000000000000000000000, 0x00000000000000000000000000000000],
+    [0xecffffffffffffffffffffffffffffff, 0xffffffffffffffffffffffffffffff7f],
+    [0x26e8958fc2b227b045c3f489f2ef98f0, 0xd5dfac05d3c63339b13802886d53fc05],
+    [0xc7176a703d4dd84fba3c0b760d10670f, 0x2a2053fa2c39ccc64ec7fd7792ac037a],
+    [0xedffffffffffffffffffffffffffffff, 0xffffffffffffffffffffffffffffff7f],
+    [0xeeffffffffffffffffffffffffffffff, 0xffffffffffffffffffffffffffffff7f],
+];
+
+/// A key of small order was given where somebody's key is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0} is nobody's key: it is a point of small order. Use one that `tess whoami` or `tess keygen` prints")]
+pub struct SmallOrderKey(pub PublicKey);
+
 bytes_newtype! {
-    /// An Ed25519 public key. Bytes that are not a curve point verify nothing.
+    /// An Ed25519 public key. Bytes that are not a curve point, or are one of small order, verify nothing.
     PublicKey, 32
 }
 
@@ -26,12 +44,27 @@ bytes_newtype! {
 }
 
 impl PublicKey {
+    /// Rule `keys.no-small-order`. For such a key, of which 32 zeros are one, a fixed signature satisfies the verification
+    /// equation on every message. No secret key has it as its public key.
+    pub fn has_small_order(&self) -> bool {
+        const SIGN_OF_X: u128 = 0x80;
+        let (halves, _) = self.0.as_chunks();
+        SMALL_ORDER_YS.contains(&[u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]) & !SIGN_OF_X])
+    }
+
+    pub fn refuse_small_order(self) -> Result<Self, SmallOrderKey> {
+        if self.has_small_order() { Err(SmallOrderKey(self)) } else { Ok(self) }
+    }
+
     #[must_use]
     pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
         meter::count(Operation::Ed25519Verify, 1, || self.verify_uncounted(namespace, message, signature))
     }
 
     fn verify_uncounted(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
+        if self.has_small_order() {
+            return false;
+        }
         if let Some(expected) = stand_in::signature(&self.0, namespace, message) {
             return signature.0 == expected;
         }

@@ -15,5 +15,5 @@ mod stand_in;
 pub mod threshold;
 
 pub use batch::SignatureBatch;
-pub use ed25519::{PublicKey, SecretKey, Signature};
+pub use ed25519::{PublicKey, SecretKey, Signature, SmallOrderKey};
 pub use hash::{Hash, sha256};

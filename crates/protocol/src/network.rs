@@ -91,7 +91,8 @@ impl Network {
         (network, identities)
     }
 
-    /// Checks what the file's syntax cannot: that each subnet's sizes and thresholds fit together.
+    /// Checks what the file's syntax cannot: that each subnet's sizes and thresholds fit together, and that
+    /// no member has a key for which anyone could sign.
     pub fn validate(&self) -> Result<(), Malformed> {
         for (id, subnet) in self.subnets.iter().enumerate() {
             let n = subnet.members.len();
@@ -103,6 +104,9 @@ impl Network {
             let fits = |group: &Group, threshold| group.members.len() == n && group.threshold == threshold;
             if !fits(&subnet.beacon, subnet.faults() + 1) || !fits(&subnet.certifying, subnet.quorum()) {
                 return Err(Malformed(format!("the threshold keys of subnet {id} do not fit its {n} nodes")));
+            }
+            for key in subnet.members.iter().flat_map(|member| [member.voting, member.link]) {
+                key.refuse_small_order().map_err(|why| Malformed(format!("in subnet {id}, {why}")))?;
             }
         }
         Ok(())

@@ -3,7 +3,13 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 use tess_client::{CellReading, Keys};
+use tess_crypto::PublicKey;
 use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
+
+/// Somebody's public key, in hex.
+pub(crate) fn public_key(word: &str) -> Result<PublicKey> {
+    Ok(word.parse::<PublicKey>()?.refuse_small_order()?)
+}
 
 pub(crate) fn methods(interface: &Interface) -> Vec<String> {
     let methods = interface.items.iter().filter_map(|item| match item {

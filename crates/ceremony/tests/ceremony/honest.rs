@@ -73,6 +73,10 @@ fn a_mistake_in_the_roster_is_named() {
     assert!(refusal(&[&ann, &bo]).contains("subnet 0 has 2 nodes"));
     assert!(refusal(&[&ann, &Entry { voting: ann.voting, ..bo }]).contains("of bo is there twice"));
     assert!(refusal(&[&ann, &entry("cy", 2)]).contains("subnet 1 has no nodes"));
+    let zeros = tess_crypto::PublicKey([0; 32]);
+    assert!(refusal(&[&Entry { voting: zeros, ..ann.clone() }]).contains("small order"));
+    assert!(refusal(&[&Entry { link: zeros, ..ann.clone() }]).contains("small order"));
+    assert!(Roster::new(zeros, vec![ann]).unwrap_err().to_string().contains("small order"));
 }
 
 /// Bug 163. The stranger takes all 256 places. The others get in by taking its last one, and not by waiting for its first to time out.

@@ -1,5 +1,5 @@
 //! Two replicas that disagree on one signature fork, so ours must give the verdict of ZIP-215's
-//! reference implementation on the awkward cases, alone and in a batch.
+//! reference implementation on the awkward cases, alone and in a batch. The one exception is a key of small order.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -14,11 +14,17 @@ fn framed(namespace: &[u8], message: &[u8]) -> Vec<u8> {
     [&[namespace.len() as u8], namespace, message].concat()
 }
 
+fn reference_verdict(key: PublicKey, namespace: &[u8], message: &[u8], signature: Signature) -> bool {
+    ed25519_zebra::VerificationKey::try_from(key.0)
+        .and_then(|key| key.verify(&signature.0.into(), &framed(namespace, message)))
+        .is_ok()
+}
+
 #[track_caller]
 fn agreed_verdict(key: PublicKey, namespace: &[u8], message: &[u8], signature: Signature) -> bool {
-    let verdict = ed25519_zebra::VerificationKey::try_from(key.0)
-        .and_then(|key| key.verify(&signature.0.into(), &framed(namespace, message)))
-        .is_ok();
+    let is_small = CompressedEdwardsY(key.0).decompress().is_some_and(|point| point.is_small_order());
+    assert_eq!(key.has_small_order(), is_small, "{key}");
+    let verdict = !is_small && reference_verdict(key, namespace, message, signature);
     assert_eq!(key.verify(namespace, message, &signature), verdict, "alone: {key} {signature}");
 
     let honest = SecretKey::from_seed([1; 32]);
@@ -42,7 +48,7 @@ fn we_sign_the_same_bytes_as_any_other_library() {
 }
 
 #[test]
-fn all_196_pairs_of_small_order_encodings_are_valid() {
+fn all_196_signatures_that_zip_215_accepts_for_keys_of_small_order_are_refused() {
     let beyond_p = |excess: u8| std::array::from_fn(|i| if i == 0 { 0xed + excess } else { 0xff });
     let canonical = EIGHT_TORSION.iter().map(|point| point.compress().0);
     let mut encodings: Vec<[u8; 32]> = canonical.chain((0..19).map(beyond_p)).collect();
@@ -58,7 +64,8 @@ fn all_196_pairs_of_small_order_encodings_are_valid() {
 
     for &key in &encodings {
         for &r in &encodings {
-            assert!(agreed_verdict(PublicKey(key), b"", b"Zcash", signature(r, [0; 32])));
+            assert!(reference_verdict(PublicKey(key), b"", b"Zcash", signature(r, [0; 32])));
+            assert!(!agreed_verdict(PublicKey(key), b"", b"Zcash", signature(r, [0; 32])));
         }
     }
 }

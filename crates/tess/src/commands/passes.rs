@@ -12,6 +12,7 @@ use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
 use crate::Globals;
 use crate::output::{Exit, certified};
 use crate::session::{NOT_ADMITTED, Session, on_each};
+use crate::values::public_key;
 
 /// A pass is valid from this long before it is issued, because a subnet's time may be behind the issuer's clock.
 const BACKDATING: Duration = Duration::from_secs(60);
@@ -22,7 +23,7 @@ pub(crate) enum Action {
     /// Require a pass of every caller of the tenant's cells, on every subnet that has admitted the tenant
     Require {
         /// The public key that signs passes [default: your own]
-        #[arg(long, value_name = "KEY")]
+        #[arg(long, value_name = "KEY", value_parser = public_key)]
         issuer: Option<PublicKey>,
         /// How many calls a second each subnet still takes from all callers without a pass together
         #[arg(long, default_value_t = 0, value_name = "CALLS")]
@@ -36,6 +37,7 @@ pub(crate) enum Action {
     /// Sign a pass with your key, and print it in hex. This does not use the network
     Issue {
         /// The caller's public key, as `tess whoami` prints it
+        #[arg(value_parser = public_key)]
         client: PublicKey,
         /// How long the pass is valid
         #[arg(long, default_value_t = 3600)]
