@@ -32,8 +32,13 @@ pub struct Manager {
 }
 
 impl ConnectionPool {
+    /// Its reads allow any age, so that a slow subnet can still be managed.
     pub fn manager(&self, client: &Client, subnet: SubnetId, tenant: TenantId) -> Manager {
-        Manager { pool: self.clone(), client: client.clone(), cell: CellId::manager(subnet, tenant) }
+        Manager {
+            pool: self.allowing_any_age(),
+            client: client.clone(),
+            cell: CellId::manager(subnet, tenant),
+        }
     }
 }
 

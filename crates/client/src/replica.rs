@@ -10,7 +10,7 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::{Certificate, Height, NodeId, NodeIndex, SubnetId};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::dispatch::{Job, Question, admits};
+use crate::dispatch::{Job, Question};
 use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -68,7 +68,7 @@ impl ConnectionPool {
         ranges: Vec<KeyRange>,
     ) -> Result<Reading, Error> {
         match self.ask(node, Question::Read(at, ranges.clone())).await? {
-            Response::Read(_, Ok(proof)) if !admits(at, proof.certificate.header.height) => {
+            Response::Read(_, Ok(proof)) if !at.admits(proof.certificate.header.height) => {
                 Err(Error::Lie(node, Invalid::Height))
             }
             Response::Read(_, Ok(proof)) => self

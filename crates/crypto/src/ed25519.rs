@@ -30,7 +30,9 @@ const SMALL_ORDER_YS: [[u128; 2]; 7] = [
 
 /// A key of small order was given where somebody's key is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0} is nobody's key: it is a point of small order. Use one that `tess whoami` or `tess keygen` prints")]
+#[error(
+    "{0} is nobody's key: it is a point of small order. Use one that `tess whoami` or `tess keygen` prints"
+)]
 pub struct SmallOrderKey(pub PublicKey);
 
 bytes_newtype! {
@@ -49,7 +51,8 @@ impl PublicKey {
     pub fn has_small_order(&self) -> bool {
         const SIGN_OF_X: u128 = 0x80;
         let (halves, _) = self.0.as_chunks();
-        SMALL_ORDER_YS.contains(&[u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]) & !SIGN_OF_X])
+        SMALL_ORDER_YS
+            .contains(&[u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]) & !SIGN_OF_X])
     }
 
     pub fn refuse_small_order(self) -> Result<Self, SmallOrderKey> {

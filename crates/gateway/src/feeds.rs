@@ -224,8 +224,11 @@ mod tests {
         /// Subscribes an address to a feed, which then brings `updates` proofs of `bytes`.
         fn watch(&mut self, address: u64, feed: u32, updates: usize, bytes: usize) {
             let key = (SessionId { origin: Origin { address, is_named: false }, number: 0 }, feed);
-            let selection =
-                Selection { subnet: SubnetId(0), ranges: vec![KeyRange::only(feed.to_be_bytes())] };
+            let selection = Selection {
+                subnet: SubnetId(0),
+                ranges: vec![KeyRange::only(feed.to_be_bytes())],
+                allows_any_age: false,
+            };
             let selection = self.0.join(&selection, key);
             self.1.insert(key, selection.clone());
             let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: vec![0; bytes].into() };

@@ -238,7 +238,7 @@ impl Service for Gateway {
 impl State {
     fn admit(&mut self, session: SessionId, request: Request) {
         let Some(&Session { subnet, .. }) = self.clients.sessions.get(&session) else { return };
-        let nothing = || Selection { subnet, ranges: Vec::new() };
+        let nothing = || Selection { subnet, ranges: Vec::new(), allows_any_age: true };
         let refusal = match request {
             Request::Call(call) => self.admit_call(session, call, None, None),
             Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass), None),
@@ -316,12 +316,13 @@ impl State {
         // Only a gateway that the operator has named may speak for others.
         let reader = reader.filter(|_| session.origin.is_named).unwrap_or(session.origin.digest());
         self.clients.counters.reads += 1;
-        let kind = if let ReadAt::Newest { min } = at {
+        let kind = if let ReadAt::Newest { min } | ReadAt::AnyAge { min } = at {
             Kind::Shared(Purpose::Read, min)
         } else {
             Kind::Page(at, reader)
         };
-        self.enqueue(session, tag, Selection { subnet, ranges }, kind)
+        let allows_any_age = matches!(at, ReadAt::AnyAge { .. });
+        self.enqueue(session, tag, Selection { subnet, ranges, allows_any_age }, kind)
             .err()
             .map(|why| Response::Read(tag, Err(why)))
     }
@@ -333,7 +334,8 @@ impl State {
         subscription: Subscription,
     ) -> Result<(), Rejection> {
         let Subscription { subnet, height_min, interval_ms, ranges } = subscription;
-        let (permit, selection) = (self.permit(session, subnet, 1)?, Selection { subnet, ranges });
+        let permit = self.permit(session, subnet, 1)?;
+        let selection = Selection { subnet, ranges, allows_any_age: false };
         let terms = (height_min, Duration::from_millis(interval_ms.into()).min(SUBSCRIPTION_HEARTBEAT));
         self.subscriptions.subscribe(clock::now(), (session, tag), &selection, terms)?;
         let kind = Kind::Shared(Purpose::FirstUpdate, height_min);

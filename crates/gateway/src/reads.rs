@@ -176,7 +176,7 @@ mod tests {
         let (network, _) = Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
         let (upstream, _events) = Upstream::new(Arc::new(network), &UpstreamConfig::default()).unwrap();
         let (session, subnet, now) = (SessionId::local(0), SubnetId(0), Instant::now());
-        let selection = Arc::new(Selection { subnet, ranges: Vec::new() });
+        let selection = Arc::new(Selection { subnet, ranges: Vec::new(), allows_any_age: false });
         let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
 
         let answers = [4, 7].map(|seconds| {

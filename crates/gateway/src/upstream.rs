@@ -27,6 +27,8 @@ const FEED_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Selection {
     pub(crate) subnet: SubnetId,
     pub(crate) ranges: Vec<KeyRange>,
+    /// See [`ReadAt::AnyAge`]. The answer to such a read must not be shared with any other.
+    pub(crate) allows_any_age: bool,
 }
 
 /// Something that the pool has to report. Every proof in it has been verified, here or by a trusted gateway.
@@ -130,19 +132,20 @@ impl Upstream {
     /// Reads the newest state for whoever waits for this selection.
     pub(crate) fn fetch(&self, selection: Arc<Selection>, min: Height) {
         let (subnet, ranges) = (selection.subnet, selection.ranges.clone());
+        let at = if selection.allows_any_age { ReadAt::AnyAge { min } } else { ReadAt::Newest { min } };
         let done = self.report(|proof| Event::Fetched(selection, proof));
-        self.reads.order(subnet, Job::Query { client: None, at: ReadAt::Newest { min }, ranges, done });
+        self.reads.order(subnet, Job::Query { client: None, at, ranges, done });
     }
 
     /// Reads nothing, so as to learn the subnet's newest height.
     pub(crate) fn probe(&self, subnet: SubnetId) {
-        self.reads.read_then(None, subnet, Vec::new(), drop);
+        self.reads.allowing_any_age().read_then(None, subnet, Vec::new(), drop);
     }
 
     /// Reads rows for the gateway's own use. A failure is not reported, since they are soon read again.
     pub(crate) fn read_tenants(&self, subnet: SubnetId, ranges: Vec<KeyRange>) {
         let events = self.events.clone();
-        self.reads.read_then(None, subnet, ranges, move |reading| {
+        self.reads.allowing_any_age().read_then(None, subnet, ranges, move |reading| {
             if let Ok(Reading { pages, .. }) = reading {
                 _ = events.send(Event::Tenants(subnet, pages));
             }
@@ -154,7 +157,7 @@ impl Upstream {
         &self,
         number: u64,
         tag: Tag,
-        Selection { subnet, ranges }: Selection,
+        Selection { subnet, ranges, .. }: Selection,
         at: ReadAt,
         reader: u16,
     ) {

@@ -69,7 +69,7 @@ pub struct Query {
     pub ranges: Vec<KeyRange>,
 }
 
-/// The height at which a [`Query`] is answered.
+/// The height at which a [`Query`] is answered. A replica whose newest state is over 5 s old refuses `Newest` and `Retained`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadAt {
     /// The newest certified height, which must be at least `min`.
@@ -78,6 +78,19 @@ pub enum ReadAt {
     Retained { min: Height },
     /// A height at which this replica has answered [`ReadAt::Retained`].
     Exactly(Height),
+    /// As `Newest`, but answered whenever the replica takes calls. On a slow subnet the state may then be over 5 s old.
+    /// It is for what a call needs first, such as a nonce or a module.
+    AnyAge { min: Height },
+}
+
+impl ReadAt {
+    /// Whether an answer at this height is one that was asked for.
+    pub fn admits(self, height: Height) -> bool {
+        match self {
+            Self::Newest { min } | Self::Retained { min } | Self::AnyAge { min } => height >= min,
+            Self::Exactly(exact) => height == exact,
+        }
+    }
 }
 
 /// Key ranges that are proved to a client whenever they change, and every
@@ -125,7 +138,9 @@ pub enum Rejection {
     NonceEarly { next: Nonce },
     #[error("there is no capacity just now, so it was not accepted; send it again later")]
     Overloaded,
-    #[error("this replica is catching up, or its subnet has no quorum; send it again later or elsewhere")]
+    #[error(
+        "this replica is catching up, or its subnet is very slow or has no quorum; send it again later or elsewhere"
+    )]
     Unavailable,
     #[error("this replica is at height {at}, but you have seen {seen}; nothing was read; try another")]
     Stale { at: Height, seen: Height },

@@ -239,7 +239,7 @@ export class Cell<S extends Shape = Shape> {
     return { stamp, isStale, seq, values, cursor: next && { key: next[0], height: stamp.height } };
   }
 
-  async read<T extends unknown[]>(views: [...Views<T>], options?: WaitOptions): Promise<Seen<T>> {
+  async read<T extends unknown[]>(views: [...Views<T>], options?: ReadOptions): Promise<Seen<T>> {
     const copies = copiesOf(views);
     return seen<T>(copies, await this.#read(copies, options));
   }
@@ -292,7 +292,7 @@ export class Cell<S extends Shape = Shape> {
     const declared = this.#declared("call", method);
     const module = this.#current
       ? this.#modules.newest(this.id)
-      : (await this.client.readCell(this.id, [], { signal })).module;
+      : (await this.client.readCell(this.id, [], { signal, at: "anyAge" })).module;
     if (module) await this.#modules.check(this.id, module, [declared], { signal }, this.#current);
     return this.#modules.declaredBy(module, declared);
   }
@@ -306,7 +306,7 @@ export class Cell<S extends Shape = Shape> {
   ): Promise<void> {
     const declared = this.#declared("call", method);
     if (this.#modules.canDecode(declared, part, digest)) return;
-    const { module } = await this.client.readCell(this.id, [], { signal });
+    const { module } = await this.client.readCell(this.id, [], { signal, at: "anyAge" });
     await this.#modules.check(this.id, module, [declared], { signal });
     if (!this.#modules.canDecode(declared, part, digest))
       throw new Error(`the ${part} is of another type than this program knows`);

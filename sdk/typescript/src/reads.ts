@@ -187,9 +187,9 @@ export class Query extends FreshRequest<Read> {
     context: Context,
     subnet: number,
     ranges: Selection[],
-    private readonly at: "Newest" | "Retained",
+    private readonly at: "Newest" | "Retained" | "AnyAge",
   ) {
-    super(context, subnet, ranges, at === "Newest" ? "read" : "page");
+    super(context, subnet, ranges, at === "Retained" ? "page" : "read");
   }
 
   protected message(source: Source): Message {

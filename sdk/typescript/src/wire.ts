@@ -10,7 +10,7 @@ const [CALL, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE] = [0, 4, 5, 6, 7];
 /** The bit of a range's first length which says that limits follow the range. */
 const HAS_LIMITS = 2 ** 31;
 const NO_LIMIT = 2 ** 32 - 1;
-const READ_AT = ["Newest", "Retained", "Exactly"] as const;
+const READ_AT = ["Newest", "Retained", "Exactly", "AnyAge"] as const;
 
 const FAILURES = [
   "Busy",

@@ -49,7 +49,10 @@ impl Interceptor for RogueGateway {
             _ if request.call().is_some() && self.lie.get() == Some(Lie::Swallow) => {
                 return None;
             }
-            Request::Query(tag, Query { subnet, at: ReadAt::Newest { min }, ranges }) => self
+            Request::Query(
+                tag,
+                Query { subnet, at: ReadAt::Newest { min } | ReadAt::AnyAge { min }, ranges },
+            ) => self
                 .old_proof(session, *tag, (*subnet, ranges.clone()), *min)
                 .map(|old| Response::Read(*tag, Ok(old))),
             Request::Subscribe(tag, Subscription { subnet, height_min, ranges, .. }) => self

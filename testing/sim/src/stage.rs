@@ -139,6 +139,18 @@ impl Sim {
         ticket
     }
 
+    /// Asks one node of the subnet once, and gives its response as it came.
+    pub fn begin_query_at(
+        &mut self,
+        node: tess_protocol::NodeId,
+        at: ReadAt,
+    ) -> Ticket<tess_protocol::api::Response> {
+        let (ticket, done) = Ticket::new();
+        let question = tess_client::dispatch::Question::Read(at, Vec::new());
+        self.submit(node.subnet, Job::Ask { replica: Some(node.index), question, done });
+        ticket
+    }
+
     pub fn read<R: BorshDeserialize>(&mut self, cell: CellId, key: &[u8]) -> Option<R> {
         // Long enough for the dispatcher to insist on every height that it has seen so far.
         self.run_for(Duration::from_millis(500));

@@ -50,6 +50,19 @@ pub enum Job {
 }
 
 impl Job {
+    /// The same job, except that a read of the newest state allows any age.
+    pub(crate) fn allowing_any_age(self) -> Self {
+        match self {
+            Self::Read { client, ranges, done } => {
+                Self::Query { client, at: ReadAt::AnyAge { min: Height::GENESIS }, ranges, done }
+            }
+            Self::Query { client, at: ReadAt::Newest { min }, ranges, done } => {
+                Self::Query { client, at: ReadAt::AnyAge { min }, ranges, done }
+            }
+            other => other,
+        }
+    }
+
     pub(crate) fn fail(self, error: Error) {
         match self {
             Self::Call { done, .. } | Self::Resend { done, .. } => done(Err(error)),
@@ -299,7 +312,9 @@ impl Work {
         let of = |user: PublicKey| u64::from_le_bytes(std::array::from_fn(|index| user.0[index]));
         match self {
             Self::Call { call, .. } => Some(of(call.sender()) ^ scramble(call.cell().number.into())),
-            Self::Read { client: Some(client), at: ReadAt::Newest { .. }, .. } => Some(of(client.public())),
+            Self::Read {
+                client: Some(client), at: ReadAt::Newest { .. } | ReadAt::AnyAge { .. }, ..
+            } => Some(of(client.public())),
             _ => None,
         }
     }
@@ -310,14 +325,7 @@ pub(super) fn at_least(at: ReadAt, floor: Height) -> ReadAt {
     match at {
         ReadAt::Newest { min } => ReadAt::Newest { min: min.max(floor) },
         ReadAt::Retained { min } => ReadAt::Retained { min: min.max(floor) },
+        ReadAt::AnyAge { min } => ReadAt::AnyAge { min: min.max(floor) },
         ReadAt::Exactly(_) => at,
-    }
-}
-
-/// Whether an answer at this height is one that was asked for.
-pub(crate) fn admits(at: ReadAt, height: Height) -> bool {
-    match at {
-        ReadAt::Newest { min } | ReadAt::Retained { min } => height >= min,
-        ReadAt::Exactly(exact) => height == exact,
     }
 }

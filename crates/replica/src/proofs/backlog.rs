@@ -125,7 +125,7 @@ impl Backlog {
 /// The height that must be certified before a read can be answered.
 pub(super) fn height_min(at: ReadAt) -> Height {
     match at {
-        ReadAt::Newest { min } | ReadAt::Retained { min } => min,
+        ReadAt::Newest { min } | ReadAt::Retained { min } | ReadAt::AnyAge { min } => min,
         ReadAt::Exactly(_) => Height::GENESIS,
     }
 }

@@ -155,10 +155,15 @@ impl ProofServer {
         self.progress.certificate.map_or(Height::GENESIS, |certificate| certificate.header.height)
     }
 
-    fn serves(&self, now: Time, ranges: &[KeyRange]) -> bool {
+    /// Rule `reads.fresh`. Whoever asks for a later page has chosen its height, and so its age.
+    fn serves(&self, now: Time, at: ReadAt, ranges: &[KeyRange]) -> bool {
+        let until = match at {
+            ReadAt::Newest { .. } | ReadAt::Retained { .. } => self.progress.fresh_until,
+            ReadAt::Exactly(_) | ReadAt::AnyAge { .. } => self.progress.serving_until,
+        };
         let is_operators =
             self.progress.serves_operator && ranges == std::slice::from_ref(&self.operator_nonce);
-        now < self.progress.serving_until || is_operators
+        now < until || is_operators
     }
 
     /// Changes a connection's backlog. Every change goes through here, which keeps the totals, the queues and the timers true.
@@ -238,7 +243,8 @@ impl ProofServer {
                     // A gateway's connection carries a crowd, so only its share of the memory bounds it.
                     backlog.subscriptions.len() >= CONNECTION_SUBSCRIPTIONS_MAX && !connection.origin.is_named
                 });
-                let checked = self.check(now, asked.subnet, asked.height_min, &asked.ranges);
+                let at = ReadAt::Newest { min: asked.height_min };
+                let checked = self.check(now, asked.subnet, at, &asked.ranges);
                 match checked.and(if is_full { Err(Rejection::Overloaded) } else { Ok(()) }) {
                     Ok(()) => self.update(connection, |it| {
                         it.subscriptions.insert(now, now + HEIGHT_TIMEOUT, tag, asked)
@@ -260,17 +266,18 @@ impl ProofServer {
         reader: u16,
     ) {
         self.counts.reads += 1;
-        if let Err(why) = self.check(now, subnet, height_min(at), &ranges) {
+        if let Err(why) = self.check(now, subnet, at, &ranges) {
             return self.refuse(connection, Response::Read(tag, Err(why)));
         }
         let until = (height_min(at) > self.certified()).then_some(now + HEIGHT_TIMEOUT);
         self.update(connection, |backlog| backlog.push_read(PendingRead { tag, at, reader, ranges }, until));
     }
 
-    fn check(&self, now: Time, subnet: SubnetId, seen: Height, ranges: &[KeyRange]) -> Result<(), Rejection> {
+    fn check(&self, now: Time, subnet: SubnetId, at: ReadAt, ranges: &[KeyRange]) -> Result<(), Rejection> {
+        let seen = height_min(at);
         if subnet != self.subnet {
             Err(Rejection::WrongSubnet(self.subnet))
-        } else if !self.serves(now, ranges) {
+        } else if !self.serves(now, at, ranges) {
             Err(Rejection::Unavailable)
         } else if api::is_too_large(ranges) {
             Err(Rejection::ReadTooLarge)
@@ -337,7 +344,7 @@ impl ProofServer {
             self.closing.extend(proof.is_none().then_some(connection));
             return proof.map(Response::Outcomes);
         }
-        let serving = self.current(prover).filter(|_| now < self.progress.serving_until);
+        let serving = self.current(prover).filter(|_| now < self.progress.fresh_until);
         let (read, update) = self.update(connection, |backlog| {
             let prefers_sweep = backlog.last_served_read && backlog.subscriptions.is_sweeping();
             let read = if prefers_sweep { None } else { backlog.pop_read() };
@@ -349,7 +356,7 @@ impl ProofServer {
     }
 
     /// The certificate that reads are answered under. If the newest one's state has been freed (rule H7), an older one is held,
-    /// of whose age `serving_until` says nothing.
+    /// of whose age the [`Progress`] says nothing.
     fn current(&self, prover: &Prover) -> Option<Certificate> {
         prover.newest.filter(|it| it.header.height >= self.certified())
     }
@@ -362,12 +369,13 @@ impl ProofServer {
         read: PendingRead,
         prover: &mut Prover,
     ) -> Option<Response> {
-        let certificate = match (self.current(prover).filter(|_| self.serves(now, &read.ranges)), read.at) {
+        let current = self.current(prover).filter(|_| self.serves(now, read.at, &read.ranges));
+        let certificate = match (current, read.at) {
             (None, _) => Err(Rejection::Unavailable),
             (Some(newest), at) if newest.header.height < height_min(at) => {
                 Err(Rejection::Stale { at: newest.header.height, seen: height_min(at) })
             }
-            (Some(newest), ReadAt::Newest { .. }) => Ok(newest),
+            (Some(newest), ReadAt::Newest { .. } | ReadAt::AnyAge { .. }) => Ok(newest),
             (Some(newest), ReadAt::Exactly(height)) => {
                 let found = Some(newest).filter(|it| it.header.height == height).or(self.retained.renew(
                     now,

@@ -104,8 +104,9 @@ impl Fixture {
 
     fn notice(&mut self, certificate: Option<Certificate>, outcomes: Vec<(ConnectionId, ChunkId)>) {
         let serving_until = self.now + Duration::from_secs(60);
-        let notice =
-            Notice { progress: Progress { certificate, serving_until, serves_operator: true }, outcomes };
+        let progress =
+            Progress { certificate, serving_until, fresh_until: serving_until, serves_operator: true };
+        let notice = Notice { progress, outcomes };
         self.server.handle(self.now, ProofInput::Notice(notice));
     }
 

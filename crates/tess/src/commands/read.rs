@@ -21,15 +21,19 @@ pub(crate) struct Args {
     /// Read the keys that start with these bytes, as bytes, whatever the cell's interface says
     #[arg(long, conflicts_with = "item", value_name = "PREFIX")]
     hex: Option<String>,
+    /// Accept a state that is over 5 s old, which is all that a very slow subnet has. The answer must fit in 128 KiB
+    #[arg(long)]
+    any_age: bool,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let cell = session.cell(&args.cell).await?;
+    let pool = if args.any_age { session.pool.allowing_any_age() } else { session.pool.clone() };
 
     let (reading, value) = if let Some(prefix) = args.hex {
         let prefix = hex::decode(prefix).context("--hex takes hex digits")?;
-        let reading = session.pool.read_cell(&session.client, cell, &[Keys::Prefix(&prefix)]).await?;
+        let reading = pool.read_cell(&session.client, cell, &[Keys::Prefix(&prefix)]).await?;
         let entries =
             reading.entries.iter().map(|(key, value)| (hex::encode(key), hex::encode(value).into()));
         let value = Value::Object(entries.collect());
@@ -39,7 +43,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         loop {
             let interface = session.interface(cell, &module).await?;
             let selection = Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?;
-            let reading = session.pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
+            let reading = pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
             // Another module's interface could give the same bytes another meaning.
             if reading.summary.module == module {
                 let value = selection.show(&reading);

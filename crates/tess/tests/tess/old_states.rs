@@ -149,7 +149,10 @@ impl Liar {
     fn answer(&self, request: &Request) -> Option<Response> {
         match request {
             Request::Certificate(tag, None) => Some(Response::Certificate(*tag, Some(self.old.certificate))),
-            Request::Query(tag, Query { at: ReadAt::Newest { min }, ranges, .. }) => {
+            Request::Query(
+                tag,
+                Query { at: ReadAt::Newest { min } | ReadAt::AnyAge { min }, ranges, .. },
+            ) => {
                 let subnet = self.old.certificate.header.subnet;
                 let pages = self.verifier.reading(subnet, &self.old, ranges).ok()?.pages;
                 let can_lie = *min <= self.old.certificate.header.height

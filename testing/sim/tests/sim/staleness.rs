@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tess_consensus::{Heartbeat, Message};
-use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height, NodeIndex};
+use tess_protocol::api::{Phase, ReadAt, Rejection, Response};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, Height, NodeIndex, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Setup, Sim};
 
@@ -13,6 +14,7 @@ use crate::stories::{SECOND, add, comes_back};
 const MS: Duration = Duration::from_millis(1);
 /// A reading of the others' clocks may be a few milliseconds off.
 const AGE_MAX: Duration = Duration::from_millis(5010);
+const NEWEST: ReadAt = ReadAt::Newest { min: Height::GENESIS };
 
 fn subnet(nodes: u8) -> (Sim, CellId) {
     let mut sim = Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() });
@@ -30,6 +32,18 @@ fn oldest_served(sim: &mut Sim, node: usize, mut each_step: impl FnMut(&mut Sim)
         Some(sim.now().since(status.certificate?.header.time))
     });
     ages.max().unwrap_or_default()
+}
+
+/// Asks node 0 for a read 300 times in 30 s or more. Returns each refusal, or the state's true age when it was asked for.
+fn ages_read(sim: &mut Sim, at: ReadAt) -> Vec<Result<Duration, Rejection>> {
+    let node = sim.status(0).unwrap().node;
+    let read = |_| {
+        sim.run_for(100 * MS);
+        let (asked, read) = (sim.now(), sim.begin_query_at(node, at));
+        let Response::Read(_, answer) = sim.wait(&read) else { panic!("that is no answer to a read") };
+        answer.map(|proof| asked.since(proof.certificate.header.time))
+    };
+    (0..300).map(read).collect()
 }
 
 #[test]
@@ -117,40 +131,45 @@ fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_sta
         add(&mut sim, cell, 1);
         assert_eq!(sim.read::<u64>(cell, b"count"), Some(2));
 
-        for _ in 0..300 {
-            sim.run_for(100 * MS);
-            let limit = sim.metric(0, "tess_stale_after_microseconds");
-            assert_eq!(limit, 5_000_000, "with messages of {delay_ms} ms and syncs of {sync_ms} ms");
-        }
+        let oldest = ages_read(&mut sim, NEWEST).into_iter().flatten().max().unwrap();
+        assert!(oldest < AGE_MAX, "{oldest:?} with messages of {delay_ms} ms and syncs of {sync_ms} ms");
     }
 }
 
-#[test]
-fn one_that_cannot_still_answers_reads() {
+/// No certificate of this subnet is ever under 5 s old. It has answered two calls.
+fn very_slow_subnet() -> (Sim, CellId) {
     let (mut sim, cell) = subnet(4);
     sim.delay(0..4, 2 * SECOND);
     sim.run_for(60 * SECOND);
     add(&mut sim, cell, 1);
-
-    assert_eq!(sim.read::<u64>(cell, b"count"), Some(2));
+    (sim, cell)
 }
 
-/// Bug 94. Here no certificate is ever under 5 s old, so a replica must serve older states or none.
 #[test]
-#[should_panic(expected = "a slow subnet serves old states")]
+fn a_subnet_that_has_no_state_under_5_s_old_answers_reads_that_allow_any_age() {
+    let (mut sim, cell) = very_slow_subnet();
+    sim.run_for(500 * MS);
+
+    let count = vec![KeyRange::only(keys::cell_data(cell, b"count"))];
+    let read = sim.begin_query(cell.subnet, ReadAt::AnyAge { min: Height::GENESIS }, count);
+
+    assert_eq!(sim.wait(&read).pages[0].entries[0].1, encode(&2u64));
+}
+
+/// Bug 94.
+#[test]
 fn a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old() {
-    let (mut sim, cell) = subnet(4);
-    sim.delay(0..4, 2 * SECOND);
-    sim.run_for(60 * SECOND);
-    add(&mut sim, cell, 1);
-    let mut youngest = Duration::MAX;
+    let (mut sim, _) = very_slow_subnet();
 
-    let age = oldest_served(&mut sim, 0, |sim| {
-        youngest = youngest.min(sim.now().since(sim.status(0).unwrap().certificate.unwrap().header.time));
-    });
-
+    let ages = ages_read(&mut sim, ReadAt::AnyAge { min: Height::GENESIS });
+    let youngest = ages.into_iter().map(Result::unwrap).min().unwrap();
     assert!(youngest > AGE_MAX, "the subnet is not slow enough: a certificate took {youngest:?}");
-    assert!(age < AGE_MAX, "a slow subnet serves old states: {youngest:?} to {age:?}");
+
+    for at in [NEWEST, ReadAt::Retained { min: Height::GENESIS }] {
+        for age in ages_read(&mut sim, at) {
+            assert_eq!(age, Err(Rejection::Unavailable), "a slow subnet serves old states");
+        }
+    }
 }
 
 /// Nodes 0 to 3 say that their messages and their syncs take a minute.

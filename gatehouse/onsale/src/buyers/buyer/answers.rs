@@ -115,10 +115,7 @@ impl Buyer {
             return Ok(());
         };
         let (at, ranges) = read.query(&attempt);
-        let is_as_asked = match at {
-            ReadAt::Newest { min } | ReadAt::Retained { min } => header.height >= min,
-            ReadAt::Exactly(height) => header.height == height,
-        };
+        let is_as_asked = at.admits(header.height);
         if !is_as_asked {
             return Err(Invalid::Height);
         }

@@ -187,7 +187,9 @@ fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
             Action::Connect(source) => buyer.opened(&mut cx, source),
             Action::Send(source, api::Request::Query(tag, Query { at, ranges, .. })) => {
                 let height = match at {
-                    ReadAt::Newest { min } | ReadAt::Retained { min } => min.0.max(1),
+                    ReadAt::Newest { min } | ReadAt::Retained { min } | ReadAt::AnyAge { min } => {
+                        min.0.max(1)
+                    }
                     ReadAt::Exactly(height) => {
                         scene.client.see(CELL.subnet, Height(2));
                         height.0
