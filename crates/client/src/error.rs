@@ -76,6 +76,10 @@ pub enum Trouble {
     Silence,
     #[error("no replica sent all the pages in that time")]
     SlowPages,
+    #[error(
+        "the cell changed while its pages came, and this client saw a newer height meanwhile; read less, or use a cursor"
+    )]
+    Overtaken,
     #[error("subnet {0} shows no state from after this command began")]
     OldState(SubnetId),
     #[error("replica {0} cannot be reached")]

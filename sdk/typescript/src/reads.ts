@@ -6,6 +6,7 @@ import { HedgedRequest, type HedgingContext, type Message } from "./hedging.ts";
 import type { Awaited } from "./limits.ts";
 import type { Memory } from "./memory.ts";
 import type { Proof, Stamp, Verifier } from "./proof.ts";
+import type { ReadPriority } from "./read-priority.ts";
 import type { Source } from "./sources.ts";
 import {
   encodeQuery,
@@ -40,6 +41,7 @@ export interface Context extends HedgingContext {
   verifier: Verifier;
   freshness: Freshness;
   memory: Memory;
+  priority: ReadPriority;
 }
 
 /** A request for some ranges of one subnet's state. */
@@ -103,7 +105,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
 
   protected abstract accept(source: Source, read: Read): void;
 
-  /** Rule F9. Whether the user is given this answer, and so has seen its height. */
+  /** Whether the user is given this answer, and so has seen its height. */
   protected abstract isShown(read: Read): boolean;
 
   protected get seen(): number {
@@ -179,7 +181,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
 
 /** One read of the newest state. With `Retained`, its source keeps the height for further pages. */
 export class Query extends FreshRequest<Read> {
-  /** Whether it begins one try at a long read, which may be given up for another. */
+  /** Whether it is part of one try at a long read, which may be given up for another. */
   isOneTry = false;
   readonly #madeMs = performance.now();
 
@@ -295,6 +297,8 @@ export class Subscription extends FreshRequest<never> {
         const [atMs, waitMs] = [performance.now(), newest ? undefined : this.waitMsAt(source)];
         newest = proof;
         return (verified = verified.then(async () => {
+          const longRead = this.context.priority.wait(this.subnet);
+          if (longRead && proof === newest) await longRead;
           if (proof !== newest || !this.hasTried(source)) return;
           this.judge({ source, read: await this.verify(proof, asked, waitMs), atMs }, heightMin, atMs);
         }));

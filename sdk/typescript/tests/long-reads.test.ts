@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { sized } from "../src/borsh.ts";
 import { join, littleEndian } from "../src/bytes.ts";
 import { Cell, Client, keys, parseCell, under, type Entry } from "../src/index.ts";
@@ -12,7 +13,7 @@ const PREFIX = keys.stored(CELL);
 const RANGES = [under(PREFIX)];
 
 /** A cell of two pages, all of whose values are its `seq`. `onLaterPage` is asked before each second page whether to send it, and anything after it. */
-async function subnet(t: TestContext, onLaterPage: () => boolean) {
+async function subnet(t: TestContext, onLaterPage: () => boolean | Promise<boolean>) {
   const states: { witness: ReturnType<typeof largeState>; certificate: Uint8Array }[] = [];
   const certify = (seq: number) => {
     const row = { key: keys.row(CELL), value: join(littleEndian(seq, 8), new Uint8Array(32)) };
@@ -21,7 +22,7 @@ async function subnet(t: TestContext, onLaterPage: () => boolean) {
   };
   const subscribers: (() => void)[] = [];
   let isSilent = false;
-  const serve = (asked: Asked) => {
+  const serve = async (asked: Asked) => {
     if (asked.kind === "call") return;
     const [from = 0] = asked.start.subarray(PREFIX.length);
     const answer = () => {
@@ -29,7 +30,7 @@ async function subnet(t: TestContext, onLaterPage: () => boolean) {
       asked.answer(join(certificate, sized(witness(from, from + 8))));
     };
     if (asked.kind === "subscription") subscribers.push(answer);
-    isSilent ||= asked.at === 2 && !onLaterPage();
+    if (!isSilent && asked.at === 2 && !(await onLaterPage())) isSilent = true;
     if (!isSilent) answer();
   };
   certify(0);
@@ -46,7 +47,7 @@ async function subnet(t: TestContext, onLaterPage: () => boolean) {
 for (const [name, seqAfter] of [
   ["of a cell that has run nothing", () => 0],
   ["once, by the user's own call", (tries: number) => (tries === 1 ? 1 : undefined)],
-  ["every time", (tries: number) => tries],
+  ["five times in a row", (tries: number) => (tries <= 5 ? tries : undefined)],
 ] as const)
   for (const kind of ["read", "watch"])
     test(`a long ${kind} does not give an older state as the present one, though it is overtaken ${name}`, async (t) => {
@@ -68,9 +69,38 @@ for (const [name, seqAfter] of [
         read.ranges[0].map(({ value }: { value: Uint8Array }) => value[0]),
         Array(16).fill(read.seq),
       );
-      assert.equal(read.isStale, read.stamp.height < client.seen(0));
-      assert(read.isStale || read.seq === seq);
+      assert.deepEqual([read.isStale, read.stamp.height, read.seq], [false, client.seen(0), seq]);
     });
+
+for (const kind of ["read", "watch"])
+  test(`a long ${kind} that is overtaken every time gives nothing`, async (t) => {
+    let seq = 0;
+    const stop = new AbortController();
+    const { client, certify } = await subnet(t, () => {
+      client.see(0, certify(++seq));
+      if (seq === 8) stop.abort();
+      return true;
+    });
+
+    if (kind === "read") await assert.rejects(client.readCell(CELL, RANGES, stop), /saw a newer height/);
+    else assert.equal((await client.watch(CELL, RANGES, stop).next()).done, true);
+  });
+
+test("a long read of a busy cell ends though its user reads a newer height during every try", async (t) => {
+  let seq = 0;
+  const shortReads: Promise<unknown>[] = [];
+  const { client, certify, patient } = await subnet(t, async () => {
+    certify(++seq);
+    shortReads.push(client.readCell(CELL, [], patient));
+    await Promise.race([shortReads.at(-1), sleep(1000)]);
+    return true;
+  });
+
+  const read = await client.readCell(CELL, RANGES, patient);
+
+  assert.deepEqual([read.isStale, read.stamp.height], [false, client.seen(0)]);
+  await Promise.all(shortReads);
+});
 
 test("a long watch of a busy cell is not overtaken by its own updates", async (t) => {
   let seq = 0;

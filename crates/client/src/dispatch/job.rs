@@ -50,6 +50,17 @@ pub enum Job {
 }
 
 impl Job {
+    /// The user who will have seen the height of this job's one answer.
+    pub(crate) fn client(&self) -> Option<&Client> {
+        match self {
+            Self::Call { client, .. } | Self::Resend { client, .. } | Self::Retain { client, .. } => {
+                Some(client)
+            }
+            Self::Read { client, .. } | Self::Query { client, .. } => client.as_ref(),
+            _ => None,
+        }
+    }
+
     /// The same job, except that a read of the newest state allows any age.
     pub(crate) fn allowing_any_age(self) -> Self {
         match self {

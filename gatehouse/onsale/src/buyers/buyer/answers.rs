@@ -161,7 +161,7 @@ impl Buyer {
                     self.restart(cx, index);
                 }
             }
-            // Rule F9. Only a whole read counts as seen, or two long ones could overtake each other for ever.
+            // Rule `reads.never-overtaken`. Only a whole read counts as seen, or two long ones could overtake each other for ever.
             Ok((whole, _)) if !self.client.see(cell.subnet, whole.certificate.header.height) => {
                 read.made = cx.now;
                 self.restart(cx, index);

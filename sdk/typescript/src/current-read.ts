@@ -1,0 +1,86 @@
+// Rule `reads.never-overtaken` of docs/client-policy.md: a long read is never given below a height that its user has seen.
+
+import { Unanswered } from "./errors.ts";
+import { run } from "./hedging.ts";
+import { LongRead } from "./long-read.ts";
+import type { CellId } from "./network.ts";
+import { PagedRead, restamped, withRow, type CellRead } from "./paging.ts";
+import { PRIORITY_MS_MAX } from "./read-priority.ts";
+import { Query, type Context } from "./reads.ts";
+import type { Selection } from "./wire.ts";
+
+/** How long a read that has all its pages tries to show that they still hold at a newer height. */
+const CATCHING_UP_MS_MAX = 5000;
+/** Added to the usual limit on a proof's age, so that the pages have 5 s in all. */
+const EXTRA_AGE_MS = 3000;
+const OVERTAKEN =
+  "the cell changed while its pages came, and this client saw a newer height meanwhile; read less, or use a cursor";
+
+/** Reads all the pages, as often as it takes to have them at a height that the user has not passed. */
+export class CurrentRead {
+  constructor(
+    private readonly context: Context,
+    private readonly cell: CellId,
+    private readonly ranges: Selection[],
+    /** Whether the height that is given must be one that its source keeps. */
+    private readonly at: "Newest" | "Retained",
+  ) {}
+
+  /** Fails as `LongRead.run` does. */
+  async run(signal: AbortSignal, silenceMs?: number): Promise<CellRead> {
+    const { context, cell, ranges } = this;
+    let endPriority: (() => void) | undefined;
+    let wasOvertaken = false;
+    try {
+      for (;;) {
+        const beganMs = performance.now();
+        let read = await new LongRead(context, cell, ranges).run(signal, silenceMs);
+        const tookMs = performance.now() - beganMs;
+        if (this.#isOvertaken(read) || this.#hasAged(read)) read = await this.#catchUp(read, signal);
+        if (!this.#isOvertaken(read)) {
+          context.memory.see(cell.subnet, read.stamp.height);
+          return { ...read, isStale: read.isStale || this.#hasAged(read) };
+        }
+        wasOvertaken = true;
+        if (tookMs < PRIORITY_MS_MAX) endPriority ??= context.priority.claim(cell.subnet);
+      }
+    } catch (error) {
+      throw wasOvertaken && error instanceof Unanswered ? new Unanswered(cell.subnet, OVERTAKEN) : error;
+    } finally {
+      endPriority?.();
+    }
+  }
+
+  #isOvertaken({ stamp }: CellRead): boolean {
+    return stamp.height < this.context.memory.seen(this.cell.subnet);
+  }
+
+  #hasAged({ stamp, isStale }: CellRead): boolean {
+    return !isStale && !this.context.freshness.isFresh(stamp, performance.now() - EXTRA_AGE_MS);
+  }
+
+  /** The same entries at the newest height, if the cell's row shows that its store has not changed. Otherwise `read` itself. */
+  async #catchUp(read: CellRead, signal: AbortSignal): Promise<CellRead> {
+    const { context, cell, ranges } = this;
+    const soon = new AbortController();
+    const giveUp = (): void => soon.abort();
+    const timer = setTimeout(giveUp, CATCHING_UP_MS_MAX);
+    signal.addEventListener("abort", giveUp);
+    try {
+      do {
+        const query = new Query(context, cell.subnet, withRow(cell, []), this.at);
+        query.isOneTry = true;
+        const row = await run(query, soon.signal, () => query.unanswered());
+        const same = restamped(cell, ranges, read, new PagedRead(cell, [], row).result);
+        if (!same) break;
+        read = same;
+      } while (this.#isOvertaken(read));
+    } catch (error) {
+      if (!(error instanceof Unanswered)) throw error;
+    } finally {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", giveUp);
+    }
+    return read;
+  }
+}
