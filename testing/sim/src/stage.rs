@@ -4,14 +4,14 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_client::dispatch::{Done, Job};
+use tess_client::dispatch::{Done, Job, Question};
 use tess_client::{Client, Error, Reading, Receipt};
 use tess_crypto::{Hash, SecretKey};
 use tess_liar::CostlyCall;
-use tess_protocol::api::{ReadAt, Status};
+use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
-use tess_protocol::{CellId, Header, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
+use tess_protocol::{CellId, Header, NodeId, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
 use tess_replica::Core;
 
 use crate::{Setup, Sim};
@@ -140,13 +140,9 @@ impl Sim {
     }
 
     /// Asks one node of the subnet once, and gives its response as it came.
-    pub fn begin_query_at(
-        &mut self,
-        node: tess_protocol::NodeId,
-        at: ReadAt,
-    ) -> Ticket<tess_protocol::api::Response> {
+    pub fn begin_query_at(&mut self, node: NodeId, at: ReadAt) -> Ticket<Response> {
         let (ticket, done) = Ticket::new();
-        let question = tess_client::dispatch::Question::Read(at, Vec::new());
+        let question = Question::Read(at, Vec::new());
         self.submit(node.subnet, Job::Ask { replica: Some(node.index), question, done });
         ticket
     }

@@ -65,7 +65,11 @@ impl Runner<'_> {
             }
             BARRIER => Ok(Answer::Replied(Vec::new())),
             SET_PASS_POLICY => {
-                self.traffic().set_pass_policy(call.cell().tenant, arguments(call)?);
+                let policy: Option<tess_protocol::PassPolicy> = arguments(call)?;
+                if policy.is_some_and(|policy| policy.issuer.has_small_order()) {
+                    return Err(invalid("the issuer's key has small order"));
+                }
+                self.traffic().set_pass_policy(call.cell().tenant, policy);
                 Ok(Answer::Replied(Vec::new()))
             }
             _ => Err(Failure::UnknownMethod),

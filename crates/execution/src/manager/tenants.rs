@@ -10,6 +10,7 @@ use crate::runner::Runner;
 impl Runner<'_> {
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
+        tenant.owner.refuse_small_order().map_err(|_| invalid("the owner's key has small order"))?;
         // Whoever owns that tenant is the operator, so nobody could undo a slip.
         if id == TenantId::OPERATOR && tenant.owner != self.traffic().account(id).terms.owner {
             return Err(invalid("tenant 0 is the operator's own, and cannot be given another owner"));

@@ -1,9 +1,9 @@
 //! The part of a tenant's pass policy that execution enforces: whose passes count, and the cap on the nonces of callers without a pass.
 
-use tess_crypto::SecretKey;
+use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::api::Rejection;
-use tess_protocol::manager::SET_PASS_POLICY;
-use tess_protocol::{Call, CellId, Nonce, PassPolicy, SignedCall, Time, Verdict, encode};
+use tess_protocol::manager::{ADMIT, Admit, SET_PASS_POLICY, Tenant};
+use tess_protocol::{Call, CellId, Failure, Nonce, PassPolicy, SignedCall, TenantId, Time, Verdict, encode};
 
 use crate::net::*;
 
@@ -107,4 +107,20 @@ fn a_liars_copy_without_the_pass_does_not_get_a_holders_call_reported_as_refused
     net.block(0);
 
     assert_eq!((told, net.verdict(early.id())), (None, replied(&())));
+}
+
+/// Bug 245.
+#[test]
+fn a_key_of_small_order_can_be_neither_an_owner_nor_an_issuer() {
+    let (mut net, zeros) = (Net::of(1), PublicKey([0; 32]));
+    let tenant = Tenant { name: "shop".into(), owner: zeros, quotas: Default::default() };
+    let policy = PassPolicy { issuer: zeros, guest_calls_per_s: 0, guest_nonce_bytes: 0 };
+
+    let verdicts = [
+        net.manage(manager(0, SHOP), SET_PASS_POLICY, &encode(&Some(policy))),
+        net.manage(manager(0, TenantId::OPERATOR), ADMIT, &encode(&Admit { id: SHOP, tenant })),
+    ];
+
+    let refusal = |whose| Verdict::Failed(Failure::Invalid(format!("the {whose}'s key has small order")));
+    assert_eq!(verdicts, ["issuer", "owner"].map(refusal));
 }

@@ -390,3 +390,20 @@ fn a_call_passes_its_addresses_share_of_outcomes_if_early_calls_wait_for_it() {
 
     assert_eq!(node.round(usize::MAX), [(call(1, 1, 0, 100), "client")]);
 }
+
+/// Bug 245.
+#[test]
+fn a_call_from_a_key_of_zeros_is_refused_and_makes_a_liars_batch_invalid() {
+    let (mut node, honest) = (Node::new(), call(1, 1, 0, 100));
+    let mut bytes = honest.bytes().to_vec();
+    bytes[..64 + 32].fill(0);
+    let of_zeros = SignedCall::parse(bytes.into()).unwrap();
+
+    node.offer("nobody", &of_zeros, 1);
+
+    assert_eq!(node.round(usize::MAX).len(), 0);
+    assert_eq!(node.refusals(), [("nobody", Rejection::BadSignature)]);
+    for others in [0, 100] {
+        assert!(!tess_ingress::all_signed(std::iter::repeat_n(&honest, others).chain([&of_zeros])));
+    }
+}

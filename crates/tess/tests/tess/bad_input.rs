@@ -138,3 +138,16 @@ async fn a_node_whose_port_is_in_use_says_so_and_starts_once_it_is_free() {
     net.start(4..5);
     net.expect_unharmed(0).await;
 }
+
+/// Bug 245.
+#[test]
+fn a_key_of_zeros_is_refused_before_any_network_is_opened() {
+    for line in ["admit 2 --name frozen --owner", "passes require --issuer", "passes issue"] {
+        let mut tess = Command::new(env!("CARGO_BIN_EXE_tess"));
+        let nowhere = ["--dir", "/nonexistent"];
+        let output = tess.args(line.split(' ')).arg("0".repeat(64)).args(nowhere).output().unwrap();
+
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("small order"), "{said}");
+    }
+}
