@@ -84,7 +84,9 @@ export class Modules {
     const hash = toHex(module);
     const place = `${cell.subnet}.${cell.tenant} ${hash}`;
     const read = async () => {
-      const { pages } = await this.client.read(cell.subnet, [only(keys.module(cell.tenant, module))], { at: "anyAge" });
+      const { pages } = await this.client.read(cell.subnet, [only(keys.module(cell.tenant, module))], {
+        at: "anyAge",
+      });
       for (const { value } of pages[0].entries) this.#interfaces.set(hash, interfaceOf(value));
     };
     let giveUp = () => {};
