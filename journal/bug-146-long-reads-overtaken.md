@@ -18,3 +18,21 @@ finished request raises their height, and each has few.
 A cursor's later pages stay at the height of its first, which is their purpose.
 
 **Independent attack.** Three TypeScript users read and watched 300 KB while they called, with and without pauses and kills. None of about 1,500 states went back, or was given as fresh though older than the user's own call. With no fault, a user who called without a pause had about one state in six marked as stale.
+
+## Marking it as stale was not enough
+
+A read is promised never to be below a height that its client has seen, and a mark does not keep that promise. Rule `reads.never-overtaken` replaces F9: an overtaken read is made again until its wait ends, and then fails.
+The Rust client also let a cursor's first page be overtaken, and `read_cell_from` its whole answer. Both are checked now.
+
+The claim above that no client can have both the newest state and an end overlooked that the client itself brings the newer heights.
+
+| Option | Result |
+|---|---|
+| Only read again | A user who sees a new height during every try never gets the read. |
+| Hold back verified answers while the read runs | Not built. An answer that waits looks like a silent source and causes hedges, and a held read would be overtaken in turn. |
+| Hold back the user's *new* requests and updates (chosen) | What is under way ends within a round, so the next try or the one after it wins. |
+
+**Cost.** After a read has been overtaken, its user's calls to that subnet can wait for up to 4 s. That is below the 5 s after which a watch is stale. A try that takes longer gets no priority, so a busy user
+cannot read so large a busy cell in one piece. The error says to read less or to use a cursor. Heights that come from another tab, or from the application, cannot be held back.
+
+**Tests.** `a_long_read_that_is_overtaken_is_brought_up_to_date_or_fails`, `a_long_read_of_a_busy_cell_ends_though_its_user_never_stops_asking`, and their like in `long-reads.test.ts`.

@@ -1,4 +1,6 @@
-# Bug 94: a slow subnet serves states that are over 5 s old (open)
+# Bug 94: a slow subnet served states that were over 5 s old
+
+The last section has the fix. What comes before it was written while the bug was thought to be unavoidable.
 
 **How it showed.** Four real processes had their messages delayed in one run, and their syncs in another. They served 3,012 and 4,042 states that were over 5.5 s old, where rule H5 had promised 5 s.
 None was older than 5.5 s and eight times the delay and the sync. No read went back.
@@ -26,3 +28,25 @@ certificates older: with it, old states are served from 0.9 s a message and 1.1 
 certificate is under 5 s old. The states served are 8 to 12 s old. The other tests of `staleness::` hold a quick subnet to 5 s.
 
 **Independent attack.** The rule was read, and its tests were run beside the step that confirms a block. Nothing was found. The argument holds for certificates that are over 5 s old when they come. Between 4.5 and 5 s it is a choice.
+
+## The fix
+
+**The wrong guess** above was that one of two promises has to give. P7 promises that *calls* are answered, and the limit on age is about *reads*. They met only because a client reads its nonce
+and the cell's module before it calls. Neither has to be recent: an old nonce makes a call that cannot run, and an old module makes one whose type is refused.
+
+So `Newest`, `Retained` and subscriptions now always keep to 5 s (rule `reads.fresh`), and a new `ReadAt::AnyAge` is answered whenever calls are. Both clients use it for nonces and modules, `tess` for
+names and a manager's rows, and a gateway for its probe of the height, without which it would take the subnet for stalled and refuse calls. The notion of a timely certificate is gone, with its two constants.
+
+| Option | Why not |
+|---|---|
+| A number of milliseconds in every read | It changes the bytes of every documented request, and nobody needs a third value. A stranger could also ask a gateway for an age of 0, which every honest replica must refuse, and so spoil the gateway's record of their health. |
+| The replica exempts the keys of nonces and modules | A client that asked for a fresh nonce would get an old one unawares. |
+| Ask as usual, and allow any age only after a refusal | A gateway tries for 5 s before it refuses, and a call makes up to four such reads. |
+| A new rejection, `TooOld` | Clients that were written from the API so far could not decode it. `Unavailable` already means "ask later or elsewhere". |
+
+None of these was built.
+
+**Cost.** Where no certificate is under 5 s old when it comes, as with messages of 1.5 s, plain reads and watches get nothing. A read of any age has one page, since it retains no height.
+
+**Tests.** `staleness::a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old` is an ordinary test now. It used to take the phase `Serving` for a served read, but that phase also stands for calls.
+It now makes 900 reads at one node.
