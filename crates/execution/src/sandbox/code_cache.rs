@@ -1,6 +1,7 @@
 //! Machine code in files, which outlive the process and are mapped rather than held in memory.
 
 use std::cmp::Reverse;
+use std::hash::{DefaultHasher, Hash as _, Hasher};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -8,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use tess_crypto::Hash;
-use wasmtime::Module;
+use tess_protocol::{PROTOCOL_VERSION, encode};
+use wasmtime::{Engine, Module};
 
 use super::compile::engine;
 
@@ -40,6 +42,16 @@ impl CodeCache {
         Self { folder, bytes_max, unpruned_bytes: AtomicU64::new(bytes_max) }
     }
 
+    /// The name of what `compiler` makes of a rewritten module, which has the prices in it.
+    ///
+    /// Wasmtime loads the code of any release with its major version, so the name covers the whole version and every setting.
+    /// It covers the protocol's version too, since that fixes the versions of the libraries under Wasmtime.
+    pub(super) fn name(compiler: &Engine, metered: &[u8]) -> Hash {
+        let mut settings = DefaultHasher::new();
+        compiler.precompile_compatibility_hash().hash(&mut settings);
+        Hash::of(&encode(&(PROTOCOL_VERSION, settings.finish(), Hash::of(metered))))
+    }
+
     #[allow(
         unsafe_code,
         reason = "mapping one file, not compiling in each, saves most of a small node's memory"
@@ -48,8 +60,8 @@ impl CodeCache {
         let path = self.path(name);
         let bytes = fs::read(&path).ok()?;
         let is_whole = bytes.split_last_chunk().is_some_and(|(code, hash)| Hash::of(code).0 == *hash);
-        // SAFETY: the file is one that `save` wrote, whole, and files are deleted but never changed. Wasmtime
-        // refuses those of another version, configuration or processor.
+        // SAFETY: the file is one that `save` wrote, whole, and files are deleted but never changed. Its name
+        // shows that this compiler made it, with these settings.
         let code = is_whole.then(|| unsafe { Module::deserialize_file(engine(), &path) }.ok()).flatten();
         if code.is_none() {
             _ = fs::remove_file(path);

@@ -49,8 +49,12 @@ pub(super) fn engine() -> &'static Engine {
     &ENGINE
 }
 
-#[allow(unsafe_code, reason = "the engine loads no code that needs an extension which this processor lacks")]
 fn new_engine() -> Engine {
+    Engine::new(&config()).expect("wasmtime supports this machine")
+}
+
+#[allow(unsafe_code, reason = "the engine loads no code that needs an extension which this processor lacks")]
+fn config() -> Config {
     let mut config = Config::new();
     // Winch makes one pass and does not optimise. So its time and its frames both follow from the module, and
     // can be counted. An optimiser took 54 s on one module of 39 KB, and made frames that differed by processor.
@@ -70,7 +74,7 @@ fn new_engine() -> Engine {
     config.wasm_backtrace_max_frames(None).generate_address_map(false).native_unwind_info(false);
     // Copy-on-write images would cost a file descriptor for each module.
     config.memory_init_cow(false);
-    Engine::new(&config).expect("wasmtime supports this machine")
+    config
 }
 
 /// Validates and compiles the module with that hash, unless another sandbox of this process has it loaded.
@@ -102,8 +106,7 @@ pub(super) fn validated(wasm: &[u8]) -> Result<Valid<'_>, InvalidModule> {
 
 #[allow(unsafe_code, reason = "the code is compiled to bytes first, so that it can be saved")]
 fn machine_code(metered: &[u8], cache: Option<&CodeCache>) -> Result<Module, InvalidModule> {
-    // The name is that of the rewritten module, so that a change of prices cannot find old code.
-    let name = Hash::of(metered);
+    let name = CodeCache::name(engine(), metered);
     if let Some(code) = cache.and_then(|cache| cache.get(name)) {
         return Ok(code);
     }
@@ -143,9 +146,27 @@ fn contain<T>(stage: impl FnOnce() -> wasmtime::Result<T>) -> Result<T, InvalidM
 
 #[cfg(test)]
 mod tests {
+    use wasmtime::ModuleVersionStrategy;
     use wasmtime::error::Context;
 
     use super::*;
+
+    /// Bug 228. Another module's code stands for what a flawed compiler made of this one.
+    #[test]
+    fn code_that_another_patch_of_the_compiler_left_in_the_cache_is_not_run() {
+        let [wasm, miscompiled] = ["right", "wrong"]
+            .map(|name| wat::parse_str(format!(r#"(module (func (export "{name}")))"#)).unwrap());
+        let folder = tempfile::tempdir().unwrap();
+        let cache = CodeCache::new(folder.path().into());
+        let version = ModuleVersionStrategy::Custom("an earlier patch".into());
+        let earlier = Engine::new(config().module_version(version).unwrap()).unwrap();
+        let old_code = engine().precompile_module(&miscompiled).unwrap();
+        assert!(cache.put(CodeCache::name(&earlier, &wasm), &old_code).is_some(), "wasmtime would load it");
+
+        let code = machine_code(&wasm, Some(&cache)).unwrap();
+
+        assert!(code.get_export("right").is_some());
+    }
 
     #[test]
     #[should_panic(expected = "this machine could not compile a module")]
