@@ -202,7 +202,7 @@ impl Folder {
         let mut config = Config::new(Path::new("../..").join(NETWORK_FILE), IDENTITY_FILE, "data");
         config.module_cache = Some("../../modules".into());
         config.memory_budget_mib = options.memory_budget_mib.unwrap_or(config.memory_budget_mib);
-        (config.listen, config.pace) = (listen, options.pace);
+        (config.listen, config.pace, config.stop_at) = (listen, options.pace, options.stop_at);
         let text =
             format!("# The launcher writes this file anew at each start.\n{}", toml::to_string(&config)?);
         Ok(fs::write(self.config_file(node), text)?)

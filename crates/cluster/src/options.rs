@@ -34,6 +34,8 @@ pub struct Options {
     pub bandwidth_mbit_s: Option<u32>,
     pub memory_budget_mib: Option<usize>,
     pub pace: Pace,
+    /// The Unix time, in seconds, at which the nodes stop for an upgrade.
+    pub stop_at: Option<u64>,
     /// The addresses that nodes take for their gateways'.
     pub named_gateways: Vec<std::net::IpAddr>,
     /// Whether nodes serve metrics and probes, on the port after their API's.
@@ -64,6 +66,7 @@ impl Options {
             bandwidth_mbit_s: None,
             memory_budget_mib: None,
             pace: Pace::default(),
+            stop_at: None,
             named_gateways: Vec::new(),
             admin: false,
             kills_politely: false,

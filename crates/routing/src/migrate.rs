@@ -1,0 +1,40 @@
+//! The one place that knows how earlier protocol versions laid out their rows.
+//!
+//! Rule `migrate.on-load`. A state is migrated whenever it is opened, downloaded or rolled back to, before any other row is
+//! read. Only the working copy changes, and the next block commits it. So the old state stays as it was certified, peers
+//! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
+
+use tess_protocol::{Block, Network, PROTOCOL_VERSION, SubnetId, keys};
+use tess_state::State;
+
+use crate::layout::Rows;
+
+/// The version to which the state was last migrated, if it ever was.
+const MIGRATED_TO: [u8; 2] = [keys::PRIVATE, 254];
+
+/// All that a step may depend on, since every replica must reach the same root.
+pub struct Migration<'a> {
+    pub state: &'a mut State,
+    pub network: &'a Network,
+    pub here: SubnetId,
+}
+
+type Step = fn(&mut Migration<'_>);
+
+/// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
+const STEPS: &[(u16, Step)] = &[];
+
+impl Migration<'_> {
+    /// Returns the version that the state was of, if that is an older one.
+    pub fn run(mut self) -> Option<u16> {
+        let written_by = self.state.read::<Block>(&keys::last_block())?.version;
+        // Until the next block, only this row shows that the working copy has been migrated already.
+        let from = written_by.max(self.state.read(&MIGRATED_TO).unwrap_or(0));
+        if from >= PROTOCOL_VERSION {
+            return None;
+        }
+        STEPS.iter().filter(|(version, _)| from < *version).for_each(|(_, step)| step(&mut self));
+        self.state.write(&MIGRATED_TO, &PROTOCOL_VERSION);
+        Some(from)
+    }
+}

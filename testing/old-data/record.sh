@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# record.sh COMMIT   builds that commit's release, and adds the data that it writes to archives/.
+set -euo pipefail
+commit=${1:?name the last commit of the protocol version}
+cd "$(git rev-parse --show-toplevel)"
+
+# A module holds the paths that it was built from, so those must say nothing about this machine.
+source=$(mktemp -d /tmp/src.XXXX)
+trap 'rm -rf "$source"' EXIT
+git archive "$commit" | tar -x -C "$source"
+(
+  cd "$source"
+  cargo build --target-dir target --package tess --package tess-rogue
+  export CARGO_BUILD_RUSTFLAGS="--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo"
+  for cell in probe counter; do
+    crate=$(find . -name target -prune -o -path "*/$cell/Cargo.toml" -print)
+    target/debug/tess build "${crate%/*}" --out "target/debug/$cell.wasm"
+  done
+)
+cargo run --bin record-old-data -- "$source/target/debug"

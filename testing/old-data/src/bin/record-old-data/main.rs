@@ -1,0 +1,44 @@
+//! Has an old release write a network, and packs it. See `record.sh`.
+
+mod driver;
+mod network;
+mod workload;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use tess_old_data::{archive, run};
+
+/// A folder with one release's `tess`, `tess-rogue`, `probe.wasm` and `counter.wasm`.
+struct Release {
+    folder: PathBuf,
+    version: u16,
+}
+
+impl Release {
+    fn tess(&self) -> Command {
+        Command::new(self.folder.join("tess"))
+    }
+
+    fn pack(&self, kind: &str, folder: &Path) -> Result<()> {
+        let file = archive(&format!("{kind}-{}", self.version));
+        let mut tar = Command::new("tar");
+        tar.env("XZ_OPT", "-9").args(["--owner=0", "--group=0", "--numeric-owner", "--sort=name"]);
+        // The nodes' text logs name this machine's paths, and machine code is only a cache.
+        tar.args(["--exclude=log", "--exclude=modules", "-cJf"]).arg(&file).arg("-C").arg(folder).arg(".");
+        run(&mut tar)?;
+        println!("Wrote {}, of {} bytes.", file.display(), file.metadata()?.len());
+        Ok(())
+    }
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let folder = std::env::args_os().nth(1).context("name the folder that holds the release's programs")?;
+    let mut release = Release { folder: std::path::absolute(folder)?, version: 1 };
+    if let Some((_, number)) = run(release.tess().arg("--version"))?.split_once("(protocol ") {
+        release.version = number.trim_end_matches([')', '\n']).parse()?;
+    }
+    network::record(&release).await
+}

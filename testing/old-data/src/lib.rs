@@ -1,0 +1,95 @@
+//! Networks and backups that earlier releases wrote. `record.sh` adds a release's to `archives/`, and the tests open them
+//! with this release.
+//!
+//! ```text
+//! network-9.tar.xz
+//!     network/      two subnets of four nodes, stopped by `stop_at` with work in every queue
+//!     backups/0/    a backup of each subnet, taken at that stop
+//!     expected.bin  an `Expected`
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_client::ConnectionPool;
+use tess_crypto::SecretKey;
+use tess_protocol::api::ReadAt;
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{CellId, Height, NodeId, SubnetId, TenantId};
+
+/// Its cells have nothing under way, so none of its rows may change.
+pub const AT_REST: TenantId = TenantId(1);
+/// It has timers, early calls, stream messages and a draw under way.
+pub const ORDINARY: TenantId = TenantId(2);
+/// It requires passes, and takes a few guests.
+pub const GUARDED: TenantId = TenantId(3);
+/// It is suspended on subnet 0, with a timer that is due.
+pub const SUSPENDED: TenantId = TenantId(4);
+/// Its quotas are small, so its calls wait for room and its messages wait in a lane.
+pub const NARROW: TenantId = TenantId(5);
+/// It has spent its overdraft of storage on subnet 0, so an answer is held.
+pub const OVERDRAWN: TenantId = TenantId(6);
+/// It takes only a trickle of new keys.
+pub const CROWDED: TenantId = TenantId(7);
+/// Its cell has more to run than the last block had gas for.
+pub const BACKLOGGED: TenantId = TenantId(8);
+
+/// The seeds of the keys. The networks are for these tests alone, so none is a secret.
+pub const OWNER: u8 = 1;
+pub const USER: u8 = 2;
+
+pub type Row = (Vec<u8>, Vec<u8>);
+
+/// What the old release served at its stop, and what it had promised to do. Archives are never recorded again, so this holds
+/// only types whose encoding is public.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Expected {
+    /// Each subnet's height and whole state.
+    pub states: Vec<(Height, Vec<Row>)>,
+    /// The tags that probes have recorded once all that was under way has run. Each list is in order, and no two lists of one
+    /// cell share a tag.
+    pub records: Vec<(CellId, Vec<u64>)>,
+    /// Calls that were never sent, and that early calls are waiting for.
+    pub missing_calls: Vec<Vec<u8>>,
+    /// Calls that are in the state, and have no last verdict yet.
+    pub unanswered_calls: Vec<Vec<u8>>,
+    /// The pass of [`USER`] for [`GUARDED`].
+    pub pass: Option<Vec<u8>>,
+    /// A node that is proven to have lied.
+    pub liar: Option<NodeId>,
+}
+
+pub fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+pub fn cell(subnet: u16, tenant: TenantId, number: u32) -> CellId {
+    CellId { subnet: SubnetId(subnet), tenant, number }
+}
+
+pub fn archive(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("archives/{name}.tar.xz"))
+}
+
+/// Returns what the command printed. If it fails, the error holds what it said.
+pub fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot start {command:?}"))?;
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    ensure!(output.status.success(), "{command:?} failed:\n{stdout}{stderr}");
+    Ok(stdout.into())
+}
+
+/// Reads every row that a node has at one height, which is at least `min`.
+pub async fn whole_state(pool: &ConnectionPool, node: NodeId, min: Height) -> Result<(Height, Vec<Row>)> {
+    let (mut at, mut unread, mut rows) =
+        (ReadAt::Retained { min }, KeyRange::new(vec![], vec![0xff]), vec![]);
+    loop {
+        let mut reading = pool.query_from(node, at, vec![unread]).await?;
+        let (height, page) = (reading.certificate.header.height, reading.pages.remove(0));
+        rows.extend(page.entries.into_iter().map(|(key, value)| (key.into(), value.into())));
+        let Some(rest) = page.rest else { return Ok((height, rows)) };
+        (at, unread) = (ReadAt::Exactly(height), rest);
+    }
+}

@@ -1,0 +1,2 @@
+mod old_data;
+mod unpacked;
