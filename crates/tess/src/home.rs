@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! user.key        the seed of the user's key, in hex
-//! client/NETWORK/ seen.json, the newest heights seen; calls/, those without a last verdict; and locks
+//! client/NETWORK/ seen.json, the newest heights seen; calls/, those without a last verdict;
+//!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
@@ -16,8 +17,8 @@ use std::{env, process};
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid};
-use tess_crypto::{PublicKey, SecretKey};
-use tess_protocol::{CallId, Height, NetworkId, SignedCall};
+use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_protocol::{CallId, CellId, Height, NetworkId, SignedCall, TenantId};
 
 use crate::Globals;
 
@@ -173,6 +174,22 @@ impl Home {
         let file = self.0.join("calls").join(name);
         let bytes = fs::read(&file).with_context(|| format!("no call named {name} is kept here"))?;
         Ok(SignedCall::parse(bytes.into())?)
+    }
+
+    /// The only cell that had this name when all subnets last answered.
+    pub(crate) fn known_cell(&self, tenant: TenantId, name: &str) -> Option<CellId> {
+        serde_json::from_slice::<String>(&fs::read(self.name_file(tenant, name)).ok()?).ok()?.parse().ok()
+    }
+
+    /// A note that is lost or cut short costs only the use of the name while a subnet is down, so errors are ignored.
+    pub(crate) fn note_cell(&self, tenant: TenantId, name: &str, cell: Option<CellId>) {
+        let text = serde_json::json!(cell.map(|cell| cell.to_string())).to_string();
+        _ = fs::create_dir_all(self.0.join("names"))
+            .and_then(|()| fs::write(self.name_file(tenant, name), text));
+    }
+
+    fn name_file(&self, tenant: TenantId, name: &str) -> PathBuf {
+        self.0.join("names").join(format!("{tenant}.{}", Hash::of(name.as_bytes())))
     }
 
     fn lock(&self, name: &str) -> io::Result<File> {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod home;
+mod names;
 mod output;
 mod secrets;
 mod session;

@@ -30,9 +30,9 @@ pub(crate) struct Args {
     /// The cell's name, or the id of one to upgrade [default: the name of the crate's folder or the module's file]
     #[arg(long)]
     name: Option<String>,
-    /// Where a new cell is to live
-    #[arg(long, default_value_t = 0)]
-    subnet: u16,
+    /// Where a new cell is to live [default: 0]
+    #[arg(long)]
+    subnet: Option<u16>,
     /// The arguments of the module's `init`, as for `tess call`
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
     init: Vec<String>,
@@ -78,6 +78,12 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals, is_in_development: bo
     };
     match existing {
         Some(cell) => {
+            ensure!(
+                args.subnet.is_none_or(|subnet| SubnetId(subnet) == cell.subnet),
+                "`{name}` is cell {cell}, on subnet {}, and a cell cannot move, so nothing was changed. \
+                 Leave --subnet out to upgrade it, or give a new cell another --name",
+                cell.subnet
+            );
             deployment
                 .upgrade(cell, values::handler_args(interface.upgrade(), &args.upgrade)?, args.all)
                 .await
@@ -85,7 +91,10 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals, is_in_development: bo
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
             deployment
-                .create(SubnetId(args.subnet), values::handler_args(interface.init(), &args.init)?)
+                .create(
+                    SubnetId(args.subnet.unwrap_or(0)),
+                    values::handler_args(interface.init(), &args.init)?,
+                )
                 .await
         }
     }
@@ -125,6 +134,7 @@ impl Deployment<'_> {
         let create =
             Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };
         let cell = manager.create(&create).await?;
+        self.session.home.note_cell(tenant, self.name, Some(cell));
         self.report("created", cell, module, 1, &[], format!("Created {}, cell {cell}.", self.name))
     }
 
