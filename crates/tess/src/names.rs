@@ -59,7 +59,7 @@ impl Session {
                  Give the id instead of the name"
             ))),
             _ => {
-                self.output.remark(format!("Subnet {subnet} has not answered. `{name}` stands for cell {ids}, as before."));
+                self.output.remark(format!("Subnet {subnet} has not answered. The name stands for cell {ids}, as before."));
                 Ok(cell)
             }
         }

@@ -45,7 +45,7 @@ async fn while_a_subnet_is_down_a_name_works_only_where_it_has_been_seen_to_be_u
     let site = two_subnets().await;
     kill_the_second_subnet(&site);
 
-    site.expect("call counter add 1", 0, "`counter` stands for cell 0.1.1, as before");
+    site.expect("call counter add 1", 0, "The name stands for cell 0.1.1, as before");
 
     fs::remove_dir_all(site.path(".tess/client")).unwrap();
     site.expect("call counter add 1 --timeout 5", 1, "Give the id instead");
