@@ -7,15 +7,17 @@ use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use tess_protocol::{Identity, Network, Time};
 use tess_replica::Timing;
 
 const MEMORY_BUDGET_MIB: usize = 512;
 const CLIENTS_MAX: NonZero<usize> = NonZero::new(4096).unwrap();
+/// The last Unix time of ten digits, in the year 2286.
+const STOP_AT_MAX: u64 = 9_999_999_999;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +32,7 @@ pub struct Config {
     /// With it, all nodes end at the same block, which a change of protocol version needs. It is off because the subnet
     /// then executes nothing more, so set it only for such an upgrade. There is no gain in speed to measure. See
     /// journal/versions.md.
+    #[serde(default, deserialize_with = "read_stop_at")]
     pub stop_at: Option<u64>,
     #[serde(default)]
     pub listen: Listen,
@@ -93,6 +96,26 @@ pub enum LogFormat {
 
 fn default_memory_budget_mib() -> usize {
     MEMORY_BUDGET_MIB
+}
+
+/// A node whose stop is in a smaller unit would run on past its peers' stop.
+fn read_stop_at<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    match u64::deserialize(deserializer)? {
+        seconds @ ..=STOP_AT_MAX => Ok(Some(seconds)),
+        number => Err(de::Error::custom(format!(
+            "`stop_at` is a Unix time in seconds, of 10 digits, as `date +%s` prints it. This one has {}. \
+             If it is in milliseconds, leave out the last three",
+            number.ilog10() + 1
+        ))),
+    }
+}
+
+/// A `stop_at` as operators write it, and as a date.
+pub fn describe_stop(seconds: u64) -> String {
+    if seconds > STOP_AT_MAX {
+        return seconds.to_string();
+    }
+    format!("{seconds} ({})", humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)))
 }
 
 impl Default for Listen {

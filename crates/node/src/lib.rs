@@ -20,7 +20,7 @@ mod shell;
 mod wire;
 mod workers;
 
-pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, read_network};
+pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};
 pub use folder::DataFolder;
 pub use link::{Greeter, Stream};
 // For the fuzzer.

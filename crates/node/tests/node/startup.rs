@@ -34,6 +34,21 @@ fn a_mistake_in_the_configuration_gets_its_line_and_its_mend() {
     assert_refused(Config::read(&file), &["node.toml", "line 5", "`busy_ms`"]);
 }
 
+/// Bug 233.
+#[test]
+fn a_stop_in_milliseconds_is_refused_with_its_line_and_its_cause() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let read = |stop_at: u64| {
+        fs::write(&file, format!("network = 'n'\nidentity = 'i'\ndata = 'd'\nstop_at = {stop_at}\n"))
+            .unwrap();
+        Config::read(file.path())
+    };
+
+    assert_refused(read(1_800_000_000_000), &["line 4", "in seconds", "has 13", "milliseconds"]);
+    assert_refused(read(18_000_000_000), &["line 4", "has 11"]);
+    assert_eq!(read(1_800_000_000).unwrap().stop_at, Some(1_800_000_000));
+}
+
 #[test]
 fn an_identity_must_be_private_apart_from_the_data_and_of_this_network() {
     let net = Net::new();

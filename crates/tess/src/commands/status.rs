@@ -7,6 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use tess_client::{ConnectionPool, Error, Options, Reading, Upstream};
 use tess_consensus::Equivocation;
+use tess_node::describe_stop;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Certificate, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode};
 
@@ -69,7 +70,7 @@ async fn ask_nodes(pool: &ConnectionPool, id: SubnetId) -> Result<Finding> {
         join_all(nodes.map(async |node| (node, pool.status(node).await))).await
     };
     let mut reports = ask_all(FIRST_TIMEOUT).await;
-    if serving(&reports) < subnet.quorum() {
+    if serving(&reports) + stopped(&reports) < subnet.quorum() {
         reports = ask_all(SECOND_TIMEOUT).await;
     }
 
@@ -131,8 +132,28 @@ fn limited_to(pool: &ConnectionPool, timeout: Duration) -> ConnectionPool {
     pool.with_timeout(timeout.min(pool.timeout()))
 }
 
+fn statuses(reports: &[Report]) -> impl Iterator<Item = &Status> {
+    reports.iter().flat_map(|(_, status)| status)
+}
+
+/// A node that has stopped for an upgrade answers reads for a few seconds more, but runs no call.
 fn serving(reports: &[Report]) -> usize {
-    reports.iter().flat_map(|(_, status)| status).filter(|status| status.phase == Phase::Serving).count()
+    statuses(reports).filter(|status| status.phase == Phase::Serving && !status.has_stopped()).count()
+}
+
+fn stopped(reports: &[Report]) -> usize {
+    statuses(reports).filter(|status| status.has_stopped()).count()
+}
+
+/// The nodes that report each value of a metric.
+fn nodes_by_value(reports: &[Report], metric: &str) -> BTreeMap<u64, Vec<String>> {
+    let mut nodes = BTreeMap::<_, Vec<_>>::new();
+    for (node, status) in reports {
+        if let Some(value) = status.as_ref().ok().and_then(|status| status.metric(metric)) {
+            nodes.entry(value).or_default().push(node.to_string());
+        }
+    }
+    nodes
 }
 
 /// Each proof is checked here, since a liar may accuse too.
@@ -148,30 +169,30 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if serving < subnet.quorum() {
         write!(text, ". It needs {}, and takes no calls until it has them", subnet.quorum())?;
     }
-    let with = |metric: &str| {
-        let statuses = reports.iter().flat_map(|(_, status)| status);
-        // One value from each node, however many a liar lists. An upgrade's safety rests on this count.
-        let values = statuses.filter_map(|status| status.metrics.iter().find(|(name, _)| name == metric));
-        values.fold(BTreeMap::new(), |mut nodes, (_, value)| {
-            *nodes.entry(*value).or_insert(0) += 1;
-            nodes
-        })
-    };
-    for (version, nodes) in with("tess_protocol_version") {
-        write!(text, "\n  {nodes} run protocol version {version}")?;
+    for (version, nodes) in nodes_by_value(reports, "tess_protocol_version") {
+        write!(text, "\n  {} run protocol version {version}", nodes.len())?;
     }
-    if let Some(nodes) = with("tess_stopped_for_upgrade").get(&1) {
+    let stops = nodes_by_value(reports, "tess_stop_at_seconds");
+    for (&seconds, nodes) in stops.iter().filter(|(seconds, _)| **seconds > 0 || stops.len() > 1) {
+        let stop = if seconds == 0 { "not set".into() } else { describe_stop(seconds) };
+        write!(text, "\n  stop_at is {stop} on {}", nodes.join(", "))?;
+    }
+    if stops.len() > 1 {
+        write!(text, "\n  these differ; give every node the same stop_at before the first one comes")?;
+    }
+    if let nodes @ 1.. = stopped(reports) {
         write!(text, "\n  {nodes} have stopped for an upgrade")?;
     }
-    if let Some(nodes) = with("tess_root_disputed").get(&1) {
-        write!(text, "\n  {nodes} dispute the state's root; see RootDisputed in docs/operations.md")?;
+    if let Some(nodes) = nodes_by_value(reports, "tess_root_disputed").get(&1) {
+        write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/operations.md", nodes.len())?;
     }
     write!(text, "\n  node   phase    notarized  finalized  certified  root")?;
     for (node, status) in reports {
         write!(text, "\n  {:<7}", node.to_string())?;
         match status {
-            Ok(Status { phase, notarized, finalized, certificate, .. }) => {
-                write!(text, "{:<7}{notarized:>11}{finalized:>11}", format!("{phase:?}").to_lowercase())?;
+            Ok(status @ Status { phase, notarized, finalized, certificate, .. }) => {
+                let phase = if status.has_stopped() { "stopped".into() } else { format!("{phase:?}") };
+                write!(text, "{:<7}{notarized:>11}{finalized:>11}", phase.to_lowercase())?;
                 if let Some(header) = certificate.map(|it| it.header) {
                     write!(text, "{:>11}  {:?}", header.height, header.root)?;
                 }
@@ -199,16 +220,43 @@ mod tests {
 
     use super::*;
 
+    /// Of a subnet of four, whose first nodes serve and have these metrics.
+    fn table_of(metrics: &[&[(&str, u64)]]) -> String {
+        let operator = SecretKey::from_seed([1; 32]).public();
+        let (network, _) = Network::deal([7; 32], operator, 1, 4, |_| Addresses::default());
+        let empty: Status = (0..1000).find_map(|len| decode(&vec![0; len]).ok()).unwrap();
+        let reports = Vec::from_iter(network.nodes().zip(metrics).map(|(node, metrics)| {
+            let metrics = metrics.iter().map(|(name, value)| (name.to_string(), *value)).collect();
+            (node, Ok(Status { phase: Phase::Serving, metrics, ..empty.clone() }))
+        }));
+        table(SubnetId(0), &network.subnets[0], serving(&reports), &reports).unwrap()
+    }
+
     /// Bug 157.
     #[test]
     fn a_node_that_lists_a_metric_many_times_is_counted_once() {
-        let operator = SecretKey::from_seed([1; 32]).public();
-        let (network, _) = Network::deal([7; 32], operator, 1, 4, |_| Addresses::default());
-        let mut status: Status = (0..1000).find_map(|len| decode(&vec![0; len]).ok()).unwrap();
-        status.metrics = vec![("tess_stopped_for_upgrade".into(), 1); 3];
-
-        let text = table(SubnetId(0), &network.subnets[0], 0, &[(status.node, Ok(status))]).unwrap();
+        let text = table_of(&[&[("tess_stopped_for_upgrade", 1); 3]]);
 
         assert!(text.contains("  1 have stopped for an upgrade"), "{text}");
+    }
+
+    /// Bug 233.
+    #[test]
+    fn the_status_shows_whose_stops_differ_and_who_has_stopped() {
+        let stopped = [("tess_stop_at_seconds", 1_800_000_000), ("tess_stopped_for_upgrade", 1)];
+        let [unset, absurd] = [0, u64::MAX].map(|seconds| [("tess_stop_at_seconds", seconds)]);
+
+        let text = table_of(&[&stopped, &unset, &stopped, &absurd]);
+
+        for line in [
+            "2 of 4 nodes serving",
+            "stop_at is 1800000000 (2027-01-15T08:00:00Z) on 0.0, 0.2\n",
+            "stop_at is not set on 0.1\n",
+            "these differ",
+            "0.2    stopped",
+        ] {
+            assert!(text.contains(line), "{line}: {text}");
+        }
+        assert!(!table_of(&[&unset, &unset]).contains("stop"));
     }
 }

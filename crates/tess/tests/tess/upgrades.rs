@@ -102,3 +102,20 @@ async fn a_node_refuses_a_log_that_it_might_replay_wrongly_and_leaves_it_alone()
     drop(log);
     expect_refusal(&site, "this release cannot decode it");
 }
+
+/// Bug 233.
+#[tokio::test]
+async fn a_planned_stop_shows_in_the_log_the_status_and_a_metric() {
+    let site = Site::new(options()).await;
+    site.suffer(&[2], Fault::Kill);
+    set_stop(&site, 2, Some(4_000_000_000));
+
+    site.suffer(&[2], Fault::Start);
+
+    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    let stop = "4000000000 (2096-10-02T07:06:40Z)";
+    let status = site.expect("status", 0, &format!("stop_at is {stop} on 0.2"));
+    assert!(status.contains("stop_at is not set on 0.0, 0.1, 0.3"), "{status}");
+    assert!(fs::read_to_string(site.cluster.folder().log(node(2))).unwrap().contains(stop));
+    assert_eq!(site.cluster.metrics(node(2)).unwrap()["tess_stop_at_seconds"], 4_000_000_000);
+}
