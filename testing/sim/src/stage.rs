@@ -4,14 +4,14 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_client::dispatch::{Done, Job};
+use tess_client::dispatch::{Done, Job, Question};
 use tess_client::{Client, Error, Reading, Receipt};
 use tess_crypto::{Hash, SecretKey};
 use tess_liar::CostlyCall;
-use tess_protocol::api::{ReadAt, Status};
+use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
-use tess_protocol::{CellId, Header, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
+use tess_protocol::{CellId, Header, NodeId, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
 use tess_replica::Core;
 
 use crate::{Setup, Sim};
@@ -136,6 +136,14 @@ impl Sim {
     pub fn begin_query(&mut self, subnet: SubnetId, at: ReadAt, ranges: Vec<KeyRange>) -> Ticket<Reading> {
         let (ticket, done) = Ticket::new();
         self.submit(subnet, Job::Query { client: None, at, ranges, done });
+        ticket
+    }
+
+    /// Asks one node of the subnet once, and gives its response as it came.
+    pub fn begin_query_at(&mut self, node: NodeId, at: ReadAt) -> Ticket<Response> {
+        let (ticket, done) = Ticket::new();
+        let question = Question::Read(at, Vec::new());
+        self.submit(node.subnet, Job::Ask { replica: Some(node.index), question, done });
         ticket
     }
 
