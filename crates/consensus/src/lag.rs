@@ -8,11 +8,12 @@ use std::time::Duration;
 use tess_protocol::{NodeIndex, Time};
 use tess_signer::Committee;
 
+use crate::clocks::Echo;
 use crate::timing::RANK_DELAY_MAX;
 
 /// Beyond the idle pace, a node that is up sends a heartbeat at least once a second (C3). It is absent after this.
 pub(crate) const ABSENT_AFTER: Duration = Duration::from_millis(2500);
-/// The usual limits on the age of a block or a certificate leave room for this much lag.
+/// The usual limit on the age of a certificate leaves room for this much lag.
 const USUAL_LAG_MAX: Duration = Duration::from_millis(250);
 /// The most that one heartbeat adds to the lag that has lasted.
 const LASTING_STEP_MAX: Duration = Duration::from_secs(2);
@@ -30,9 +31,7 @@ pub(crate) struct Lags {
     absent_after: Duration,
     nodes: Vec<Node>,
     of_quorum: Option<Duration>,
-    round_trip_of_quorum: Duration,
     of_slowest: Duration,
-    lateness: Duration,
     lateness_of_quorum: Duration,
     backoff: Duration,
 }
@@ -42,6 +41,7 @@ struct Node {
     heard_at: Option<Time>,
     /// The last two.
     round_trips: [Duration; 2],
+    ways_out: [Duration; 2],
     sync: Duration,
     /// Its lag, as far as that has lasted. Heartbeats that have queued up during a pause or a partition show long round
     /// trips, but they arrive all at once, and this rises only with the time between them.
@@ -67,16 +67,14 @@ impl Lags {
             absent_after: idle_pace + ABSENT_AFTER,
             nodes: vec![Node::default(); committee.size],
             of_quorum: None,
-            round_trip_of_quorum: Duration::ZERO,
             of_slowest: Duration::ZERO,
-            lateness: Duration::ZERO,
             lateness_of_quorum: Duration::ZERO,
             backoff: Duration::ZERO,
         }
     }
 
     /// Takes what a heartbeat says of its sender's disk, and the round trip that it showed, if any.
-    pub(crate) fn heard(&mut self, now: Time, from: NodeIndex, sync: Duration, round_trip: Option<Duration>) {
+    pub(crate) fn heard(&mut self, now: Time, from: NodeIndex, sync: Duration, echo: Option<Echo>) {
         let index = usize::from(from.0);
         if !self.nodes[index].is_heard(now, self.absent_after) {
             self.nodes[index] = Node::default();
@@ -84,7 +82,10 @@ impl Lags {
         let node = &mut self.nodes[index];
         let waited = node.heard_at.replace(now).map_or(Duration::ZERO, |at| now.since(at));
         node.sync = sync;
-        node.round_trips = round_trip.map_or(node.round_trips, |newest| [newest, node.round_trips[0]]);
+        if let Some(Echo { round_trip, way_out }) = echo {
+            node.round_trips = [round_trip, node.round_trips[0]];
+            node.ways_out = [way_out, node.ways_out[0]];
+        }
         node.lasting = node.lag(Duration::min).min(node.lasting + LASTING_STEP_MAX.min(2 * waited));
     }
 
@@ -100,34 +101,35 @@ impl Lags {
             lags
         };
         self.of_quorum = quickest_first(|node| node.lag(Duration::min)).get(self.quorum - 1).copied();
-        let round_trips = quickest_first(|node| node.round_trips[0].min(node.round_trips[1]).min(LAG_MAX));
-        self.round_trip_of_quorum = round_trips.get(self.quorum - 1).copied().unwrap_or_default();
 
         // This node's own lasting lag stays zero, since a pause of its own looks like a slow sync. It counts only where
         // no quorum can do without this node.
         let lasting = quickest_first(|node| node.lasting);
-        let excess =
-            |lag: Option<&Duration>| lag.map_or(Duration::ZERO, |lag| lag.saturating_sub(USUAL_LAG_MAX));
-        self.lateness = excess(lasting.iter().rev().nth(self.faults));
         let own = Some(2 * own_sync).filter(|_| lasting.len() == self.quorum);
-        self.lateness_of_quorum = excess(lasting.get(self.quorum - 1).max(own.as_ref()));
+        let lag = lasting.get(self.quorum - 1).copied().max(own);
+        self.lateness_of_quorum = lag.unwrap_or_default().saturating_sub(USUAL_LAG_MAX);
     }
 
     pub(crate) fn hears_quorum(&self) -> bool {
         self.of_quorum.is_some()
     }
 
-    /// The round trip to the nearest quorum, or zero if none is heard. Whatever liars claim, f + 1 honest nodes are that near.
-    pub(crate) fn round_trip_of_quorum(&self) -> Duration {
-        self.round_trip_of_quorum
+    /// How long this node's messages take to reach so many nodes, itself included, or zero if fewer are heard.
+    pub(crate) fn time_to_reach(&self, now: Time, nodes: usize) -> Duration {
+        let heard = self.nodes.iter().filter(|node| node.is_heard(now, self.absent_after));
+        let mut times: Vec<_> =
+            heard.map(|node| node.ways_out[0].max(node.ways_out[1]).min(node.lasting)).collect();
+        times.sort_unstable();
+        times.get(nodes - 1).copied().unwrap_or_default()
     }
 
-    /// By how much the lag of f + 1 nodes exceeds the usual. One of them is honest, so liars cannot raise it.
-    pub(crate) fn lateness(&self) -> Duration {
-        self.lateness
+    /// The greatest lag of any node that is heard. Liars cannot lower it.
+    pub(crate) fn of_slowest(&self) -> Duration {
+        self.of_slowest
     }
 
-    /// The same of the quickest quorum, or zero if none is heard. Liars can raise it while honest nodes are too few.
+    /// By how much the lag of the quickest quorum exceeds the usual, or zero if none is heard. Liars can raise it while
+    /// honest nodes are too few.
     pub(crate) fn lateness_of_quorum(&self) -> Duration {
         self.lateness_of_quorum
     }

@@ -1,11 +1,10 @@
-//! How batches reach every replica, and which of them a block should name (rules A1, A2 and A5 to A9).
+//! How batches reach every replica, and which of them a block should name (rules A1, A2 and A5 to A8).
 //!
 //! An *author* seals a batch and sends it to all its peers. A maker names batches that it holds, and is then
 //! responsible for them: a voter that lacks one asks the maker. A vote says only that the voter holds the batches.
 //! Their signatures are checked while the votes travel, and an invalid batch is left out of execution by everyone.
 
 mod fetching;
-mod notices;
 mod picking;
 mod pool;
 mod sealer;

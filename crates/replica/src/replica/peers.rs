@@ -57,10 +57,7 @@ impl Replica {
         match message {
             PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
-            PeerMessage::Acknowledge(batches) => {
-                self.batches.pool.acknowledged(from, &batches);
-                self.batches.pool.noticed(now, from, &batches);
-            }
+            PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
             PeerMessage::FetchBatches(wanted) => self.batches.serve(from, &wanted, out),
             PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches, &self.peers),

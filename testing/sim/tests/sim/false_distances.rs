@@ -458,10 +458,9 @@ fn liars_cannot_backdate_a_block_beside_a_node_that_is_five_seconds_away() {
     assert!(early_by <= 2 * SECOND, "P14: a call ran {early_by:?} before it was signed");
 }
 
-/// What is left of bug 23. Nothing in such a block shows when it was made.
+/// Bug 23. Nothing in such a block shows when it was made.
 #[test]
-#[should_panic(expected = "P14: a final block was dated")]
-fn nor_can_they_backdate_one_that_has_no_calls() {
+fn liars_cannot_backdate_a_block_that_has_no_calls() {
     let (mut attack, maker, parent) = first_turn_beside_a_slow_node();
     let (key, made) = (attack.keys[maker].clone(), attack.sim.now());
     let payload = Payload { batches: Vec::new(), gas: BLOCK_GAS_MAX };
@@ -479,8 +478,7 @@ fn nor_can_they_backdate_one_that_has_no_calls() {
     assert!(early_by <= 2 * SECOND, "P14: a final block was dated {early_by:?} before it was made");
 }
 
-/// Rule A9. Every block is old when it comes. Meanwhile a liar shows each node a new batch of its own four times a second,
-/// which would spoil every block if makers named those without notice.
+/// Rule `time.lead`. Every block takes long to come. Meanwhile a liar shows each node a new batch of its own four times a second.
 #[test]
 fn a_subnet_whose_blocks_all_come_late_answers_calls_beside_a_liar_that_hides_its_batches() {
     for (delay_ms, sync_ms) in [(900, 0), (1200, 0), (2000, 0), (4000, 0), (0, 2000), (700, 1000)] {
@@ -526,9 +524,9 @@ fn longest_wait_under_load(sim: &mut Sim, cell: CellId) -> Duration {
     longest
 }
 
-/// Rule A9. Nodes seal many batches while one round waits for the disks, and acknowledge only a few with each vote.
+/// Nodes seal many batches while one round waits for the disks, and acknowledge only a few with each vote.
 #[test]
-fn slow_disks_do_not_make_batches_queue_for_their_notices() {
+fn slow_disks_do_not_make_batches_queue() {
     let mut sim = Sim::new(Setup { nodes: 7, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     sim.kill(0..2);
@@ -540,7 +538,7 @@ fn slow_disks_do_not_make_batches_queue_for_their_notices() {
     assert!(longest < 20 * SECOND, "a call waited {longest:?}");
 }
 
-/// Rule A9. All of a round trip may be spent on the way out. A few of its blocks lose to rivals, as they do without N9.
+/// Rule `time.lead`. All of a round trip may be spent on the way out. A few of its blocks lose to rivals, whatever their dates.
 #[test]
 fn the_blocks_of_a_maker_that_is_slow_only_to_send_are_not_refused() {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
