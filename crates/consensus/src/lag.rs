@@ -27,7 +27,6 @@ const RELAYED_LAGS: u32 = 4;
 pub(crate) struct Lags {
     me: NodeIndex,
     quorum: usize,
-    faults: usize,
     absent_after: Duration,
     nodes: Vec<Node>,
     of_quorum: Option<Duration>,
@@ -63,7 +62,6 @@ impl Lags {
         Self {
             me: committee.me,
             quorum: committee.quorum(),
-            faults: committee.faults,
             absent_after: idle_pace + ABSENT_AFTER,
             nodes: vec![Node::default(); committee.size],
             of_quorum: None,

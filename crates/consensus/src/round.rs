@@ -28,6 +28,8 @@ pub(crate) struct Candidate {
     pub(crate) proposal: Proposal,
     pub(crate) hash: BlockHash,
     pub(crate) seen: Time,
+    /// The same, or when its maker announced it.
+    pub(crate) heard_of: Time,
     /// Whether its payload has been found invalid, which is final.
     pub(crate) is_invalid: bool,
 }

@@ -1,8 +1,13 @@
 //! Whether block time stays near real time (P14) beside wrong clocks, liars and slow nodes.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tess_protocol::Height;
+use tess_consensus::{Heartbeat, Message};
+use tess_protocol::{Height, NodeIndex};
+use tess_replica::PeerMessage;
 use tess_sim::{Lane, Setup, Sim, Weather};
 
 use crate::stories::SECOND;
@@ -27,6 +32,71 @@ fn wrong_clocks_that_follow_each_other_closely_do_not_move_block_time() {
         let error = Duration::from_micros(time.0.abs_diff(sim.now().0));
         assert!(error < 2 * SECOND, "P14: block time is {error:?} out, with {nodes} nodes");
     }
+}
+
+/// Messages to node 12 take five seconds. Four liars claim to be as far, so makers date their blocks ahead, but they tell
+/// node 4 that they are near, so it does not wait for those dates. Returns the longest pause in ten minutes.
+fn pause_while_liars_mislead_makers(liars_vote: bool) -> Duration {
+    let mut sim = Sim::new(Setup { real_signatures: false, ..Setup::default() });
+    sim.run_for(5 * SECOND);
+    let keys = Vec::from_iter((0..4).map(|liar| sim.take_over(liar)));
+    sim.kill(0..4);
+    let (delayed, ballots) = (Rc::new(RefCell::new(VecDeque::new())), Rc::new(RefCell::new(Vec::new())));
+    let noted = (delayed.clone(), ballots.clone());
+    sim.meddle(move |sending| {
+        if sending.to.contains(NodeIndex(12)) {
+            sending.to = sending.to.without(NodeIndex(12));
+            noted.0.borrow_mut().push_back((sending.at + 5 * SECOND, sending.from, sending.message.clone()));
+        }
+        if let PeerMessage::Consensus(Message::Proposal(made)) = &sending.message {
+            noted.1.borrow_mut().extend(liars_vote.then(|| made.vote().ballot));
+        }
+    });
+    let (mut finalized, mut since, mut longest) = (Height::GENESIS, sim.now(), Duration::ZERO);
+    for _ in 0..3000 {
+        let (now, stretch, ready_at) = (sim.now(), Default::default(), Height::GENESIS);
+        while let Some((_, from, message)) = delayed.borrow_mut().pop_front_if(|(due, ..)| *due <= now) {
+            sim.inject(from, 12, &message);
+        }
+        let ballots = ballots.take();
+        for (liar, node) in (0..4).flat_map(|liar| (4..13).map(move |node| (liar, node))) {
+            let echoes = vec![if node == 4 { now } else { now - 5 * SECOND }; 13];
+            let claim = Heartbeat {
+                sent: now,
+                wall: now,
+                steady_ms: u32::MAX,
+                making: None,
+                echoes,
+                sync_ms: 0,
+                stretch,
+                ready_at,
+            };
+            let votes = ballots.iter().map(|ballot| Message::Vote(ballot.sign(&keys[liar])));
+            for message in votes.chain([Message::Heartbeat(claim)]) {
+                sim.inject(liar, node, &PeerMessage::Consensus(message));
+            }
+        }
+        sim.run_for(200 * MS);
+        longest = longest.max(sim.now().since(since));
+        if sim.status(5).unwrap().finalized > finalized {
+            (finalized, since) = (sim.status(5).unwrap().finalized, sim.now());
+        }
+    }
+    println!("the longest pause was {longest:?}");
+    assert!(tess_sim::take_probe_counts().contains_key("consensus: a slow maker dates its block ahead"));
+    longest
+}
+
+/// The limit is that of a slow subnet: 5 s, and twenty times the delay.
+#[test]
+fn liars_cannot_stop_a_subnet_by_having_its_makers_date_blocks_ahead() {
+    assert!(pause_while_liars_mislead_makers(false) < 105 * SECOND);
+}
+
+/// The maker and the liars are f + 1 voters. The simulator checks the date of every block as it is notarized.
+#[test]
+fn liars_cannot_have_a_block_that_is_dated_ahead_notarized_before_its_date() {
+    assert!(pause_while_liars_mislead_makers(true) < 105 * SECOND);
 }
 
 /// Prints how long calls wait on slow subnets: four calls a second for two minutes, on three seeds.

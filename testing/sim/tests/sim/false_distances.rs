@@ -115,6 +115,7 @@ impl Attack {
                 sent: now,
                 wall: now,
                 steady_ms: u32::MAX,
+                making: None,
                 echoes,
                 sync_ms: 0,
                 stretch,

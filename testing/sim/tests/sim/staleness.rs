@@ -176,8 +176,16 @@ fn a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old() {
 pub(crate) fn claim_to_be_slow(sim: &mut Sim, to: std::ops::Range<usize>) {
     let (now, stretch, ready_at) = (sim.now(), Default::default(), Height::GENESIS);
     let echoes = vec![now - 60 * SECOND; 13];
-    let heartbeat =
-        Heartbeat { sent: now, wall: now, steady_ms: u32::MAX, echoes, sync_ms: 60_000, stretch, ready_at };
+    let heartbeat = Heartbeat {
+        sent: now,
+        wall: now,
+        steady_ms: u32::MAX,
+        making: None,
+        echoes,
+        sync_ms: 60_000,
+        stretch,
+        ready_at,
+    };
     let message = PeerMessage::Consensus(Message::Heartbeat(heartbeat));
     (0..4).for_each(|liar| to.clone().for_each(|node| sim.inject(liar, node, &message)));
 }

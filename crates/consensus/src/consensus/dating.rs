@@ -1,0 +1,79 @@
+//! Rules `time.window` and `time.lead`: which dates a voter accepts, and how a maker comes to meet them.
+//!
+//! The window is fixed, so nothing that a peer claims can widen it. It is the maker that allows for a slow network or
+//! disk, and if it is misled, it only loses its round.
+
+use std::time::Duration;
+
+use tess_failpoints::probe;
+use tess_protocol::{Block, BlockHash, NodeIndex, Time};
+
+use super::Consensus;
+use crate::tree::parent_of;
+
+/// How far a block's time may be ahead of the subnet's time, as a voter has it.
+const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
+/// A block that is older than this when it arrives is stale. No block is further ahead, whoever has voted for it.
+const BLOCK_TIME_ERROR_MAX: Duration = Duration::from_secs(1);
+/// A slow maker aims for the middle of the window.
+const AGE_ON_ARRIVAL: Duration = Duration::from_millis(500);
+/// A block that is synced sooner than this needs no announcement.
+const ANNOUNCE_AFTER: Duration = Duration::from_millis(100);
+/// While rounds fail, a maker divides the time to reach a quorum by each of these in turn.
+const DIVISORS: [u32; 4] = [1, 4, 16, 64];
+
+impl Consensus {
+    /// Rule `time.lead`. The date of a block that this node makes now.
+    ///
+    /// The block must reach f + 1 honest nodes in time, and any quorum holds that many. But liars can claim to be as far as
+    /// the slowest honest node, and the others would not wait for so late a date. So while rounds fail, makers try nearer
+    /// dates too, down to one that no liar can have raised.
+    pub(super) fn date_after(&self, parent: &Block) -> Time {
+        let time_to_reach = |nodes| self.lags.time_to_reach(self.now, nodes);
+        let divisor = DIVISORS[self.failed_rounds() as usize % DIVISORS.len()];
+        let travel =
+            (time_to_reach(self.committee.quorum()) / divisor).max(time_to_reach(self.committee.faults + 1));
+        let lead = travel.saturating_sub(AGE_ON_ARRIVAL);
+        probe!("consensus: a slow maker dates its block ahead", !lead.is_zero());
+        (self.time(self.now) + lead).max(parent.time + Block::TICK)
+    }
+
+    /// Rule `time.lead`. This node's block must wait for the disk, but its hash need not.
+    pub(super) fn announce_slow_block(&mut self) {
+        if let Some((made_at, _)) = self.outbox.unsynced_block()
+            && made_at > self.announced
+            && self.has_come(made_at + ANNOUNCE_AFTER)
+        {
+            self.announced = made_at;
+            self.send_heartbeat(self.committee.peers);
+        }
+    }
+
+    pub(super) fn on_announcement(&mut self, maker: NodeIndex, block: BlockHash) {
+        self.announcements.insert(maker, (block, self.first_heard_of(maker, block)));
+    }
+
+    /// By when `block` had certainly been made.
+    pub(super) fn first_heard_of(&self, maker: NodeIndex, block: BlockHash) -> Time {
+        self.announcements.get(&maker).filter(|(hash, _)| *hash == block).map_or(self.now, |(_, at)| *at)
+    }
+
+    /// Rule `time.window`. A block that is first heard of after this gets no first vote.
+    pub(super) fn stale_at(&self, block: &Block) -> Time {
+        self.clocks.when(block.time + BLOCK_TIME_ERROR_MAX)
+    }
+
+    /// Rule `time.window`. A majority of wrong clocks may have left the chain hours ahead, so a block that takes it no
+    /// further is never early.
+    pub(super) fn is_early(&mut self, hash: BlockHash) -> bool {
+        let block = &self.candidate(hash).proposal.block;
+        let is_earliest =
+            self.tree.get(parent_of(block)).is_some_and(|it| block.time == it.time + Block::TICK);
+        // The vote of a maker that may have dated its block ahead does not show that the date has come.
+        let may_lead = self.lags.of_slowest() > AGE_ON_ARRIVAL;
+        let witnesses = if may_lead { self.voters(hash).without(block.maker) } else { self.voters(hash) };
+        let allowance =
+            if witnesses.len() > self.committee.faults { BLOCK_TIME_ERROR_MAX } else { CLOCK_SKEW_MAX };
+        !is_earliest && !self.has_come(self.clocks.when(block.time - allowance))
+    }
+}
