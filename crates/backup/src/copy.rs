@@ -115,7 +115,7 @@ fn fetch(
     Ok(certificate)
 }
 
-fn check(network: &Network, subnet: SubnetId, certificate: Certificate) -> Result<Certificate> {
+pub(crate) fn check(network: &Network, subnet: SubnetId, certificate: Certificate) -> Result<Certificate> {
     let Certificate { header, signature } = certificate;
     ensure!(header.subnet == subnet, "the source is of subnet {}, not of {subnet}", header.subnet);
     let key = &network.subnet(subnet).with_context(|| format!("there is no subnet {subnet}"))?.certifying.key;

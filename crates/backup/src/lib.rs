@@ -10,14 +10,14 @@ mod shelf;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tess_disk::Disk;
 use tess_node::{Config, DataFolder};
-use tess_protocol::{Certificate, Network, NodeId, NodeIndex};
+use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, SubnetId};
+use tess_replica::PeerMessage;
 
-use crate::copy::{Source, copy};
+use crate::copy::{Source, check, copy};
 use crate::remote::Remote;
 use crate::shelf::Shelf;
 
@@ -31,16 +31,16 @@ pub struct Copied {
     pub mended: Option<String>,
 }
 
-/// Waits for the node with this admin address to serve, and returns whether it does. One that does not may offer a state of any age.
-pub fn await_service(admin: &str, timeout: Duration) -> Result<bool> {
-    let began = Instant::now();
-    while !Remote::new(admin).is_serving()? {
-        if began.elapsed() >= timeout {
-            return Ok(false);
-        }
-        std::thread::sleep(Duration::from_millis(200));
-    }
-    Ok(true)
+/// The subnet of the node with this admin address, once it offers a certified state.
+pub fn subnet_of(network: &Network, admin: &str) -> Result<Option<SubnetId>> {
+    let offer = Remote::new(admin).newest_offer(&PeerMessage::FetchSnapshots)?;
+    offer.map(|offer| Ok(check(network, offer.header.subnet, offer)?.header.subnet)).transpose()
+}
+
+/// Asks the node to keep a state of at least this height for [`export`], and returns whether it says that it has one.
+pub fn reserve(admin: &str, height: Height) -> Result<bool> {
+    let offer = Remote::new(admin).newest_offer(&PeerMessage::KeepSnapshot(height))?;
+    Ok(offer.is_some_and(|offer| offer.header.height >= height))
 }
 
 /// Makes `folder` a backup of the node with this admin address, or brings it up to date. Until this succeeds, the

@@ -12,7 +12,7 @@ use tess_state::{SnapshotRequest, SnapshotResponse};
 
 use crate::copy::Source;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const OK: &[u8] = b"HTTP/1.0 200";
 
 pub(crate) struct Remote<'a> {
@@ -29,24 +29,21 @@ impl<'a> Remote<'a> {
             .with_context(|| format!("no snapshot from the admin port {}", self.address))
     }
 
-    /// Whether the node says that it has a recent state.
-    pub(crate) fn is_serving(&self) -> Result<bool> {
-        let reply = self.request("GET /readyz", &[]);
-        Ok(reply.with_context(|| format!("no answer from the admin port {}", self.address))?.starts_with(OK))
-    }
-
-    fn request(&self, line: &str, body: &[u8]) -> Result<Vec<u8>> {
-        let mut socket = TcpStream::connect(self.address)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
-        let head = format!("{line} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
-        socket.write_all(&[head.as_bytes(), body].concat())?;
-        let mut reply = Vec::new();
-        socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;
-        Ok(reply)
+    /// The newest of the offers with which the node answers this question.
+    pub(crate) fn newest_offer(&self, question: &PeerMessage) -> Result<Option<Certificate>> {
+        let PeerMessage::Snapshots(offers) = self.ask(question)? else {
+            bail!("the node answered another question");
+        };
+        Ok(offers.into_iter().max_by_key(|offer| offer.header.height))
     }
 
     fn post(&self, body: &[u8]) -> Result<PeerMessage> {
-        let reply = self.request("POST /snapshot", body)?;
+        let mut socket = TcpStream::connect(self.address)?;
+        socket.set_read_timeout(Some(READ_TIMEOUT))?;
+        let head = format!("POST /snapshot HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        socket.write_all(&[head.as_bytes(), body].concat())?;
+        let mut reply = Vec::new();
+        socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;
         let end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("its reply is not HTTP")?;
         let body = &reply[end + 4..];
         ensure!(reply.starts_with(OK), "it says: {}", String::from_utf8_lossy(body).trim());
@@ -56,10 +53,7 @@ impl<'a> Remote<'a> {
 
 impl Source for Remote<'_> {
     fn certificate(&mut self) -> Result<Certificate> {
-        let PeerMessage::Snapshots(offers) = self.ask(&PeerMessage::FetchSnapshots)? else {
-            bail!("the node answered another question");
-        };
-        let newest = offers.into_iter().max_by_key(|offer| offer.header.height);
+        let newest = self.newest_offer(&PeerMessage::FetchSnapshots)?;
         newest.context("the node has no certified state yet; wait until it serves")
     }
 

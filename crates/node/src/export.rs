@@ -58,6 +58,10 @@ impl Export {
     pub(crate) async fn ask(&self, shell: &Shell, question: &[u8]) -> Result<Bytes> {
         let mut question = decode(question).context("the question is of another version, or no question")?;
         let mut turn = self.asked.lock().await;
+        // The replica does not answer this one, but its offers then show what it keeps.
+        if matches!(question, PeerMessage::KeepSnapshot(_)) {
+            shell.feed(Input::Peer(self.me, std::mem::replace(&mut question, PeerMessage::FetchSnapshots)));
+        }
         let answer = self.expect_answer(&mut turn, &mut question)?;
         shell.feed(Input::Peer(self.me, question));
         shell.clock.within(WAIT_MAX, answer).await.and_then(Result::ok).context("the replica did not answer")

@@ -1,6 +1,7 @@
 //! What can be concluded from nodes' statuses.
 
-use crate::api::Status;
+use crate::api::{Phase, Status};
+use crate::{Height, Subnet};
 
 impl Status {
     /// The first value of that name, however many a faulty node lists.
@@ -11,5 +12,24 @@ impl Status {
     /// Whether the node has reached its `stop_at`, and has that state on disk.
     pub fn has_stopped(&self) -> bool {
         self.metric("tess_stopped_for_upgrade") == Some(1)
+    }
+
+    /// Whether the node's heights cover all that it has signed. Any other node may have started on an old or empty disk.
+    pub fn has_recovered(&self) -> bool {
+        self.phase == Phase::Serving || self.has_stopped()
+    }
+}
+
+impl Subnet {
+    /// Rule `backup.complete`. A height whose state holds every call that was saved before any of these statuses, each of
+    /// another node, was asked for. There is none until a quorum [has recovered](Status::has_recovered).
+    ///
+    /// A quorum has signed each certificate, and shares an honest node with any other. So the lowest quorum will do,
+    /// and a node that claims too much is only left out.
+    pub fn saved_height_bound<'a>(&self, statuses: impl IntoIterator<Item = &'a Status>) -> Option<Height> {
+        let counted = statuses.into_iter().filter(|status| status.has_recovered());
+        let mut heights = Vec::from_iter(counted.map(|status| status.finalized));
+        heights.sort_unstable();
+        heights.get(self.quorum() - 1).copied()
     }
 }

@@ -162,7 +162,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
-        Command::Backup(args) => backup::backup(&args, globals),
+        Command::Backup(args) => block_on(backup::backup(args, globals)),
         Command::Verify(args) => backup::verify(args, globals),
         Command::Restore(args) => backup::restore(&args, globals),
         Command::Node(args) => tess_node::run(&args).map(|()| Exit::Done),

@@ -99,11 +99,14 @@ impl Replica {
             }
             PeerMessage::FetchPiece(request) => {
                 self.retention.note_wanted(now);
-                // A backup sends nothing else.
+                // A backup renews its lease in no other way.
                 if from == self.me.index {
                     self.retention.lease(now, from, Height(request.version));
                 }
                 self.snapshot_server.receive(now, from, request)
+            }
+            PeerMessage::KeepSnapshot(height) if from == self.me.index => {
+                self.retention.lease_for_backup(now, height)
             }
             PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),

@@ -1,17 +1,24 @@
 //! `tess backup`, `tess verify` and `tess restore`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tess_backup::Copied;
 use tess_ceremony::Charter;
+use tess_client::{ConnectionPool, Options};
 use tess_node::{Config, read_network};
+use tess_protocol::{Height, Network};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Globals;
 use crate::output::{Exit, certified, count};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub(crate) struct Backup {
@@ -40,19 +47,64 @@ pub(crate) struct Restore {
     config: PathBuf,
 }
 
-pub(crate) fn backup(args: &Backup, globals: &Globals) -> Result<Exit> {
-    let network = read_network(&network_file(globals)?)?;
-    let is_serving = tess_backup::await_service(&args.from, Duration::from_secs(globals.timeout.into()))?;
+/// Rule `backup.complete`. Succeeds only if the copy holds every call that was saved before this began.
+pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
+    let network = Arc::new(read_network(&network_file(globals)?)?);
+    let needed = await_saved_calls(&network, &args.from, Duration::from_secs(globals.timeout.into())).await?;
     // In a disaster an old state is worth copying, but a schedule that names this node must not take it for a fresh one.
     let copied = tess_backup::export(&network, &args.from, &args.folder)?;
-    ensure!(
-        is_serving,
-        "the node is not serving, so its state may be of any age. {} now holds that state, {}, and can be restored. \
-         Unless the whole subnet has stopped, name a node that serves",
+    let (trouble, advice) = match needed {
+        Some(height) if copied.certificate.header.height >= height => {
+            return report(globals, &args.folder, &copied, "fetched");
+        }
+        Some(height) => {
+            (format!("the node is behind its subnet, which had reached height {height}"), "Name another node")
+        }
+        None => (
+            "too few of the node's subnet serve, or can be reached at their API ports".into(),
+            "`tess status` shows which",
+        ),
+    };
+    bail!(
+        "{trouble}, so its state may be of any age. {} now holds that state, {}, and can be restored. {advice}",
         args.folder.display(),
         certified(&copied.certificate)
-    );
-    report(globals, &args.folder, &copied, "fetched")
+    )
+}
+
+/// Learns from a quorum which height covers all calls that have been saved so far, and waits for the source to reach it. Its own word
+/// is not enough, since it may be cut off and not know that yet. Returns that height, if it is known before the timeout.
+async fn await_saved_calls(network: &Arc<Network>, admin: &str, timeout: Duration) -> Result<Option<Height>> {
+    let deadline = Instant::now() + timeout;
+    let id = loop {
+        match tess_backup::subnet_of(network, admin)? {
+            Some(id) => break id,
+            None if Instant::now() >= deadline => return Ok(None),
+            None => sleep(POLL_INTERVAL).await,
+        }
+    };
+    let subnet = network.subnet(id).context("the node's subnet is not in the network file")?;
+    let pool = ConnectionPool::new(network.clone(), Options { timeout, ..Options::default() })?;
+    let first_recovered = async |node| loop {
+        match pool.status(node).await {
+            Ok(status) if status.has_recovered() => break status,
+            _ => sleep(POLL_INTERVAL).await,
+        }
+    };
+    let nodes = network.nodes().filter(|node| node.subnet == id);
+    let (mut asked, mut statuses) = (FuturesUnordered::from_iter(nodes.map(first_recovered)), Vec::new());
+    loop {
+        // Statuses beyond a quorum's can lower the height, which a faulty node may have raised.
+        let next_poll = Instant::now() + POLL_INTERVAL;
+        while let Ok(Some(status)) = timeout_at(next_poll, asked.next()).await {
+            statuses.push(status);
+        }
+        let needed = subnet.saved_height_bound(&statuses);
+        if needed.map_or(Ok(false), |height| tess_backup::reserve(admin, height))? || next_poll >= deadline {
+            return Ok(needed);
+        }
+        sleep_until(next_poll).await;
+    }
 }
 
 pub(crate) fn verify(args: Verify, globals: &Globals) -> Result<Exit> {

@@ -2,6 +2,7 @@ mod adaptive;
 mod admitted;
 mod after_outages;
 mod attacks;
+mod backups;
 mod busy_returns;
 mod certificates;
 mod cold_states;
