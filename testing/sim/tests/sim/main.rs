@@ -3,6 +3,7 @@ mod admitted;
 mod after_outages;
 mod attacks;
 mod backups;
+mod block_time;
 mod busy_returns;
 mod certificates;
 mod cold_states;
