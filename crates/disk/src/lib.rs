@@ -3,6 +3,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bad_sectors;
 mod log;
 mod memory;
 mod real;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tess_failpoints::probe;
 
+use crate::bad_sectors::BadSectors;
 use crate::segment::{self, Encoder, Frame, VERSION};
 use crate::{Disk, File, Unread};
 
@@ -17,9 +18,6 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 const NAME_PREFIX: &str = "log-";
 const TRANSIENT_SEGMENT_BYTES: u64 = 8 << 10;
 const TRANSIENT_NAME_PREFIX: &str = "transient-";
-const SECTOR_BYTES: usize = 4096;
-/// The rest of a segment is left unread after so many bad sectors, since each can take seconds to fail.
-const BAD_SECTORS_MAX: usize = 16;
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -27,6 +25,7 @@ pub struct Log {
     segment_bytes: u64,
     /// For each segment, the greatest height of its records.
     heights: BTreeMap<u64, u64>,
+    bad_sectors: BadSectors,
     /// What the next sync will write, and where.
     pending: Encoder,
     /// The segment being written; a new one has no file until its first sync.
@@ -44,7 +43,8 @@ pub struct Recovered {
     /// Synced bytes no longer check, so records may be missing from anywhere. This is reported at
     /// every opening until the log is pruned past every height that it held at the last one.
     pub damaged: bool,
-    /// The sectors that could not be read. They count as damage, but stay as they are, so a later opening may find their records.
+    /// The sectors that could not be read, unless they are [marked](Log::mark_repaired). They count as damage, but stay as they
+    /// are, so a later opening may find their records.
     pub unread: Vec<Unread>,
 }
 
@@ -74,10 +74,11 @@ impl Log {
         prefix: &'static str,
         segment_bytes: u64,
     ) -> Result<(Self, Recovered), OpenError> {
-        let mut segments: Vec<u64> =
-            disk.list()?.iter().filter_map(|name| segment_named(prefix, name)).collect();
+        let names = disk.list()?;
+        let mut segments: Vec<u64> = names.iter().filter_map(|name| segment_named(prefix, name)).collect();
         segments.sort_unstable();
         let mut log = Self {
+            bad_sectors: BadSectors::open(&*disk, &names, prefix)?,
             disk,
             prefix,
             segment_bytes,
@@ -149,14 +150,19 @@ impl Log {
         let written = self.heights.keys().filter(|it| **it < self.pending.segment || self.file.is_some());
         let frames = written.filter_map(|&segment| {
             let name = name_of(self.prefix, segment);
-            let bytes = self.disk.open(&name).and_then(|file| read_all(&name, &file, unread));
-            let bytes = bytes.map_err(|error| unread.push(Unread::unopened(&name, error))).ok()?;
+            let bytes = self.disk.open(&name).and_then(|file| self.bad_sectors.read(&name, &file, unread));
+            let (bytes, _) = bytes.map_err(|error| unread.push(Unread::unopened(&name, error))).ok()?;
             Some(segment::decode(segment, &bytes))
         });
         frames.flatten().filter_map(|(_, frame)| match frame {
             Frame::Record { body, .. } => Some(body),
             _ => None,
         })
+    }
+
+    /// Records durably that what [`Recovered::unread`] held has been replaced, so that no later opening reports those sectors.
+    pub fn mark_repaired(&mut self) -> io::Result<()> {
+        self.bad_sectors.mark_repaired(&*self.disk)
     }
 
     /// Removes the closed segments whose records are all below this height.
@@ -167,8 +173,10 @@ impl Log {
             closed.filter(|&(_, &height)| height < below).map(|(&segment, _)| segment).collect();
         for segment in spent {
             probe!("pruning: a segment of the log is removed");
-            self.disk.remove(&name_of(self.prefix, segment))?;
+            let name = name_of(self.prefix, segment);
+            self.disk.remove(&name)?;
             self.heights.remove(&segment);
+            self.bad_sectors.forget(&*self.disk, &name)?;
         }
         Ok(())
     }
@@ -214,9 +222,8 @@ impl Log {
         if is_last {
             file.settle()?;
         }
-        let unread_before = found.unread.len();
-        let bytes = read_all(&name, &file, &mut found.unread)?;
-        let is_read = found.unread.len() == unread_before;
+        let (bytes, missing) = self.bad_sectors.read(&name, &file, &mut found.unread)?;
+        let is_read = self.bad_sectors.note_missing(&name, missing);
         // The end of a segment that was not all read cannot be told from a torn write. So it is left as it is, and another is begun.
         self.pending = Encoder::at(segment.saturating_add(1), 0);
         let is_last = is_last && is_read;
@@ -281,23 +288,4 @@ fn name_of(prefix: &str, segment: u64) -> String {
 fn segment_named(prefix: &str, name: &str) -> Option<u64> {
     let segment = name.strip_prefix(prefix)?.parse().ok()?;
     (name == name_of(prefix, segment)).then_some(segment)
-}
-
-/// Has zeros in place of the sectors that cannot be read, and adds those to `unread`.
-fn read_all(name: &str, file: &Arc<dyn File>, unread: &mut Vec<Unread>) -> io::Result<Bytes> {
-    let size = usize::try_from(file.size()?).map_err(io::Error::other)?;
-    let mut bytes = Vec::new();
-    bytes.try_reserve_exact(size)?;
-    bytes.resize(size, 0);
-    if file.read_at(0, &mut bytes).is_err() {
-        bytes.fill(0);
-        let sectors = (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES));
-        let bad = sectors.filter_map(|(offset, sector)| {
-            let error = file.read_at(offset, sector).err()?;
-            sector.fill(0);
-            Some(Unread::new(name, file.clone(), offset, sector.len(), error))
-        });
-        unread.extend(bad.take(BAD_SECTORS_MAX));
-    }
-    Ok(bytes.into())
 }

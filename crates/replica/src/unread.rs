@@ -27,6 +27,7 @@ pub(crate) struct ReadRetries {
     turn: usize,
     due: Time,
     is_reading: bool,
+    is_marking: bool,
 }
 
 impl ReadRetries {
@@ -50,6 +51,17 @@ impl ReadRetries {
         self.failed.is_empty()
     }
 
+    pub(crate) fn has(&self, read: Read) -> bool {
+        self.failed.iter().any(|(failed, _)| *failed == read)
+    }
+
+    /// Rule `disk.repaired`. To be called while the rest of the disk would bring back all that the replica must remember.
+    pub(crate) fn mark_log_repaired(&mut self, out: &mut Outbox) {
+        if self.has(Read::LogAtStart) && !std::mem::replace(&mut self.is_marking, true) {
+            out.log(LogTask::MarkRepaired);
+        }
+    }
+
     pub(crate) fn deadline(&self) -> Time {
         if self.is_empty() || self.is_reading { Time::NEVER } else { self.due }
     }
@@ -64,7 +76,7 @@ impl ReadRetries {
 
     pub(crate) fn retried(&mut self, now: Time, read: Read, is_readable: bool, out: &mut Outbox) {
         (self.due, self.is_reading) = (now + RETRY_INTERVAL, false);
-        if !is_readable || self.failed.iter().all(|(failed, _)| *failed != read) {
+        if !is_readable || !self.has(read) {
             return;
         }
         self.forget(read);

@@ -239,3 +239,52 @@ fn what_could_not_be_read_is_not_cut_off() {
         assert_eq!(recover(&disk).records, [&records[..], &[b"later".into()]].concat());
     }
 }
+
+/// Bug 201.
+#[test]
+fn a_repaired_sector_is_not_reported_again_but_a_new_one_is() {
+    let disk = disk_with(&vec![[7; 1000]; 100], u64::MAX);
+    disk.make_unreadable(FIRST, 50_000);
+
+    open(&disk, u64::MAX).0.mark_repaired().unwrap();
+
+    let recovered = recover(&disk);
+    assert_eq!((recovered.records.len(), recovered.unread.len()), (96, 0));
+    disk.make_unreadable(FIRST, 10_000);
+    assert_eq!(recover(&disk).unread.len(), 1);
+}
+
+/// Bug 201. More sectors fail than are tried, and they come and go.
+#[test]
+fn no_new_record_is_written_to_sectors_that_count_as_repaired() {
+    let disk = disk_with(&vec![[7; 1000]; 100], u64::MAX);
+    let before = contents(&disk, FIRST);
+    disk.fail_reads(true);
+    open(&disk, u64::MAX).0.mark_repaired().unwrap();
+    assert!(recover(&disk).unread.is_empty());
+    disk.fail_reads(false);
+
+    let (mut log, recovered) = open(&disk, u64::MAX);
+    log.append(100, b"later");
+    log.sync().unwrap();
+
+    assert_eq!((recovered.records.len(), contents(&disk, FIRST)), (100, before));
+    log.prune(100).unwrap();
+    assert_eq!(disk.list().unwrap(), ["log-000000000001"]);
+}
+
+/// Bug 201. An upgrade removes the log, and segments are then numbered from 0 again.
+#[test]
+fn a_new_segment_does_not_inherit_the_repairs_of_one_with_its_name() {
+    let disk = disk_with(&["old"], u64::MAX);
+    disk.make_unreadable(FIRST, 20);
+    open(&disk, u64::MAX).0.mark_repaired().unwrap();
+    Log::remove(&disk).unwrap();
+    let (mut log, _) = open(&disk, u64::MAX);
+    log.append(1, b"new");
+    log.sync().unwrap();
+
+    disk.make_unreadable(FIRST, 20);
+
+    assert_eq!(recover(&disk).unread.len(), 1);
+}

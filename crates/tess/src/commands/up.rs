@@ -27,7 +27,7 @@ pub(crate) struct Args {
     /// How many subnets a new network has [default: 1]
     #[arg(long)]
     subnets: Option<u16>,
-    /// How many nodes each has; it takes 3f + 1 to survive f faults [default: 4]
+    /// How many nodes each has, but not 2 or 3; it takes 3f + 1 to survive f faults [default: 4]
     #[arg(long)]
     nodes: Option<u8>,
     /// How many gateways a new network has [default: 1]
@@ -80,6 +80,11 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
     } else {
         options.subnets = args.subnets.unwrap_or(options.subnets);
         options.nodes = args.nodes.unwrap_or(options.nodes);
+        ensure!(
+            !matches!(options.nodes, 2 | 3),
+            "a subnet of {} nodes survives no fault, and one bad sector on any of them can stop it for good. Use 1, or 4 or more",
+            options.nodes
+        );
         options.gateways = args.gateways.unwrap_or(1);
         let cluster = Cluster::create(&dir, options)?;
         output.remark(format!(

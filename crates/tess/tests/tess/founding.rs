@@ -144,3 +144,22 @@ fn but_it_is_over_what_a_launcher_left_that_was_killed_while_it_dealt() {
     assert_eq!(folder.operator().unwrap().public(), folder.network().operator);
     assert_eq!(fs::read_dir(desk.path(".tess/nodes")).unwrap().count(), 1);
 }
+
+/// Bug 201.
+#[test]
+fn no_command_founds_a_subnet_of_two_or_three() {
+    let desk = Desk::new();
+    let mut roster = desk.command("keygen --operator --dir operator").output().unwrap().stdout;
+    for nodes in 1..=3 {
+        let line = format!(
+            "keygen --dir n{nodes} --name n{nodes} --subnet 0 --peer 127.0.0.1:{nodes} --api n{nodes}:80"
+        );
+        roster.extend(desk.command(&line).output().unwrap().stdout);
+        fs::write(desk.path("roster.toml"), &roster).unwrap();
+        if nodes > 1 {
+            desk.expect("ceremony roster.toml --dir n1", 1, "a subnet has 1, 4, 7");
+            desk.expect(&format!("up --nodes {nodes}"), 1, "survives no fault");
+        }
+    }
+    assert!(!Folder::exists(desk.path(".tess")));
+}

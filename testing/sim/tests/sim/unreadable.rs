@@ -104,10 +104,10 @@ fn excuse_if_in_the_log(sim: &mut Sim, part: Part) {
     }
 }
 
-/// Bug 201, which is open for this case. Where f is 0, the others need this node's report to start, and it needs their votes to serve.
+/// Where f is 0, the others need this node's report to start, and it needs their votes to serve. Going on would lose saved
+/// calls if their disks were old, so such subnets are no longer founded, and those that exist wait.
 #[test]
-#[should_panic(expected = "the nodes wait for each other")]
-fn a_small_subnet_starts_beside_a_bad_sector() {
+fn a_subnet_of_two_or_three_waits_for_a_bad_sector_and_loses_nothing() {
     for (nodes, part) in [2, 3].into_iter().flat_map(|nodes| PARTS[..4].iter().map(move |it| (nodes, *it))) {
         let ((mut sim, cell), all) = (with_saved_calls(nodes), 0..usize::from(nodes));
         sim.power_off(all.clone());
@@ -117,8 +117,14 @@ fn a_small_subnet_starts_beside_a_bad_sector() {
         sim.start(all.clone());
 
         let serves = |sim: &Sim, node| sim.status(node).is_some_and(|it| it.phase == Phase::Serving);
-        let all_serve = sim.run_until(10 * SECOND, |sim| all.clone().all(|node| serves(sim, node)));
-        assert!(all_serve, "the nodes wait for each other: {nodes} {part:?}");
+        assert!(
+            !sim.run_until(10 * SECOND, |sim| all.clone().any(|node| serves(sim, node))),
+            "{nodes} {part:?}"
+        );
+        // It may have fetched a new checkpoint meanwhile, and so have no read left to try again.
+        sim.kill(matches!(part, Part::Manifests | Part::Root).then_some(0));
+        heal(&mut sim, all.clone());
+        all.for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
         assert_eq!(add(&mut sim, cell, 1), 6, "{nodes} {part:?}");
     }
 }
@@ -179,10 +185,53 @@ fn a_bad_sector_in_the_transient_log_does_not_count_for_ever() {
 }
 
 #[test]
-#[should_panic(expected = "sectors that were got over stop the subnet")]
 fn a_bad_sector_stops_counting_once_its_node_serves() {
     let (sim, cell) = with_saved_calls(4);
     starts_after_two_repairs(sim, cell, Part::EndOfLog, Duration::ZERO);
+}
+
+/// Every node repairs a bad sector in turn, and the whole subnet loses power the moment that it serves. With `operations`,
+/// it first loses power itself after so many writes of its repair. Returns whether that cut any repair short.
+fn repair_all_in_turn(part: Part, operations: Option<u64>) -> bool {
+    let ((mut sim, cell), mut was_cut) = (with_saved_calls(4), false);
+    for node in 0..4 {
+        sim.kill([node]);
+        make_unreadable(&mut sim, node, part);
+        sim.start([node]);
+        if let Some(operations) = operations {
+            sim.fill_disk([node], operations + node as u64);
+            sim.run_until(10 * SECOND, |sim| sim.status(node).is_none_or(|it| it.phase == Phase::Serving));
+            was_cut |= sim.status(node).is_none();
+            sim.power_off([node]);
+            sim.start([node]);
+        }
+        comes_back(&mut sim, node, 10 * SECOND);
+
+        sim.power_off(0..4);
+
+        // With a bare quorum up, a node that still counts a sector cannot start.
+        let quorum = (0..4).filter(|other| *other != (node + 1) % 4);
+        sim.start(quorum.clone());
+        quorum.for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+        assert_eq!(add(&mut sim, cell, 1), 6 + node as u64, "{part:?} {operations:?}");
+        sim.start(0..4);
+        (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+    }
+    was_cut
+}
+
+#[test]
+fn no_kind_of_bad_sector_counts_once_its_node_serves() {
+    PARTS[..4].iter().for_each(|part| _ = repair_all_in_turn(*part, None));
+}
+
+#[test]
+fn the_repair_of_a_bad_sector_survives_a_power_cut_at_each_write() {
+    for part in &PARTS[..4] {
+        let cuts =
+            (0..).step_by(4).take_while(|operations| repair_all_in_turn(*part, Some(*operations))).count();
+        assert!(cuts > 1, "{part:?}");
+    }
 }
 
 /// They start after a power cut, and cannot read for a minute.
