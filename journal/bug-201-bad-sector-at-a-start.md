@@ -43,9 +43,29 @@ The tests of the first and third were seen to fail without their mendings, which
    So waiting is what keeps the only copy. A node without part of its log may vote for a rival, like any with an [old disk](../docs/protocol.md#old-disks), so these tests hold it to the votes of a wiped node. The second tester found that honest.
 3. **A SIGTERM was lost** if it came just as the node started again within its process, since each life had its own listener. One now serves them all. Test: `a_sigterm_between_two_lives_stops_the_node`. It costs nothing.
 
-**Still open.** In either log, a bad sector counts at each start until its segment is pruned. The tester's subnet stopped when all restarted 10 s after the second node's repair, and recovered when that was 20 s.
-The segment cannot go sooner, since its other records are needed. A node would have to record on its disk which sectors it has got over, and that has not been tried.
-`a_bad_sector_stops_counting_once_its_node_serves` is the expected failure.
+## The second fix: a repaired sector stops counting
 
-And a subnet of two or three whose nodes have all restarted waits for an operator if one has a lasting bad sector. For a sector in a log or a manifest, that node did not start at all before. For one at the checkpoint's root it is new,
-but the old way could fork. `a_small_subnet_starts_beside_a_bad_sector` is expected to fail.
+In either log, a bad sector still counted at each start until its segment was pruned. The tester's subnet stopped when all restarted 10 s after the second node's repair, and recovered when that was 20 s.
+The only remedy, `ddrescue` or a restore, can lose saved calls. The segment cannot go sooner, since its other records are needed.
+
+| Option | Why not |
+|---|---|
+| Copy the readable records to a new segment, and remove the old | Records are replayed in order, and their checksums cover their segment and offset. So all later segments would be rewritten too, and a power cut would leave two logs |
+| Overwrite the sector with zeros | It relies on the drive to replace the sector, and destroys bytes that may come back |
+| Serve only once the segment is pruned | The node would count as down for a checkpoint or two, up to a minute |
+| Name the range in an empty file (rule `disk.repaired`) | |
+
+Only the last was built. The node writes the name once it is repaired and its checkpoint and log hold all that it has executed, and it serves after that. A sector that fails later, even in the same segment, counts as before. Three details needed care:
+- A marked segment is never appended to, even if it can be read again. New records would otherwise lie in a sector whose loss is excused.
+- After 16 bad sectors the rest of a segment is not read, so the last range runs to its end.
+- An upgrade numbers segments from 0 again, so a mark without its segment is removed at the next opening.
+
+A node that could not read a manifest or a root now also waits for a new checkpoint before it serves, since that removes those files.
+
+**Subnets of two or three** still wait if all restart and one has a new bad sector, for the reason under 2 above. `tess up` and `tess dev` now refuse to found them, as the ceremony always did. The tests' launcher still can, to stand for those that exist.
+
+**Tests.** `a_bad_sector_stops_counting_once_its_node_serves` was the expected failure. `the_repair_of_a_bad_sector_survives_a_power_cut_at_each_write` repairs all four nodes in turn, and restarts a bare quorum the moment that each serves.
+The other expected failure, `a_small_subnet_starts_beside_a_bad_sector`, asked for what loses calls. `a_subnet_of_two_or_three_waits_for_a_bad_sector_and_loses_nothing` replaces it. Its first version expected the subnet to go on by itself once the bytes
+were back. It does not if the node has fetched a checkpoint meanwhile: with no read left to try, that node must be restarted.
+
+**Cost.** One more sync of the folder for each range, once.

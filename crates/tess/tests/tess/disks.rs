@@ -146,4 +146,9 @@ async fn nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start() {
     }
     net.kill(9..13);
     assert_eq!(sum(&net.add(&user(2), 10).await), 15);
+
+    // Those sectors no longer count, so the bare quorum can start again by itself.
+    net.kill(0..9);
+    net.start(0..9);
+    assert_eq!(sum(&net.add(&user(3), 1).await), 16);
 }
