@@ -19,8 +19,7 @@ pub(crate) fn append(traffic: &mut Traffic, slot: Slot, text: String) {
     }
 }
 
-/// Rule I2. Logs a failure that nobody waits for. A full store is a common cause of one, so this line is never
-/// dropped: it takes the room of the cell's oldest lines, and so passes the quota by at most one line for each cell.
+/// Rule I2. Logs a failure that nobody waits for.
 pub(crate) fn report(traffic: &mut Traffic, slot: Slot, what: impl Display, failure: &Failure) {
     // These words are certified, so they are not those that clients show, which may change.
     let why = match failure {
@@ -30,7 +29,12 @@ pub(crate) fn report(traffic: &mut Traffic, slot: Slot, what: impl Display, fail
         Failure::OutOfGas => "out of gas",
         Failure::Trapped(why) | Failure::OverQuota(why) | Failure::Invalid(why) => why,
     };
-    let mut text = format!("{what} failed: {why}");
+    warn(traffic, slot, format!("{what} failed: {why}"));
+}
+
+/// Logs a line of the platform's own. A full store is a common cause of one, so it is never dropped: it takes the room of the
+/// cell's oldest lines, and so passes the quota by at most one line for each cell.
+pub(crate) fn warn(traffic: &mut Traffic, slot: Slot, mut text: String) {
     text.truncate(text.floor_char_boundary(REPORT_BYTES_MAX));
     let line = Line::new(traffic, slot, text);
     if !line.fits(traffic) {

@@ -5,7 +5,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::{Caller, Failure, SignedCall, TenantId, TypeDigest, keys};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
-use tess_routing::{Answer, Body, Message, Slot, Traffic, WayBack};
+use tess_routing::{Answer, Body, Message, Shortage, Slot, Traffic, WayBack, timer_bytes};
 
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
@@ -62,8 +62,9 @@ impl<'a> Runner<'a> {
             }
         }
         let Some(message) = self.traffic().wait_behind(message) else { return };
-        let Some(message) = self.traffic().hold(message) else { return };
+        let Some(message) = self.traffic().hold(slot, message) else { return };
         self.traffic().begin(slot, &message);
+        let can_be_deferred = message.can_be_deferred();
         let Message { to, body, way_back } = message;
         let gas_before = self.traffic().gas_used();
         self.traffic().charge(to.tenant, LOOKUP_GAS);
@@ -78,7 +79,7 @@ impl<'a> Runner<'a> {
         } else if to.is_manager() {
             self.manage(slot, &body, way_back);
         } else {
-            self.handle(slot, body, way_back);
+            self.handle(slot, body, way_back, can_be_deferred);
         }
         let gas = self.traffic().gas_used() - gas_before;
         self.traffic().note_cost(slot, gas);
@@ -108,7 +109,7 @@ impl<'a> Runner<'a> {
         if must_wait { Err(Rejection::Overloaded) } else { world.traffic.pass_trial(slot, call) }
     }
 
-    fn handle(&mut self, slot: Slot, owned_body: Body, mut way_back: WayBack) {
+    fn handle(&mut self, slot: Slot, owned_body: Body, mut way_back: WayBack, can_be_deferred: bool) {
         let body = &owned_body;
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
@@ -134,11 +135,19 @@ impl<'a> Runner<'a> {
             Body::Call { from, .. } if from.tenant != self.traffic().id(slot).tenant => StorageLimit::Quota,
             Body::Call { .. } if way_back.follows_an_answer => StorageLimit::None,
             Body::Call { .. } => StorageLimit::HalfTheOverdraft,
-            Body::Client(_) | Body::Timer { .. } => StorageLimit::Quota,
+            Body::Client(_) => StorageLimit::Quota,
+            Body::Timer { .. } => StorageLimit::QuotaAtTheEnd,
         };
         way_back.follows_an_answer = limit == StorageLimit::None;
         let args_type = if let Body::Client(call) = body { call.args_type() } else { None };
-        let ending = self.invoke_or_clean_up(slot, Task { module, entry, args, args_type, caller, limit });
+        let task = Task { module, entry, args, args_type, caller, limit };
+        let ending = self.invoke(slot, task);
+        if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
+            let handler = entry.to_string();
+            let message = Message { to: self.traffic().id(slot), body: owned_body, way_back };
+            return self.defer(slot, &message, &handler, shortage);
+        }
+        let ending = self.clean_up(slot, task, ending);
 
         let world = self.world();
         let tenant = world.traffic.id(slot).tenant;
@@ -193,6 +202,29 @@ impl<'a> Runner<'a> {
         self.traffic().answer(slot, way_back, answer);
     }
 
+    /// What a timer or a randomness callback lacks, given how its handler has ended.
+    fn shortage(&mut self, body: &Body, ending: &Ending) -> Option<Shortage> {
+        let world = self.world();
+        let Body::Timer { handler, args, .. } = body else { return world.room_shortage(ending, false) };
+        world
+            .storage_shortage(ending, timer_bytes(handler, args))
+            .or_else(|| world.room_shortage(ending, true))
+    }
+
+    /// Rule `timers.defer`. The run leaves no trace, but for one line that tells the owner when a queue begins.
+    fn defer(&mut self, slot: Slot, message: &Message, handler: &str, shortage: Shortage) {
+        self.world().undo();
+        let traffic = self.traffic();
+        traffic.take_back(slot);
+        if traffic.defer(slot, message, shortage) {
+            let awaited = match shortage {
+                Shortage::Storage { bytes } => format!("{bytes} bytes of the tenant's storage"),
+                Shortage::Room { subnet, .. } => format!("room for calls to subnet {subnet}"),
+            };
+            logs::warn(traffic, slot, format!("{handler} waits for {awaited}"));
+        }
+    }
+
     /// Rule I7. The cell may have been upgraded since the call first ran, so the type is that of the handler which has ended it.
     fn with_type(&self, answer: Answer, module: Hash, entry: Entry) -> Answer {
         let types = || self.sandbox.types_of(module, entry);
@@ -208,9 +240,8 @@ impl<'a> Runner<'a> {
 
     /// Rule I6. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
     /// handler that fails on a reply or a refusal is run once more, without them.
-    fn invoke_or_clean_up(&mut self, slot: Slot, task: Task) -> Ending {
+    fn clean_up(&mut self, slot: Slot, task: Task, ending: Ending) -> Ending {
         use sandbox::Answer::{Refused, Replied, Unreadable};
-        let ending = self.invoke(slot, task);
         let (
             Ending::Failed(failure @ (Failure::Trapped(_) | Failure::OutOfGas)),
             Entry::Answer { handler, context, answer: Replied(_) | Refused(_) },

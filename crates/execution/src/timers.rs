@@ -2,20 +2,14 @@
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};
-use tess_routing::{Body, Message, Name, Slot, Traffic, WayBack};
+use tess_routing::{Body, Message, Name, Slot, Traffic, WayBack, timer_bytes};
 
 use crate::sandbox::Timer;
 
 /// How many of one tenant's timers a block moves into inboxes.
 const RELEASED_MAX: usize = 1_024;
-/// What a timer counts for in its tenant's storage, beyond its handler's name and its arguments.
-const TIMER_ROW_BYTES: u64 = 64;
 
 type Row = (Time, CellId, Name, Vec<u8>);
-
-pub(crate) fn storage_bytes(handler: &str, args: &[u8]) -> u64 {
-    TIMER_ROW_BYTES + (handler.len() + args.len()) as u64
-}
 
 /// Its storage has been counted already.
 pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }: Timer) {
@@ -26,7 +20,7 @@ pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }
     usage.next_timer = Some(usage.next_timer.map_or(at, |next| next.min(at)));
 }
 
-/// A congested tenant's timers stay where they are from the first whose cell is loaded, and so go on counting against its storage.
+/// A congested tenant's timers stay where they are from the first whose cell is loaded.
 pub(crate) fn release_due(traffic: &mut Traffic) {
     let (router, now) = (traffic.router(), traffic.time());
     let due = router.accounts().filter(|(_, account)| account.usage.next_timer.is_some_and(|at| at <= now));
@@ -48,10 +42,7 @@ fn release(traffic: &mut Traffic, tenant: TenantId) -> Option<Time> {
         }
         released += 1;
         traffic.state.delete(&key);
-        let bytes = storage_bytes(&handler, &args);
-        traffic.charge_row(tenant, bytes);
-        let usage = traffic.usage_mut(tenant);
-        usage.storage_bytes = usage.storage_bytes.saturating_sub(bytes);
+        traffic.charge_row(tenant, timer_bytes(&handler, &args));
         traffic.deliver(Message { to, body: Body::Timer { handler, args }, way_back: WayBack::default() });
     }
 }

@@ -12,6 +12,7 @@ use crate::bounds::{
     ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS,
     LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
+use crate::held::Kind;
 use crate::layout::{self, Rows, decode_row};
 use crate::{Account, CellRow, Message, Router, Slot, Traffic};
 
@@ -73,7 +74,9 @@ impl Backlogs {
 
 impl Router {
     pub fn has_backlog(&self) -> bool {
-        !self.backlogs.cells.is_empty() || self.released().next().is_some() || self.ledger.may_have_room
+        !self.backlogs.cells.is_empty()
+            || self.released().any(|(_, kind)| kind == Kind::Step)
+            || self.ledger.may_have_room
     }
 
     /// The first of these cells of the tenant that has a backlog.

@@ -94,6 +94,12 @@ pub const RENEWED_STORAGE_BYTES: u64 = KIB;
 pub const RENEWED_STORAGE_HALVING_BYTES: u64 = 64 * MIB;
 /// How many of a tenant's cells a block wakes for each kind of message that is no longer held.
 pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
+/// A block stops looking at a tenant's deferred messages once it has found so many cells whose shortages go on.
+pub const DEFERRED_CELLS_SKIPPED_MAX: usize = 64;
+/// How often, in running time, one of those cells is retried all the same. That takes at most a 300th of a subnet's gas.
+pub const FORCED_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// What a timer counts for in its tenant's storage, beyond its handler's name and its arguments.
+pub const TIMER_ROW_BYTES: u64 = 64;
 
 /// So much of all tenants' storage is taken to be in memory, which is half of a node's default budget.
 pub const WARM_BYTES: u64 = 256 * MIB;

@@ -12,6 +12,7 @@ use tess_state::State;
 
 use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
 use crate::layout::{self, Rows, numbered};
+use crate::waiting::Source;
 use crate::{Account, Body, Message, Router, Slot, Traffic};
 
 /// Each cell has one queue of each kind, since a suspended tenant may still have gas for steps while its timers wait.
@@ -19,25 +20,28 @@ use crate::{Account, Body, Message, Router, Slot, Traffic};
 pub(crate) enum Kind {
     /// An answer, or a call from a cell of the same tenant.
     Step,
+    /// This and the next are deferred (rule `timers.defer`).
     Timer,
+    /// The answer to a request for randomness, for which nobody waits.
+    Draw,
+}
+
+fn is_step(message: &Message) -> bool {
+    match message.body {
+        Body::Answer { .. } => true,
+        Body::Call { from, .. } => from.tenant == message.to.tenant,
+        Body::Timer { .. } | Body::Client(_) => false,
+    }
 }
 
 impl Kind {
-    const ALL: [Self; 2] = [Self::Step, Self::Timer];
-
-    fn of(message: &Message) -> Option<Self> {
-        match message.body {
-            Body::Answer { .. } => Some(Self::Step),
-            Body::Call { from, .. } => (from.tenant == message.to.tenant).then_some(Self::Step),
-            Body::Timer { .. } => Some(Self::Timer),
-            Body::Client(_) => None,
-        }
-    }
+    const ALL: [Self; 3] = [Self::Step, Self::Timer, Self::Draw];
 
     fn may_run(self, account: &Account) -> bool {
         match self {
             Self::Step => !account.runs_nothing() && !account.has_spent_storage_overdraft(),
             Self::Timer => !account.controls.is_suspended,
+            Self::Draw => Self::Step.may_run(account) && Self::Timer.may_run(account),
         }
     }
 
@@ -88,23 +92,28 @@ impl Router {
 
 impl Traffic {
     /// Holds a message that has just been taken, if it must wait. Otherwise gives it back.
-    pub fn hold(&mut self, message: Message) -> Option<Message> {
-        let tenant = message.to.tenant;
-        let Some(kind) = Kind::of(&message).filter(|kind| !kind.may_run(self.account(tenant))) else {
-            return Some(message);
-        };
-        let key = numbered(kind.of_cell(message.to), self.ticket());
-        let bytes = self.state.write(&key, &message);
-        self.charge_row(tenant, bytes);
-        self.router.held.0.insert((tenant, kind));
+    pub fn hold(&mut self, slot: Slot, message: Message) -> Option<Message> {
+        if !is_step(&message) || Kind::Step.may_run(self.account(message.to.tenant)) {
+            return self.defer_behind(slot, message);
+        }
+        let ticket = self.ticket();
+        self.push_held(Kind::Step, ticket, &message);
         None
+    }
+
+    pub(crate) fn push_held(&mut self, kind: Kind, ticket: u64, message: &Message) {
+        let bytes = self.state.write(&numbered(kind.of_cell(message.to), ticket), message);
+        self.charge_row(message.to.tenant, bytes);
+        self.router.held.0.insert((message.to.tenant, kind));
     }
 
     /// Whether an answer to the cell, or a call from its own tenant, is being held.
     pub fn holds_steps(&mut self, slot: Slot) -> bool {
-        let cell = self.id(slot);
-        self.router.held.0.contains(&(cell.tenant, Kind::Step))
-            && has_rows(&mut self.state, Kind::Step.of_cell(cell))
+        self.holds(self.id(slot), Kind::Step)
+    }
+
+    pub(crate) fn holds(&mut self, cell: CellId, kind: Kind) -> bool {
+        self.router.held.0.contains(&(cell.tenant, kind)) && has_rows(&mut self.state, kind.of_cell(cell))
     }
 
     /// Gives a turn to cells whose held messages may run again. Any other cell that gets a turn takes its own first.
@@ -115,6 +124,10 @@ impl Traffic {
             self.renewed.push(tenant);
         }
         for (tenant, kind) in Vec::from_iter(self.router.released()) {
+            if kind != Kind::Step {
+                self.wake_deferred(tenant, kind);
+                continue;
+            }
             let mut from = 0;
             for _ in 0..HELD_CELLS_WOKEN_MAX {
                 let Some(cell) = self.first_holding(tenant, kind, from) else { break };
@@ -134,14 +147,18 @@ impl Traffic {
         Some(CellId { subnet: self.router.here, tenant, number })
     }
 
+    /// The same, going round from the cell after `last`.
+    pub(crate) fn next_holding(&mut self, tenant: TenantId, kind: Kind, last: u32) -> Option<CellId> {
+        [u64::from(last) + 1, 0].into_iter().find_map(|from| self.first_holding(tenant, kind, from))
+    }
+
     /// Rule Q9. The next cell that is to have the first use of its tenant's renewal. The cells that have held steps take
     /// turns at that, since one step can use a renewal up, and a chain that never ends would otherwise have them all.
     pub fn next_renewed(&mut self) -> Option<CellId> {
         while let Some(tenant) = self.renewed.pop() {
             if self.router.is_released(tenant, Kind::Step) && !self.is_in_debt(tenant) {
-                let after = u64::from(self.usage_mut(tenant).last_renewed) + 1;
-                let cell =
-                    [after, 0].into_iter().find_map(|from| self.first_holding(tenant, Kind::Step, from))?;
+                let last = self.usage_mut(tenant).last_renewed;
+                let cell = self.next_holding(tenant, Kind::Step, last)?;
                 self.usage_mut(tenant).last_renewed = cell.number;
                 return Some(cell);
             }
@@ -150,19 +167,27 @@ impl Traffic {
     }
 
     /// Which of the cell's queues has a message that may run now.
-    pub(crate) fn released_kind(&mut self, cell: CellId) -> Option<Kind> {
+    pub(crate) fn released_kind(&mut self, slot: Slot) -> Option<Kind> {
+        let cell = self.id(slot);
         Kind::ALL.into_iter().find(|kind| {
-            self.router.is_released(cell.tenant, *kind) && has_rows(&mut self.state, kind.of_cell(cell))
+            self.router.is_released(cell.tenant, *kind)
+                && self.holds(cell, *kind)
+                && (*kind == Kind::Step || !self.is_blocked(slot, *kind))
         })
     }
 
-    pub(crate) fn take_released(&mut self, cell: CellId) -> Option<Message> {
-        let kind = self.released_kind(cell)?;
+    pub(crate) fn take_released(&mut self, slot: Slot) -> Option<Message> {
+        let (kind, cell) = (self.released_kind(slot)?, self.id(slot));
         let (key, message) = self.state.first(kind.of_cell(cell))?;
+        self.source = Source::Held { kind, ticket: layout::number_of(&key) };
         self.state.delete(&key);
         self.charge_row(cell.tenant, 0);
+        if kind != Kind::Step {
+            self.resume(slot, kind, &message);
+        }
         if !has_rows(&mut self.state, kind.of_tenant(cell.tenant)) {
             self.router.held.0.remove(&(cell.tenant, kind));
+            self.state.delete(&layout::sweep(cell.tenant, kind as u8));
         }
         Some(message)
     }

@@ -19,7 +19,7 @@ use crate::overtaking::Overtaking;
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::waiting::Source;
-use crate::{Account, Body, Message, Traffic};
+use crate::{Account, Body, Message, Traffic, deferred};
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -231,8 +231,7 @@ impl Traffic {
 
     /// Takes the cell's next message, which must now be given to [`Traffic::hold`] or to [`Traffic::begin`].
     pub fn take(&mut self, slot: Slot) -> Option<Message> {
-        self.source = Source::Held;
-        if let Some(message) = self.take_released(self.id(slot)).or_else(|| self.take_ready(slot)) {
+        if let Some(message) = self.take_released(slot).or_else(|| self.take_ready(slot)) {
             return Some(message);
         }
         let overtaking = self.take_overtaking(slot);
@@ -276,9 +275,23 @@ impl Traffic {
         }
         row.summary.seq += 1;
         self.runs_anothers_chain = origin.is_some();
-        if let Body::Answer { from, .. } = &message.body {
-            self.vacate(slot, from.subnet, &message.way_back);
-            self.freed = Some((message.to.tenant, (self.router.destination(from.subnet), origin)));
+        self.free_quota_of(slot, message);
+    }
+
+    /// Frees the room that an answer holds, or the storage that a timer does.
+    pub(crate) fn free_quota_of(&mut self, slot: Slot, message: &Message) {
+        let tenant = message.to.tenant;
+        match &message.body {
+            Body::Answer { from, .. } => {
+                let origin = message.way_back.origin_other_than(tenant);
+                self.vacate(slot, from.subnet, &message.way_back);
+                self.freed = Some((tenant, (self.router.destination(from.subnet), origin)));
+            }
+            Body::Timer { .. } => {
+                let usage = self.usage_mut(tenant);
+                usage.storage_bytes = usage.storage_bytes.saturating_sub(deferred::storage_bytes(message));
+            }
+            Body::Call { .. } | Body::Client(_) => {}
         }
     }
 
@@ -326,7 +339,7 @@ impl Traffic {
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
     pub fn end_turn(&mut self, slot: Slot) -> bool {
         self.due.remove(&self.id(slot));
-        let has_released = self.released_kind(self.id(slot)).is_some() || self.has_ready(slot);
+        let has_released = self.released_kind(slot).is_some() || self.has_ready(slot);
         let cell = &mut self.cells[slot.0];
         cell.is_awake = cell.waiting() > 0 || has_released;
         if cell.is_awake {

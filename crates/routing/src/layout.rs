@@ -31,6 +31,8 @@ const CELL_PACES: u8 = 26;
 const WARM_NODES: u8 = 32;
 const RESTS: u8 = 33;
 const OUTCOME_LISTS: u8 = 34;
+const SHORTAGES: u8 = 40;
+const SWEEPS: u8 = 41;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -82,6 +84,19 @@ pub(crate) fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
     let mut key = of_tenant(HELD, tenant);
     key.push(kind);
     key
+}
+
+/// What the first of the cell's deferred messages of that kind lacked, and the module that it ran in.
+pub(crate) fn shortage(cell: CellId, kind: u8) -> Vec<u8> {
+    let mut key = of_tenant(SHORTAGES, cell.tenant);
+    key.push(kind);
+    key.extend(cell.number.to_be_bytes());
+    key
+}
+
+/// How far the blocks have got in going round the tenant's deferred messages of that kind.
+pub(crate) fn sweep(tenant: TenantId, kind: u8) -> Vec<u8> {
+    [&of_tenant(SWEEPS, tenant)[..], &[kind]].concat()
 }
 
 pub(crate) fn visitor_queue(cell: CellId, sender: TenantId) -> Vec<u8> {

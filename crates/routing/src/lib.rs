@@ -13,6 +13,7 @@ mod backlogs;
 pub mod bounds;
 mod certified_slice;
 mod contacts;
+mod deferred;
 mod early;
 mod held;
 mod inbox;
@@ -35,6 +36,7 @@ mod warm;
 
 pub use account::{Account, Usage};
 pub use certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
+pub use deferred::{Shortage, timer_bytes};
 pub use inbox::{CellRow, Slot};
 pub use message::{Answer, Body, Message, Name, Request, WayBack};
 pub use outcomes::outcomes_in;

@@ -13,6 +13,7 @@ use crate::bounds::{
     CELL_WAITING_CALLS_MAX, LOOKUP_GAS, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX,
     WAITING_MAX, WAITING_RECHECK,
 };
+use crate::held::Kind;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::{Body, Message, Router, Slot, Traffic, WayBack};
 
@@ -194,9 +195,11 @@ impl Waiting {
 }
 
 impl Router {
-    /// When a block is next wanted for the calls that wait, since time alone can show that a subnet is in trouble.
+    /// When a block is next wanted for the calls that wait and the messages that are deferred. Time alone can show that a
+    /// subnet is in trouble, or bring a retry.
     pub fn next_recheck(&self) -> Option<Time> {
-        (!self.waiting.cells.is_empty()).then(|| self.ledger.time + WAITING_RECHECK)
+        let has_deferred = self.released().any(|(_, kind)| kind != Kind::Step);
+        (has_deferred || !self.waiting.cells.is_empty()).then(|| self.ledger.time + WAITING_RECHECK)
     }
 
     /// The cells that have calls in the line, going round from the one that last had a turn.
@@ -234,7 +237,10 @@ pub(crate) enum Source {
     },
     /// With its number, which it keeps if it must wait again.
     Waiting(u64, Place),
-    Held,
+    Held {
+        kind: Kind,
+        ticket: u64,
+    },
 }
 
 impl Source {
@@ -395,7 +401,7 @@ impl Traffic {
         let cell = self.router.turns(tenant, Some(room)).next()?;
         self.router.ledger.last_turns.insert((tenant, Some(room)), cell.number);
         // What was held for the cell comes first (rule Q8).
-        let slot = self.open_cell(cell).filter(|_| self.released_kind(cell).is_none())?;
+        let slot = self.open_cell(cell).filter(|slot| self.released_kind(*slot).is_none())?;
         let message = self.take_ready(slot)?;
         // Its sender's next call may be behind it.
         self.wake(slot);
@@ -456,6 +462,7 @@ impl Traffic {
             }
         }
         let may_have_room = self.router.ledger.may_have_room || messages_run > 0;
-        self.router.ledger.may_have_room = may_have_room && !self.router.waiting.cells.is_empty();
+        self.router.ledger.may_have_room =
+            (may_have_room && !self.router.waiting.cells.is_empty()) || !self.retries.is_empty();
     }
 }

@@ -1,0 +1,194 @@
+//! Timers and randomness callbacks that wait for a shortage to pass (rule `timers.defer`).
+//!
+//! Nobody waits for such a message, so nobody could send it again if it failed. It is undone instead, and heads a queue of its
+//! cell's. Its later ones join that queue, which keeps their order. They count against their tenant's storage and hold no room
+//! for calls, so the queues are bounded and cannot deadlock on room.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+use tess_protocol::{CellId, SubnetId, TenantId, Time};
+
+use crate::bounds::{
+    DEFERRED_CELLS_SKIPPED_MAX, FORCED_RETRY_INTERVAL, HELD_CELLS_WOKEN_MAX, LOOKUP_GAS, TIMER_ROW_BYTES,
+};
+use crate::held::Kind;
+use crate::layout::{self, Rows};
+use crate::waiting::Source;
+use crate::{Answer, Body, Message, Slot, Traffic};
+
+/// What a handler needed, and its tenant did not have.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Shortage {
+    Storage { bytes: u64 },
+    Room { subnet: SubnetId, calls: u32 },
+}
+
+/// Whether the first message of a queue may be run again. A block offers that once, so a cell wastes at most one run in each.
+#[derive(Clone, Copy)]
+pub(crate) enum Retry {
+    IfShortageHasPassed,
+    Forced,
+    Used,
+}
+
+/// How far the blocks have got in going round one tenant's queues of one kind.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Sweep {
+    /// The number of the cell that was last looked at.
+    last_checked: u32,
+    /// The same for the cell that last had a forced retry, and the running time at which the next is due.
+    last_forced: u32,
+    forces_at: Time,
+}
+
+/// What a timer counts for in its tenant's storage, from when it is set until it runs.
+pub fn timer_bytes(handler: &str, args: &[u8]) -> u64 {
+    TIMER_ROW_BYTES + (handler.len() + args.len()) as u64
+}
+
+/// What a timer, or a callback that is deferred, counts for.
+pub(crate) fn storage_bytes(message: &Message) -> u64 {
+    match &message.body {
+        Body::Timer { handler, args, .. } | Body::Answer { handler, context: args, .. } => {
+            timer_bytes(handler, args)
+        }
+        Body::Call { .. } | Body::Client(_) => 0,
+    }
+}
+
+/// The queue in which the message would be deferred, if it can be.
+pub(crate) fn queue_of(message: &Message) -> Option<Kind> {
+    match &message.body {
+        Body::Timer { .. } => Some(Kind::Timer),
+        // A manager replies to a cell only with randomness.
+        Body::Answer { from, answer: Answer::Replied(_), .. } => {
+            (from.is_manager() && message.way_back.is_empty()).then_some(Kind::Draw)
+        }
+        _ => None,
+    }
+}
+
+impl Message {
+    pub fn can_be_deferred(&self) -> bool {
+        queue_of(self).is_some()
+    }
+}
+
+impl Traffic {
+    /// Keeps the message that was last begun, and whose run has been undone and taken back, until that shortage has passed.
+    /// Returns whether its queue is a new one.
+    pub fn defer(&mut self, slot: Slot, message: &Message, shortage: Shortage) -> bool {
+        let kind = queue_of(message).expect("the message can be deferred");
+        let module = self.row(slot).summary.module;
+        let bytes = self.state.write(&layout::shortage(message.to, kind as u8), &(shortage, module));
+        self.charge_row(message.to.tenant, bytes);
+        let old_ticket = self.ticket_in(kind);
+        let ticket = old_ticket.unwrap_or_else(|| self.ticket());
+        self.push_deferred(kind, ticket, message);
+        old_ticket.is_none()
+    }
+
+    /// Defers a message that has just been taken, if an earlier one is deferred, or it is a suspended tenant's timer.
+    /// Otherwise gives it back.
+    pub(crate) fn defer_behind(&mut self, slot: Slot, message: Message) -> Option<Message> {
+        let Some(kind) = queue_of(&message).filter(|kind| self.ticket_in(*kind).is_none()) else {
+            return Some(message);
+        };
+        let is_suspended = kind == Kind::Timer && self.account_of(slot).controls.is_suspended;
+        if !is_suspended && !self.holds(message.to, kind) {
+            return Some(message);
+        }
+        self.free_quota_of(slot, &message);
+        let ticket = self.ticket();
+        self.push_deferred(kind, ticket, &message);
+        None
+    }
+
+    /// The ticket of the message that was last taken, if it came from a queue of that kind.
+    fn ticket_in(&self, queue: Kind) -> Option<u64> {
+        match self.source {
+            Source::Held { kind, ticket } if kind == queue => Some(ticket),
+            _ => None,
+        }
+    }
+
+    fn push_deferred(&mut self, kind: Kind, ticket: u64, message: &Message) {
+        self.usage_mut(message.to.tenant).storage_bytes += storage_bytes(message);
+        self.push_held(kind, ticket, message);
+    }
+
+    /// Counts a message that has left its queue as it was counted in the inbox.
+    pub(crate) fn resume(&mut self, slot: Slot, kind: Kind, message: &Message) {
+        self.state.delete(&layout::shortage(message.to, kind as u8));
+        self.retries.insert((message.to, kind), Retry::Used);
+        if let Body::Answer { from, .. } = message.body {
+            let usage = self.usage_mut(message.to.tenant);
+            usage.storage_bytes = usage.storage_bytes.saturating_sub(storage_bytes(message));
+            self.occupy(slot, from.subnet, &message.way_back);
+        }
+    }
+
+    /// Whether the first message of the cell's queue must go on waiting for what it lacked.
+    pub(crate) fn is_blocked(&mut self, slot: Slot, kind: Kind) -> bool {
+        match self.retries.get(&(self.id(slot), kind)) {
+            Some(Retry::Forced) => false,
+            Some(Retry::IfShortageHasPassed) => self.is_short(slot, kind),
+            Some(Retry::Used) | None => {
+                self.state.get(&layout::shortage(self.id(slot), kind as u8)).is_some()
+            }
+        }
+    }
+
+    /// A shortage that another module met says nothing of this one.
+    fn is_short(&mut self, slot: Slot, kind: Kind) -> bool {
+        let row = self.state.read::<(Shortage, Hash)>(&layout::shortage(self.id(slot), kind as u8));
+        match row.filter(|(_, module)| *module == self.row(slot).summary.module) {
+            Some((Shortage::Storage { bytes }, _)) => !self.account_of(slot).can_store(bytes),
+            Some((Shortage::Room { subnet, calls }, _)) => !self.has_room_for(slot, subnet, calls),
+            None => false,
+        }
+    }
+
+    /// Gives a turn to the tenant's cells whose shortages have passed.
+    ///
+    /// What a handler needs may change with its store or with the time, so now and then one cell is retried whatever it lacked.
+    /// It is then the only one, so no other can keep taking the room that it waits for.
+    pub(crate) fn wake_deferred(&mut self, tenant: TenantId, kind: Kind) {
+        let (key, now) = (layout::sweep(tenant, kind as u8), self.router.ledger.running);
+        let (stored, forces_at) = (self.state.read(&key), now + FORCED_RETRY_INTERVAL);
+        let mut sweep = stored.unwrap_or(Sweep { last_checked: 0, last_forced: 0, forces_at });
+        if now < sweep.forces_at {
+            sweep.last_checked = self.check_shortages(tenant, kind, sweep.last_checked);
+        } else if let Some(cell) = self.next_holding(tenant, kind, sweep.last_forced) {
+            (sweep.last_forced, sweep.forces_at) = (cell.number, forces_at);
+            self.offer_retry(cell, kind, Retry::Forced);
+        }
+        if stored != Some(sweep) {
+            self.state.write(&key, &sweep);
+        }
+    }
+
+    /// Goes round the cells once at most, from the one after `last`. Returns the last that it looked at.
+    fn check_shortages(&mut self, tenant: TenantId, kind: Kind, mut last: u32) -> u32 {
+        let (mut first, mut woken, mut skipped) = (None, 0, 0);
+        while woken < HELD_CELLS_WOKEN_MAX
+            && skipped < DEFERRED_CELLS_SKIPPED_MAX
+            && let Some(cell) = self.next_holding(tenant, kind, last).filter(|cell| first != Some(*cell))
+        {
+            (first, last) = (first.or(Some(cell)), cell.number);
+            self.charge(tenant, LOOKUP_GAS);
+            if self.open_cell(cell).is_none_or(|slot| self.is_short(slot, kind)) {
+                skipped += 1;
+            } else {
+                woken += 1;
+                self.offer_retry(cell, kind, Retry::IfShortageHasPassed);
+            }
+        }
+        last
+    }
+
+    fn offer_retry(&mut self, cell: CellId, kind: Kind, retry: Retry) {
+        self.retries.insert((cell, kind), retry);
+        self.open_cell(cell).into_iter().for_each(|slot| self.wake_as_backlog(slot));
+    }
+}
