@@ -639,3 +639,8 @@ Independent testers also found the changed tests of bugs 143, 195 and 201 as str
 Two forms of it that spared a busy disk were found less strict, and were undone.
 
 `a_small_subnet_starts_beside_a_bad_sector` passed with a fix of bug 201 that was then undone, since it lost saved calls. It is now an expected failure, with the same cases and the same 10 s. The signer's test of that fix went with it.
+
+## Deferred timers (bug 227)
+
+- `a_timer_that_fails_for_want_of_storage_leaves_a_trace_too` required the bug. `a_timer_that_fails_while_storage_is_full_leaves_a_trace_too` replaces it. Its last timer runs out of gas instead, and it still demands exactly that line in a full store.
+- The random stories now raise the quotas before they count what is stored, since timers wait for that. They first check, as before, that every call has ended. They now also demand that nothing is left waiting.

@@ -79,6 +79,10 @@ pub fn former_module(cell: CellId, module: &Hash) -> Vec<u8> {
     [&keys::former_modules(cell)[..], &module.0].concat()
 }
 
+pub(crate) fn all_held() -> Vec<u8> {
+    vec![PRIVATE, HELD]
+}
+
 /// The tenant's held messages of one kind. Under it are the cell's number and then a ticket, both [`numbered`].
 pub(crate) fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
     let mut key = of_tenant(HELD, tenant);
