@@ -121,11 +121,6 @@ impl Lags {
         times.get(nodes - 1).copied().unwrap_or_default()
     }
 
-    /// The greatest lag of any node that is heard. Liars cannot lower it.
-    pub(crate) fn of_slowest(&self) -> Duration {
-        self.of_slowest
-    }
-
     /// By how much the lag of the quickest quorum exceeds the usual, or zero if none is heard. Liars can raise it while
     /// honest nodes are too few.
     pub(crate) fn lateness_of_quorum(&self) -> Duration {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tess_failpoints::probe;
-use tess_protocol::{Block, BlockHash, NodeIndex, Time};
+use tess_protocol::{Block, BlockHash, NodeIndex, NodeSet, Time};
 
 use super::Consensus;
 use crate::tree::parent_of;
@@ -63,15 +63,24 @@ impl Consensus {
         self.clocks.when(block.time + BLOCK_TIME_ERROR_MAX)
     }
 
+    /// Rule N6. Whether a quorum has made blocks, of which this node could accept only its own. The network has then become
+    /// slow before they knew it, and nothing is gained by waiting for the round's timeout, which has grown meanwhile.
+    pub(super) fn are_all_makers_late(&self) -> bool {
+        let round = self.current();
+        let stale = round.candidates.iter().filter(|it| it.heard_of > self.stale_at(&it.proposal.block));
+        let makers: NodeSet = stale.map(|it| it.proposal.block.maker).chain([self.committee.me]).collect();
+        round.has_made && makers.len() >= self.committee.quorum().max(2)
+    }
+
     /// Rule `time.window`. A majority of wrong clocks may have left the chain hours ahead, so a block that takes it no
     /// further is never early.
     pub(super) fn is_early(&mut self, hash: BlockHash) -> bool {
         let block = &self.candidate(hash).proposal.block;
         let is_earliest =
             self.tree.get(parent_of(block)).is_some_and(|it| block.time == it.time + Block::TICK);
-        // The vote of a maker that may have dated its block ahead does not show that the date has come.
-        let may_lead = self.lags.of_slowest() > AGE_ON_ARRIVAL;
-        let witnesses = if may_lead { self.voters(hash).without(block.maker) } else { self.voters(hash) };
+        // A maker may have dated its block ahead, so its vote shows that the date has come only if its clock does too.
+        let has_reached = self.clocks.least_reading(self.now, block.maker) + CLOCK_SKEW_MAX >= block.time;
+        let witnesses = if has_reached { self.voters(hash) } else { self.voters(hash).without(block.maker) };
         let allowance =
             if witnesses.len() > self.committee.faults { BLOCK_TIME_ERROR_MAX } else { CLOCK_SKEW_MAX };
         !is_earliest && !self.has_come(self.clocks.when(block.time - allowance))

@@ -594,7 +594,11 @@ fn with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much()
         let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
         sim.jump_clock([0], jump_s);
         let dating = tess_liar::Dating::Shifted { ms: 400 };
-        sim.collude(&[1], tess_sim::Strategy { votes_on_sight: true, dating, ..tess_sim::Strategy::HONEST });
+        let heartbeats = tess_liar::Heartbeats::Clock { ms: 400 };
+        sim.collude(
+            &[1],
+            tess_sim::Strategy { votes_on_sight: true, dating, heartbeats, ..tess_sim::Strategy::HONEST },
+        );
         let mut lead = Duration::ZERO;
         for step in 0..12_000 {
             sim.delay([0], Duration::from_millis(if step % 230 < 150 { 800 } else { 0 }));
