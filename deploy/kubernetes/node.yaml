@@ -90,7 +90,8 @@ spec:
           volumeMounts:
             - { name: config, mountPath: /etc/tess, readOnly: true }
             - { name: network, mountPath: /etc/tess-network, readOnly: true }
-            - { name: identity, mountPath: /run/tess, readOnly: true }
+            # The operator puts founding.json here once, and the node removes it. It must be in no secret or manifest.
+            - { name: identity, mountPath: /run/tess }
             - { name: data, mountPath: /var/lib/tess }
       volumes:
         - { name: config, configMap: { name: ${name} } }

@@ -39,6 +39,11 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} stays behind its subnet" }
+      - alert: NodeWaitingToJoin
+        expr: tess_joining == 1 unless tess_syncing == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} began on an empty data folder, and finds too few peers with the chain" }
 
   - name: streams
     rules:

@@ -17,6 +17,8 @@ use crate::probe::Probe;
 use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Sent, Usage, limits, needs_rogue, usage};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// Nodes that are not serving by then are asked why.
+const EXAMINED_AFTER: Duration = Duration::from_secs(3);
 const PROBES_AT_ONCE: usize = 128;
 
 /// Dropping it stops the nodes and waits for them.
@@ -124,6 +126,9 @@ impl Cluster {
             if let Some(exit) = dead.find_map(|kept| kept.exits().pop()) {
                 bail!("{exit}");
             }
+            if began.elapsed() > EXAMINED_AFTER {
+                self.check_chain_is_held(node)?;
+            }
             if began.elapsed() > timeout {
                 let state = self.status(node).map_or("not answering".into(), |it| format!("{:?}", it.phase));
                 let (count, log) = (waiting.len(), self.folder.log(node));
@@ -135,6 +140,23 @@ impl Cluster {
             }
             thread::sleep(PROBE_INTERVAL);
         }
+    }
+
+    /// Fails if this node waits to join a subnet in which no more than f nodes have their data.
+    fn check_chain_is_held(&self, node: NodeId) -> Result<()> {
+        let is_joining =
+            |node: &NodeId| self.status(*node).is_ok_and(|it| it.metric("tess_joining") == Some(1));
+        let members = self.nodes.keys().copied().filter(|other| other.subnet == node.subnet);
+        let quorum = self.network().subnets[usize::from(node.subnet.0)].quorum();
+        ensure!(
+            !is_joining(&node) || members.filter(is_joining).count() < quorum,
+            "too many nodes of subnet {} have lost their data folders, such as {}, and a network is founded only once. Put \
+             them back, restore a backup, or delete {} to make a new network",
+            node.subnet,
+            self.folder.data(node).display(),
+            self.folder.path().display()
+        );
+        Ok(())
     }
 
     /// Whether the node is under a [`Fault::Miscompute`].

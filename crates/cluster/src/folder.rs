@@ -4,7 +4,7 @@
 //! network.json    what clients trust
 //! operator.key    the seed of the operator's key, in hex
 //! modules/        compiled cells, shared by the nodes
-//! nodes/0.3/      node.toml, identity.json, log, data/, and saved/ once its disk has been copied
+//! nodes/0.3/      node.toml, identity.json, founding.json until its first start, log, data/, and saved/ once its disk has been copied
 //! gateways/0/     gateway.toml and log
 //! ```
 
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tess_crypto::SecretKey;
-use tess_node::{Config, Listen};
+use tess_node::{Config, FoundingPermit, Listen};
 use tess_protocol::{Addresses, Network, NodeId, NodeIndex, SubnetId};
 
 use crate::{Options, ceremony};
@@ -95,6 +95,8 @@ impl Folder {
             let home = draft.home(identity.node);
             fs::create_dir_all(&home).with_context(|| format!("cannot create {}", home.display()))?;
             write_durably(&home.join(IDENTITY_FILE), SECRET, &serde_json::to_string_pretty(&identity)?)?;
+            let permit = serde_json::to_string(&FoundingPermit::issue(&identity))?;
+            write_durably(&home.join(FoundingPermit::FILE), PUBLIC, &permit)?;
             draft.configure(identity.node, options)?;
         }
         write_durably(&draft.path.join(OPERATOR_FILE), SECRET, &hex::encode(operator.seed()))?;
@@ -114,7 +116,8 @@ impl Folder {
         Ok(Self { path, network })
     }
 
-    /// Makes a folder with what one host needs: the network, and the keys of its own nodes only.
+    /// Makes a folder with what one host needs: the network, and the keys of its own nodes only. Those that have
+    /// never run here may found the network there.
     pub fn copy_for(&self, host: &str, path: impl AsRef<Path>) -> Result<Self> {
         let copy = Self { path: path::absolute(path)?, network: self.network.clone() };
         let nodes = self.nodes_on(host);
@@ -125,6 +128,14 @@ impl Folder {
                 fs::read_to_string(&from).with_context(|| format!("cannot read {}", from.display()))?;
             fs::create_dir_all(&home).with_context(|| format!("cannot create {}", home.display()))?;
             write_durably(&home.join(IDENTITY_FILE), SECRET, keys.trim_end())?;
+            let permit = self.home(node).join(FoundingPermit::FILE);
+            if permit.exists() {
+                write_durably(
+                    &home.join(FoundingPermit::FILE),
+                    PUBLIC,
+                    fs::read_to_string(&permit)?.trim_end(),
+                )?;
+            }
         }
         write_durably(&copy.network_file(), PUBLIC, &serde_json::to_string_pretty(&*copy.network)?)?;
         Ok(copy)

@@ -11,6 +11,7 @@ mod config;
 mod cpu_time;
 mod export;
 mod folder;
+mod founding;
 mod link;
 mod listen;
 mod orders;
@@ -22,6 +23,7 @@ mod workers;
 
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};
 pub use folder::DataFolder;
+pub use founding::{FoundingPermit, found};
 pub use link::{Greeter, Stream};
 // For the fuzzer.
 #[doc(hidden)]

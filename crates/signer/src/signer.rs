@@ -113,6 +113,12 @@ impl Signer {
         }
     }
 
+    /// The round that each peer has reported, until this signer has started.
+    pub fn reported_rounds(&self) -> Option<impl Iterator<Item = Height>> {
+        let Stage::Starting { reports, .. } = &self.stage else { return None };
+        Some(reports.values().copied())
+    }
+
     /// Rule S11. Whether the node is doing without part of its disk, which it could not read at its start.
     pub fn set_has_unread(&mut self, has_unread: bool) {
         self.has_unread = has_unread;

@@ -15,8 +15,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, keygen, logs, manifests, new, passes,
-    read, realign, resend, status, suspend, up, whoami,
+    admit, backup, build, call, ceremony, completions, deploy, dev, found, keygen, logs, manifests, new,
+    passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -111,6 +111,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Make the threshold keys and the network file, together with every other node of the roster
     Ceremony(ceremony::Args),
+    /// Move the ceremony's founding.json into a new data folder, for a node that may not remove that file itself
+    Found(found::Args),
     /// Print Kubernetes manifests for the nodes of the network file
     Manifests(manifests::Args),
     /// Let a tenant deploy, or change its owner or quotas
@@ -157,6 +159,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Whoami => whoami::run(globals),
         Command::Keygen(args) => keygen::run(args, globals),
         Command::Ceremony(args) => block_on(ceremony::run(args, globals)),
+        Command::Found(args) => found::run(&args, globals),
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),

@@ -92,8 +92,10 @@ impl Bench {
                 timing: Default::default(),
                 rigging: Default::default(),
             };
+            let disk = MemoryDisk::new();
+            tess_replica::mark_founder(&disk).expect("a new disk has room");
             let (replica, workers) =
-                tess_replica::open(config, Arc::new(MemoryDisk::new()), now).expect("an empty disk opens");
+                tess_replica::open(config, Arc::new(disk), now).expect("an empty disk opens");
             (replica, workers.into_iter().collect())
         };
         let nodes = identities.iter().map(open).collect();

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tess_client::dispatch::Dispatcher;
 use tess_client::{Client, Verifier};
 use tess_crypto::{Hash, SecretKey};
+use tess_disk::MemoryDisk;
 use tess_failpoints::Failpoint;
 use tess_liar::{CostlyCall, Liar};
 use tess_protocol::api::Response;
@@ -94,8 +95,17 @@ impl Sim {
             network,
             setup,
         };
-        sim.start(0..sim.nodes.len());
+        sim.found(0..sim.nodes.len());
         sim
+    }
+
+    /// Starts nodes that are not running, on the disks of a network that has never run.
+    pub fn found(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            self.nodes[number].disk = MemoryDisk::new();
+            tess_replica::mark_founder(&self.nodes[number].disk).expect("a new disk has room");
+            self.boot(number);
+        }
     }
 
     pub fn now(&self) -> Time {

@@ -18,6 +18,14 @@ impl Consensus {
         self.signer.awaits_peers()
     }
 
+    /// Rule `start.joining`. Whether this node has reached the rounds that f + 1 peers have reported since its start.
+    pub fn has_reached_honest_peer(&self) -> bool {
+        match self.signer.reported_rounds() {
+            Some(rounds) => rounds.filter(|round| *round <= self.round()).count() > self.committee.faults,
+            None => self.committee.size > 1,
+        }
+    }
+
     pub(super) fn replay(&mut self, records: Vec<Record>) {
         for record in records {
             match record {

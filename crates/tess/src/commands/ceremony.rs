@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tess_ceremony::{Charter, Keys, Mesh, Patience, Roster, Rounds, generate, sign_off};
+use tess_node::FoundingPermit;
 use tokio::net::TcpListener;
 
 use crate::output::{Exit, count};
@@ -52,6 +53,8 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let charter: Result<Charter> = async {
         let mut rounds = Rounds::new(&roster, me, &mut mesh, patience);
         let (identity, network) = generate(&mut rounds, &keys).await?;
+        let permit = serde_json::to_string(&FoundingPermit::issue(&identity))? + "\n";
+        secrets::write_durably(&dir.join(FoundingPermit::FILE), secrets::PUBLIC, &permit)?;
         // Our signature tells the others that they can count on our shares.
         secrets::create(&identity_file, &identity)?;
         Ok(sign_off(&mut rounds, &identity, network).await?)
@@ -67,9 +70,10 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         json!({ "node": me.to_string(), "network": id, "fingerprint": fingerprint }),
         format!(
             "Every node has signed {}, whose fingerprint is {fingerprint}.\nThe secrets of node {me} are in {}. \
-             They cannot be made again: keep a copy somewhere safe.",
+             They cannot be made again: keep a copy somewhere safe.\nStart the node within a week, with {} beside them.",
             network_file.display(),
-            identity_file.display()
+            identity_file.display(),
+            FoundingPermit::FILE
         ),
     );
     Ok(Exit::Done)

@@ -6,6 +6,7 @@ pub(crate) mod ceremony;
 pub(crate) mod completions;
 pub(crate) mod deploy;
 pub(crate) mod dev;
+pub(crate) mod found;
 pub(crate) mod keygen;
 pub(crate) mod logs;
 pub(crate) mod manifests;

@@ -183,6 +183,13 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if let nodes @ 1.. = stopped(reports) {
         write!(text, "\n  {nodes} have stopped for an upgrade")?;
     }
+    if let Some(nodes) = nodes_by_value(reports, "tess_joining").get(&1) {
+        write!(
+            text,
+            "\n  waiting on an empty data folder: {}; see NodeWaitingToJoin in docs/operations.md",
+            nodes.join(", ")
+        )?;
+    }
     if let Some(nodes) = nodes_by_value(reports, "tess_root_disputed").get(&1) {
         write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/operations.md", nodes.len())?;
     }

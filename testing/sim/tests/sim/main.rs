@@ -14,6 +14,7 @@ mod false_distances;
 mod few_shares;
 mod fixtures;
 mod fork;
+mod founding;
 mod full_blocks;
 mod hoarding;
 mod hung_disks;

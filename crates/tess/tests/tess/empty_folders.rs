@@ -1,0 +1,115 @@
+//! Rules `start.founding` and `start.joining` (bug 234). A network is founded once, and lost folders never found it again.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use tess_cluster::{Cluster, Fault, Folder, Options};
+
+use crate::desk::Desk;
+use crate::net::{PATIENCE, TESS, node};
+use crate::site::{Site, options};
+
+const PERMIT: &str = ".tess/nodes/0.0/founding.json";
+const FOUND: &str = "found --config .tess/nodes/0.0/node.toml";
+
+/// A network of one node, which has never run.
+fn dealt() -> Desk {
+    let desk = Desk::new();
+    Folder::create(desk.path(".tess"), &Options { nodes: 1, ..options() }).unwrap();
+    desk
+}
+
+/// Starts the network, and returns whether it serves or waits for its folders.
+fn serves(desk: &Desk) -> bool {
+    let ready = Cluster::open(desk.path(".tess"), options()).unwrap().wait_ready(PATIENCE, |_, _| {});
+    ready.inspect_err(|error| assert!(error.to_string().contains("founded only once"), "{error}")).is_ok()
+}
+
+#[tokio::test]
+async fn three_nodes_without_their_volumes_wait_until_those_are_back() {
+    let site = Site::with_counter(options()).await;
+    site.add(490);
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    let folders = [0, 1, 2]
+        .map(|index| (site.cluster.folder().data(node(index)), site.path(&format!("volume{index}"))));
+    folders.iter().for_each(|(data, volume)| fs::rename(data, volume).unwrap());
+
+    site.suffer(&[0, 1, 2], Fault::Start);
+
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    site.expect("status --timeout 3", 1, "waiting on an empty data folder: 0.0, 0.1, 0.2");
+    site.suffer(&[0, 1, 2], Fault::Kill);
+    for (data, volume) in folders {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(volume, data)).unwrap();
+    }
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    assert_eq!(site.add(1), 491);
+}
+
+#[test]
+fn a_found_command_that_is_left_in_place_does_not_found_again() {
+    let desk = dealt();
+    desk.expect(FOUND, 0, "may now begin");
+    assert!(serves(&desk));
+    fs::remove_dir_all(desk.path(".tess/nodes/0.0/data")).unwrap();
+
+    desk.expect(FOUND, 1, "can be used only once");
+
+    assert!(!serves(&desk));
+}
+
+#[test]
+fn a_crash_between_marking_the_folder_and_removing_the_permit_is_finished_at_the_start() {
+    let desk = dealt();
+    let permit = fs::read(desk.path(PERMIT)).unwrap();
+    desk.json(FOUND);
+    fs::write(desk.path(PERMIT), permit).unwrap();
+
+    assert!(serves(&desk) && !desk.path(PERMIT).exists());
+}
+
+/// As in Kubernetes, the node has run before it gets a permit that it can use.
+#[test]
+fn a_node_waits_through_permits_that_are_expired_or_not_its_own_until_it_gets_a_good_one() {
+    let desk = dealt();
+    let good = fs::read(desk.path(PERMIT)).unwrap();
+    let mut expired: Value = serde_json::from_slice(&good).unwrap();
+    expired["expires_at"] = (expired["expires_at"].as_u64().unwrap() - 7 * 24 * 3600).into();
+
+    for (permit, why) in
+        [(expired.to_string().into(), "expired"), (fs::read(dealt().path(PERMIT)).unwrap(), "another node's")]
+    {
+        fs::write::<_, Vec<u8>>(desk.path(PERMIT), permit).unwrap();
+        desk.expect(FOUND, 1, why);
+        assert!(!serves(&desk));
+    }
+
+    fs::write(desk.path(PERMIT), good).unwrap();
+    assert!(serves(&desk));
+}
+
+#[test]
+fn a_permit_that_cannot_be_removed_is_not_used() {
+    let desk = dealt();
+    let (home, data) = (desk.path(".tess/nodes/0.0"), desk.path(".tess/nodes/0.0/data"));
+    fs::create_dir(&data).unwrap();
+    // Root may remove anything, and another user may not be able to reach the target folder.
+    let user = Some(fs::metadata(&home).unwrap().uid()).filter(|user| *user != 0).unwrap_or(65_534);
+    [&data, &home.join("identity.json")].into_iter().for_each(|path| chown(path, Some(user), None).unwrap());
+    assert!(Command::new("cp").arg(TESS).arg(desk.path("tess")).status().unwrap().success());
+    let set_mode = |path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(desk.path(""), 0o755);
+    set_mode(home.clone(), 0o555);
+
+    let mut found = Command::new(desk.path("tess"));
+    let said = found.args(FOUND.split(' ')).current_dir(desk.path("")).uid(user).output().unwrap().stderr;
+
+    set_mode(home, 0o755);
+    assert!(String::from_utf8_lossy(&said).contains("it must be removed"), "{}", said.escape_ascii());
+    fs::remove_file(desk.path(PERMIT)).unwrap();
+    assert!(!serves(&desk));
+}
