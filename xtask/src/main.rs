@@ -7,13 +7,22 @@ mod test;
 mod version;
 mod web;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 
-use crate::programs::Words;
+use crate::programs::{Profile, Words};
 
 /// Builds, tests and runs Tessellate Commons.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
+struct Arguments {
+    /// Build the nodes and drivers without link-time optimisation, which saves minutes and costs up to 5% of their speed
+    #[arg(long)]
+    quick: bool,
+    #[command(subcommand)]
+    task: Task,
+}
+
+#[derive(Subcommand)]
 enum Task {
     /// Check formatting and lints, then run every test
     Test,
@@ -48,7 +57,9 @@ enum Task {
 }
 
 fn main() -> anyhow::Result<()> {
-    match Task::parse() {
+    let Arguments { quick, task } = Arguments::parse();
+    let profile = if quick { Profile::QUICK } else { Profile::RELEASE };
+    match task {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
         Task::Model => cargo::run(&mut cargo::command(
@@ -58,13 +69,15 @@ fn main() -> anyhow::Result<()> {
         Task::Sim(words) => programs::become_search("tess-sim", words),
         Task::Fuzz(words) => programs::become_search("tess-fuzz", words),
         Task::GasSearch(words) => programs::become_search("tess-gas-search", words),
-        Task::Drill(words) => programs::drill(words),
-        Task::Peers(words) => programs::become_program("gatehouse-peers", words),
-        Task::Gauntlet(words) => programs::become_beside("gatehouse-gauntlet", &["gatehouse-onsale"], words),
-        Task::Demo(words) => programs::onsale_with_pages("demo", words),
-        Task::Shop(words) => programs::onsale_with_pages("shop", words),
-        Task::Onsale(words) => programs::onsale("onsale", words),
-        Task::Plot(words) => programs::onsale("plot", words),
-        Task::Check(words) => programs::onsale("check", words),
+        Task::Drill(words) => programs::drill(profile, words),
+        Task::Peers(words) => programs::become_program(profile, "gatehouse-peers", words),
+        Task::Gauntlet(words) => {
+            programs::become_beside(profile, "gatehouse-gauntlet", &["gatehouse-onsale"], words)
+        }
+        Task::Demo(words) => programs::onsale_with_pages(profile, "demo", words),
+        Task::Shop(words) => programs::onsale_with_pages(profile, "shop", words),
+        Task::Onsale(words) => programs::onsale(profile, "onsale", words),
+        Task::Plot(words) => programs::onsale(profile, "plot", words),
+        Task::Check(words) => programs::onsale(profile, "check", words),
     }
 }

@@ -16,22 +16,31 @@ pub(crate) struct Words {
     words: Vec<OsString>,
 }
 
-pub(crate) fn onsale(task: &str, mut words: Words) -> Result<()> {
+/// A profile of Cargo.toml that is sound to measure with.
+#[derive(Clone, Copy)]
+pub(crate) struct Profile(&'static str);
+
+impl Profile {
+    pub(crate) const RELEASE: Self = Self("release");
+    pub(crate) const QUICK: Self = Self("quick");
+}
+
+pub(crate) fn onsale(profile: Profile, task: &str, mut words: Words) -> Result<()> {
     words.words.insert(0, task.into());
-    become_program("gatehouse-onsale", words)
+    become_program(profile, "gatehouse-onsale", words)
 }
 
 /// The sale is worth watching even where the pages cannot be built.
-pub(crate) fn onsale_with_pages(task: &str, words: Words) -> Result<()> {
+pub(crate) fn onsale_with_pages(profile: Profile, task: &str, words: Words) -> Result<()> {
     if let Err(error) = web::build() {
         eprintln!("warning: the web pages will not work: {error:#}");
     }
-    onsale(task, words)
+    onsale(profile, task, words)
 }
 
 /// One drill plays the TypeScript client, which has to be built first.
-pub(crate) fn drill(words: Words) -> Result<()> {
-    let mut command = prepare("gatehouse-drills", &[])?;
+pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
+    let mut command = prepare(profile, "gatehouse-drills", &[])?;
     if words.words.iter().any(|word| word == "browsers") {
         web::build_with_chromium()?;
         command.env("PATH", web::path()?);
@@ -45,20 +54,28 @@ pub(crate) fn become_search(package: &str, Words { words }: Words) -> Result<()>
     Err(command.args([package, "--"]).args(words).exec()).context("cannot start cargo")
 }
 
-pub(crate) fn become_program(package: &str, words: Words) -> Result<()> {
-    become_beside(package, &[], words)
+pub(crate) fn become_program(profile: Profile, package: &str, words: Words) -> Result<()> {
+    become_beside(profile, package, &[], words)
 }
 
 /// Replaces this process, so that signals and the exit code are the program's own. It may run the nodes and `others`.
-pub(crate) fn become_beside(package: &str, others: &[&str], Words { words }: Words) -> Result<()> {
-    Err(prepare(package, others)?.args(words).exec()).with_context(|| format!("cannot start {package}"))
+pub(crate) fn become_beside(
+    profile: Profile,
+    package: &str,
+    others: &[&str],
+    Words { words }: Words,
+) -> Result<()> {
+    Err(prepare(profile, package, others)?.args(words).exec())
+        .with_context(|| format!("cannot start {package}"))
 }
 
 /// Builds the program, the nodes and `others`, and returns the command that runs it.
-fn prepare(package: &str, others: &[&str]) -> Result<Command> {
+fn prepare(profile: Profile, package: &str, others: &[&str]) -> Result<Command> {
     let packages = ["tess", "tess-rogue", package].into_iter().chain(others.iter().copied());
-    cargo::run(cargo::command("build --release").args(packages.flat_map(|name| ["--package", name])))?;
-    let programs = cargo::programs("release")?;
+    cargo::run(
+        cargo::command("build --profile").arg(profile.0).args(packages.flat_map(|name| ["--package", name])),
+    )?;
+    let programs = cargo::programs(profile.0)?;
     let mut command = cargo::program(programs.join(package), "");
     command.env(cargo::BINARIES, programs).current_dir(env::current_dir()?);
     Ok(command)

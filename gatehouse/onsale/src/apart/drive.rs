@@ -64,7 +64,8 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
     total.driver_cpu_s = drivers.clone().map(|bill| bill.driver_cpu_s).sum();
     total.buyers = drivers.clone().filter_map(|bill| bill.buyers).reduce(std::ops::Add::add);
     total.crashes.extend(drivers.flat_map(|bill| bill.crashes.clone()));
-    record.finish(&Run { measured: Measured { layout_s, ..total }, ..run })?;
+    let Measured { batched_check_us, build, .. } = run.measured;
+    record.finish(&Run { measured: Measured { layout_s, batched_check_us, build, ..total }, ..run })?;
     Ok(part)
 }
 

@@ -47,6 +47,11 @@ pub struct Measured {
     pub driver_cpu_s: f64,
     pub node_peak_rss_mib: f64,
     pub yardstick_us: f64,
+    /// For each signature of a batch, on the driver's machine.
+    #[serde(default)]
+    pub batched_check_us: f64,
+    #[serde(default)]
+    pub build: String,
     pub layout_s: f64,
     /// From node to node. Counted only on one machine, and too low if nodes were restarted.
     #[serde(default)]

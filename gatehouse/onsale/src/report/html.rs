@@ -146,6 +146,8 @@ fn cost(report: &Report) -> Markup {
             grouped(report.answered_calls_per_s_per_core as u64),
         ),
         ("One yardstick", format!("{:.1} µs", measured.yardstick_us)),
+        ("One signature of a batch", format!("{:.1} µs", measured.batched_check_us)),
+        ("Build", measured.build.clone()),
         ("Most memory used by a node", format!("{:.0} MiB", measured.node_peak_rss_mib)),
         ("Driver's CPU", cpu(measured.driver_cpu_s)),
         ("Driver's lateness", format!("p99 {} ms, at most {} ms", late.p99_ms, late.max_ms)),

@@ -249,6 +249,11 @@ impl fmt::Display for Report {
         write!(f, "replicas used {replica_cores:.1} cores and at most {node_peak_rss_mib:.0} MiB each; ")?;
         let late = self.driver_lateness.worst_window_p99_ms;
         writeln!(f, "the driver used {driver_cores:.1} cores and ran {late} ms late (worst p99)")?;
+        let Measured { build, yardstick_us, batched_check_us, .. } = &self.measured;
+        writeln!(
+            f,
+            "build: {build}; a signature takes {yardstick_us:.1} us alone, and {batched_check_us:.1} in a batch"
+        )?;
         if let Some(buyers) = self.measured.buyers {
             let events =
                 self.ops.values().map(|op| op.count).sum::<u64>() + self.bot_events + self.forged_calls;

@@ -119,7 +119,8 @@ impl Sale<'_> {
         beside: impl FnOnce(Clock) -> Result<()> + Send,
     ) -> Result<Run> {
         let (world, part) = (self.script.world, self.options.part);
-        let yardstick = cost::yardstick();
+        let [yardstick_us, batched_check_us] =
+            [cost::yardstick(), cost::batched_check()].map(|cpu| cpu.as_secs_f64() * 1e6);
         let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
         let clock =
             Clock::starting_at(start).context("the time to start passed before this driver was ready")?;
@@ -191,7 +192,7 @@ impl Sale<'_> {
             section_seq: seqs(Cell::Section, world.sections),
             wallet_seq: seqs(Cell::Wallet, world.wallets),
             faults,
-            measured: Measured { yardstick_us: yardstick.as_secs_f64() * 1e6, ..measured },
+            measured: Measured { yardstick_us, batched_check_us, build: cost::build(), ..measured },
         })
     }
 
