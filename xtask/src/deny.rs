@@ -2,21 +2,18 @@
 
 use std::process::Command;
 
-use anyhow::Result;
-
 use crate::cargo;
 
 const VERSION: &str = "0.22.3";
 
-pub(crate) fn check() -> Result<()> {
+pub(crate) fn check() -> Vec<Command> {
     let tools = cargo::root().join("target/tools").join(format!("cargo-deny-{VERSION}"));
     let program = tools.join("bin/cargo-deny");
-    if !program.exists() {
+    let install = (!program.exists()).then(|| {
         // Unoptimised, it builds in two minutes of one core, and still checks in seconds.
         let mut install = cargo::command("install cargo-deny --locked --debug --quiet --version");
-        cargo::run(install.arg(VERSION).arg("--root").arg(&tools))?;
-    }
-    cargo::run(
-        Command::new(program).current_dir(cargo::root()).args(["check", "licenses", "bans", "sources"]),
-    )
+        install.arg(VERSION).arg("--root").arg(&tools);
+        install
+    });
+    install.into_iter().chain([cargo::program(program, "check licenses bans sources")]).collect()
 }

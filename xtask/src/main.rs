@@ -3,6 +3,7 @@
 mod cargo;
 mod deny;
 mod programs;
+mod steps;
 mod test;
 mod version;
 mod web;

@@ -42,7 +42,8 @@ pub(crate) fn onsale_with_pages(profile: Profile, task: &str, words: Words) -> R
 pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
     let mut command = prepare(profile, "gatehouse-drills", &[])?;
     if words.words.iter().any(|word| word == "browsers") {
-        web::build_with_chromium()?;
+        web::install_tools()?;
+        web::build()?;
         command.env("PATH", web::path()?);
     }
     Err(command.args(words.words).exec()).context("cannot start gatehouse-drills")

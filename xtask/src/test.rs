@@ -1,28 +1,73 @@
-//! `cargo xtask test`: all that a change must pass, quickest first.
+//! `cargo xtask test`: all that a change must pass. `journal/quicker-tests.md` has each step's time.
+
+use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 
+use crate::steps::{Step, StepRunner};
 use crate::{cargo, deny, web};
 
+/// The tests that run real nodes, in nextest's words. They mostly wait, and all other tests mostly compute.
+const DRILLS: &str = "package(gatehouse-drills)";
+const NETWORKS: &str = "kind(test) & (package(tess) | package(tess-rogue) | package(gatehouse-onsale))";
+
 pub(crate) fn run() -> Result<()> {
-    let programs = cargo::programs("debug")?;
-    let step = |words| cargo::run(cargo::command(words).env(cargo::BINARIES, &programs));
     // Rustup's minimal profile, as in container images, has neither.
     if !(cargo::has("fmt") && cargo::has("clippy")) {
         cargo::run(&mut cargo::program("rustup", "component add rustfmt clippy"))
             .context("please install rustfmt and clippy")?;
     }
-    step("fmt --all --check")?;
-    deny::check()?;
-    step("clippy --workspace --all-targets -- --deny warnings")?;
-    step("build --workspace --bins --tests")?;
+    cargo::run(&mut cargo::command("fmt --all --check"))?;
+    web::install_tools()?;
 
-    if cargo::has("nextest") {
-        step("nextest run --workspace --no-fail-fast")?;
-        // Nextest leaves out the examples in documentation.
-        step("test --workspace --doc --quiet")?;
-    } else {
-        step("test --workspace --no-fail-fast")?;
+    let runner = StepRunner::new();
+    runner.run(builds()?);
+    if runner.has_passed("build") && runner.has_passed("web-build") {
+        runner.run(tests(&cargo::programs("debug")?)?);
     }
-    web::test()
+    runner.conclude()
+}
+
+fn builds() -> Result<Vec<Step>> {
+    // Cargo locks a target folder while it works, so the lints have their own.
+    let mut clippy = cargo::command("clippy --workspace --all-targets --target-dir");
+    clippy.arg(cargo::programs("lints")?).args(["--", "--deny", "warnings"]);
+    Ok(vec![
+        Step { name: "licences", commands: deny::check().iter().map(at_low_priority).collect() },
+        Step { name: "lints", commands: vec![at_low_priority(&clippy)] },
+        Step { name: "build", commands: vec![cargo::command("build --workspace --bins --tests")] },
+        Step { name: "web-build", commands: web::build_and_check()? },
+    ])
+}
+
+fn tests(programs: &Path) -> Result<Vec<Step>> {
+    let command = |words: &str, last: &[&str]| {
+        let mut command = cargo::command(words);
+        command.args(last).env(cargo::BINARIES, programs);
+        command
+    };
+    let nextest = |filter: &str| command("nextest run --workspace --no-fail-fast --filterset", &[filter]);
+    let step = |name, command| Step { name, commands: vec![command] };
+    let mut steps = if cargo::has("nextest") {
+        vec![
+            step("computing", at_low_priority(&nextest(&format!("not ({DRILLS}) & not ({NETWORKS})")))),
+            step("networks", nextest(NETWORKS)),
+            step("drills", nextest(DRILLS)),
+            // Nextest leaves out the examples in documentation.
+            step("examples", at_low_priority(&command("test --workspace --doc --quiet", &[]))),
+        ]
+    } else {
+        vec![step("tests", command("test --workspace --no-fail-fast", &[]))]
+    };
+    steps.push(step("web", web::tests()?));
+    Ok(steps)
+}
+
+/// The same command, with only the processor time that the other steps leave.
+fn at_low_priority(command: &Command) -> Command {
+    let mut nice = cargo::program("nice", "-n 19");
+    nice.arg(command.get_program()).args(command.get_args());
+    nice.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    nice
 }

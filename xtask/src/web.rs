@@ -6,11 +6,47 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::cargo;
+use crate::{cargo, steps};
 
 const NODE_VERSION_MIN: (u32, u32) = (20, 19);
 
 pub(crate) fn build() -> Result<()> {
+    install_node()?;
+    build_commands()?.iter_mut().try_for_each(cargo::run)
+}
+
+/// Installs Node.js and Chromium, if the machine lacks them.
+pub(crate) fn install_tools() -> Result<()> {
+    install_node()?;
+    if env::var_os("CHROMIUM").is_none() && !works("chromium") {
+        install(&["chromium"]).context("CHROMIUM may name a browser that is installed elsewhere")?;
+    }
+    Ok(())
+}
+
+pub(crate) fn test() -> Result<()> {
+    install_tools()?;
+    build_and_check()?.iter_mut().try_for_each(cargo::run)?;
+    // The tests run `tess` and the shop. Asked for like this, they are the builds that the Rust tests make.
+    cargo::run(&mut cargo::command("build --workspace --bins --tests"))?;
+    cargo::run(&mut tests()?)
+}
+
+pub(crate) fn build_and_check() -> Result<Vec<Command>> {
+    Ok(build_commands()?.into_iter().chain([npm("run --silent check")?]).collect())
+}
+
+pub(crate) fn tests() -> Result<Command> {
+    let mut command = npm("test --silent")?;
+    command.env("TEST_FILES_AT_ONCE", if steps::run_side_by_side() { "3" } else { "1" });
+    Ok(command)
+}
+
+fn build_commands() -> Result<[Command; 2]> {
+    Ok([npm("ci --ignore-scripts")?, npm("run --silent build")?])
+}
+
+fn install_node() -> Result<()> {
     if !works("npm") {
         install(&["nodejs", "npm"])?;
     }
@@ -19,24 +55,7 @@ pub(crate) fn build() -> Result<()> {
         // libraries only under Debian's Node.js, so it is replaced too.
         cargo::run(npm("install --no-save node@22 npm@10 --prefix")?.arg(private_node()))?;
     }
-    cargo::run(&mut npm("ci --ignore-scripts")?)?;
-    cargo::run(&mut npm("run --silent build")?)
-}
-
-pub(crate) fn build_with_chromium() -> Result<()> {
-    build()?;
-    if env::var_os("CHROMIUM").is_none() && !works("chromium") {
-        install(&["chromium"]).context("CHROMIUM may name a browser that is installed elsewhere")?;
-    }
     Ok(())
-}
-
-pub(crate) fn test() -> Result<()> {
-    build_with_chromium()?;
-    cargo::run(&mut npm("run --silent check")?)?;
-    // The tests run `tess` and the shop. Asked for like this, they are the builds that the Rust tests already made.
-    cargo::run(&mut cargo::command("build --workspace --bins --tests"))?;
-    cargo::run(&mut npm("test --silent")?)
 }
 
 fn npm(words: &str) -> Result<Command> {
