@@ -106,6 +106,11 @@ impl OutcomeLog {
         self.read_below
     }
 
+    /// The same holds for every outcome from before this block time.
+    pub fn read_until(&self) -> Time {
+        self.unread_since.unwrap_or_default()
+    }
+
     /// Whether the last page held all that its replica had. If so, pause before asking again.
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up

@@ -15,11 +15,11 @@ pub use drive::drive;
 pub use host::host;
 pub use plan::{Machines, Plan};
 
-/// Past the end of the trace, how long the first driver waits for the others: the longest that they may take to
-/// wind up, and then some minutes to send.
-const RECORDS_WITHIN: Duration = Duration::from_secs(360);
+/// Past the end of the trace, how long the first driver waits for the others: time for an overloaded network to
+/// answer its backlog, and then some minutes to send.
+const RECORDS_WITHIN: Duration = Duration::from_secs(660);
 /// Past the end of the trace, when a host gives up on the first driver and stops its nodes.
-const BILLS_WITHIN: Duration = Duration::from_secs(600);
+const BILLS_WITHIN: Duration = Duration::from_secs(900);
 
 fn time_until(moment: SystemTime) -> Duration {
     moment.duration_since(SystemTime::now()).unwrap_or_default()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tess_client::{ConnectionPool, Upstream};
 use tess_protocol::Time;
@@ -15,11 +15,11 @@ use super::unheard::{Position, Unheard};
 use super::watch::Watch;
 use super::{Clock, Role, Sale};
 use crate::cost;
-use crate::record::{Applied, GRACE_US, Measured};
+use crate::record::{Applied, GRACE_US, Measured, Record};
 
-/// After the repairs, how long each further stage may take before the record is closed as it stands.
-const STAGE_US_MAX: u64 = 45_000_000;
-/// No outcome for this long means that no call is still queued anywhere.
+/// While the sale winds up, the network counts as stuck once nothing has been answered for this long.
+const SILENCE_US_MAX: u64 = 45_000_000;
+/// No outcome for this much block time means that no call is still queued anywhere.
 const QUIET: Duration = Duration::from_secs(4);
 
 pub(super) struct Director<'a> {
@@ -29,7 +29,6 @@ pub(super) struct Director<'a> {
     clock: Clock,
     pool: ConnectionPool,
     watch: Watch,
-    notes: &'a Ledger,
     lanes: &'a [Arc<Ledger>],
     /// Empty unless there are calls whose outcomes this driver would not otherwise hear of.
     logs: &'a [Unheard],
@@ -39,7 +38,7 @@ impl<'a> Director<'a> {
     pub(super) fn new(
         sale: &'a Sale<'a>,
         role: Role,
-        notes: &'a Arc<Ledger>,
+        notes: &Arc<Ledger>,
         lanes: &'a [Arc<Ledger>],
         unheard: &'a [Unheard],
     ) -> Self {
@@ -48,11 +47,12 @@ impl<'a> Director<'a> {
         let sends_calls = !matches!(role, Role::Supervisor(_));
         let logs = if sale.script.has_unheard_calls && sends_calls { unheard } else { &[] };
         let leads = sale.options.part.leads() && !matches!(role, Role::Player(_));
-        Self { sale, leads, clock: notes.clock, pool, watch, notes, lanes, logs }
+        Self { sale, leads, clock: notes.clock, pool, watch, lanes, logs }
     }
 
     pub(super) async fn direct(
         &self,
+        record: &Record,
         sent: Vec<oneshot::Receiver<()>>,
         others_are_done: impl Fn() -> bool,
     ) -> Result<(Vec<Applied>, Measured)> {
@@ -69,7 +69,11 @@ impl<'a> Director<'a> {
         let course = async {
             let faults = if leads { &self.sale.script.faults[..] } else { &[] };
             let ((), measured) = tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
-            self.wind_up(others_are_done).await?;
+            self.wind_up(record, others_are_done).await?;
+            ensure!(
+                !self.logs.iter().any(|log| log.position().has_missed_some),
+                "the record cannot be checked: the driver fell so far behind that bots' outcomes were pruned before it read them"
+            );
             Ok((self.watch.applied(), Measured { crashes: self.crashes(), ..measured }))
         };
         let mut earlier = (0, Counts::default());
@@ -102,38 +106,63 @@ impl<'a> Director<'a> {
         Measured { cores: cost::cores(), driver_cpu_s, sent, ..Measured::of_nodes(&before, &after) }
     }
 
-    /// Brings every call that has started to its end, so that the record accounts for the final state. A stage
-    /// that fails leaves a hole in the record, which is for the checker to find.
-    async fn wind_up(&self, others_are_done: impl Fn() -> bool) -> Result<()> {
+    /// Brings the network to rest and reads its final state, so that the record accounts for that state. The final
+    /// reads take a while, so they are one state only if no call ran meanwhile. If one did, they are made again.
+    async fn wind_up(&self, record: &Record, others_are_done: impl Fn() -> bool) -> Result<()> {
         self.watch.repair().await?;
-        self.wait_a_stage(|| self.counts().waiting == 0).await;
-        self.wait_a_stage(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
+        loop {
+            self.drain_until(|| self.counts().waiting == 0).await;
+            self.drain_until(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
+            if !self.leads {
+                return Ok(());
+            }
+            self.wait(u64::MAX, &others_are_done).await;
 
-        if !self.leads {
-            return Ok(());
+            let answers = self.answers();
+            self.read_final_state(record).await?;
+            if self.answers() == answers {
+                return Ok(());
+            }
         }
-        self.wait(u64::MAX, others_are_done).await;
-        if let Err(error) = audit(self.sale, &self.pool, self.notes).await {
+    }
+
+    /// Replaces any earlier final reads. It returns once the logs of outcomes have been read up to that state.
+    async fn read_final_state(&self, record: &Record) -> Result<()> {
+        let finals = Ledger::new(record.writer("finals")?, self.clock, self.sale.script.world);
+        if let Err(error) = audit(self.sale, &self.pool, &finals).await {
             eprintln!("\nwarning: the final reads are incomplete: {error:#}");
         }
+        let subnets = || self.pool.network().subnet_ids();
         // A subnet that came back in the last second has not been asked for its certificates yet.
-        join_all(self.pool.network().subnet_ids().map(|subnet| self.watch.ask_everyone(subnet, None))).await;
-        let verifier = self.pool.verifier();
-        let audited: Vec<_> =
-            self.pool.network().subnet_ids().map(|subnet| verifier.newest(subnet)).collect();
-        self.wait_a_stage(|| self.logs.iter().zip(&audited).all(|(log, at)| log.position().read_below > *at))
+        join_all(subnets().map(|subnet| self.watch.ask_everyone(subnet, None))).await;
+        let audited: Vec<_> = subnets().map(|subnet| self.pool.verifier().newest(subnet)).collect();
+        self.drain_until(|| self.logs.iter().zip(&audited).all(|(log, at)| log.position().read_below > *at))
             .await;
-        Ok(())
+        finals.close()
     }
 
+    /// It goes by certified time, since a subnet that lags shows no outcomes either.
     fn is_at_rest(&self, log: Position) -> bool {
-        let at = |us: u64| Time(self.clock.start_unix_us + us);
-        let quiet_since = log.latest.max(at(self.sale.script.end_us));
-        log.is_caught_up && log.under_way == 0 && at(self.clock.now_us()).since(quiet_since) >= QUIET
+        let quiet_since = log.latest.max(Time(self.clock.start_unix_us + self.sale.script.end_us));
+        log.is_caught_up && log.under_way == 0 && log.read_until.since(quiet_since) >= QUIET
     }
 
-    async fn wait_a_stage(&self, is_done: impl Fn() -> bool) {
-        self.wait(self.clock.now_us() + STAGE_US_MAX, is_done).await;
+    /// Waits for as long as answers keep coming, since an overloaded network can take any time over its backlog.
+    /// A network that is stuck leaves holes in the record, which are for the checker to find.
+    async fn drain_until(&self, is_done: impl Fn() -> bool) {
+        loop {
+            let answers = self.answers();
+            self.wait(self.clock.now_us() + SILENCE_US_MAX, || is_done() || self.answers() != answers).await;
+            if is_done() || self.answers() == answers {
+                return;
+            }
+        }
+    }
+
+    /// How many answers this driver has had, for persons and for bots.
+    fn answers(&self) -> u64 {
+        let Counts { calls, reads, .. } = self.counts();
+        calls + reads + self.logs.iter().map(|log| log.position().heard).sum::<u64>()
     }
 
     async fn wait(&self, until_us: u64, is_done: impl Fn() -> bool) {

@@ -170,7 +170,9 @@ impl Sale<'_> {
                 let players_are_done =
                     || !matches!(role, Role::Supervisor(_)) || threads.iter().all(|it| it.is_finished());
                 let others_are_done = || players_are_done() && (part.count == 1 || beside.is_finished());
-                Director::new(self, role, &notes, &ledgers, &unheard).direct(sent, others_are_done).await
+                Director::new(self, role, &notes, &ledgers, &unheard)
+                    .direct(record, sent, others_are_done)
+                    .await
             });
             drop(playing);
             for thread in threads.into_iter().chain([beside]) {

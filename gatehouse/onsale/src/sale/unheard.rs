@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tess_client::{ConnectionPool, Error, OutcomeLog, Receipt};
+use tess_client::{ConnectionPool, OutcomeLog, Receipt};
 use tess_protocol::{CallId, Height, SubnetId, Time, Verdict};
 
 use super::ledger::Open;
@@ -25,11 +25,16 @@ pub(crate) struct Unheard {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Position {
     pub(super) read_below: Height,
+    pub(super) read_until: Time,
     /// The block time of the newest outcome, whoever's it was.
     pub(super) latest: Time,
     pub(super) is_caught_up: bool,
+    /// Whether outcomes were pruned before they were read.
+    pub(super) has_missed_some: bool,
     /// Calls that were accepted, and have yet to get their verdict.
     pub(super) under_way: u64,
+    /// Calls that have got their verdict.
+    pub(super) heard: u64,
 }
 
 impl Unheard {
@@ -56,15 +61,14 @@ impl Unheard {
             if let Ok((receipts, gap)) = receipts {
                 let mut position = self.position();
                 // The first read may begin among the outcomes of laying out the shop, which nobody needs.
-                if let Some(gap) = gap.filter(|_| position.read_below > Height::GENESIS) {
-                    eprintln!(
-                        "\nwarning: the record of subnet {subnet} has a hole: {}",
-                        Error::OutcomesPruned(gap)
-                    );
-                }
+                position.has_missed_some |= gap.is_some() && position.read_below > Height::GENESIS;
                 receipts.into_iter().for_each(|receipt| self.hear(receipt, &mut position));
-                *self.position.lock() =
-                    Position { read_below: log.read_below(), is_caught_up: log.is_caught_up(), ..position };
+                *self.position.lock() = Position {
+                    read_below: log.read_below(),
+                    read_until: log.read_until(),
+                    is_caught_up: log.is_caught_up(),
+                    ..position
+                };
             }
             if is_idle {
                 tokio::time::sleep(PAUSE).await;
@@ -83,6 +87,7 @@ impl Unheard {
         } else if let Some(mut open) = calls.remove(&receipt.call) {
             let (call, ledger) = open.parts();
             position.under_way -= u64::from(call.accepted);
+            position.heard += 1;
             call.outcome =
                 Some(shop::outcome(&ledger.world, call.user, &call.op, &receipt, ledger.clock.now_us()));
         }

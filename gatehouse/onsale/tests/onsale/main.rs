@@ -1,4 +1,5 @@
 mod apart;
+mod backlogs;
 mod buyers;
 mod reports;
 mod sales;
