@@ -21,7 +21,7 @@ counter, so no fix could have passed it. They now expect one more than the count
 
 On real processes, with a subnet cut off for 50 s under chains of two hops and a quota of 20, no call between healthy subnets is now told `busy`.
 
-**What is left.** The cell that made the stuck chains has no room towards the healthy subnet, so its other calls there wait until the slow one is back, against promise B15, or fail as `OverQuota` after 10 minutes ([bug 74](bug-74-calls-that-wait-for-ever.md)).
+**What is left.** The cell that made the stuck chains has no room towards the healthy subnet, so its other calls there wait until the slow one is back, against promise B15.
 `nor_does_that_cells_call_to_the_healthy_subnet_wait_for_them` is expected to fail. Other cells wait too if the reserve is used up: by more cells with stuck chains than a quarter of the quota, by
 chains that timers and sends began, by calls that have waited those 10 minutes or lost a turn (Q6), or by a burst of later steps that reaches Q4's bound.
 
@@ -38,6 +38,26 @@ cell makes each call itself and asks `has_room`, as Gatehouse's wallets do.
 
 **Independent attack.** The argument holds for the cell that made the chains. It does not show that *other* cells must ever wait: a quota for each cell, with none for the tenant, would spare them, at the price of a bound on memory that grows with the number of cells.
 The wait had no end if the chains had none, which was bug 74.
+
+## An outage that ended a call
+
+**How it showed.** Once the far subnet had been cut off for 10 minutes, a call that needed only healthy subnets ended in a certified `OverQuota`, and used up its nonce. The tenant had asked for nothing beyond its quotas: an outage had cost a right answer.
+
+**Cause.** The limit on a wait is for chains that never end ([bug 74](bug-74-calls-that-wait-for-ever.md)). [Bug 106](bug-106-buys-failed-in-a-long-outage.md) lifted it for outages of subnets that the cell had called itself, and concluded that chains stuck further on cannot be told from endless ones.
+That was a wrong guess. A subnet need not know where a chain is, only whether any subnet is down, and it can ask them all.
+
+**Fix (rule `waiting.outage`).** Once a call has waited 5 minutes, its subnet probes every other, and the limit is lifted while any is in trouble. This replaces bug 106's rule. `OverQuota` now also names the limit that was reached.
+
+| Considered | Why not |
+|---|---|
+| No limit on a wait | Bug 74 again: with every subnet healthy, a call would never get its outcome (P9) |
+| Probe all subnets whenever a call waits | Every rush would wake all n² streams |
+| A notice from the next subnet that a chain is stuck | It changes the streams, and must be passed back along 16 steps |
+
+**Test.** `a_call_whose_room_is_held_by_an_outage_beyond_a_healthy_subnet_waits_until_that_ends`.
+
+**What is left.** If every subnet answers this one, and the chains still hold the whole quota for 10 minutes, the call fails and says so. That includes two other subnets that cannot reach each other.
+And an outage anywhere prolongs a wait for chains that really never end.
 
 ## What another tenant forwards
 

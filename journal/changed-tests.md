@@ -644,3 +644,8 @@ Two forms of it that spared a busy disk were found less strict, and were undone.
 
 - `a_timer_that_fails_for_want_of_storage_leaves_a_trace_too` required the bug. `a_timer_that_fails_while_storage_is_full_leaves_a_trace_too` replaces it. Its last timer runs out of gas instead, and it still demands exactly that line in a full store.
 - The random stories now raise the quotas before they count what is stored, since timers wait for that. They first check, as before, that every call has ended. They now also demand that nothing is left waiting.
+
+## An outage that ended a call (bug 42)
+
+`no_call_waits_for_ever_and_none_is_refused_below_the_quota` let an outage stand for chains that never end, and so required the bug. Its chains now wait for a draw that is never made, among healthy subnets. Its times and counts
+are the same, and it also demands the failure's words.

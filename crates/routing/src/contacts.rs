@@ -45,6 +45,13 @@ impl Router {
 }
 
 impl Traffic {
+    /// Rule `waiting.outage`. Probes every subnet, and returns whether any is in trouble. A chain may have gone on to any of them.
+    pub(crate) fn probe_all(&mut self) -> bool {
+        let mut subnets = (0..=u16::MAX).take(self.router.subnets).map(SubnetId);
+        subnets.clone().for_each(|subnet| self.probe(subnet));
+        subnets.any(|subnet| self.router.is_in_trouble(subnet))
+    }
+
     /// Rule Q6. Gives a silent subnet an empty slice to acknowledge. One that failed after it had acknowledged a whole
     /// quota of calls would otherwise be sent nothing more, and never be found in trouble.
     pub(crate) fn probe(&mut self, subnet: SubnetId) {

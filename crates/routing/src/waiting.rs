@@ -303,7 +303,7 @@ impl Traffic {
         }
         let is_long_ago = |time| self.router.ledger.running.since(time) >= WAITING_MAX;
         if place.is_some_and(|it| is_long_ago(it.since)) {
-            // An outage may cost time, but must not fail a call that does not need that subnet.
+            // Rule `waiting.outage`. An outage may cost time, but must not fail a call that does not need that subnet.
             return !is_long_ago(self.account_of(slot).usage.stuck_at)
                 && self.waits_for_room(slot, need, counted, None);
         }
@@ -435,21 +435,25 @@ impl Traffic {
                     cells.push(cell);
                 }
             }
+            if cells.iter().any(|cell| self.has_waited_long(*cell, line)) && self.probe_all() {
+                self.usage_mut(tenant).stuck_at = self.router.ledger.running;
+            }
             for cell in cells {
                 self.charge(tenant, LOOKUP_GAS);
                 let Some(slot) = self.open_cell(cell) else { continue };
-                for subnet in self.overdrawn_subnets(slot) {
-                    self.probe(subnet);
-                    if self.router.is_in_trouble(subnet) {
-                        self.usage_mut(tenant).stuck_at = self.router.ledger.running;
-                    }
-                }
                 if self.has_ready(slot) {
                     self.router.ledger.may_have_room = true;
                     self.wake_as_backlog(slot);
                 }
             }
         }
+    }
+
+    /// Whether a client's call is half way to the limit on its wait in that line.
+    fn has_waited_long(&self, cell: CellId, line: Line) -> bool {
+        let mut heads = self.router.waiting.cells.get(&cell).into_iter().flat_map(|it| it.heads(line));
+        heads
+            .any(|(_, it)| !it.is_visitors() && self.router.ledger.running.since(it.since) >= WAITING_MAX / 2)
     }
 
     /// Asks for another block if this one may have made room that no call has been offered. In a line that is too long to

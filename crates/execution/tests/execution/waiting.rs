@@ -675,14 +675,15 @@ fn a_call_that_needs_two_subnets_is_not_overtaken_for_ever() {
     assert_eq!(net.verdict(call), replied(&()));
 }
 
-/// Bug 74. The chains that hold the room never end, as when a restore has lost their answers.
+/// Bug 74. Every subnet is healthy, but the chains that hold the room never end, as when a restore has lost their answers.
 #[test]
 fn no_call_waits_for_ever_and_none_is_refused_below_the_quota() {
     let mut net = net_with_room(3, 8, 100);
-    let [wallet, healthy, slow] = net.probes([0, 1, 2]);
-    net.cut_off.insert(2);
-    (0..7).for_each(|user| _ = net.send(user, wallet, &through(healthy, slow)));
-    net.send(ALICE, wallet, &through(healthy, slow));
+    let [wallet, healthy] = net.probes([0, 1]);
+    // No draw is ever made.
+    let endless = [Add(1), Forward(probe::Message::new(at(manager(1, SHOP)), "random", Vec::new(), 0))];
+    (0..7).for_each(|user| _ = net.send(user, wallet, &endless));
+    net.send(ALICE, wallet, &endless);
     let calls = [&buy(healthy)[..], &[]].map(|script| net.send(BOB, wallet, script));
 
     net.wait(WAITING_MAX.as_secs() - 1);
@@ -691,8 +692,30 @@ fn no_call_waits_for_ever_and_none_is_refused_below_the_quota() {
 
     assert_eq!(net.count(wallet), 8, "the last place was not used");
     let [needy, behind] = calls.map(|call| net.verdict(call));
-    assert!(matches!(needy, Verdict::Failed(Failure::OverQuota(_))), "{needy:?}");
+    let why = "the cell has used its quota of 8 calls in flight to subnet 1";
+    assert_eq!(needy, Verdict::Failed(Failure::OverQuota(why.into())));
     assert_eq!(behind, replied(&()));
+}
+
+/// Bug 42. The wallet's subnet has never dealt with the one that is cut off.
+#[test]
+fn a_call_whose_room_is_held_by_an_outage_beyond_a_healthy_subnet_waits_until_that_ends() {
+    for (for_a_cell, for_the_tenant) in [(8, 100), (100, 8)] {
+        let mut net = net_with_room(3, for_a_cell, for_the_tenant);
+        let [wallet, healthy, slow] = net.probes([0, 1, 2]);
+        net.cut_off.insert(2);
+        let mut calls = Vec::from_iter((0..9).map(|user| net.send(user, wallet, &through(healthy, slow))));
+        calls.push(net.send(BOB, wallet, &buy(healthy)));
+
+        net.wait(2 * WAITING_MAX.as_secs() + 30);
+        assert!(calls.iter().all(|call| net.verdict(*call) == Verdict::Accepted));
+        assert_eq!(in_flight(&mut net, &[wallet]), 8);
+        net.cut_off.clear();
+        net.settle();
+
+        assert!(calls.iter().all(|call| matches!(net.verdict(*call), Verdict::Replied(_))));
+        assert_eq!((net.count(slow), net.count(healthy)), (9, 10));
+    }
 }
 
 /// Bug 106. Gifts as Gatehouse makes them, begun together while there was room, overdraw towards a subnet that is cut off.
