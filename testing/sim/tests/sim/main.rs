@@ -2,6 +2,8 @@ mod adaptive;
 mod admitted;
 mod after_outages;
 mod attacks;
+mod backups;
+mod block_time;
 mod busy_returns;
 mod certificates;
 mod cold_states;

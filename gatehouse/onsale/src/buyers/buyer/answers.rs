@@ -115,10 +115,7 @@ impl Buyer {
             return Ok(());
         };
         let (at, ranges) = read.query(&attempt);
-        let is_as_asked = match at {
-            ReadAt::Newest { min } | ReadAt::Retained { min } => header.height >= min,
-            ReadAt::Exactly(height) => header.height == height,
-        };
+        let is_as_asked = at.admits(header.height);
         if !is_as_asked {
             return Err(Invalid::Height);
         }
@@ -164,7 +161,7 @@ impl Buyer {
                     self.restart(cx, index);
                 }
             }
-            // Rule F9. Only a whole read counts as seen, or two long ones could overtake each other for ever.
+            // Rule `reads.never-overtaken`. Only a whole read counts as seen, or two long ones could overtake each other for ever.
             Ok((whole, _)) if !self.client.see(cell.subnet, whole.certificate.header.height) => {
                 read.made = cx.now;
                 self.restart(cx, index);
