@@ -119,7 +119,8 @@ impl Sale<'_> {
         beside: impl FnOnce(Clock) -> Result<()> + Send,
     ) -> Result<Run> {
         let (world, part) = (self.script.world, self.options.part);
-        let yardstick = cost::yardstick();
+        let [yardstick_us, batched_check_us] =
+            [cost::yardstick(), cost::batched_check()].map(|cpu| cpu.as_secs_f64() * 1e6);
         let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
         let clock =
             Clock::starting_at(start).context("the time to start passed before this driver was ready")?;
@@ -169,7 +170,9 @@ impl Sale<'_> {
                 let players_are_done =
                     || !matches!(role, Role::Supervisor(_)) || threads.iter().all(|it| it.is_finished());
                 let others_are_done = || players_are_done() && (part.count == 1 || beside.is_finished());
-                Director::new(self, role, &notes, &ledgers, &unheard).direct(sent, others_are_done).await
+                Director::new(self, role, &notes, &ledgers, &unheard)
+                    .direct(record, sent, others_are_done)
+                    .await
             });
             drop(playing);
             for thread in threads.into_iter().chain([beside]) {
@@ -191,7 +194,7 @@ impl Sale<'_> {
             section_seq: seqs(Cell::Section, world.sections),
             wallet_seq: seqs(Cell::Wallet, world.wallets),
             faults,
-            measured: Measured { yardstick_us: yardstick.as_secs_f64() * 1e6, ..measured },
+            measured: Measured { yardstick_us, batched_check_us, build: cost::build(), ..measured },
         })
     }
 
