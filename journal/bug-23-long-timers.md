@@ -1,4 +1,7 @@
-# Bug 23: liars left long timers behind, and dated a call 7 s before it was signed (partly open)
+# Bug 23: liars left long timers behind, and dated a call 7 s before it was signed
+
+The last part was fixed in protocol version 10, by one fixed window for every block. [dating-blocks.md](dating-blocks.md) has that design. It replaced rules N9 and A9,
+and ended what this page lists under *Limits*. `liars_cannot_backdate_a_block_that_has_no_calls`, which was expected to fail, now passes.
 
 **How it showed.** While one honest node was down for ten minutes, four liars voted only for skip blocks. Once it was back, the subnet took up
 to 17 s to finalize. A liar's block that was dated 7 s back was accepted.

@@ -11,7 +11,7 @@ use tess_crypto::Hash;
 use tess_protocol::{Block, BlockHash, Header, Height, Network, NodeId, NodeIndex, NodeSet, SubnetId, Time};
 use tess_replica::PeerMessage;
 
-/// Rule N4.
+/// Rule `time.window`.
 const BLOCK_AHEAD_MAX: Duration = Duration::from_millis(100);
 /// Rule T2. A node whose own clock is far out goes by its readings of the others, which may be this far off.
 pub(crate) const CLOCK_READING_ERROR: Duration = Duration::from_millis(500);
@@ -275,7 +275,7 @@ impl Chain {
             .take_while(|(hash, block)| self.finalized.get(&block.height) != Some(hash))
     }
 
-    /// Rules N1, N4 and M3, of which some honest voter has made sure.
+    /// Rules N1, `time.window` and M3, of which some honest voter has made sure.
     fn check_block(&self, hash: BlockHash, time_max: Time) {
         let Some(Block { height, parent, time, .. }) = self.blocks.get(&hash) else { return };
         let follows = self.blocks.get(parent).is_none_or(|parent| parent.time < *time);

@@ -586,7 +586,7 @@ fn a_maker_whose_messages_are_late_dates_its_blocks_ahead_by_no_more_than_half_o
 }
 
 /// Seed 11300051 of ae5f673. The same reading also makes the node vote, and with a liar's vote that is f + 1. The block is
-/// then further ahead than any clock, but by no more than the error of the reading and rule N4's 100 ms.
+/// then further ahead than any clock, but by no more than the error of the reading and rule `time.window`'s 100 ms.
 #[test]
 fn with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much() {
     let lead_after = |jump_s: i64| {

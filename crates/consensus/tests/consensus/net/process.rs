@@ -238,6 +238,23 @@ impl Payloads for Pool<'_> {
         false
     }
 
+    fn has_busy_stream(&self, _: Height) -> bool {
+        false
+    }
+
+    fn has_room(&self, _: Height) -> bool {
+        self.has_room
+    }
+
+    fn omits_calls(&self, block: &Block, unfinalized: &[&Block], sent_by: Time) -> bool {
+        let oldest_waiting = self.arrivals.get(self.proposed(unfinalized));
+        block.payload.batches.is_empty() && oldest_waiting.is_some_and(|arrived| *arrived < sent_by)
+    }
+
+    fn has_work(&self, unfinalized: &[&Block]) -> bool {
+        self.known > self.proposed(unfinalized)
+    }
+
     fn make(&mut self, _: Time, unfinalized: &[&Block]) -> Payload {
         let follows = unfinalized.first().is_none_or(|block| block.height <= self.finalized.height.next());
         // Only empty blocks are left out of a chain, and only below its last 64.
