@@ -11,6 +11,15 @@ git archive "$commit" | tar -x -C "$source"
 (
   cd "$source"
   cargo build --target-dir target --package tess --package tess-rogue
+  # The first releases refuse two fields of what today's launcher tells a node.
+  if ! grep -q coalition crates/node/src/*.rs; then
+    mv target/debug/tess-rogue{,.real}
+    cat >target/debug/tess-rogue <<'END'
+#!/usr/bin/env bash
+exec "$0.real" "$@" < <(sed -u 's/,"coalition":[0-9]*//; s/,"other_rules":false//')
+END
+    chmod +x target/debug/tess-rogue
+  fi
   export CARGO_BUILD_RUSTFLAGS="--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo"
   for cell in probe counter; do
     crate=$(find . -name target -prune -o -path "*/$cell/Cargo.toml" -print)

@@ -13,6 +13,7 @@ mod keeper;
 mod limits;
 mod options;
 mod probe;
+mod upgrade;
 mod usage;
 
 pub use binary::{Binary, prebuilt};
@@ -24,4 +25,5 @@ pub use keeper::Exit;
 pub use options::Options;
 pub use tess_gateway::Config as GatewayConfig;
 pub use tess_node::{ApiTls, Lie, Pace, raise_open_files};
+pub use upgrade::Upgraded;
 pub use usage::{Sent, Usage, process_cpu};

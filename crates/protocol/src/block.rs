@@ -75,7 +75,10 @@ impl Block {
     }
 
     pub fn hash(&self) -> BlockHash {
-        BlockHash(Hash::of(&encode(&(b"tess/block", self))))
+        BlockHash(Hash::of(&match self.old_encoding() {
+            Some(old) => [b"tess/block", &old[..]].concat(),
+            None => encode(&(b"tess/block", self)),
+        }))
     }
 }
 

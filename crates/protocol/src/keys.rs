@@ -110,7 +110,11 @@ pub fn trickles() -> Vec<u8> {
 
 /// A module's WebAssembly.
 pub fn module(tenant: TenantId, module: &Hash) -> Vec<u8> {
-    [&[TENANTS, 1][..], &tenant.0.to_be_bytes(), &module.0].concat()
+    [&modules_of(tenant)[..], &module.0].concat()
+}
+
+pub fn modules_of(tenant: TenantId) -> Vec<u8> {
+    [&[TENANTS, 1][..], &tenant.0.to_be_bytes()].concat()
 }
 
 /// The number (a Borsh `u32`) of the tenant's cell with this name.

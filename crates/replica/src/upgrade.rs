@@ -39,22 +39,35 @@ pub enum UpgradeError {
     Io(#[from] io::Error),
 }
 
-/// What a disk says of itself, once this release has found no reason to refuse it outright.
-pub(crate) struct DiskVersion {
+/// What a disk says of itself.
+pub struct DiskVersion {
     /// Absent on a disk without a log.
     version: Option<u64>,
     stop_at: Option<Time>,
 }
 
 impl DiskVersion {
-    /// To be called before anything else on the disk is read.
-    pub(crate) fn read(disk: &dyn Disk) -> Result<Self, UpgradeError> {
+    /// Only looks, and refuses no version.
+    pub fn find(disk: &dyn Disk) -> io::Result<Self> {
         let names = disk.list()?;
         let number = |prefix| names.iter().find_map(|name| name.strip_prefix(prefix)?.parse().ok());
         // The first version left no mark.
         let version = number(VERSION_PREFIX).or(Log::exists(disk)?.then_some(1));
-        let found = Self { version, stop_at: number(STOP_PREFIX).map(Time) };
-        match version {
+        Ok(Self { version, stop_at: number(STOP_PREFIX).map(Time) })
+    }
+
+    pub fn version(&self) -> Option<u64> {
+        self.version
+    }
+
+    pub fn has_stop(&self) -> bool {
+        self.stop_at.is_some()
+    }
+
+    /// To be called before anything else on the disk is read.
+    pub(crate) fn read(disk: &dyn Disk) -> Result<Self, UpgradeError> {
+        let found = Self::find(disk)?;
+        match found.version {
             Some(version) if version > PROTOCOL_VERSION.into() => Err(UpgradeError::Downgrade(version)),
             _ if found.stop_at.is_none() => {
                 found.older().map_or(Ok(found), |it| Err(UpgradeError::NotStopped(it)))

@@ -4,7 +4,9 @@
 //! read. Only the working copy changes, and the next block commits it. So the old state stays as it was certified, peers
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
-use tess_protocol::{Block, Network, PROTOCOL_VERSION, SubnetId, keys};
+mod first_versions;
+
+use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, keys};
 use tess_state::State;
 
 use crate::layout::Rows;
@@ -22,12 +24,12 @@ pub struct Migration<'a> {
 type Step = fn(&mut Migration<'_>);
 
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
-const STEPS: &[(u16, Step)] = &[];
+const STEPS: &[(u16, Step)] = &[(3, first_versions::rewrite_block_and_usage)];
 
 impl Migration<'_> {
     /// Returns the version that the state was of, if that is an older one.
     pub fn run(mut self) -> Option<u16> {
-        let written_by = self.state.read::<Block>(&keys::last_block())?.version;
+        let written_by = first_versions::last_block(self.state)?.version;
         // Until the next block, only this row shows that the working copy has been migrated already.
         let from = written_by.max(self.state.read(&MIGRATED_TO).unwrap_or(0));
         if from >= PROTOCOL_VERSION {

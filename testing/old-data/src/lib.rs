@@ -6,7 +6,12 @@
 //!     network/      two subnets of four nodes, stopped by `stop_at` with work in every queue
 //!     backups/0/    a backup of each subnet, taken at that stop
 //!     expected.bin  an `Expected`
+//! local-9.tar.xz
+//!     network/      what `tess up` left at a Ctrl-C, with saved calls that only the logs hold
+//!     expected.bin
 //! ```
+
+mod up;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,6 +23,8 @@ use tess_crypto::SecretKey;
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Height, NodeId, SubnetId, TenantId};
+
+pub use up::Up;
 
 /// Its cells have nothing under way, so none of its rows may change.
 pub const AT_REST: TenantId = TenantId(1);

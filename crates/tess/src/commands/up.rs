@@ -6,9 +6,9 @@ use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tess_client::Client;
-use tess_cluster::{Cluster, Folder, Gateway, Options};
-use tess_protocol::TenantId;
+use tess_cluster::{Cluster, Folder, Gateway, Options, Upgraded};
 use tess_protocol::manager::{Quotas, Tenant};
+use tess_protocol::{PROTOCOL_VERSION, TenantId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
 
@@ -58,7 +58,8 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
     options.rtt = Duration::from_millis(args.rtt.into());
 
     let cluster = if Folder::exists(&dir) {
-        let network = Folder::open(&dir)?.network().clone();
+        let folder = Folder::open(&dir)?;
+        let network = folder.network();
         let (subnets, nodes) =
             (network.subnets.len(), network.subnets.first().map_or(0, |it| it.members.len()));
         ensure!(
@@ -75,6 +76,13 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
             dir.display(),
             count(network.gateways.len(), "gateway"),
         );
+        if let Some(Upgraded { from, calls }) = folder.upgrade()? {
+            output.remark(format!(
+                "Upgraded the network from protocol version {from}, with {} from after its last checkpoint. Each node's \
+                 old data is kept beside its new, in data.before-{PROTOCOL_VERSION}.",
+                count(calls, "call")
+            ));
+        }
         output.remark(format!("Resuming the network in {}.", dir.display()));
         Cluster::open(&dir, options)?
     } else {

@@ -1,2 +1,6 @@
-mod old_data;
+mod old_data {
+    mod local;
+    mod stopped;
+}
+mod rows;
 mod unpacked;

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tempfile::TempDir;
 use tess_cluster::{Binary, Folder, private_host};
-use tess_old_data::{archive, run};
+use tess_old_data::{Expected, archive, run};
+use tess_protocol::decode;
 
 /// Only ever waited out by a test that is failing.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
@@ -32,6 +33,15 @@ impl Unpacked {
 
     pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
+    }
+
+    pub(crate) fn expected(&self) -> Expected {
+        decode(&fs::read(self.path("expected.bin")).unwrap()).unwrap()
+    }
+
+    pub(crate) fn assert_count_becomes(&self, count: u64) {
+        let reply = run(&mut self.tess("call counter add 1")).unwrap();
+        assert_eq!(reply.lines().next(), Some(&*count.to_string()), "{reply}");
     }
 
     /// This release's command, run in the archive's root.

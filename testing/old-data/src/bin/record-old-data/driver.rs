@@ -68,7 +68,11 @@ impl Driver {
         method: &str,
         args: impl BorshSerialize,
     ) -> Result<()> {
-        self.call(&self.operator.clone(), cell(subnet, TenantId::OPERATOR, 0), method, &encode(&args)).await
+        // `tess up` uses the operator's key too.
+        let (client, manager) = (Client::new(self.operator.clone()), cell(subnet, TenantId::OPERATOR, 0));
+        self.pool.learn_nonce(&client, manager).await?;
+        self.nonces.extend(client.next_nonce(manager).map(|next| ((client.public(), manager), next)));
+        self.call(&self.operator.clone(), manager, method, &encode(&args)).await
     }
 
     pub(crate) async fn admit(&mut self, subnet: u16, id: TenantId, quotas: Quotas) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Has an old release write a network, and packs it. See `record.sh`.
 
 mod driver;
+mod local;
 mod network;
 mod workload;
 
@@ -21,8 +22,12 @@ impl Release {
         Command::new(self.folder.join("tess"))
     }
 
+    fn archive(&self, kind: &str) -> PathBuf {
+        archive(&format!("{kind}-{}", self.version))
+    }
+
     fn pack(&self, kind: &str, folder: &Path) -> Result<()> {
-        let file = archive(&format!("{kind}-{}", self.version));
+        let file = self.archive(kind);
         let mut tar = Command::new("tar");
         tar.env("XZ_OPT", "-9").args(["--owner=0", "--group=0", "--numeric-owner", "--sort=name"]);
         // The nodes' text logs name this machine's paths, and machine code is only a cache.
@@ -40,5 +45,12 @@ async fn main() -> Result<()> {
     if let Some((_, number)) = run(release.tess().arg("--version"))?.split_once("(protocol ") {
         release.version = number.trim_end_matches([')', '\n']).parse()?;
     }
-    network::record(&release).await
+    // What is recorded stays as it is.
+    if !release.archive("network").exists() {
+        network::record(&release).await?;
+    }
+    if !release.archive("local").exists() {
+        local::record(&release).await?;
+    }
+    Ok(())
 }

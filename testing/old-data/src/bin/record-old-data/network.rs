@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::driver::Driver;
 use crate::{Release, workload};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 const LIAR: NodeId = NodeId { subnet: SubnetId(1), index: NodeIndex(3) };
 const STOP_NOTICE_S: u64 = 16;
 /// Under the 5 s after which a subnet counts as in trouble, and calls no longer wait for it.
@@ -26,7 +26,7 @@ fn now() -> Result<Time> {
     Ok(Time(0) + SystemTime::now().duration_since(UNIX_EPOCH)?)
 }
 
-fn first_node(subnet: u16) -> NodeId {
+pub(crate) fn first_node(subnet: u16) -> NodeId {
     NodeId { subnet: SubnetId(subnet), index: NodeIndex(0) }
 }
 
@@ -40,9 +40,10 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     catch_liar(&cluster, &mut driver).await?;
     workload::store(&mut driver, release).await?;
 
-    let stop_s = now()?.since(Time(0)).as_secs() + STOP_NOTICE_S;
-    let stop = Time(0) + Duration::from_secs(stop_s);
-    options.stop_at = Some(stop_s);
+    // A second before a multiple of 5 s, which is when nodes choose the state that they offer to backups.
+    let stop_s = (now()?.since(Time(0)).as_secs() + STOP_NOTICE_S).next_multiple_of(5) - 1;
+    let (stop, can_stop) = (Time(0) + Duration::from_secs(stop_s), release.version > 1);
+    options.stop_at = can_stop.then_some(stop_s);
     cluster.retune(&options)?;
     cluster.wait_ready(TIMEOUT, |_, _| ())?;
     workload::set_timers(&mut driver, release, stop).await?;
@@ -51,19 +52,13 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     sleep(Duration::from_millis(300)).await;
     workload::begin_calls(&mut driver, release).await?;
 
-    let states =
-        tokio::try_join!(state_at(&pool, first_node(0), stop), state_at(&pool, first_node(1), stop))?;
+    // Version 1 cannot stop, but by then it has come to rest.
+    let end = if can_stop { stop } else { stop + Duration::from_secs(1) };
+    let states = tokio::try_join!(state_at(&pool, first_node(0), end), state_at(&pool, first_node(1), end))?;
     driver.expected.states = vec![states.0, states.1];
-    for node in cluster.network().nodes() {
-        while cluster.metrics(node)?["tess_stopped_for_upgrade"] == 0 {
-            ensure!(now()? < stop + TIMEOUT, "node {node} has not stopped");
-            sleep(Duration::from_millis(50)).await;
-        }
+    if can_stop {
+        restart_at_the_stop(&cluster, &options, stop).await?;
     }
-    // A node may offer backups an earlier state, unless it has just started from its checkpoint.
-    cluster.retune(&options)?;
-    cluster.settle();
-    sleep(Duration::from_secs(3)).await;
     for (subnet, (height, rows)) in (0..).zip(&driver.expected.states) {
         print_tables(subnet, rows);
         let backup = out.path().join(format!("backups/{subnet}"));
@@ -83,6 +78,20 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     drop(cluster);
     fs::write(out.path().join("expected.bin"), encode(&driver.expected))?;
     release.pack("network", out.path())
+}
+
+async fn restart_at_the_stop(cluster: &Cluster, options: &Options, stop: Time) -> Result<()> {
+    for node in cluster.network().nodes() {
+        while cluster.metrics(node)?["tess_stopped_for_upgrade"] == 0 {
+            ensure!(now()? < stop + TIMEOUT, "node {node} has not stopped");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+    // A node may offer backups an earlier state, unless it has just started from its checkpoint.
+    cluster.retune(&options)?;
+    cluster.settle();
+    sleep(Duration::from_secs(3)).await;
+    Ok(())
 }
 
 async fn catch_liar(cluster: &Cluster, driver: &mut Driver) -> Result<()> {

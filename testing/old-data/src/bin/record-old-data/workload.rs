@@ -21,11 +21,11 @@ const PASSES_AND_SUSPENSIONS: u16 = 3;
 const WAITING_AND_HOLDING: u16 = 9;
 const TYPED_CALLS: u16 = 9;
 
-fn message(to: CellId, ops: &[Op], tag: u64) -> Message {
+pub(crate) fn message(to: CellId, ops: &[Op], tag: u64) -> Message {
     Message::run(decode(&encode(&to)).expect("cells and replicas encode an id alike"), ops, tag)
 }
 
-fn timer(at: Time, ops: &[Op]) -> Op {
+pub(crate) fn timer(at: Time, ops: &[Op]) -> Op {
     Op::SetTimer { at_us: at.0, script: script(ops) }
 }
 

@@ -7,14 +7,11 @@ use anyhow::ensure;
 use probe::{Event, Record};
 use tess_client::{Client, ConnectionPool, Keys};
 use tess_cluster::{Binary, Cluster, Fault, Options};
-use tess_old_data::{
-    AT_REST, Expected, GUARDED, ORDINARY, OVERDRAWN, Row, SUSPENDED, USER, cell, key, run, whole_state,
-};
+use tess_old_data::{Expected, GUARDED, OVERDRAWN, SUSPENDED, USER, cell, key, run};
 use tess_protocol::manager::{Quotas, Tenant};
-use tess_protocol::{
-    CellId, NodeId, NodeIndex, SignedCall, SubnetId, TenantId, Verdict, decode, encode, keys,
-};
+use tess_protocol::{CellId, NodeId, NodeIndex, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
 
+use crate::rows::{assert_every_node_serves_the_old_rows, assert_streams_carry_calls};
 use crate::unpacked::{TIMEOUT, Unpacked, eventually};
 
 struct Upgraded {
@@ -24,32 +21,9 @@ struct Upgraded {
     files: Unpacked,
 }
 
-/// The part of a row that docs/api.md describes, and that the work under way leaves as it is.
-fn lasting_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
-    let is_at_rest = key.starts_with(&keys::cells_of(AT_REST));
-    match key {
-        [1, 5, ..] => Some(&[]),
-        [2, _, _, _, _, _, _, 0] => Some(&value[if is_at_rest { 0 } else { 8 }..40]),
-        [2, ..] if key.ends_with(b"record_count") && !is_at_rest => Some(&[]),
-        [1 | 2 | 4, ..] | [5, 19, ..] => Some(value),
-        _ => None,
-    }
-}
-
-fn assert_kept(old: &[Row], new: Vec<Row>, node: NodeId) {
-    let new = BTreeMap::from_iter(new);
-    let lasting =
-        Vec::from_iter(old.iter().filter_map(|(key, value)| Some((key, lasting_part(key, value)?))));
-    assert!(lasting.len() > 300);
-    for (key, old) in lasting {
-        let new = new.get(key).and_then(|value| lasting_part(key, value));
-        assert!(new == Some(old), "on node {node}, row {key:02x?} was {old:02x?}, and is {new:02x?}");
-    }
-}
-
 impl Upgraded {
     fn start(files: Unpacked) -> Self {
-        let expected = decode(&fs::read(files.path("expected.bin")).unwrap()).unwrap();
+        let expected = files.expected();
         let cluster =
             Cluster::open(files.folder.path(), Options::new(Binary::Tess.build().unwrap())).unwrap();
         cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
@@ -61,15 +35,6 @@ impl Upgraded {
         for call in calls.iter().map(|bytes| SignedCall::parse(bytes.clone().into()).unwrap()) {
             let verdict = self.pool.send(&Client::new(key(USER)), call.clone()).await.unwrap().verdict;
             assert!(matches!(verdict, Verdict::Replied(_)), "{call:?} ended as {verdict:?}");
-        }
-    }
-
-    /// At a height that this release has certified.
-    async fn assert_every_node_serves_the_old_rows(&self) {
-        for node in self.cluster.network().nodes() {
-            let (stop, old) = &self.expected.states[usize::from(node.subnet.0)];
-            let (_, new) = eventually(async || whole_state(&self.pool, node, stop.next()).await).await;
-            assert_kept(old, new, node);
         }
     }
 
@@ -112,28 +77,20 @@ impl Upgraded {
     }
 
     async fn assert_new_calls_run(&self) {
-        let reply = run(&mut self.files.tess("call counter add 1")).unwrap();
-        assert_eq!(reply.lines().next(), Some("42"), "{reply}");
+        self.files.assert_count_becomes(42);
 
         let user = Client::new(key(USER));
         self.expected.pass.iter().for_each(|pass| user.set_pass(GUARDED, pass.clone().into()));
         let receipt = self.pool.call(&user, cell(0, GUARDED, 1), "add", &encode(&5u64)).await.unwrap();
         assert_eq!(receipt.verdict, Verdict::Replied(encode(&5u64)));
 
-        let (here, there) = (cell(0, ORDINARY, 1), cell(1, ORDINARY, 1));
-        self.pool.call(&user, here, "ping", &encode(&(there, 2u64))).await.unwrap();
-        eventually(async || {
-            let reading = self.pool.read_cell(&user, here, &[Keys::One(b"count")]).await?;
-            ensure!(reading.get(b"count").is_some_and(|it| *it == encode(&2u64)), "the ping is not back");
-            Ok(())
-        })
-        .await;
+        assert_streams_carry_calls(&self.pool).await;
     }
 
     async fn assert_whole(&self) {
         // The early calls have only seconds of running time left.
         self.assert_replied(&self.expected.missing_calls).await;
-        self.assert_every_node_serves_the_old_rows().await;
+        assert_every_node_serves_the_old_rows(&self.pool, &self.expected).await;
         self.release_held_work().await;
         self.assert_all_ran_once_and_in_order().await;
         self.assert_replied(&self.expected.unanswered_calls).await;
@@ -173,7 +130,10 @@ async fn restore(version: u16) {
         let words = format!("restore backups/{subnet} --config network/nodes/{node}/node.toml");
         run(&mut files.tess(&words)).unwrap();
     }
-    Upgraded::start(files).assert_whole().await;
+    let network = Upgraded::start(files);
+    network.assert_whole().await;
+    network.suffer(0..4, &[Fault::Kill, Fault::Start]);
+    network.assert_all_ran_once_and_in_order().await;
 }
 
 #[tokio::test]
@@ -194,4 +154,20 @@ async fn backups_of_version_9_restore_every_row_and_message() {
 #[tokio::test]
 async fn backups_of_version_5_restore_every_row_and_message() {
     restore(5).await;
+}
+
+#[tokio::test]
+async fn a_network_that_version_3_stopped_goes_on_with_every_row_and_message() {
+    take_over(3).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_3_restore_every_row_and_message() {
+    restore(3).await;
+}
+
+/// That version has no `stop_at`, so this is its only way to a later one.
+#[tokio::test]
+async fn backups_of_version_1_restore_every_row_and_message() {
+    restore(1).await;
 }

@@ -1,0 +1,122 @@
+//! Reads the blocks and batches in logs of protocol versions 1 to 9. Their signatures are not checked again, since all nodes
+//! of a local network are one user's.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use tess_crypto::{Hash, Signature};
+use tess_protocol::{
+    Batch, BatchId, Block, BlockHash, Certificate, CertifiedSlice, Draw, Endorsement, FinalizedBlock, Header,
+    Height, Identity, NodeIndex, NodeSet, SignedCall,
+};
+
+/// How the records begin that hold a chain of notarized blocks, and a batch.
+const CHAIN: &[u8] = &[0, 2];
+const BATCH: &[u8] = &[1];
+/// The flags in the length before a call. The first says that a pass follows it.
+const HAS_PASS: u32 = 1 << 30;
+const FLAGS: u32 = 3 << 30;
+const FIRST_WITH_AUTHORS: u16 = 4;
+
+/// What the logs of one subnet's nodes hold between them.
+pub(super) struct OldLog<'a> {
+    version: u16,
+    members: &'a [Identity],
+    blocks: BTreeMap<BlockHash, Block>,
+    /// By their old ids, in today's encoding.
+    batches: BTreeMap<BatchId, Arc<Batch>>,
+}
+
+fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> io::Result<T> {
+    T::deserialize(bytes)
+}
+
+impl<'a> OldLog<'a> {
+    pub(super) fn new(version: u16, members: &'a [Identity]) -> Self {
+        Self { version, members, blocks: BTreeMap::new(), batches: BTreeMap::new() }
+    }
+
+    pub(super) fn add(&mut self, record: &[u8]) -> Result<()> {
+        if let Some(chain) = record.strip_prefix(CHAIN) {
+            self.add_chain(chain)?;
+        } else if let Some(mut rest) = record.strip_prefix(BATCH) {
+            let (_, bytes): (Height, Vec<u8>) = take(&mut rest)?;
+            self.add_batch(&bytes)?;
+        }
+        Ok(())
+    }
+
+    fn add_chain(&mut self, mut rest: &[u8]) -> Result<()> {
+        let mut chain = Vec::<Block>::new();
+        for _ in 0..take::<u32>(&mut rest)? {
+            let block = Block::read_as(self.version, &mut rest)?;
+            // A long chain leaves out its skip blocks.
+            while let Some(last) = chain.last().filter(|last| last.height.next() < block.height) {
+                chain.push(Block { version: self.version, ..last.skip_block() });
+            }
+            chain.push(block);
+        }
+        self.blocks.extend(chain.into_iter().map(|block| (block.hash(), block)));
+        Ok(())
+    }
+
+    fn add_batch(&mut self, bytes: &[u8]) -> Result<()> {
+        let (rest, mut calls) = (&mut &*bytes, Vec::new());
+        for _ in 0..take::<u32>(rest)? {
+            let length: u32 = take(rest)?;
+            let call = rest.split_off(..(length & !FLAGS) as usize).context("a batch is cut short")?;
+            let call = SignedCall::parse(call.to_vec().into())?;
+            calls.push(if length & HAS_PASS == 0 { call } else { call.with_pass(take(rest)?) });
+        }
+        let salt = take(rest)?;
+        let slices = match self.version {
+            1 => take::<Vec<_>>(rest)?.into_iter().map(slice_of_version_1).collect(),
+            _ => take::<Vec<_>>(rest)?,
+        };
+        let mut batch = Batch::seal(salt, &calls, &slices, &take::<Vec<Draw>>(rest)?);
+        let mut id = Hash::of(&bytes[..bytes.len() - rest.len()]);
+        if self.version >= FIRST_WITH_AUTHORS {
+            id = Hash::of(&[b"tess/batch", &id.0[..], rest].concat());
+            if let Some((NodeIndex(author), _)) = take::<Option<(_, Signature)>>(rest)? {
+                batch = batch.signed_by(self.members.get(usize::from(author)).context("no such author")?);
+            }
+        }
+        self.batches.insert(BatchId(id), batch.into());
+        Ok(())
+    }
+
+    /// The blocks after a checkpoint, oldest first, up to the highest that was notarized. Every finalized block is its ancestor,
+    /// even one whose finalization reached no disk.
+    pub(super) fn blocks_after(&self, checkpoint: Option<Header>) -> Result<Vec<FinalizedBlock>> {
+        let base = checkpoint.map_or(Height::GENESIS, |header| header.height);
+        let mut next =
+            self.blocks.values().filter(|block| block.height > base).max_by_key(|block| block.height);
+        let mut chain = Vec::new();
+        while let Some(block @ Block { height, parent, payload, .. }) = next.take() {
+            let batches =
+                payload.batches.iter().map(|id| self.batches.get(id).cloned()).collect::<Option<_>>();
+            let batches = batches.with_context(|| format!("the logs lack a batch of block {height}"))?;
+            chain.push(FinalizedBlock { block: block.clone(), batches });
+            if *height > base.next() {
+                let lacking = || format!("the logs lack the parent of block {height}");
+                next = Some(self.blocks.get(parent).with_context(lacking)?);
+            } else {
+                ensure!(
+                    checkpoint.is_none_or(|it| it.block == *parent),
+                    "the logs do not follow the checkpoint"
+                );
+            }
+        }
+        chain.reverse();
+        Ok(chain)
+    }
+}
+
+fn slice_of_version_1((certificate, witness): (Certificate, Vec<u8>)) -> CertifiedSlice {
+    let endorsement =
+        Endorsement { header: certificate.header, signers: NodeSet::EMPTY, signatures: Vec::new() };
+    CertifiedSlice { endorsement, witness: witness.into() }
+}

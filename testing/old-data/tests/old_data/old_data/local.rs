@@ -1,0 +1,115 @@
+//! This release's `tess up` resumes the folders that older ones left at a Ctrl-C.
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use tess_client::ConnectionPool;
+use tess_old_data::{Up, run};
+use tess_protocol::PROTOCOL_VERSION;
+
+use crate::rows::{assert_every_node_serves_the_old_rows, assert_streams_carry_calls};
+use crate::unpacked::{TIMEOUT, Unpacked};
+
+fn remove_from_every_node(files: &Unpacked, prefix: &str) {
+    for node in files.folder.network().nodes() {
+        for file in fs::read_dir(files.folder.data(node)).unwrap().map(Result::unwrap) {
+            if file.file_name().to_string_lossy().starts_with(prefix) {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+    }
+}
+
+async fn resume(files: &Unpacked) {
+    let up = Up::start(&mut files.tess("up")).unwrap();
+    let pool = ConnectionPool::new(files.folder.network().clone(), Default::default()).unwrap();
+    assert_every_node_serves_the_old_rows(&pool, &files.expected()).await;
+    assert_streams_carry_calls(&pool).await;
+    files.assert_count_becomes(42);
+    drop(up);
+
+    let _up = Up::start(&mut files.tess("up")).unwrap();
+    files.assert_count_becomes(43);
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_9_with_every_saved_call() {
+    resume(&Unpacked::new("local-9")).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_5_with_every_saved_call() {
+    resume(&Unpacked::new("local-5")).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_3_with_every_saved_call() {
+    resume(&Unpacked::new("local-3")).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
+    resume(&Unpacked::new("local-1")).await;
+}
+
+#[test]
+fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
+    for version in [1, 3, 5, 9] {
+        let upgraded = Unpacked::new(&format!("local-{version}")).folder.upgrade().unwrap().unwrap();
+        assert_eq!((upgraded.from, upgraded.calls), (version, 3));
+    }
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_that_was_left_before_its_first_checkpoint() {
+    let files = Unpacked::new("local-9");
+    remove_from_every_node(&files, "state-");
+    resume(&files).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_that_is_killed_while_it_writes_begins_again() {
+    let files = Unpacked::new("local-9");
+    for reached in ["0.0", "0.3", "1.2"].map(|node| files.path("network/upgrade.draft").join(node)) {
+        let (mut up, began) = (files.tess("up").stderr(Stdio::null()).spawn().unwrap(), Instant::now());
+        let is_over = || files.path(&format!("network/nodes/0.0/data.before-{PROTOCOL_VERSION}")).exists();
+        while !reached.exists() && !is_over() && began.elapsed() < TIMEOUT {
+            std::thread::yield_now();
+        }
+        up.kill().unwrap();
+        up.wait().unwrap();
+    }
+    resume(&files).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_that_was_cut_off_between_two_renames_is_finished() {
+    let files = Unpacked::new("local-9");
+    files.folder.upgrade().unwrap();
+    let ready = files.path("network/upgrade.ready");
+    fs::create_dir(&ready).unwrap();
+    for (later, node) in files.folder.network().nodes().skip(2).enumerate() {
+        let data = files.folder.data(node);
+        fs::rename(&data, ready.join(node.to_string())).unwrap();
+        if later > 0 {
+            fs::rename(data.with_extension(format!("before-{PROTOCOL_VERSION}")), data).unwrap();
+        }
+    }
+    resume(&files).await;
+}
+
+#[test]
+fn tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently() {
+    for (archive, why) in [("network-9", "more work than gas"), ("local-5", "messages to another subnet")] {
+        let files = Unpacked::new(archive);
+        remove_from_every_node(&files, "state-");
+        remove_from_every_node(&files, "stop-at-");
+        run(Command::new("cp").arg("-a").arg(files.folder.path()).arg(files.path("copy"))).unwrap();
+
+        let error = Up::start(&mut files.tess("up")).err().unwrap().to_string();
+
+        assert!(error.contains(why) && error.contains("Run the older `tess up`"), "{error}");
+        run(Command::new("diff").arg("-r").arg(files.folder.path()).arg(files.path("copy"))).unwrap();
+    }
+}
