@@ -5,6 +5,7 @@
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
 mod first_versions;
+mod timer_storage;
 
 use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, keys};
 use tess_state::State;
@@ -24,7 +25,9 @@ pub struct Migration<'a> {
 type Step = fn(&mut Migration<'_>);
 
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
-const STEPS: &[(u16, Step)] = &[(3, first_versions::rewrite_block_and_usage)];
+const STEPS: &[(u16, Step)] = &[
+(3, first_versions::rewrite_block_and_usage),
+(10, |it| timer_storage::count_due_timers(it.state))];
 
 impl Migration<'_> {
     /// Returns the version that the state was of, if that is an older one.

@@ -20,7 +20,6 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_client::ConnectionPool;
 use tess_crypto::SecretKey;
-use tess_protocol::api::ReadAt;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Height, NodeId, SubnetId, TenantId};
 
@@ -88,15 +87,15 @@ pub fn run(command: &mut Command) -> Result<String> {
     Ok(stdout.into())
 }
 
-/// Reads every row that a node has at one height, which is at least `min`.
+/// Reads every row that a node has, with the one kind of read that all releases serve. Each page is of its newest height, which
+/// is at least `min`. Returns the last page's.
 pub async fn whole_state(pool: &ConnectionPool, node: NodeId, min: Height) -> Result<(Height, Vec<Row>)> {
-    let (mut at, mut unread, mut rows) =
-        (ReadAt::Retained { min }, KeyRange::new(vec![], vec![0xff]), vec![]);
+    let (mut unread, mut rows) = (KeyRange::new(vec![], vec![0xff]), vec![]);
     loop {
-        let mut reading = pool.query_from(node, at, vec![unread]).await?;
-        let (height, page) = (reading.certificate.header.height, reading.pages.remove(0));
+        let mut reading = pool.read_from(node, min, vec![unread]).await?;
+        let page = reading.pages.remove(0);
         rows.extend(page.entries.into_iter().map(|(key, value)| (key.into(), value.into())));
-        let Some(rest) = page.rest else { return Ok((height, rows)) };
-        (at, unread) = (ReadAt::Exactly(height), rest);
+        let Some(rest) = page.rest else { return Ok((reading.certificate.header.height, rows)) };
+        unread = rest;
     }
 }

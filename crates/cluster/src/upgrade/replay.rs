@@ -55,8 +55,9 @@ pub(super) fn subnet(folder: &Folder, subnet: SubnetId, version: u16, draft: &Pa
     }
     let (checkpoint, mut state, source) = newest.context("the subnet has no nodes")?;
 
+    let blocks = log.blocks_after(checkpoint).with_context(|| format!("on subnet {subnet}"))?;
     let executor = Executor::new(folder.network().clone(), subnet, None);
-    let (block, root, calls) = execute(executor, &mut state, version, log.blocks_after(checkpoint)?)
+    let (block, root, calls) = execute(executor, &mut state, version, blocks)
         .with_context(|| {
             format!("the last blocks of subnet {subnet} might run differently under this release")
         })?;

@@ -9,7 +9,10 @@ use tess_client::{Client, ConnectionPool};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_old_data::{Expected, OWNER, USER, cell, key};
 use tess_protocol::manager::{Quotas, Tenant};
-use tess_protocol::{Call, CellId, Nonce, SignedCall, TenantId, Verdict, encode};
+use tess_protocol::{Call, CellId, Nonce, SignedCall, TenantId, Verdict, decode, encode};
+use tess_protocol::keys::{self, KeyRange};
+
+use crate::network::first_node;
 
 pub(crate) struct Driver {
     pub(crate) pool: ConnectionPool,
@@ -69,9 +72,11 @@ impl Driver {
         args: impl BorshSerialize,
     ) -> Result<()> {
         // `tess up` uses the operator's key too.
-        let (client, manager) = (Client::new(self.operator.clone()), cell(subnet, TenantId::OPERATOR, 0));
-        self.pool.learn_nonce(&client, manager).await?;
-        self.nonces.extend(client.next_nonce(manager).map(|next| ((client.public(), manager), next)));
+        let (operator, manager) = (self.operator.public(), cell(subnet, TenantId::OPERATOR, 0));
+        let (nonce, seen) = (KeyRange::only(keys::nonce(manager, &operator)), self.pool.verifier().newest(manager.subnet));
+        if let Some((_, next)) = self.pool.read_from(first_node(subnet), seen, vec![nonce]).await?.pages[0].entries.first() {
+            self.nonces.insert((operator, manager), decode(next)?);
+        }
         self.call(&self.operator.clone(), manager, method, &encode(&args)).await
     }
 

@@ -59,7 +59,7 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     if can_stop {
         restart_at_the_stop(&cluster, &options, stop).await?;
     }
-    for (subnet, (height, rows)) in (0..).zip(&driver.expected.states) {
+    for (subnet, (_, rows)) in (0..).zip(&driver.expected.states) {
         print_tables(subnet, rows);
         let backup = out.path().join(format!("backups/{subnet}"));
         let tess = |command| {
@@ -70,10 +70,7 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
         // It reports a failure if the node has stopped serving, but copies the state all the same.
         tess("backup").arg("--from").arg(cluster.folder().admin_address(first_node(subnet))?).output()?;
         let verified: Value = serde_json::from_str(&run(&mut tess("verify"))?)?;
-        ensure!(
-            verified["certificate"]["header"]["height"] == height.0,
-            "not of height {height}: {verified}"
-        );
+        ensure!(verified["certificate"]["header"]["time"].as_u64() >= Some(end.0), "too old: {verified}");
     }
     drop(cluster);
     fs::write(out.path().join("expected.bin"), encode(&driver.expected))?;
