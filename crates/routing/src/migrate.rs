@@ -25,9 +25,8 @@ pub struct Migration<'a> {
 type Step = fn(&mut Migration<'_>);
 
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
-const STEPS: &[(u16, Step)] = &[
-(3, first_versions::rewrite_block_and_usage),
-(10, |it| timer_storage::count_due_timers(it.state))];
+const STEPS: &[(u16, Step)] =
+    &[(3, first_versions::rewrite_block_and_usage), (10, |it| timer_storage::count_due_timers(it.state))];
 
 impl Migration<'_> {
     /// Returns the version that the state was of, if that is an older one.

@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use tess_crypto::{Hash, Signature};
 use tess_protocol::{
     Batch, BatchId, Block, BlockHash, Certificate, CertifiedSlice, Draw, Endorsement, FinalizedBlock, Header,
-    Height, Identity, NodeIndex, NodeSet, SignedCall,
+    Height, Identity, NodeIndex, NodeSet, SignedCall, encode,
 };
 
 /// How the records begin that hold a chain of notarized blocks, and a batch.
@@ -79,7 +79,7 @@ impl<'a> OldLog<'a> {
         let mut batch = Batch::seal(salt, &calls, &slices, &take::<Vec<Draw>>(rest)?);
         let mut id = Hash::of(&bytes[..bytes.len() - rest.len()]);
         if self.version >= FIRST_WITH_AUTHORS {
-            id = Hash::of(&[b"tess/batch", &id.0[..], rest].concat());
+            id = Hash::of(&[&encode(&("tess/batch", id)), *rest].concat());
             if let Some((NodeIndex(author), _)) = take::<Option<(_, Signature)>>(rest)? {
                 batch = batch.signed_by(self.members.get(usize::from(author)).context("no such author")?);
             }

@@ -57,10 +57,9 @@ pub(super) fn subnet(folder: &Folder, subnet: SubnetId, version: u16, draft: &Pa
 
     let blocks = log.blocks_after(checkpoint).with_context(|| format!("on subnet {subnet}"))?;
     let executor = Executor::new(folder.network().clone(), subnet, None);
-    let (block, root, calls) = execute(executor, &mut state, version, blocks)
-        .with_context(|| {
-            format!("the last blocks of subnet {subnet} might run differently under this release")
-        })?;
+    let (block, root, calls) = execute(executor, &mut state, version, blocks).with_context(|| {
+        format!("the last blocks of subnet {subnet} might run differently under this release")
+    })?;
     let header = Header { subnet, height: block.height, time: block.time, block: block.hash(), root };
     let mut part = state.checkpoint(block.height.0, encode(&certify(folder.network(), &members, header)?))?;
     while let Progress::More(next) = state.checkpointed(part.write()?)? {

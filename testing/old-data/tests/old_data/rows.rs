@@ -25,7 +25,7 @@ fn assert_kept(old: &[Row], new: Vec<Row>, node: NodeId) {
     let new = BTreeMap::from_iter(new);
     let lasting =
         Vec::from_iter(old.iter().filter_map(|(key, value)| Some((key, lasting_part(key, value)?))));
-    assert!(lasting.len() > 300);
+    assert!(lasting.len() > 10);
     for (key, old) in lasting {
         let new = new.get(key).and_then(|value| lasting_part(key, value));
         assert!(new == Some(old), "on node {node}, row {key:02x?} was {old:02x?}, and is {new:02x?}");

@@ -8,9 +8,9 @@ use probe::{Op, script};
 use tess_client::{Client, ConnectionPool};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_old_data::{Expected, OWNER, USER, cell, key};
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{Call, CellId, Nonce, SignedCall, TenantId, Verdict, decode, encode};
-use tess_protocol::keys::{self, KeyRange};
 
 use crate::network::first_node;
 
@@ -73,8 +73,11 @@ impl Driver {
     ) -> Result<()> {
         // `tess up` uses the operator's key too.
         let (operator, manager) = (self.operator.public(), cell(subnet, TenantId::OPERATOR, 0));
-        let (nonce, seen) = (KeyRange::only(keys::nonce(manager, &operator)), self.pool.verifier().newest(manager.subnet));
-        if let Some((_, next)) = self.pool.read_from(first_node(subnet), seen, vec![nonce]).await?.pages[0].entries.first() {
+        let (nonce, seen) =
+            (KeyRange::only(keys::nonce(manager, &operator)), self.pool.verifier().newest(manager.subnet));
+        if let Some((_, next)) =
+            self.pool.read_from(first_node(subnet), seen, vec![nonce]).await?.pages[0].entries.first()
+        {
             self.nonces.insert((operator, manager), decode(next)?);
         }
         self.call(&self.operator.clone(), manager, method, &encode(&args)).await

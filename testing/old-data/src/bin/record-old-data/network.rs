@@ -37,12 +37,16 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     cluster.wait_ready(TIMEOUT, |_, _| ())?;
     let pool = ConnectionPool::new(cluster.network().clone(), Default::default())?;
     let mut driver = Driver::new(pool.clone(), cluster.folder().operator()?);
-    catch_liar(&cluster, &mut driver).await?;
+    // Version 1 has no `stop_at`. Its data reaches a later release only as backups, which hold no proofs against liars.
+    let can_stop = release.version > 1;
+    if can_stop {
+        catch_liar(&cluster, &mut driver).await?;
+    }
     workload::store(&mut driver, release).await?;
 
     // A second before a multiple of 5 s, which is when nodes choose the state that they offer to backups.
     let stop_s = (now()?.since(Time(0)).as_secs() + STOP_NOTICE_S).next_multiple_of(5) - 1;
-    let (stop, can_stop) = (Time(0) + Duration::from_secs(stop_s), release.version > 1);
+    let stop = Time(0) + Duration::from_secs(stop_s);
     options.stop_at = can_stop.then_some(stop_s);
     cluster.retune(&options)?;
     cluster.wait_ready(TIMEOUT, |_, _| ())?;
@@ -52,7 +56,7 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     sleep(Duration::from_millis(300)).await;
     workload::begin_calls(&mut driver, release).await?;
 
-    // Version 1 cannot stop, but by then it has come to rest.
+    // A network that cannot stop has come to rest a second later.
     let end = if can_stop { stop } else { stop + Duration::from_secs(1) };
     let states = tokio::try_join!(state_at(&pool, first_node(0), end), state_at(&pool, first_node(1), end))?;
     driver.expected.states = vec![states.0, states.1];

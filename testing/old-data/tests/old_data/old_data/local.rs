@@ -74,7 +74,8 @@ async fn an_upgrade_that_is_killed_while_it_writes_begins_again() {
     for reached in ["0.0", "0.3", "1.2"].map(|node| files.path("network/upgrade.draft").join(node)) {
         let (mut up, began) = (files.tess("up").stderr(Stdio::null()).spawn().unwrap(), Instant::now());
         let is_over = || files.path(&format!("network/nodes/0.0/data.before-{PROTOCOL_VERSION}")).exists();
-        while !reached.exists() && !is_over() && began.elapsed() < TIMEOUT {
+        while !reached.exists() && !is_over() && up.try_wait().unwrap().is_none() && began.elapsed() < TIMEOUT
+        {
             std::thread::yield_now();
         }
         up.kill().unwrap();
