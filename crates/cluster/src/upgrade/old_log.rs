@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use tess_crypto::{Hash, Signature};
 use tess_protocol::{
-    Batch, BatchId, Block, BlockHash, Certificate, CertifiedSlice, Draw, Endorsement, FinalizedBlock, Header,
-    Height, Identity, NodeIndex, NodeSet, SignedCall, encode,
+    Batch, BatchId, Block, BlockHash, CertifiedSlice, Draw, FinalizedBlock, Header, Height, Identity,
+    NodeIndex, SignedCall, encode,
 };
 
 /// How the records begin that hold a chain of notarized blocks, and a batch.
@@ -72,10 +72,7 @@ impl<'a> OldLog<'a> {
             calls.push(if length & HAS_PASS == 0 { call } else { call.with_pass(take(rest)?) });
         }
         let salt = take(rest)?;
-        let slices = match self.version {
-            1 => take::<Vec<_>>(rest)?.into_iter().map(slice_of_version_1).collect(),
-            _ => take::<Vec<_>>(rest)?,
-        };
+        let slices: Vec<CertifiedSlice> = take(rest)?;
         let mut batch = Batch::seal(salt, &calls, &slices, &take::<Vec<Draw>>(rest)?);
         let mut id = Hash::of(&bytes[..bytes.len() - rest.len()]);
         if self.version >= FIRST_WITH_AUTHORS {
@@ -113,10 +110,4 @@ impl<'a> OldLog<'a> {
         chain.reverse();
         Ok(chain)
     }
-}
-
-fn slice_of_version_1((certificate, witness): (Certificate, Vec<u8>)) -> CertifiedSlice {
-    let endorsement =
-        Endorsement { header: certificate.header, signers: NodeSet::EMPTY, signatures: Vec::new() };
-    CertifiedSlice { endorsement, witness: witness.into() }
 }

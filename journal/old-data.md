@@ -1,0 +1,44 @@
+# Opening what older releases wrote
+
+## The problem
+
+Stored data must open in every later release, but no test had opened a checkpoint of an older build. Tests cut new rows short, or
+renamed a folder's mark. Those show that a decoder takes what its author *believes* the old one wrote. The first run against real
+folders found that versions 1 and 2 had been unreadable since version 3 ([bug 213](bug-213-states-of-the-first-versions.md)).
+
+## What is kept
+
+`testing/old-data/record.sh COMMIT` builds that commit and has it write two archives. One is a network of two subnets of four, stopped by
+`stop_at`, with a backup of each subnet. The other is what `tess up` leaves at a Ctrl-C ([bug 214](bug-214-local-networks-could-not-upgrade.md)).
+Each holds every row that the old nodes served at the end, and a list of what the work under way must still record.
+
+| Option | Cost | |
+|---|---|---|
+| Build the old commits in CI | about 2 minutes each, and their compiler and dependencies for ever | no |
+| Commit rows, and load them into a new state | a few KB, but it skips checkpoints, logs, marks and proofs against liars | no |
+| Commit whole folders | 1.4 MB for versions 1, 3, 5 and 9. All 16 tests take about 7 s | **chosen** |
+
+Version 9's network has rows in every table but two. The list of warm nodes needs a tenant of over 64 MiB, and the rest of a long row needs
+a row of over 1 MiB. Versions 3 and 5 have rows in all of their tables. Version 1 cannot stop, so it lacks the two tables of unanswered draws.
+Versions 2, 4, 6, 7 and 8 are not recorded.
+
+Keeping work in the queues took some tricks:
+
+- Only a timer can act in the very block of the stop. So timers ask for the draw, and start the floods that outlast the block's gas.
+- Our first plan was a call that waits for room towards a subnet that is cut off. But block time jumps at the upgrade, so that subnet would
+  count as in trouble, and the call would fail. It now waits for room towards its own subnet, which chains to the other one have used up.
+- One flood, 700 ms before the stop, left no overtaken message: by then the cell's cost was known, and only one visitor was let into its inbox.
+  A second cell is flooded 300 ms before.
+- A quota of 200 bytes does not start a trickle of new keys, because a full tenant takes none. It needs some 200 guests' nonces and a small module.
+- At a stop, version 5 offers backups a state from seconds before: height 60 in a chain that ended at 109. The recorder restarts the nodes first.
+
+## Where the migration runs
+
+| Option | |
+|---|---|
+| Each decoder reads every old layout | This was the way up to version 9. It works only for fields added at the end, and nothing noticed when one was put in the middle. |
+| In the new version's first block | The replica reads rows before that block, so it would need the old decoders too. A failure would come after the old log was deleted. |
+| Rewrite the checkpoint | Its root would no longer be the certified one, so no peer or backup could check it. |
+| **On the working copy, whenever a state is loaded** | The next block commits it. The certified state stays whole, so a crash needs no repair, and a failure comes before the log is deleted. |
+
+The price is that all of a migration's writes wait in memory for that block. A step that rewrites every row of a large state would need more than this.
