@@ -89,7 +89,7 @@ async fn restart_at_the_stop(cluster: &Cluster, options: &Options, stop: Time) -
         }
     }
     // A node may offer backups an earlier state, unless it has just started from its checkpoint.
-    cluster.retune(&options)?;
+    cluster.retune(options)?;
     cluster.settle();
     sleep(Duration::from_secs(3)).await;
     Ok(())
