@@ -225,9 +225,18 @@ fn a_stop_that_the_log_has_passed_is_refused() {
 #[should_panic(expected = "signed two headers")]
 fn a_node_that_was_wrong_at_the_stop_signs_no_second_header_after_a_rewind() {
     let (mut sim, _) = about_to_stop();
+    let stop = sim.now() + 15 * SECOND;
+    sim.stop_for_upgrade(0..7, Some(stop));
+    sim.run_for(stop.since(sim.now()));
     sim.save_disk([0]);
     sim.follow_other_rules([0]);
     sim.run_for(30 * SECOND);
+    // A node that fetched the stop's state would not execute that block again.
+    sim.meddle(|sending| {
+        if matches!(sending.message, PeerMessage::Snapshots(_)) {
+            sending.to = Default::default();
+        }
+    });
 
     sim.rewind([0]);
 
