@@ -1,10 +1,16 @@
 //! Words on the command line to a cell's bytes, and its bytes back to JSON, by the cell's own interface.
 
+mod repeats;
+#[cfg(test)]
+mod tests;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 use tess_client::{CellReading, Keys};
 use tess_crypto::PublicKey;
 use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
+
+pub(crate) use self::repeats::refuse_repeats;
 
 /// Somebody's public key, in hex.
 pub(crate) fn public_key(word: &str) -> Result<PublicKey> {
@@ -73,12 +79,13 @@ pub(crate) fn show(kind: Option<&Type>, bytes: &[u8]) -> Value {
 }
 
 /// As JSON if that fits, and otherwise as a string, so that `14C` and `"14C"` mean the same.
-fn parse<E>(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, E>) -> Result<Vec<u8>, E> {
-    let as_string = || encode(&word.into());
-    match serde_json::from_str(word) {
-        Ok(json) => encode(&json).or_else(|error| as_string().map_err(|_| error)),
-        Err(_) => as_string(),
-    }
+fn parse(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, tess_interface::Error>) -> Result<Vec<u8>> {
+    let as_string = encode(&word.into());
+    Ok(match repeats::parse_json(word) {
+        Ok(json) => encode(&json).or_else(|error| as_string.map_err(|_| error))?,
+        Err(error) if word.trim_start().starts_with(['{', '[']) => as_string.map_err(|_| error)?,
+        Err(_) => as_string?,
+    })
 }
 
 fn parameters(handler: &Handler) -> &[(String, Type)] {

@@ -23,10 +23,16 @@ impl Writer {
         let hex =
             |text: &str| hex::decode(text).map_err(|_| Error(format!("expected hex, but found {json}")));
         if let Some(integer) = kind.integer() {
+            if integer.bytes == 16 && json.is_f64() {
+                return Err(Error(format!("{}. A whole number beyond 64 bits must be in quotes", wrong())));
+            }
             return self.integer(integer, json).ok_or_else(wrong);
         }
         match (kind, json) {
             (Type::Bool, Value::Bool(value)) => self.bytes.push((*value).into()),
+            (Type::F32 | Type::F64, _) if json == "NaN" => {
+                return Err(Error("a cell cannot decode NaN".into()));
+            }
             (Type::F32, _) => {
                 let fits = float(json).filter(|value| (*value as f32).is_finite() == value.is_finite());
                 self.bytes.extend((fits.ok_or_else(wrong)? as f32).to_le_bytes());
@@ -59,9 +65,10 @@ impl Writer {
             (Type::Struct(fields), Value::Array(items)) if items.len() == fields.len() => {
                 fields.iter().zip(items).try_for_each(|(field, item)| self.field(field, item))?;
             }
-            (Type::Struct(fields), Value::Object(given))
-                if given.keys().all(|key| fields.iter().any(|(name, _)| name == key)) =>
-            {
+            (Type::Struct(fields), Value::Object(given)) => {
+                if let Some(unknown) = given.keys().find(|key| fields.iter().all(|(name, _)| name != *key)) {
+                    return Err(Error(format!("{}: there is no field `{unknown}`", wrong())));
+                }
                 // What is left out is null, which only an option accepts.
                 fields.iter().try_for_each(|field| self.field(field, &json[&field.0]))?;
             }
@@ -118,7 +125,7 @@ impl Writer {
 
 fn float(json: &Value) -> Option<f64> {
     match json.as_str() {
-        Some(word @ ("inf" | "-inf" | "NaN")) => word.parse().ok(),
+        Some(word @ ("inf" | "-inf")) => word.parse().ok(),
         _ => json.as_f64(),
     }
 }

@@ -17,6 +17,7 @@ import { Modules } from "./modules.ts";
 import { cellName, type CellId } from "./network.ts";
 import { copyOf, copyOfRead, type CellRead } from "./paging.ts";
 import type { Stamp } from "./proof.ts";
+import { refuseRepeats } from "./repeats.ts";
 import type { Outcome, Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
 
@@ -103,11 +104,14 @@ export class Cell<S extends Shape = Shape> {
 
   /** The call names the type of its arguments. If an upgrade that changes it comes first, the call fails as `Invalid`, and does not run. */
   async call<M extends Name<S["calls"]>>(method: M, args: S["calls"][M]["args"], options?: CallOptions) {
-    const bytes = encode(this.#declared("call", method).args, args);
+    const ours = this.#declared("call", method);
+    const bytes = encode(ours.args, args);
+    if (ours.named) refuseRepeats(ours.named.args, bytes);
     const { signal, isUnderWay } = options ?? {};
-    const ready = this.#checkCall(method, options).then(({ args, named }) =>
-      this.#isUndescribed ? undefined : digestOf(args, named?.args),
-    );
+    const ready = this.#checkCall(method, options).then(({ args, named }) => {
+      if (named && !ours.named) refuseRepeats(named.args, bytes);
+      return this.#isUndescribed ? undefined : digestOf(args, named?.args);
+    });
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});
     return this.#decoded(method, options, (beforeForgetting) =>

@@ -161,11 +161,9 @@ function write(type: Type, value: any, asKey: boolean): Uint8Array {
       if (!asKey) return littleEndian(value, integer.width);
       return bigEndian(BigInt(value) + (integer.signed ? 1n << BigInt(bits - 1) : 0n), integer.width);
     }
+    if (Number.isNaN(value)) throw new TypeError("a cell cannot decode NaN");
     if (type === "raw") expect(value instanceof Uint8Array);
-    else
-      expect(
-        typeof value === ({ bool: "boolean", string: "string" }[type] ?? "number") && !Number.isNaN(value),
-      );
+    else expect(typeof value === ({ bool: "boolean", string: "string" }[type] ?? "number"));
     if (type === "raw") return value;
     if (type === "bool") return join([Number(value)]);
     if (type === "string") return asKey ? escaped(join(value)) : sized(value);

@@ -3,15 +3,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import {
+  Cell,
+  Client,
   decode,
   encode,
   encodeKey,
   fromHex,
   generateTypes,
   interfaceOf,
+  parseCell,
   toHex,
   type Type,
 } from "../src/index.ts";
+import { gateways } from "./make-believe.ts";
 
 const UNIT: Type = { tuple: [] };
 
@@ -99,4 +103,32 @@ test("a stored value that a module describes with two types is read as bytes", (
 
   assert.deepEqual(typesOf(line("u64") + line("f64")), ["raw", "raw"]);
   assert.deepEqual(typesOf(line("u64") + line("u64")), ["u64", "u64"]);
+});
+
+/** Bug 247. */
+test("a repeated key or member, or NaN, is refused before the call is signed", async (t) => {
+  const { network, close } = await gateways(() => {});
+  t.after(close);
+  const set = (of: Type): Type => ({ struct: [["set of", { list: of }]] });
+  const pairs: Type = { list: { tuple: ["u64", "string"] } };
+  const map: Type = { struct: [["map of", pairs]] };
+  const lists: Type = { list: { list: "u32" } };
+  const call = (plain: Type, named: Type, it: unknown) => {
+    const types = (of: Type) => ({ args: { struct: [["it", of]] } as Type, reply: UNIT, refusal: UNIT });
+    const store = { getItem: () => null, setItem: () => assert.fail("it was signed") };
+    const declared = { kind: "call", name: "take", ...types(plain), named: types(named) } as const;
+    return new Cell(new Client(network, { store }), parseCell("0.1.1"), [declared], { isCurrent: true }).call(
+      "take",
+      { it },
+    );
+  };
+  const entries = (...keys: (number | bigint)[]) => keys.map((key, i) => [key, "ab"[i % 2]]);
+
+  await assert.rejects(call(pairs, map, entries(7, 8, 9, 7n)), /TypeError: it: the key 7 is given twice/);
+  await assert.rejects(call({ list: "u8" }, set("u8"), Uint8Array.of(3, 4, 3)), /member 3 is given twice/);
+  await assert.rejects(call(lists, set(set("u32")), JSON.parse("[[1,2],[2,1]]")), /member \{1,2\} is/);
+  await assert.rejects(call(lists, { list: set("u32") }, [[1], [2, 2]]), /member 2 is/);
+  await assert.rejects(call({ list: "f64" }, { list: "f64" }, [1, NaN]), /cannot decode NaN/);
+  await assert.rejects(call(pairs, map, entries(9, 8, 7)), /it was signed/);
+  await assert.rejects(call(lists, set({ list: "u32" }), JSON.parse("[[1,1,2],[2,1,1]]")), /it was signed/);
 });

@@ -1,0 +1,70 @@
+//! Bug 247.
+
+use super::*;
+
+fn handler(kind: Value) -> Handler {
+    let args = json!({ "struct": [["it", kind]] });
+    serde_json::from_value(json!({ "name": "take", "args": args, "reply": "u8", "refusal": "u8" })).unwrap()
+}
+
+fn encoded(kind: Value, word: &str) -> Result<Vec<u8>> {
+    handler_args(Some(&handler(kind)), &[word.into()])
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T>, cause: &str) {
+    let said = format!("{:#}", result.unwrap_err());
+    assert!(said.starts_with("nothing was sent") && said.contains(cause), "{said}");
+}
+
+#[test]
+fn a_repeated_field_is_refused_at_any_depth_and_in_any_spelling() {
+    let price = json!({ "struct": [["pence", "u64"]] });
+    let nested = json!({ "list": { "enum": [["Pay", price]] } });
+
+    assert_refused(encoded(price.clone(), r#"{"pence": 5, "pence": 500}"#), "`pence` is given twice");
+    assert_refused(
+        encoded(nested.clone(), r#"[{"Pay": {"pence": 5, "\u0070ence": 5}}]"#),
+        "`pence` is given twice",
+    );
+    assert_refused(encoded(nested.clone(), r#"[{"Pay": [5], "Pay": [500]}]"#), "`Pay` is given twice");
+    encoded(nested, r#"[{"Pay": {"pence": 5}}, {"Pay": {"pence": 5}}]"#).unwrap();
+}
+
+#[test]
+fn text_that_looks_like_bad_json_stays_text() {
+    for text in [r#"{"a": 1, "a": 2}"#, "[1,]", "NaN"] {
+        assert_eq!(encoded(json!("string"), text).unwrap()[4..], *text.as_bytes());
+    }
+}
+
+#[test]
+fn a_value_that_the_cell_could_not_decode_is_refused_with_the_cause() {
+    let price = json!({ "struct": [["pence", "u128"]] });
+
+    assert_refused(encoded(json!("f32"), "NaN"), "cannot decode NaN");
+    assert_refused(encoded(json!({ "list": "f64" }), r#"[1, "NaN"]"#), "cannot decode NaN");
+    assert_refused(encoded(price.clone(), r#"{"pence": 5,}"#), "trailing comma");
+    assert_refused(encoded(price.clone(), r#"{"pense": 5}"#), "no field `pense`");
+    assert_refused(encoded(price, r#"{"pence": 17000000000000000000000000}"#), "in quotes");
+}
+
+#[test]
+fn a_repeated_key_or_member_is_refused_and_a_repeated_list_item_is_not() {
+    let list = |of: Value| json!({ "list": of });
+    let set = |of: Value| json!({ "struct": [["set of", list(of)]] });
+    let pair = json!({ "tuple": ["u32", "string"] });
+    let map = json!({ "struct": [["map of", list(pair.clone())]] });
+    let check = |plain, named, word| refuse_repeats(Some(&handler(named)), &encoded(plain, word).unwrap());
+    let (byte, number) = (|| json!("u8"), || json!("u32"));
+
+    assert_refused(
+        check(list(pair.clone()), map.clone(), r#"[[7, "a"], [8, "b"], ["7", "c"]]"#),
+        "key 7 is given twice",
+    );
+    assert_refused(check(list(byte()), set(byte()), "0a0b0A"), "member 10 is given twice");
+    assert_refused(check(list(list(number())), set(set(number())), "[[1, 2], [2, 1]]"), "member [1,2] is");
+    assert_refused(check(list(list(number())), list(set(number())), "[[1], [2, 2]]"), "member 2 is");
+    check(list(pair), map, r#"[[8, "a"], [7, "a"]]"#).unwrap();
+    check(list(list(number())), set(list(number())), "[[1, 1, 2], [2, 1, 1]]").unwrap();
+}
