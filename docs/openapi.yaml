@@ -21,7 +21,6 @@ paths:
       description: The same bytes may be sent again at any time, to any node of the cell's subnet.
       parameters:
         - { name: pass, in: query, description: "The tenant's pass for the sender, in hex.", schema: { type: string } }
-        - { name: rejections, in: query, description: "How many kinds of rejection the client knows. Newer ones are sent in an older form.", schema: { type: integer } }
       requestBody:
         description: A call, with no length before it.
         required: true

@@ -118,6 +118,8 @@ pub enum Response {
 }
 
 /// One replica's word, so never proof that a call did not run. Sending the same bytes again is always safe.
+///
+/// Rule `api.new-rejections`. A kind that is added has no fields, so that a client which does not know it can skip it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("the signature is wrong, so the call was not accepted")]
@@ -144,33 +146,19 @@ pub enum Rejection {
     Unavailable,
     #[error("this replica is at height {at}, but you have seen {seen}; nothing was read; try another")]
     Stale { at: Height, seen: Height },
-    /// Also the answer to an oversize call or pass, because it is the one such rejection that every client can decode.
+    /// Also the answer to an oversize call or pass.
     #[error("the request is too large (a call's arguments, or a read's ranges), so nothing was done")]
     ReadTooLarge,
-    /// Only ever the answer to [`ReadAt::Exactly`], so clients that do not know it never receive it.
+    /// Only ever the answer to [`ReadAt::Exactly`].
     #[error("this replica does not keep height {0}; nothing was read; start again from the first page")]
     HeightNotRetained(Height),
-    /// Only ever the answer to a call with a pass, so clients that do not know it never receive it.
+    /// Only ever the answer to a call with a pass.
     #[error("the pass is not the tenant's, is for another key, or is not valid at this time; get a new one")]
     BadPass,
     #[error("the operator has suspended the tenant, so the call was not accepted")]
     Suspended,
     #[error("the tenant requires a pass and the call came without one, so it was not accepted")]
     PassRequired,
-}
-
-impl Rejection {
-    /// How many kinds there are. A client names this number in its URL, as `rejections`, to be sent all of them.
-    pub const KINDS: u8 = 16;
-
-    /// What stands in for this rejection with a client that knows only the first `kinds`, if anything must.
-    pub fn older_form(&self, kinds: u8) -> Option<Self> {
-        match self {
-            Self::Suspended if kinds <= 14 => Some(Self::Overloaded),
-            Self::PassRequired if kinds <= 15 => Some(Self::TenantFull),
-            _ => None,
-        }
-    }
 }
 
 /// How a replica sees itself. For people and dashboards: only the certificate can be trusted.

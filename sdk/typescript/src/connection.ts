@@ -2,7 +2,7 @@
 
 import { Invalid } from "./errors.ts";
 import { openSocket } from "./platform.ts";
-import { decodeResponses, encodeMessage, REJECTION_KINDS, type Response } from "./wire.ts";
+import { decodeResponses, encodeMessage, type Response } from "./wire.ts";
 
 const MESSAGE_BYTES_MAX = 4 * 1024 * 1024;
 /** Rule W2. A call can be accepted, and then get a verdict or a rejection. The rest is slack. */
@@ -31,7 +31,7 @@ export class Connection {
   ) {
     const startedMs = performance.now();
     try {
-      this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/socket?rejections=${REJECTION_KINDS}`);
+      this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/socket`);
     } catch (error) {
       // A page that came by HTTPS may not open a plain socket.
       queueMicrotask(() => this.fail(error as Error));

@@ -52,12 +52,9 @@ export interface Asked extends Selection {
   bytes?: number;
 }
 
-/** A server sends a client only as many kinds of rejection as its URL says that it knows. */
-export const REJECTION_KINDS = REJECTIONS.length;
-
 /** One source's word, so its numbers are not worth keeping. It never proves that a call did not run. */
 export interface Rejection {
-  kind: (typeof REJECTIONS)[number][0];
+  kind: (typeof REJECTIONS)[number][0] | "Unknown";
   lasting: boolean;
 }
 
@@ -156,7 +153,8 @@ export function readResponse(reader: Reader): Response {
 }
 
 function readRejection(reader: Reader): Rejection {
-  const [kind, fieldBytes, lasting] = reader.variant(REJECTIONS);
+  // Rule `api.new-rejections`.
+  const [kind, fieldBytes, lasting] = REJECTIONS.at(reader.u8()) ?? (["Unknown", 0, false] as const);
   reader.take(fieldBytes);
   return { kind, lasting };
 }

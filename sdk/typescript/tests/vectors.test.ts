@@ -176,3 +176,12 @@ test("a value that does not fit its type is never encoded", () => {
     assert.throws(() => encode(type, value), TypeError);
   }
 });
+
+test("a rejection of an unknown kind is not lasting, and hides no later response", () => {
+  const refusal = (tag: number, kind: number) => [2, tag, 0, 0, 0, 0, kind];
+
+  assert.deepEqual(decodeResponses(Uint8Array.of(2, 0, 0, 0, ...refusal(1, 200), ...refusal(2, 11))), [
+    { key: 1, answer: { kind: "Unknown", lasting: false } },
+    { key: 2, answer: { kind: "ReadTooLarge", lasting: true } },
+  ]);
+});

@@ -146,12 +146,12 @@ async fn a_false_pass_keeps_using_its_addresses_room_and_a_missing_one_is_report
     drop(socket);
     assert_eq!(front.metric("requests_under_way"), 1);
 
-    // Only a client that says that it knows the rejection for a missing pass is sent it.
-    for (query, why) in [("", Rejection::TenantFull), ("?rejections=16", Rejection::PassRequired)] {
+    // A parameter that the server does not know changes nothing.
+    for query in ["", "?rejections=16"] {
         let mut socket =
             Socket(connect_async(format!("ws://{}/v1/socket{query}", front.address)).await.unwrap().0);
         socket.send(&[Request::Call(call.clone())]).await;
-        assert_eq!(socket.receive(1).await, refused(why));
+        assert_eq!(socket.receive(1).await, refused(Rejection::PassRequired));
     }
 }
 
