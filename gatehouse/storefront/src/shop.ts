@@ -60,6 +60,8 @@ export interface Receipt {
   chartHeight: number;
   /** What a certified outcome says of the order's seats. Without it they are drawn as waiting. */
   claim?: Claim;
+  /** Whether the wallet began the order and then took it back. */
+  isUndone?: boolean;
 }
 
 export class Shop {
@@ -138,18 +140,23 @@ export class Shop {
     return holds.sort((a, b) => a.seat - b.seat);
   }
 
-  /** The account's tickets, with the purchases and gifts whose certified outcomes are newer than the account. */
+  /**
+   * The account's tickets, with the purchases and gifts whose certified outcomes are newer than the account. A wallet takes a
+   * gift out of its list, and puts it back last if it fails. Here it keeps its row, so that a retry gives the same ticket.
+   */
   tickets(): Account["tickets"] {
     let tickets = this.account.value?.tickets ?? [];
-    for (const { order, claim, stamp } of this.receipts.toReversed()) {
-      if (!claim || !stamp || stamp.height <= (this.account.stamp?.height ?? Infinity)) continue;
+    for (const { order, state, claim, stamp, isUndone } of this.receipts.toReversed()) {
       if (order.op !== "buy" && order.op !== "give") continue;
+      const isNewer = stamp && stamp.height > (this.account.stamp?.height ?? Infinity);
+      const isKept = order.op === "give" && (state === "waiting" || (isNewer && isUndone));
+      if (!isKept && !(isNewer && claim)) continue;
       const { section, seats } = order;
       tickets = tickets.filter((ticket) => ticket.section !== section || !seats.includes(ticket.seat));
-      if ("user" in claim && claim.user === this.user)
+      if (isKept || (claim && "user" in claim && claim.user === this.user))
         tickets.push(...seats.map((seat) => ({ section, seat })));
     }
-    return tickets;
+    return tickets.toSorted((a, b) => a.section - b.section || a.seat - b.seat);
   }
 
   place(order: Order): void {
@@ -221,6 +228,7 @@ export class Shop {
     receipt.state = answer.kind === "replied" ? "done" : "refused";
     receipt.text = whenAnswered(this.venue, order, answer);
     receipt.stamp = answer.stamp;
+    receipt.isUndone = answer.kind === "refused" && answer.refusal === "Undone";
     receipt.chartHeight =
       order.op === "hold" || order.op === "release" ? answer.stamp.height : sectionStepHeight(answer);
     if (answer.kind === "replied") receipt.claim = this.#claimAfter(order, answer.stamp);
