@@ -10,7 +10,7 @@ import { digestOf } from "../src/interface.ts";
 import { Invalid } from "../src/errors.ts";
 import { decode, decodeKey, encode, encodeKey, fromHex, parseCell, Reader, toHex } from "../src/index.ts";
 import { Verifier, type Verified } from "../src/proof.ts";
-import { readResponse, verdictsIn } from "../src/wire.ts";
+import { decodeResponses, readResponse, verdictsIn } from "../src/wire.ts";
 import { Witness } from "../src/witness.ts";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
