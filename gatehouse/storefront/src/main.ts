@@ -1,7 +1,9 @@
 import { browserStore, fromHex, publicKeyOf, type NetworkFile } from "@tessellate/client";
-import { html, render } from "lit-html";
-import { visitorKey } from "./key.ts";
+import { html, render, type TemplateResult } from "lit-html";
+import { visitorKeys } from "./key.ts";
 import { page } from "./page.ts";
+import { restoreForm } from "./recovery-panel.ts";
+import { Recovery } from "./recovery.ts";
 import { Shop } from "./shop.ts";
 import { Venue, type ShopFile } from "./venue.ts";
 
@@ -13,16 +15,25 @@ async function ask<T>(path: string, init?: RequestInit): Promise<T> {
   return response.json();
 }
 
+/** The shop learns only the key's public half, and answers with a buyer's number and a pass. */
+function enrol(secretKey: Uint8Array): Promise<{ user: number; pass: string; time_ms: number }> {
+  return ask("enrol", { method: "POST", body: Uint8Array.from(publicKeyOf(secretKey)) });
+}
+
+let view = (): TemplateResult => html`<p class="opening">Opening your account…</p>`;
+/** A shop that has no room for a new buyer must still take the code of an old one. */
+let viewAfterFailure = (): TemplateResult => html``;
+const draw = (): void => void render(view(), document.body);
+const changed = (): void => queueMicrotask(draw);
+
 async function open(): Promise<void> {
   const [network, file] = await Promise.all([ask<NetworkFile>("network.json"), ask<ShopFile>("shop.json")]);
-  // The key is made here and never leaves. The shop learns its public half, and answers with a buyer's number
-  // and a pass.
   const store = await browserStore();
-  const { secretKey, isNewKey } = await visitorKey(store, network.id);
-  const { user, pass, time_ms } = await ask<{ user: number; pass: string; time_ms: number }>("enrol", {
-    method: "POST",
-    body: Uint8Array.from(publicKeyOf(secretKey)),
-  });
+  const keys = await visitorKeys(store, network.id);
+  const { secretKey, isNewKey } = keys;
+  const recovery = new Recovery(store, network.id, keys, enrol, changed);
+  viewAfterFailure = () => restoreForm(recovery);
+  const { user, pass, time_ms } = await enrol(secretKey);
   const [loaded] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
   const roundTripMs = loaded.responseStart - loaded.requestStart;
   const visitor = {
@@ -30,13 +41,14 @@ async function open(): Promise<void> {
     pass: fromHex(pass),
     secretKey,
     isNewKey,
+    isKeyShared: () => recovery.isShared,
     store,
     trustedTimeMs: time_ms,
     roundTripMs,
   };
 
-  const draw = () => void render(page(shop), document.body);
-  const shop: Shop = new Shop(network, new Venue(file), visitor, () => queueMicrotask(draw));
+  const shop = new Shop(network, new Venue(file), visitor, changed);
+  view = () => page(shop, recovery);
   const follow = () => {
     shop.look(Math.abs(parseInt(location.hash.slice(1)) || 0) % file.world.sections);
     draw();
@@ -46,12 +58,12 @@ async function open(): Promise<void> {
   setInterval(draw, CLOCK_TICK_MS);
 }
 
-render(html`<p class="opening">Opening your account…</p>`, document.body);
+draw();
 open().catch((error: Error) => {
-  render(
+  view = () =>
     html`<p class="opening" role="alert">
-      The shop is unavailable: ${error.message}. <a href="">Try again</a>
-    </p>`,
-    document.body,
-  );
+        The shop is unavailable: ${error.message}. <a href="">Try again</a>
+      </p>
+      ${viewAfterFailure()}`;
+  draw();
 });

@@ -4,12 +4,14 @@ import type { Stamp } from "@tessellate/client";
 import { html, nothing, type TemplateResult } from "lit-html";
 import { repeat } from "lit-html/directives/repeat.js";
 import type { Live } from "./live.ts";
+import { recoveryOffer, recoveryPanel } from "./recovery-panel.ts";
+import type { Recovery } from "./recovery.ts";
 import { seatMap } from "./seat-map.ts";
 import type { Receipt, Shop } from "./shop.ts";
 
 const TOPUP = 100n;
 
-export function page(shop: Shop): TemplateResult {
+export function page(shop: Shop, recovery: Recovery): TemplateResult {
   const { venue, section } = shop;
   const link = (_: unknown, i: number) =>
     html`<a href="#${i}" aria-current=${i === section ? "page" : "false"}>${venue.sectionName(i)}</a>`;
@@ -34,7 +36,7 @@ export function page(shop: Shop): TemplateResult {
         ${shop.chart.isOutdated || shop.account.isOutdated ? outdated : shop.chart.isStalled ? outage : nothing}
         ${seatMap(shop)}
       </section>
-      <aside>${basket(shop)} ${tickets(shop)} ${activity(shop)}</aside>
+      <aside>${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${recoveryPanel(recovery)}</aside>
     </main>
     <footer>
       Every answer on this page carries its subnet's threshold signature, and your browser checked it.
@@ -66,7 +68,7 @@ function freshness({ stamp, isStalled }: Live<unknown>): TemplateResult {
   return stamp ? verified(stamp) : html`<small>connecting…</small>`;
 }
 
-function basket(shop: Shop): TemplateResult {
+function basket(shop: Shop, recovery: Recovery): TemplateResult {
   const { venue, section, receipts } = shop;
   const holds = shop.holds();
   const seats = holds.map((hold) => hold.seat);
@@ -85,10 +87,12 @@ function basket(shop: Shop): TemplateResult {
       <button class="quiet" @click=${() => shop.place({ op: "release", section, seats })}>Release</button>
     </div>
   `;
+  const offersCode = !seats.length && shop.tickets().length > 0 && !recovery.isSaved && !recovery.code;
   return html`<section id="basket">
     <h2>Your seats</h2>
     ${seats.length ? held : html`<p class="hint">Choose a free seat to hold it. Each is £${venue.world.price}.</p>`}
     <p class="latest" role="status" data-state=${receipts[0]?.state ?? ""}>${receipts[0]?.text}</p>
+    ${offersCode ? recoveryOffer(recovery) : nothing}
   </section>`;
 }
 

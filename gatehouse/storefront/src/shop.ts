@@ -48,6 +48,8 @@ export interface Visitor extends Pick<
 > {
   user: number;
   pass: Uint8Array;
+  /** Whether another browser may be signing with this key too. */
+  isKeyShared?: () => boolean;
 }
 
 export interface Receipt {
@@ -77,14 +79,16 @@ export class Shop {
   hasUnreadableOrder = false;
   readonly #client: Client;
   readonly #wallet: Cell<Wallet>;
+  readonly #isKeyShared?: () => boolean;
 
   constructor(
     network: NetworkFile,
     readonly venue: Venue,
-    { user, pass, ...options }: Visitor,
+    { user, pass, isKeyShared, ...options }: Visitor,
     readonly changed: () => void,
   ) {
     this.user = user;
+    this.#isKeyShared = isKeyShared;
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
@@ -160,6 +164,7 @@ export class Shop {
   }
 
   place(order: Order): void {
+    if (this.#isKeyShared?.()) this.#client.rereadNonces();
     void this.#follow(order, (options) => sendOrder(this.#client, this.venue, this.user, order, options));
   }
 

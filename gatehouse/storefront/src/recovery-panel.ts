@@ -1,0 +1,68 @@
+// The parts of the page that show and take a recovery code.
+
+import { html, nothing, type TemplateResult } from "lit-html";
+import type { Recovery } from "./recovery.ts";
+
+/** For a buyer who has tickets, and has not saved the code. */
+export function recoveryOffer(recovery: Recovery): TemplateResult {
+  const show = (): void => {
+    recovery.show();
+    requestAnimationFrame(() => document.getElementById("code")?.scrollIntoView({ block: "center" }));
+  };
+  return html`<p class="notice" id="offer">
+    <span>If this browser forgets you, your tickets are lost.</span>
+    <button class="quiet" @click=${show}>Get a recovery code</button>
+  </p>`;
+}
+
+export function recoveryPanel(recovery: Recovery): TemplateResult {
+  const hidden = html`<p class="hint">It opens this account, with its tickets and balance, in any browser.</p>
+    <div class="actions"><button class="quiet" @click=${() => recovery.show()}>Show my code</button></div>`;
+  return html`<section id="recovery">
+    <h2>Recovery code</h2>
+    ${recovery.code ? shownCode(recovery, recovery.code) : hidden} ${restoreForm(recovery)}
+  </section>`;
+}
+
+function shownCode(recovery: Recovery, code: string): TemplateResult {
+  return html`<p class="hint">
+      A browser can forget you: Safari does after a week away. Keep this code somewhere else, and keep it
+      secret. Whoever has it has your tickets and balance, and the shop cannot replace it.
+    </p>
+    <code id="code" translate="no">${code}</code>
+    <div class="actions">
+      <a download="gatehouse-recovery-code.txt" href="data:text/plain,${encodeURIComponent(`${code}\n`)}"
+        >Download</a
+      >
+      <button class="quiet" @click=${() => recovery.confirmSaved()}>I have saved it</button>
+    </div>`;
+}
+
+export function restoreForm(recovery: Recovery): TemplateResult {
+  const restore = (event: SubmitEvent): void => {
+    event.preventDefault();
+    void recovery.restore((event.target as HTMLFormElement).querySelector("input")!.value);
+  };
+  const other = ({ secretKey, user }: Recovery["others"][number]): TemplateResult =>
+    html`<button class="quiet" @click=${() => recovery.open(secretKey)}>
+      Switch to ${user === undefined ? "another account" : `buyer ${user}`}
+    </button>`;
+  const others = html`<p class="hint">This browser has kept its other accounts.</p>
+    <div class="actions">${recovery.others.map(other)}</div>`;
+  // The field has no name, so the code is never part of a request, whatever becomes of the handler.
+  return html`<div id="restore">
+    <form @submit=${restore}>
+      <input
+        required
+        autocomplete="off"
+        autocorrect="off"
+        spellcheck="false"
+        placeholder="Have a code? Enter it"
+        aria-label="Recovery code"
+      />
+      <button class="quiet">Restore</button>
+    </form>
+    ${recovery.error ? html`<p class="notice" role="alert">${recovery.error}</p>` : nothing}
+    ${recovery.others.length ? others : nothing}
+  </div>`;
+}

@@ -1,0 +1,80 @@
+// Taking an account to another browser, and opening one that was brought here.
+
+import { publicKeyOf, toHex, type Store } from "@tessellate/client";
+import { switchKey, type VisitorKeys } from "./key.ts";
+import { keyOfCode, recoveryCode } from "./recovery-code.ts";
+
+/** The recovery code of the account in use, and the other accounts that this browser can open. */
+export class Recovery {
+  /** Set while the buyer has asked to see it. */
+  code?: string;
+  /** Why the last try to open another account failed. */
+  error?: string;
+  /** Each has its buyer's number once the shop has told it. */
+  readonly others: { secretKey: Uint8Array; user?: number }[];
+  /** Names an item that is `shown` once the code has been, and `saved` once the buyer has it. */
+  readonly #stageName: string;
+
+  constructor(
+    private readonly store: Required<Store>,
+    private readonly networkId: string,
+    private readonly keys: VisitorKeys,
+    private readonly enrol: (secretKey: Uint8Array) => Promise<{ user: number }>,
+    private readonly changed: () => void,
+  ) {
+    this.#stageName = this.#stageNameOf(keys.secretKey);
+    this.others = keys.otherKeys.map((secretKey) => ({ secretKey }));
+    for (const other of this.others)
+      void enrol(other.secretKey)
+        .then(({ user }) => (other.user = user))
+        .then(changed, changed);
+  }
+
+  get isSaved(): boolean {
+    return this.store.getItem(this.#stageName) === "saved";
+  }
+
+  /** Whether another browser may have this key. */
+  get isShared(): boolean {
+    return this.store.getItem(this.#stageName) !== null;
+  }
+
+  show(): void {
+    if (!this.isShared) this.store.setItem(this.#stageName, "shown");
+    this.code = recoveryCode(this.networkId, this.keys.secretKey);
+    this.changed();
+  }
+
+  confirmSaved(): void {
+    this.store.setItem(this.#stageName, "saved");
+    this.code = undefined;
+    this.changed();
+  }
+
+  restore(typed: string): Promise<void> {
+    return this.#showingErrors(async () => {
+      const secretKey = keyOfCode(this.networkId, typed);
+      this.store.setItem(this.#stageNameOf(secretKey), "saved");
+      await this.open(secretKey);
+    });
+  }
+
+  /** The shop is asked first, so that the buyer stays in an account that works if it refuses. */
+  open(secretKey: Uint8Array): Promise<void> {
+    return this.#showingErrors(async () => {
+      await this.enrol(secretKey);
+      await switchKey(this.store, this.networkId, this.keys, secretKey);
+      location.reload();
+    });
+  }
+
+  async #showingErrors(work: () => Promise<void>): Promise<void> {
+    this.error = undefined;
+    await work().catch((error: Error) => (this.error = error.message));
+    this.changed();
+  }
+
+  #stageNameOf(secretKey: Uint8Array): string {
+    return `gatehouse.${this.networkId}.code.${toHex(publicKeyOf(secretKey))}`;
+  }
+}

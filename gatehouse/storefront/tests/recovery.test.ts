@@ -1,0 +1,114 @@
+// Bug 246. A browser may delete a buyer's only key.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import { keyOfCode, recoveryCode } from "../src/recovery-code.ts";
+import { Festival, type Buyer } from "./festival.ts";
+
+const festival = new Festival();
+before(() => festival.open());
+afterEach(() => festival.clear());
+after(() => festival.close());
+
+async function purchase(buyer: Buyer, seat: string, balance: string) {
+  await buyer.choose(seat);
+  assert.match(await buyer.receipt(), /^Held/);
+  await buyer.buy(seat);
+  assert.match(await buyer.receipt(), /^Bought/);
+  await buyer.owns(seat, balance);
+}
+
+/** Buys a first ticket, and takes the offer that follows. */
+async function buyerWithCode(seat: string) {
+  const buyer = await festival.buyer(0);
+  const user = await buyer.page.innerText("#buyer");
+  assert(await buyer.page.isHidden("#offer"));
+  await purchase(buyer, seat, "£950");
+  await buyer.page.click("#offer button");
+  return { buyer, user, code: await buyer.page.innerText("#code") };
+}
+
+async function enter({ page }: Pick<Buyer, "page">, code: string) {
+  await page.fill("#restore input", code);
+  await page.click("#restore form button");
+}
+
+const becomes = ({ page }: Pick<Buyer, "page">, user: string) =>
+  page.locator("#buyer").getByText(user, { exact: true }).waitFor();
+
+test("a code is read however it was copied, and any one wrong character is noticed", () => {
+  const [network, key] = ["0102030405060708", Uint8Array.from({ length: 32 }, (_, i) => i)];
+  // Buyers have such codes on paper, so the format must never change.
+  const code = "000G 40R4 0M30 E209 185G R38E 1W81 24GK 2GAH C5RR 34D1 P70X 3RFN JF1J";
+  assert.equal(recoveryCode(network, key), code);
+
+  const spaced = ["", "-", " – ", "\r\n", "\u00a0"].map((gap) => code.replaceAll(" ", gap));
+  for (const copy of [
+    ...spaced,
+    `\ufeff ${code.toLowerCase()}\n`,
+    code.replaceAll("0", "O").replaceAll("1", "l"),
+  ])
+    assert.deepEqual(keyOfCode(network, copy), key);
+  for (const [i, right] of [...spaced[0]].entries())
+    for (const wrong of "0123456789ABCDEFGHJKMNPQRSTVWXYZ".replace(right, ""))
+      assert.throws(() => keyOfCode(network, [...spaced[0]].with(i, wrong).join("")), /has a mistake/);
+  assert.throws(() => keyOfCode("00".repeat(8), code), /another shop/);
+  assert.throws(() => keyOfCode(network, code.slice(1)), /this has 55/);
+  assert.throws(() => keyOfCode(network, `${code}!`), /no “!”/);
+});
+
+test("a code restores the account in a new browser, and both browsers go on buying", async () => {
+  const { buyer, user, code } = await buyerWithCode("1A");
+  const [download] = await Promise.all([
+    buyer.page.waitForEvent("download"),
+    buyer.page.click("text=Download"),
+  ]);
+  const file = readFileSync(await download.path(), "utf8");
+  assert.equal(file, `${code}\n`);
+  await buyer.page.click("text=I have saved it");
+  assert.equal(await buyer.page.locator("#offer, #code").count(), 0);
+  const other = await festival.buyer(0);
+
+  await enter(other, file.toLowerCase());
+
+  await becomes(other, user);
+  await other.owns("1A", "£950");
+  await purchase(other, "1B", "£900");
+  await purchase(buyer, "1C", "£850");
+  await purchase(other, "1D", "£800");
+  await buyer.owns("1D", "£800");
+});
+
+test("a wrong code changes nothing, and a right one keeps the account that it replaces", async () => {
+  const [first, second] = await Promise.all([buyerWithCode("2A"), buyerWithCode("2B")]);
+  const { buyer } = second;
+
+  await enter(buyer, `${first.code[0] === "2" ? "3" : "2"}${first.code.slice(1)}`);
+  assert.match(await buyer.page.innerText("#restore [role=alert]"), /has a mistake/);
+  await buyer.page.reload();
+  await buyer.owns("2B", "£950");
+  await enter(buyer, first.code);
+  await becomes(buyer, first.user);
+  await buyer.owns("2A", "£950");
+  // A crash can undo `localStorage`.
+  await buyer.page.evaluate("localStorage.clear()");
+  await buyer.page.reload();
+  await buyer.page.click(`text=Switch to buyer ${second.user}`);
+
+  await becomes(buyer, second.user);
+  await buyer.owns("2B", "£950");
+  await purchase(buyer, "2C", "£900");
+});
+
+test("a shop that has no room for a new buyer still takes a code", async () => {
+  const { user, code } = await buyerWithCode("3A");
+  const page = await festival.visit("", async (page) => {
+    await page.route("**/enrol", (route) => route.fulfill({ status: 503, body: "no room" }), { times: 1 });
+  });
+  await page.getByText("The shop is unavailable").waitFor();
+
+  await enter({ page }, code);
+
+  await becomes({ page }, user);
+});
