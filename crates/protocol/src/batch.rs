@@ -26,8 +26,6 @@ impl Draw {
 
 /// Set in the length before a call if its [`IssuedPass`] follows it.
 const PASS_BIT: usize = 1 << 30;
-/// Up to version 5 this was the author's word that a call had a pass. Old logs have it, and it means nothing.
-const CHECKED_PASS_BIT: usize = 1 << 31;
 
 const AUTHOR_NAMESPACE: &[u8] = b"tess/batch";
 
@@ -82,7 +80,7 @@ impl Batch {
         let mut calls = Vec::new();
         for _ in 0..take_len(&mut rest)? {
             let len = take_len(&mut rest)?;
-            let call = SignedCall::parse(take(&mut rest, len & !(PASS_BIT | CHECKED_PASS_BIT))?)?;
+            let call = SignedCall::parse(take(&mut rest, len & !PASS_BIT)?)?;
             calls.push(match len & PASS_BIT {
                 0 => call,
                 _ => call.with_pass(decode(&take(&mut rest, IssuedPass::BYTES)?)?),
