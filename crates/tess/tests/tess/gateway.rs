@@ -474,8 +474,30 @@ async fn and_so_does_one_behind_100_that_open_a_socket_and_say_nothing() {
     assert_eq!(call.await.unwrap()["value"], 5);
 }
 
+/// Bug 94. With messages of 2 s, no certificate is ever under 5 s old.
+#[tokio::test]
+async fn a_very_slow_subnet_takes_calls_and_refuses_reads_directly_and_through_a_gateway() {
+    let (site, _gateway) = with_listed_gateway(4, 0).await;
+    site.cluster
+        .apply(SUBNET, site.cluster.network().subnets[0].everyone(), Fault::Delay { ms: 2000 })
+        .unwrap();
+    site.cluster.settle();
+    assert_eq!(site.json("call counter add 1 --timeout 120")["value"], 1);
+
+    for (way, sum) in [("", 2), (" --via-gateways", 3)] {
+        assert_eq!(site.json(&format!("call counter add 1 --timeout 120{way}"))["value"], sum);
+        assert_eq!(site.json(&format!("read counter count --any-age --timeout 120{way}"))["value"], sum);
+        site.expect(&format!("read counter count --timeout 8{way}"), 1, "nothing was read");
+    }
+}
+
 async fn behind_dead_gateways(dead: u8) -> (crate::site::Site, Gateway) {
-    let options = tess_cluster::Options { nodes: 1, gateways: dead + 1, ..crate::site::options() };
+    with_listed_gateway(1, dead).await
+}
+
+/// The network file lists it after so many dead ones.
+async fn with_listed_gateway(nodes: u8, dead: u8) -> (crate::site::Site, Gateway) {
+    let options = tess_cluster::Options { nodes, gateways: dead + 1, ..crate::site::options() };
     let site = crate::site::Site::with_counter(options).await;
     let (folder, last) = (site.cluster.folder(), &site.cluster.network().gateways[usize::from(dead)]);
     let mut gateway =
