@@ -25,26 +25,29 @@ pub(crate) fn refuse_repeats(named: Option<&Handler>, args: &[u8]) -> Result<()>
 /// Inner collections are sorted first, since sets that differ only in order are the same key or member.
 fn sort_collections(value: &mut Value) -> Result<()> {
     match value {
-        Value::Array(items) => items.iter_mut().try_for_each(sort_collections),
-        Value::Object(fields) => fields.iter_mut().try_for_each(|(name, content)| match name.as_str() {
-            "set of" => sort_unique(content, "member", |member| member),
-            "map of" => sort_unique(content, "key", |pair| &pair[0]),
-            _ => sort_collections(content).context(name.clone()),
-        }),
-        _ => Ok(()),
+        Value::Array(items) => items.iter_mut().try_for_each(sort_collections)?,
+        Value::Object(fields) => match (fields.remove("set of"), fields.remove("map of")) {
+            (Some(set), _) => *value = sorted_unique(set, "member", |member| member)?,
+            (_, Some(map)) => *value = sorted_unique(map, "key", |pair| &pair[0])?,
+            _ => fields
+                .iter_mut()
+                .try_for_each(|(name, field)| sort_collections(field).context(name.clone()))?,
+        },
+        _ => {}
     }
+    Ok(())
 }
 
-fn sort_unique(collection: &mut Value, noun: &str, key_of: fn(&Value) -> &Value) -> Result<()> {
-    if let Value::String(bytes) = collection {
-        *collection = hex::decode(bytes)?.into();
-    }
-    sort_collections(collection)?;
-    let Value::Array(items) = collection else { return Ok(()) };
+fn sorted_unique(collection: Value, noun: &str, key_of: fn(&Value) -> &Value) -> Result<Value> {
+    let mut items: Vec<Value> = match collection {
+        Value::String(bytes) => hex::decode(bytes)?.into_iter().map(Value::from).collect(),
+        list => serde_json::from_value(list)?,
+    };
+    items.iter_mut().try_for_each(sort_collections)?;
     items.sort_by_cached_key(|item| key_of(item).to_string());
     match items.windows(2).find(|pair| key_of(&pair[0]) == key_of(&pair[1])) {
         Some(pair) => bail!("the {noun} {} is given twice", key_of(&pair[0])),
-        None => Ok(()),
+        None => Ok(items.into()),
     }
 }
 

@@ -73,7 +73,10 @@ fn a_mistake_is_named_with_its_place() {
     let error = |json| args.encode(&json).unwrap_err().to_string();
     assert_eq!(error(json!({"seats": [1, 256]})), "seats: expected u8, but found 256");
     assert_eq!(error(json!({})), "seats: expected [u8], but found null");
-    assert_eq!(error(json!({"seat": []})), r#"expected {seats: [u8]}, but found {"seat":[]}"#);
+    assert_eq!(
+        error(json!({"seat": []})),
+        r#"expected {seats: [u8]}, but found {"seat":[]}: there is no field `seat`"#
+    );
 }
 
 #[test]
