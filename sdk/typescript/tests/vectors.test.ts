@@ -10,7 +10,7 @@ import { digestOf } from "../src/interface.ts";
 import { Invalid } from "../src/errors.ts";
 import { decode, decodeKey, encode, encodeKey, fromHex, parseCell, Reader, toHex } from "../src/index.ts";
 import { Verifier, type Verified } from "../src/proof.ts";
-import { readResponse, verdictsIn } from "../src/wire.ts";
+import { decodeResponses, readResponse, verdictsIn } from "../src/wire.ts";
 import { Witness } from "../src/witness.ts";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -175,4 +175,13 @@ test("a value that does not fit its type is never encoded", () => {
   ] as const) {
     assert.throws(() => encode(type, value), TypeError);
   }
+});
+
+test("a rejection of an unknown kind is not lasting, and hides no later response", () => {
+  const refusal = (tag: number, kind: number) => [2, tag, 0, 0, 0, 0, kind];
+
+  assert.deepEqual(decodeResponses(Uint8Array.of(2, 0, 0, 0, ...refusal(1, 200), ...refusal(2, 11))), [
+    { key: 1, answer: { kind: "Unknown", lasting: false } },
+    { key: 2, answer: { kind: "ReadTooLarge", lasting: true } },
+  ]);
 });
