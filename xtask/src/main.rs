@@ -64,7 +64,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
         Task::Model => cargo::run(&mut cargo::command(
-            "test --package tess-signer -- --include-ignored --nocapture rules::",
+            "test --package tess-signer -- --include-ignored --nocapture rules:: handover::",
         )),
         Task::RaiseVersion => version::raise(),
         Task::Sim(words) => programs::become_search("tess-sim", words),

@@ -16,9 +16,18 @@ use tess_failpoints::Failpoint;
 use tess_protocol::Height;
 use tess_signer::{HeaderRule, Mark, StopRule, VoteRules};
 
-const QUORUM: usize = 3;
+pub(crate) const QUORUM: usize = 3;
 /// All nodes have finalized this height, and are past the rounds that their first start made them wary of.
-const BASE: u64 = 2;
+pub(crate) const BASE: u64 = 2;
+
+/// The rules of a node that has just signed the header at [`BASE`].
+pub(crate) fn settled_rules() -> (VoteRules<u8>, HeaderRule) {
+    let (mut votes, mut headers) =
+        VoteRules::start(Mark::entering(Height(1)), &[Height(1); 2], QUORUM).unwrap();
+    votes.note_final(Height(BASE));
+    assert!(headers.sign(Height(BASE)));
+    (votes, headers)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Fault {
@@ -205,10 +214,7 @@ impl Subnet {
     }
 
     fn settled_node(&self) -> Node {
-        let (mut votes, mut headers) =
-            VoteRules::start(Mark::entering(Height(1)), &[Height(1); 2], QUORUM).unwrap();
-        votes.note_final(Height(BASE));
-        assert!(headers.sign(Height(BASE)));
+        let (votes, headers) = settled_rules();
         let headers = self.signs_headers.then_some(headers);
         Node {
             lies: false,

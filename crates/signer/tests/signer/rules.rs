@@ -1,5 +1,7 @@
 //! What the model shows: that the rules are safe, and that each of them is needed. `--nocapture` prints each fork.
 
+use std::fmt::Debug;
+use std::hash::Hash;
 use std::thread;
 
 use stateright::{Checker, HasDiscoveries, Model};
@@ -7,15 +9,27 @@ use tess_failpoints::Failpoint;
 
 use crate::model::{Fault, Flaw, Kind, Subnet};
 
-/// Visits every state, unless it finds one that breaks a property. Returns that property.
 fn check(subnet: Subnet) -> Option<&'static str> {
+    search(subnet, subnet.flaw.is_some(), subnet.failpoint())
+}
+
+/// Visits every state, unless it finds one that breaks a property. Returns that property.
+pub(crate) fn search<M>(subnet: M, has_flaw: bool, failpoint: Option<Failpoint>) -> Option<&'static str>
+where
+    M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+        + Copy
+        + Debug
+        + Send
+        + Sync
+        + 'static,
+{
     let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
     let search = subnet.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short story, and depth first needs less memory.
-    let (states, found) = if subnet.flaw.is_some() {
+    let (states, found) = if has_flaw {
         let done = search.spawn_bfs().join();
         // The stories are replayed on this thread.
-        tess_failpoints::set_only(subnet.failpoint());
+        tess_failpoints::set_only(failpoint);
         (done.unique_state_count(), done.discoveries())
     } else {
         let done = search.spawn_dfs().join();
