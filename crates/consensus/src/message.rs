@@ -5,14 +5,14 @@ use tess_crypto::threshold;
 use tess_protocol::{Block, BlockHash, Height, Time};
 use tess_signer::RoundReport;
 
-use crate::{Heartbeat, Proposal, Quorum, Term, Vote};
+use crate::{BeaconPeriod, Heartbeat, Proposal, Quorum, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Proposal(Proposal),
     Vote(Vote),
-    BeaconShare(Term, threshold::Share),
-    Beacon(Term, threshold::Signature),
+    BeaconShare(BeaconPeriod, threshold::Share),
+    Beacon(BeaconPeriod, threshold::Signature),
     Chain(Chain),
     Ask(Ask),
     Report(Report),

@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Chain, Heartbeat, Message, Proposal, Quorum, Step, Term, Vote, demoted};
+use tess_consensus::{
+    Ballot, BeaconPeriod, Chain, Heartbeat, Message, Proposal, Quorum, Step, Vote, demoted,
+};
 use tess_crypto::threshold::{Combiner, Shares};
 use tess_crypto::{Hash, SecretKey, Signature};
 use tess_protocol::api::Status;
@@ -31,7 +33,7 @@ const FAR: usize = 12;
 struct Overheard {
     blocks: BTreeMap<Ballot, Block>,
     votes: BTreeMap<Ballot, BTreeMap<usize, Signature>>,
-    beacon_shares: BTreeMap<Term, Shares>,
+    beacon_shares: BTreeMap<BeaconPeriod, Shares>,
 }
 
 impl Overheard {
@@ -43,8 +45,9 @@ impl Overheard {
                 made.vote()
             }
             Message::Vote(vote) => *vote,
-            Message::BeaconShare(term, share) => {
-                let shares = self.beacon_shares.entry(*term).or_insert_with(|| Shares::new(&term.message()));
+            Message::BeaconShare(period, share) => {
+                let shares =
+                    self.beacon_shares.entry(*period).or_insert_with(|| Shares::new(&period.message()));
                 shares.add(from, *share);
                 return;
             }
@@ -135,7 +138,7 @@ impl Attack {
         let operator = SecretKey::from_seed([1; 32]).public();
         let (network, _) = Network::deal([2; 32], operator, 1, 13, |_| Addresses::default());
         let round = parent.height.next();
-        let mut shares = self.heard.borrow().beacon_shares[&Term::of(round)].clone();
+        let mut shares = self.heard.borrow().beacon_shares[&BeaconPeriod::of(round)].clone();
         let beacon =
             Combiner::new(&network.subnets[0].beacon).unwrap().combine(&mut shares, |_| false).unwrap();
         let mut makers = Vec::from_iter((0..13).map(NodeIndex));
