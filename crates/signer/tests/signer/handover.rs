@@ -34,6 +34,8 @@ enum Flaw {
     EntersAsRepaired,
     /// The leaver stops counting among the f once the last block is certified, though others have yet to follow.
     RetiredAtCertificate,
+    /// Somebody believes the old epoch's quorums after every node that does not lie has left it.
+    OldQuorumsLast,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -251,7 +253,10 @@ impl Handover {
             let [a, b, c, d] = [0, 1, 2, 3 + epoch]
                 .map(|it| state.nodes[it])
                 .map(|node| if node.lies { u64::MAX } else { node.signed });
-            state.quorums[epoch] |= (a & b & (c | d) | (a | b) & c & d) & counted;
+            let is_heard = state.nodes.iter().any(|node| !node.lies && node.epoch == epoch);
+            if is_heard || epoch == NEW || self.flaw == Some(Flaw::OldQuorumsLast) {
+                state.quorums[epoch] |= (a & b & (c | d) | (a | b) & c & d) & counted;
+            }
             open |= counted & !state.quorums[epoch];
         }
         state.nodes.iter_mut().for_each(|node| node.signed &= open);
@@ -420,6 +425,13 @@ fn the_end_of_an_epoch_cannot_be_forked_over_three_heights() {
     for last in [BASE + 1, BASE + 2] {
         assert!(!Handover { last, old_top: BASE + 3, ..Handover::new(OLD) }.forks());
     }
+}
+
+#[test]
+#[ignore = "takes minutes; `cargo xtask model` runs it"]
+fn a_replaced_liar_and_a_new_one_can_complete_a_second_confirmation_of_an_epoch_that_all_have_left() {
+    let model = Handover { old_top: BASE + 3, flaw: Some(Flaw::OldQuorumsLast), ..Handover::new(OLD) };
+    assert!(search(model, false, None).is_some());
 }
 
 #[test]

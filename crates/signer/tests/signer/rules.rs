@@ -14,7 +14,11 @@ fn check(subnet: Subnet) -> Option<&'static str> {
 }
 
 /// Visits every state, unless it finds one that breaks a property. Returns that property.
-pub(crate) fn search<M>(subnet: M, has_flaw: bool, failpoint: Option<Failpoint>) -> Option<&'static str>
+pub(crate) fn search<M>(
+    subnet: M,
+    is_breadth_first: bool,
+    failpoint: Option<Failpoint>,
+) -> Option<&'static str>
 where
     M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
         + Copy
@@ -26,7 +30,7 @@ where
     let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
     let search = subnet.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short story, and depth first needs less memory.
-    let (states, found) = if has_flaw {
+    let (states, found) = if is_breadth_first {
         let done = search.spawn_bfs().join();
         // The stories are replayed on this thread.
         tess_failpoints::set_only(failpoint);
