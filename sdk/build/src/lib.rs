@@ -2,6 +2,7 @@
 
 mod debian;
 mod toolchain;
+mod unused;
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -57,7 +58,9 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
     let _lock = lock(&target_dir)?;
     let messages = run(&mut cargo).with_context(|| format!("could not build {}", crate_dir.display()))?;
     let module = messages.lines().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
-    fs::read(&module).with_context(|| format!("could not read {}", module.display()))
+    let mut wasm = fs::read(&module).with_context(|| format!("could not read {}", module.display()))?;
+    unused::blank_unused_items(&mut wasm);
+    Ok(wasm)
 }
 
 fn workspace(toolchain: &Toolchain, crate_dir: &Path) -> Result<Value> {

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use tess_macros::data;
 
 use crate::ending::tag;
-use crate::{CellId, Ends, Forward, Never, Step, Stop, cell, encode, host};
+use crate::{CellId, Ends, Forward, Never, Step, Stop, Type, cell, encode, host};
 
 /// A call not yet sent, to a handler that replies with an `R` or refuses with an `E`.
 ///
@@ -17,13 +17,44 @@ pub struct Call<'a, R, E = Never> {
     to: CellId,
     method: &'a str,
     args: Vec<u8>,
+    /// The line of the module's schema that has the types for which it was written.
+    callee: Option<u64>,
+    #[cfg(not(target_arch = "wasm32"))]
+    args_type: Option<Type>,
     answer: PhantomData<(R, E)>,
 }
 
 impl<'a, R, E> Call<'a, R, E> {
     /// For a handler whose source is not at hand. Several arguments make a tuple.
+    ///
+    /// Such a call names no types, so it runs only while the method has the types that it first had in that cell.
     pub fn new(to: CellId, method: &'a str, args: &impl BorshSerialize) -> Self {
-        Self { to, method, args: encode(args), answer: PhantomData }
+        Self {
+            to,
+            method,
+            args: encode(args),
+            callee: None,
+            #[cfg(not(target_arch = "wasm32"))]
+            args_type: None,
+            answer: PhantomData,
+        }
+    }
+
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn typed(self, callee: u64, _args_type: Type) -> Self {
+        Self {
+            callee: Some(callee),
+            #[cfg(not(target_arch = "wasm32"))]
+            args_type: Some(_args_type),
+            ..self
+        }
+    }
+
+    /// The JSON of its arguments' type, without and with names, from which a client makes the digest of a typed call.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn args_type(&self) -> Option<[alloc::string::String; 2]> {
+        self.args_type.as_ref().map(Type::json)
     }
 
     /// Sends it when this handler commits, and ignores the answer.
@@ -39,7 +70,7 @@ impl<'a, R, E> Call<'a, R, E> {
     /// Ends this handler, committing it. However `then` ends is the answer that our own caller gets, which
     /// is why the two must have the same reply and refusal.
     pub fn forward<O: Ends>(self, then: Then<Answer<R, E>, O>) -> Step<O::Reply, O::Refusal> {
-        let call = (self.to, self.method, self.args, then.handler, then.context);
+        let call = (self.to, self.method, self.args, then.handler, then.context, Trailing(self.callee));
         Err(Stop::Forward(Forward(encode(&(tag::FORWARD, call)))))
     }
 
@@ -49,8 +80,17 @@ impl<'a, R, E> Call<'a, R, E> {
     }
 
     fn send_encoded(self, handler: &str, context: &[u8]) -> Result<(), Busy> {
-        let call = encode(&(self.to, self.method, self.args, handler, context));
+        let call = encode(&(self.to, self.method, self.args, handler, context, Trailing(self.callee)));
         if host::send(&call) { Ok(()) } else { Err(Busy) }
+    }
+}
+
+/// A last field that is simply left out if it is absent.
+struct Trailing(Option<u64>);
+
+impl BorshSerialize for Trailing {
+    fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
+        self.0.map_or(Ok(()), |number| number.serialize(writer))
     }
 }
 

@@ -117,7 +117,6 @@ describe! {
 
 /// A `Value` or a `Map`, as the description sees it.
 pub trait Stored {
-    const KIND: &'static str;
     const TYPES: Fields;
 }
 
@@ -135,31 +134,47 @@ impl<R: Describe, E: Describe> Awaited for crate::Answer<R, E> {
 pub enum Section {
     /// `tess.interface` has the encoding alone.
     Interface,
-    /// `tess.kept` also tells sets and maps from lists.
-    Kept,
-    /// `tess.named` also tells sets from maps, and has the names of `#[data]` types.
+    /// `tess.named` also tells sets and maps from lists, and has the names of `#[data]` types.
     Named,
+    /// `tess.schema` has each type in both of those forms.
+    Schema,
 }
 
-/// One line of the description: a handler, or something stored.
+/// One line of a description.
 pub struct Item {
     pub kind: &'static str,
     pub name: &'static str,
+    /// Those that are empty are left out.
+    pub texts: &'static [(&'static str, &'static str)],
     pub types: Fields,
-    pub section: Section,
 }
 
 impl Item {
-    pub const fn json_len(&self) -> usize {
-        let mut json = Json { out: &mut [], len: 0, section: self.section };
-        json.item(self);
-        json.len
+    pub const fn json_len(&self, section: Section) -> usize {
+        Json::new(&mut [], section).line(self).len
     }
 
-    pub const fn json<const LEN: usize>(&self) -> [u8; LEN] {
+    pub const fn json<const LEN: usize>(&self, section: Section) -> [u8; LEN] {
         let mut out = [0; LEN];
-        Json { out: &mut out, len: 0, section: self.section }.item(self);
+        Json::new(&mut out, section).line(self);
         out
+    }
+
+    /// The number by which code names this line of the schema: a hash of its text.
+    pub const fn id(&self) -> u64 {
+        Json::new(&mut [], Section::Schema).members(self).hash
+    }
+}
+
+#[cfg(not(target_arch = "wasm32"))]
+impl Type {
+    /// As `tess.interface` and `tess.named` write it.
+    pub(crate) fn json(&self) -> [String; 2] {
+        [Section::Interface, Section::Named].map(|section| {
+            let mut out = alloc::vec![0; Json::new(&mut [], section).shape(self).len];
+            Json::new(&mut out, section).shape(self);
+            String::from_utf8(out).expect("it is made of whole strings")
+        })
     }
 }
 
@@ -167,20 +182,50 @@ impl Item {
 struct Json<'a> {
     out: &'a mut [u8],
     len: usize,
+    /// FNV-1a, of all that has been written.
+    hash: u64,
     section: Section,
 }
 
-impl Json<'_> {
-    const fn item(&mut self, item: &Item) {
-        self.text(r#"{"kind":""#).text(item.kind).text(r#"","name":""#).text(item.name).text("\"");
-        let mut index = 0;
-        while index < item.types.len() {
-            let (role, shape) = &item.types[index];
-            shape.check_raw(true);
-            self.text(",\"").text(role).text("\":").shape(shape);
-            index += 1;
+impl<'a> Json<'a> {
+    const fn new(out: &'a mut [u8], section: Section) -> Self {
+        Self { out, len: 0, hash: 0xcbf2_9ce4_8422_2325, section }
+    }
+
+    const fn line(&mut self, item: &Item) -> &mut Self {
+        let id = self.members(item).hash;
+        if let b"callee" = item.kind.as_bytes() {
+            self.text(r#","id":"#).number(id);
         }
-        self.text("}\n");
+        self.text("}\n")
+    }
+
+    const fn members(&mut self, item: &Item) -> &mut Self {
+        self.text(r#"{"kind":""#).text(item.kind).text(r#"","name":""#).text(item.name).text("\"");
+        let (mut texts, mut types) = (item.texts, item.types);
+        while let [(field, text), rest @ ..] = texts {
+            if !text.is_empty() {
+                self.text(",\"").text(field).text("\":\"").text(text).text("\"");
+            }
+            texts = rest;
+        }
+        while let [(role, shape), rest @ ..] = types {
+            shape.check_raw(true);
+            self.text(",\"").text(role).text("\":");
+            match self.section {
+                Section::Schema => self.both_forms(shape),
+                _ => self.shape(shape),
+            };
+            types = rest;
+        }
+        self
+    }
+
+    const fn both_forms(&mut self, shape: &Type) -> &mut Self {
+        self.section = Section::Interface;
+        self.text("[").shape(shape).section = Section::Named;
+        self.text(",").shape(shape).section = Section::Schema;
+        self.text("]")
     }
 
     const fn shape(&mut self, shape: &Type) -> &mut Self {
@@ -189,18 +234,17 @@ impl Json<'_> {
             Type::Option(inner) => self.text(r#"{"option":"#).shape(inner).text("}"),
             Type::Sorted(inner) | Type::Map(inner) => match (self.section, shape) {
                 (Section::Interface, _) => self.shape(&Type::List(inner)),
-                (Section::Kept, _) => self.labelled("sorted", &Type::List(inner)),
                 // No field can have these names.
-                (Section::Named, Type::Map(_)) => self.labelled("map of", &Type::List(inner)),
-                (Section::Named, _) => self.labelled("set of", &Type::List(inner)),
+                (_, Type::Map(_)) => self.labelled("map of", &Type::List(inner)),
+                _ => self.labelled("set of", &Type::List(inner)),
             },
             Type::Named(name, inner) => match self.section {
-                Section::Interface | Section::Kept => self.shape(inner),
-                Section::Named => self.labelled(name, inner),
+                Section::Interface => self.shape(inner),
+                _ => self.labelled(name, inner),
             },
             Type::List(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
             Type::Array(inner, len) => {
-                self.text(r#"{"array":["#).shape(inner).text(",").number(*len).text("]}")
+                self.text(r#"{"array":["#).shape(inner).text(",").number(*len as u64).text("]}")
             }
             Type::Struct(fields) => self.text(r#"{"struct":["#).fields(fields).text("]}"),
             Type::Enum(variants) => self.text(r#"{"enum":["#).fields(variants).text("]}"),
@@ -235,7 +279,7 @@ impl Json<'_> {
         self.text(if index == 0 { "" } else { "," })
     }
 
-    const fn number(&mut self, number: usize) -> &mut Self {
+    const fn number(&mut self, number: u64) -> &mut Self {
         if number >= 10 {
             self.number(number / 10);
         }

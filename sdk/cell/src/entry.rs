@@ -5,7 +5,8 @@ use alloc::vec::Vec;
 use borsh::BorshDeserialize;
 
 use crate::ending::{encode_ending, tag};
-use crate::{Answer, Ends, Failure, PublicKey, decode, encode, host};
+use crate::stored::decode_stored;
+use crate::{Answer, Data, Ends, Failure, PublicKey, decode, encode, host};
 
 /// The start of an invocation, as the host lays it out. The context and the input follow.
 #[repr(C)]
@@ -58,6 +59,12 @@ where
     let answer = answer.unwrap_or(Answer::Failed(Failure::Unreadable));
     let context = decode(context).expect("the context saved with the call does not fit its answer handler");
     finish(encode_ending(handler(context, answer)))
+}
+
+/// The context is the row's key without its map's prefix, and the input is its value.
+pub fn run_convert<Old: Data, New: Data>(conversion: impl FnOnce(&[u8], Old) -> New) -> u64 {
+    let (key, old) = host::header().context_and_input();
+    finish(encode_ending(conversion(key, decode_stored(old))))
 }
 
 fn finish(ending: Vec<u8>) -> u64 {

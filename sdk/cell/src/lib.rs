@@ -70,7 +70,7 @@ pub use ending::{Ends, Forward, Never, Step, Stop};
 pub use ids::{Caller, CellId, PublicKey};
 pub use key::Key;
 pub use stored::{Map, Value};
-pub use tess_macros::{answer, call, data, init, stored, timer, upgrade};
+pub use tess_macros::{answer, call, convert, data, init, replaces, stored, timer, upgrade};
 
 /// All that most cells need, including what `no_std` takes away.
 pub mod prelude {
@@ -78,7 +78,7 @@ pub mod prelude {
     pub use alloc::vec::Vec;
     pub use alloc::{format, vec};
 
-    pub use tess_macros::{answer, call, data, init, stored, timer, upgrade};
+    pub use tess_macros::{answer, call, convert, data, init, stored, timer, upgrade};
 
     pub use crate::{
         Answer, Busy, Call, Caller, CellId, Failure, Map, Never, PublicKey, Raw, Step, Stop, Value, cell,
@@ -90,5 +90,5 @@ pub mod prelude {
 #[doc(hidden)]
 pub mod expansion {
     pub use crate::describe::{Awaited, Item, Section, Stored};
-    pub use crate::entry::{run, run_answer};
+    pub use crate::entry::{run, run_answer, run_convert};
 }

@@ -6,63 +6,99 @@ use core::marker::PhantomData;
 use core::ops::{Bound, RangeBounds};
 
 use crate::describe::Stored;
-use crate::{Data, Key, Type, decode, encode, store};
+use crate::{Data, Key, Type, decode, encode, host, store};
 
 /// One value, stored under the bytes of its name.
 pub struct Value<T> {
-    name: &'static str,
+    name: Name,
     value: PhantomData<T>,
 }
 
 impl<T: Data> Value<T> {
+    /// In a cell, this must be the value of a constant that is marked [`#[stored]`](macro@crate::stored).
     pub const fn new(name: &'static str) -> Self {
+        const { refuse_in_a_cell(&T::TYPE) };
+        Self::declared(name, "")
+    }
+
+    /// What `#[stored]` puts in the place of `new`.
+    #[doc(hidden)]
+    pub const fn declared(name: &'static str, marker: &'static str) -> Self {
         const { T::TYPE.check_raw(true) };
-        Self { name: checked(name), value: PhantomData }
+        Self { name: Name { text: checked(name), marker }, value: PhantomData }
     }
 
     pub const fn name(&self) -> &'static str {
-        self.name
+        self.name.text
+    }
+
+    #[doc(hidden)]
+    pub const fn marker(&self) -> &'static str {
+        self.name.marker
+    }
+
+    #[doc(hidden)]
+    pub const fn kind(&self) -> &'static str {
+        "value"
     }
 
     pub const fn key(&self) -> &'static [u8] {
-        self.name.as_bytes()
+        self.name.text.as_bytes()
     }
 
     #[track_caller]
     pub fn get(&self) -> Option<T> {
-        Some(decode_stored(&store::get(self.key())?))
+        Some(decode_stored(&store::get(self.name.used())?))
     }
 
     pub fn set(&self, value: &T) {
-        store::put(self.key(), &encode(value));
+        store::put(self.name.used(), &encode(value));
     }
 
     pub fn clear(&self) {
-        store::delete(self.key());
+        store::delete(self.name.used());
     }
 }
 
 /// An ordered map. An entry is stored under the map's name, a `/`, and its [`Key`].
 pub struct Map<K, V> {
-    name: &'static str,
+    name: Name,
     entries: PhantomData<(K, V)>,
 }
 
 impl<K: Key, V: Data> Map<K, V> {
+    /// In a cell, this must be the value of a constant that is marked [`#[stored]`](macro@crate::stored).
     pub const fn new(name: &'static str) -> Self {
+        const { refuse_in_a_cell(&V::TYPE) };
+        Self::declared(name, "")
+    }
+
+    /// What `#[stored]` puts in the place of `new`.
+    #[doc(hidden)]
+    pub const fn declared(name: &'static str, marker: &'static str) -> Self {
         const { V::TYPE.check_raw(true) };
-        Self { name: checked(name), entries: PhantomData }
+        Self { name: Name { text: checked(name), marker }, entries: PhantomData }
     }
 
     pub const fn name(&self) -> &'static str {
-        self.name
+        self.name.text
+    }
+
+    #[doc(hidden)]
+    pub const fn marker(&self) -> &'static str {
+        self.name.marker
+    }
+
+    #[doc(hidden)]
+    pub const fn kind(&self) -> &'static str {
+        "map"
     }
 
     /// What all of this map's keys in the store start with.
     #[inline]
     pub fn prefix(&self) -> Vec<u8> {
-        let mut prefix = Vec::with_capacity(self.name.len() + 1 + size_of::<K>());
-        prefix.extend_from_slice(self.name.as_bytes());
+        let mut prefix = Vec::with_capacity(self.name.text.len() + 1 + size_of::<K>());
+        prefix.extend_from_slice(self.name.used());
         prefix.push(b'/');
         prefix
     }
@@ -105,18 +141,49 @@ impl<K: Key, V: Data> Map<K, V> {
         let end = match range.end_bound() {
             Bound::Included(key) => just_after(key),
             Bound::Excluded(key) => self.key(key),
-            Bound::Unbounded => [self.name.as_bytes(), &[b'/' + 1]].concat(),
+            Bound::Unbounded => [self.name.used(), &[b'/' + 1]].concat(),
         };
-        let prefix_len = self.name.len() + 1;
-        store::range_from(&start).take_while(move |(key, _)| *key < end).map(move |(key, value)| {
-            let key = K::read(&mut &key[prefix_len..]).expect("a stored key is not of its map's type");
-            (key, decode_stored(&value))
-        })
+        let prefix_len = self.name.text.len() + 1;
+        store::range_from(&start)
+            .take_while(move |(key, _)| *key < end)
+            .map(move |(key, value)| (read_key(&key[prefix_len..]), decode_stored(&value)))
+    }
+
+    #[doc(hidden)]
+    pub fn read_key(&self, bytes: &[u8]) -> K {
+        read_key(bytes)
     }
 }
 
+/// The name of a value or a map.
+struct Name {
+    text: &'static str,
+    /// For a library's item, a text whose presence in the module tells `tess-build` that the item is used.
+    marker: &'static str,
+}
+
+impl Name {
+    #[inline(always)]
+    fn used(&self) -> &'static [u8] {
+        host::keep(self.marker);
+        self.text.as_bytes()
+    }
+}
+
+/// Replicas guard only the items that a module declares, so a cell with any other does not build.
+const fn refuse_in_a_cell(kind: &Type) {
+    kind.check_raw(true);
+    if cfg!(target_arch = "wasm32") {
+        panic!("a `Value` or a `Map` must be a constant that is marked #[stored]");
+    }
+}
+
+fn read_key<K: Key>(mut bytes: &[u8]) -> K {
+    K::read(&mut bytes).expect("a stored key is not of its map's type")
+}
+
 #[track_caller]
-fn decode_stored<T: Data>(bytes: &[u8]) -> T {
+pub(crate) fn decode_stored<T: Data>(bytes: &[u8]) -> T {
     let value = decode(bytes).expect("a stored value is not of its declared type");
     // An earlier module may have stored a list or a set here. What was dropped on reading would be lost by the next write.
     if const { T::TYPE.drops_repeats() } {
@@ -137,11 +204,9 @@ const fn checked(name: &'static str) -> &'static str {
 }
 
 impl<T: Data> Stored for Value<T> {
-    const KIND: &'static str = "value";
     const TYPES: &'static [(&'static str, Type)] = &[("value", T::TYPE)];
 }
 
 impl<K: Key, V: Data> Stored for Map<K, V> {
-    const KIND: &'static str = "map";
     const TYPES: &'static [(&'static str, Type)] = &[("key", K::TYPE), ("value", V::TYPE)];
 }

@@ -1,13 +1,21 @@
 //! Reads the interface that the SDK puts in a module, and with it converts between JSON and the bytes that
 //! cells take, return and store. Modules and bytes may come from anyone.
+//!
+//! It also plans upgrades, for the replicas that enforce them and for the tools that explain them.
 
-mod changes;
+mod described;
 mod from_json;
+mod plan;
+mod schema;
 mod shape;
 mod to_json;
 
 use std::collections::BTreeSet;
 
+pub use described::{Described, Signature};
+pub use plan::{Obstacle, Plan};
+pub use schema::{Conversion, RowConversion, Schema};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 pub use shape::Type;
@@ -49,7 +57,7 @@ pub struct Handler {
     pub args: Type,
     pub reply: Type,
     pub refusal: Type,
-    /// What an answer handler takes from its callee. Only [`Interface::kept_by`] has it.
+    /// What an answer handler takes from its callee.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaited: Option<Type>,
 }
@@ -83,13 +91,7 @@ impl Interface {
         Self::of_section(wasm, "tess.interface")
     }
 
-    /// What the module and its libraries store, and the types of its methods, timers and answer handlers, with sets and maps told from lists.
-    /// It is only for comparing modules, and is empty for those of an older SDK.
-    pub fn kept_by(wasm: &[u8]) -> Result<Self, Error> {
-        Self::of_section(wasm, "tess.kept")
-    }
-
-    /// The same again, with sets told from maps, and with the names of `#[data]` types. It is empty for an SDK before version 9.
+    /// The same again, with sets and maps told from lists, and with the names of `#[data]` types. It is empty for an SDK before version 9.
     pub fn named_by(wasm: &[u8]) -> Result<Self, Error> {
         Self::of_section(wasm, "tess.named")
     }
@@ -97,35 +99,11 @@ impl Interface {
     fn of_section(wasm: &[u8], name: &str) -> Result<Self, Error> {
         let unreadable =
             |error: &dyn std::fmt::Display| Error(format!("the interface is unreadable: {error}"));
-        let mut items = Vec::new();
-        for payload in Parser::new(0).parse_all(wasm) {
-            if let Payload::CustomSection(section) = payload.map_err(|error| unreadable(&error))?
-                && section.name() == name
-            {
-                for item in serde_json::Deserializer::from_slice(section.data()).into_iter() {
-                    items.push(item.map_err(|error| unreadable(&error))?);
-                }
-            }
-        }
-        Ok(Self { items })
+        Parser::new(0).parse_all(wasm).try_for_each(|it| it.map(drop)).map_err(|error| unreadable(&error))?;
+        Ok(Self { items: lines_of(wasm, name).map_err(|error| unreadable(&error))? })
     }
 
-    /// The name of a value or a map that is described twice, with different types. Nothing says which of them the store has.
-    pub fn ambiguous_name(&self) -> Option<&str> {
-        self.items.iter().find_map(|item| self.name_if_ambiguous(item))
-    }
-
-    /// The names of this interface's values and maps that `all`, which has the libraries' too, describes with several types.
-    pub fn names_shared_in<'a>(&self, all: &'a Self) -> impl Iterator<Item = &'a str> {
-        let is_ours = |item: &&Item| match item {
-            Item::Value(it) => self.value(&it.name).is_some(),
-            Item::Map(it) => self.map(&it.name).is_some(),
-            _ => false,
-        };
-        all.items.iter().filter(is_ours).filter_map(|item| all.name_if_ambiguous(item))
-    }
-
-    /// Describes such values and maps as bytes.
+    /// Describes as bytes each value or map that is described twice, with different types, as an older module's may be.
     pub fn without_ambiguity(mut self) -> Self {
         let names = self.items.iter().filter_map(|item| self.name_if_ambiguous(item));
         let names: BTreeSet<String> = names.map(Into::into).collect();
@@ -151,10 +129,6 @@ impl Interface {
         find!(self, Item::Init(handler) => handler)
     }
 
-    pub fn upgrade(&self) -> Option<&Handler> {
-        find!(self, Item::Upgrade(handler) => handler)
-    }
-
     pub fn call(&self, name: &str) -> Option<&Handler> {
         find!(self, Item::Call(handler) if handler.name == name => handler)
     }
@@ -166,6 +140,18 @@ impl Interface {
     pub fn map(&self, name: &str) -> Option<&StoredMap> {
         find!(self, Item::Map(map) if map.name == name => map)
     }
+}
+
+/// The custom sections of that name, as far as the module can be parsed.
+fn sections<'a>(wasm: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
+    Parser::new(0).parse_all(wasm).map_while(Result::ok).filter_map(move |payload| match payload {
+        Payload::CustomSection(section) if section.name() == name => Some(section.data()),
+        _ => None,
+    })
+}
+
+fn lines_of<T: DeserializeOwned>(wasm: &[u8], name: &str) -> serde_json::Result<Vec<T>> {
+    sections(wasm, name).flat_map(|text| serde_json::Deserializer::from_slice(text).into_iter()).collect()
 }
 
 impl StoredMap {

@@ -5,7 +5,13 @@ use quote::{format_ident, quote};
 use syn::ext::IdentExt;
 use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
 
-use crate::{describe, in_the_module, is_for_a_module, is_the_module, type_of};
+use crate::conversion::After;
+use crate::lines::{
+    export, in_the_interface, in_the_schema, is_a_library, is_for_a_module, is_the_module, item, type_of,
+};
+
+/// The name of the `#[upgrade]` handler that runs at every upgrade. Any other is a conversion.
+const RECURRING: &str = "on_every_upgrade";
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Kind {
@@ -39,10 +45,25 @@ struct Handler<'a> {
     output: Type,
 }
 
-pub(crate) fn expand(kind: Kind, function: ItemFn) -> syn::Result<Tokens> {
+pub(crate) fn expand(kind: Kind, After(after): After, function: ItemFn) -> syn::Result<Tokens> {
     let handler = Handler::parse(kind, &function)?;
+    let schema = if handler.is_conversion() {
+        in_the_schema(
+            is_the_module(),
+            &item("conversion", &handler.name, quote!(("after", #after)), quote!(&[])),
+        )
+    } else if !after.is_empty() {
+        return Err(Error::new_spanned(
+            &function.sig,
+            "this handler runs after every conversion, so it takes no `after`",
+        ));
+    } else if kind == Kind::Call {
+        in_the_schema(is_for_a_module(), &handler.callee())
+    } else {
+        quote!()
+    };
     let (export, description, stub) = (handler.export(), handler.description(), handler.stub());
-    Ok(quote!(#function #export #description #stub))
+    Ok(quote!(#function #export #description #schema #stub))
 }
 
 impl<'a> Handler<'a> {
@@ -86,9 +107,13 @@ impl<'a> Handler<'a> {
         })
     }
 
+    fn is_conversion(&self) -> bool {
+        self.kind == Kind::Upgrade && self.name != RECURRING
+    }
+
     fn export(&self) -> Tokens {
-        let export = match self.kind {
-            Kind::Init | Kind::Upgrade => self.kind.word().to_owned(),
+        let name = match self.kind {
+            Kind::Init | Kind::Upgrade if !self.is_conversion() => self.kind.word().to_owned(),
             _ => format!("{}:{}", self.kind.word(), self.name),
         };
         // Not the parameters' own names, one of which may be the function's.
@@ -99,29 +124,32 @@ impl<'a> Handler<'a> {
             Some(_) => quote!(run_answer(|#arguments, __answer| #function(#(#values,)* __answer))),
             None => quote!(run(|#arguments| #function(#(#values),*))),
         };
-        in_the_module(
-            quote!(export_name = #export),
-            quote!(extern "C" fn __entry() -> u64 { ::tess_cell::expansion::#run }),
-        )
+        export(&name, run)
+    }
+
+    /// Of its arguments, its reply and its refusal.
+    fn described_types(&self) -> [Tokens; 3] {
+        let names = self.parameters.iter().map(|name| name.unraw().to_string());
+        let (types, output) = (self.types.iter().map(type_of), &self.output);
+        [
+            quote!(::tess_cell::Type::Struct(&[#((#names, #types)),*])),
+            type_of(quote!(<#output as ::tess_cell::Ends>::Reply)),
+            type_of(quote!(<#output as ::tess_cell::Ends>::Refusal)),
+        ]
     }
 
     fn description(&self) -> Tokens {
-        let Self { name, output, .. } = self;
-        let kind = self.kind.word();
-        let names = self.parameters.iter().map(|name| name.unraw().to_string());
-        let types = self.types.iter().map(type_of);
-        let reply = type_of(quote!(<#output as ::tess_cell::Ends>::Reply));
-        let refusal = type_of(quote!(<#output as ::tess_cell::Ends>::Refusal));
-        let args = quote!(::tess_cell::Type::Struct(&[#((#names, #types)),*]));
-        let roles = quote!(("args", #args), ("reply", #reply), ("refusal", #refusal));
+        let [args, reply, refusal] = self.described_types();
         let awaited =
             self.answer.map(|it| quote!(("awaited", <#it as ::tess_cell::expansion::Awaited>::TYPE)));
-        describe(
-            quote!(#kind),
-            quote!(#name),
-            [quote!(&[#roles]), quote!(&[#roles, #awaited])],
-            is_the_module() && matches!(self.kind, Kind::Call | Kind::Answer | Kind::Timer),
-        )
+        let types = quote!(&[("args", #args), ("reply", #reply), ("refusal", #refusal), #awaited]);
+        in_the_interface(&item(self.kind.word(), &self.name, quote!(), types))
+    }
+
+    /// The method as the cells that are built with this source will call it.
+    fn callee(&self) -> Tokens {
+        let [args, reply, _] = self.described_types();
+        item("callee", &self.name, quote!(), quote!(&[("args", #args), ("reply", #reply)]))
     }
 
     /// A type with the function's name, which is allowed because types and functions have separate names.
@@ -131,14 +159,14 @@ impl<'a> Handler<'a> {
         let (inputs, tuple) = (quote!(#(#parameters: &#types),*), quote!(&(#(#parameters,)*)));
         let ends = quote!(<#output as ::tess_cell::Ends>);
         // The module does not export a library's handlers. A step that counted on one must fail before it commits anything.
-        let is_exported = is_the_module() || !is_for_a_module();
         let missing = format!("the handler `{name}` is in a library, so this module does not have it");
-        let check = (!is_exported).then(|| quote!(::core::assert!(false, #missing);));
+        let check = is_a_library().then(|| quote!(::core::assert!(false, #missing);));
+        let (callee, [args, ..]) = (self.callee(), self.described_types());
         let method = match self.kind {
             Kind::Init | Kind::Upgrade => return quote!(),
             Kind::Call => quote! {
                 fn call(_to: ::tess_cell::CellId, #inputs) -> ::tess_cell::Call<'static, #ends::Reply, #ends::Refusal> {
-                    ::tess_cell::Call::new(_to, #name, #tuple)
+                    ::tess_cell::Call::new(_to, #name, #tuple).typed(const { #callee.id() }, const { #args })
                 }
             },
             Kind::Answer => quote! {

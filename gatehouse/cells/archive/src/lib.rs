@@ -7,6 +7,7 @@ use tess_cell::prelude::*;
 
 pub const ROW_BYTES: usize = 1024;
 
+#[stored]
 const ROWS: Map<u32, Raw> = Map::new("rows");
 
 /// Writes the next edition of `count` rows, `step` apart. Replies with the sum of their new editions.

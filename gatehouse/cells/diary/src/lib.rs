@@ -12,7 +12,9 @@ pub static IMPRINT: [u8; 16] = *b"diary, edition \0";
 
 #[stored]
 pub const LINES: Map<u64, Line> = Map::new("lines");
+#[stored]
 const LINE_COUNT: Value<u64> = Value::new("line_count");
+#[stored]
 const LUMBER: Map<u64, Raw> = Map::new("lumber");
 
 #[data]
@@ -120,7 +122,7 @@ fn drew(tag: u64, answer: Answer<[u8; 32]>) {
 }
 
 #[upgrade]
-fn upgrade(tag: u64, refuses: bool) -> Result<(), ()> {
+fn on_every_upgrade(tag: u64, refuses: bool) -> Result<(), ()> {
     write(tag, Note::Upgraded);
     if refuses { Err(()) } else { Ok(()) }
 }

@@ -3,6 +3,7 @@
 use tess_cell::prelude::*;
 
 /// Sorts after every key that the sale touches, so no read or write has to pass through it.
+#[stored]
 const UNUSED: Map<u32, Raw> = Map::new("unused");
 
 /// Some KiB of a cell's ballast. The cell makes the bytes itself: sending them would cost a block for every 2 MB.

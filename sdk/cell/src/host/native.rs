@@ -7,6 +7,8 @@ use alloc::vec::Vec;
 
 use crate::entry::Header;
 
+pub(crate) fn keep(_: &'static str) {}
+
 macro_rules! only_in_a_cell {
     ($(fn $name:ident($($parameter:ty),*) $(-> $result:ty)?;)*) => {$(
         pub(crate) fn $name($(_: $parameter),*) $(-> $result)? {

@@ -13,6 +13,20 @@ use crate::heap::{Heap, Memory};
 
 const PAGE_BYTES: usize = 1 << 16;
 
+/// Every module has this section, even with no line in it. It promises that the module lists all its items and conversions.
+#[unsafe(link_section = "tess.schema")]
+#[allow(dead_code, reason = "replicas read it")]
+static SCHEMA: [u8; 1] = *b"\n";
+
+/// Makes the linker keep this text for as long as it keeps the calling code.
+#[inline(always)]
+pub(crate) fn keep(marker: &'static str) {
+    if let Some(first) = marker.as_bytes().first() {
+        // SAFETY: it is a reference.
+        unsafe { ptr::read_volatile(first) };
+    }
+}
+
 mod import {
     #[link(wasm_import_module = "tess")]
     unsafe extern "C" {

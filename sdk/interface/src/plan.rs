@@ -1,0 +1,185 @@
+//! What moving a cell from one module to another takes, and what must not be in the cell for that (rule `types.upgrade`).
+//!
+//! The plan depends on the two modules alone. The manager looks for its obstacles in the cell, and runs its conversions.
+
+use crate::described::{Described, Stored};
+use crate::{Conversion, Handler, Schema, Type};
+
+const OLDER_SDK: &str = "the new module does not list all that it stores and converts, as one of an SDK before version 10 does not. \
+                         Build it again with the present SDK";
+
+pub struct Plan<'a> {
+    old: &'a Schema,
+    new: &'a Schema,
+    /// The conversions that the cell has not had, in order.
+    pub conversions: &'a [Conversion],
+}
+
+/// Something that the new module would misread or lose, if the cell has any of it.
+pub enum Obstacle<'a> {
+    /// The value with this key, or if it ends in `/` the map with this prefix.
+    Rows(&'a str),
+    /// Timers for this handler.
+    Timers(&'a str),
+    UnansweredCalls,
+}
+
+impl<'a> Plan<'a> {
+    /// `old_module` is the old one's hash, in hex. An error says why no cell can go that way, and what to do.
+    pub fn new(old: &'a Schema, old_module: &str, new: &'a Schema) -> Result<Self, String> {
+        if let Some(flaw) = &new.flaw {
+            return Err(flaw.clone());
+        } else if old.is_raw && new.is_raw {
+            return Ok(Self { old, new, conversions: &[] });
+        } else if !new.is_complete {
+            return Err(OLDER_SDK.into());
+        }
+        let declared = new.replaces.get(old_module).copied();
+        if declared.is_none() && (!old.is_complete || old.flaw.is_some()) {
+            return Err(format!(
+                "its module does not list all that it stores and has converted, as one of an SDK before version 10 does not.\n\
+                 Take that module's source, change none of its types, add this line, and deploy that first:\n  \
+                 tess_cell::replaces!(\"{old_module}\");"
+            ));
+        }
+        let mut kept = new.conversions.iter().map(|it| &it.name);
+        if let Some(Conversion { name, .. }) = old.conversions.iter().find(|it| kept.next() != Some(&it.name))
+        {
+            return Err(format!(
+                "its store has had the conversion `{name}`, which the new module lacks, or has in another place.\n\
+                 Keep every conversion in the source, in the same order. To undo one, add another after it"
+            ));
+        }
+        let conversions = &new.conversions[declared.unwrap_or(old.conversions.len())..];
+        let has_had =
+            |name| old.upgrades.contains_key(name) || old.conversions.iter().any(|it| it.name == *name);
+        if let Some(Conversion { name, .. }) = conversions.iter().rfind(|it| has_had(&it.name)) {
+            return Err(format!(
+                "`{name}` would convert its store again, since its module has that handler too. Write:\n  \
+                 tess_cell::replaces!(\"{old_module}\", after = {name});"
+            ));
+        }
+        let plan = Self { old, new, conversions };
+        if let [first, second, ..] = Vec::from_iter(plan.handlers_with_arguments())[..] {
+            return Err(format!(
+                "`{}` and `{}` both take arguments. First deploy a release that needs only those of `{0}`",
+                first.name, second.name
+            ));
+        }
+        Ok(plan)
+    }
+
+    /// The described handlers that will run and that take the upgrade's arguments. There is at most one.
+    pub fn handlers_with_arguments(&self) -> impl Iterator<Item = &'a Handler> + use<'a> {
+        let new = self.new;
+        let recurring =
+            new.upgrades.values().find(|it| new.conversions.iter().all(|step| step.name != it.name));
+        let pending = self.conversions.iter().filter_map(|step| new.upgrades.get(&step.name));
+        pending.chain(recurring).filter(|it| it.args != Type::Struct(Vec::new()))
+    }
+
+    /// What the cell must not have before its conversions, each with the reason and the mend.
+    pub fn obstacles(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
+        let items = self.new.items.iter();
+        let rows =
+            items.filter_map(|(item, stored)| Some((Obstacle::Rows(item), self.misread(item, stored)?)));
+        rows.chain(self.timers()).chain(self.answers())
+    }
+
+    /// What it must not have after them. An item that was renamed by mistake would otherwise read as empty.
+    pub fn leftovers(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
+        let gone = self.old.items.keys().filter(|item| !self.new.items.contains_key(*item));
+        gone.map(|item| {
+            let mend =
+                "Keep its #[stored] constant in the cell's crate, at least until the item has been emptied";
+            (Obstacle::Rows(item), format!("{} is gone, but the cell has data in it.\n{mend}", label(item)))
+        })
+    }
+
+    /// The items that do not have their declared types yet when the conversion with this index runs.
+    pub fn unconverted_at(&self, index: usize) -> Vec<String> {
+        let later = self.conversions[index..].iter().filter_map(|it| it.rows.as_ref());
+        let is_declared =
+            |item, kind: &Described| self.new.items.get(item).is_some_and(|it| it.value == *kind);
+        later.filter(|rows| !is_declared(&rows.item, &rows.from)).map(|rows| rows.item.clone()).collect()
+    }
+
+    fn misread(&self, item: &str, new: &Stored) -> Option<String> {
+        let Some(old) = self.old.items.get(item) else {
+            // `replaces!` has vouched for what an incomplete schema leaves out.
+            new.misreader(item, self.conversions, None).filter(|_| self.old.is_complete)?;
+            let mend = "Give it another name, or add a #[convert] for it that takes `Raw`";
+            return Some(format!(
+                "{} is new, but the cell has bytes of no known type there.\n{mend}",
+                label(item)
+            ));
+        };
+        if let Some(change) = new.key.change_from(&old.key) {
+            let mend =
+                "Keep the map, add one with another name, and move the entries in an #[upgrade] handler";
+            return Some(format!("the key of {} {change}.\n{mend}", label(item)));
+        }
+        let change = new.misreader(item, self.conversions, Some(&old.value))?.change_from(&old.value)?;
+        Some(format!(
+            "{} {change}.\nKeep the old type under its old name, as in `mod v1`, and add a conversion:\n  \
+             #[convert(ITEM)] fn a_new_name(old: v1::Old) -> New",
+            label(item)
+        ))
+    }
+
+    fn timers(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
+        let types = |schema: &'a Schema, name| schema.handlers.get(&format!("timer:{name}"));
+        let changed = self.old.handlers_of("timer:").filter_map(move |(name, old)| {
+            let change = types(self.new, name)
+                .map_or(Some("is gone".into()), |new| new.args.change_from(&old.args))?;
+            let mend = "Keep the old handler until those have run, and give a new one another name";
+            Some((
+                Obstacle::Timers(name),
+                format!("the timer `{name}` {change}, but the cell has set some.\n{mend}"),
+            ))
+        });
+        let added = self.new.handlers_of("timer:").filter(move |(name, _)| types(self.old, name).is_none());
+        changed.chain(added.map(|(name, _)| {
+            let why = format!(
+                "the timer `{name}` is new, but the cell has set some of no known type.\nGive it another name"
+            );
+            (Obstacle::Timers(name), why)
+        }))
+    }
+
+    /// An answer handler ends the calls that have forwarded, so its own reply and refusal count too.
+    fn answers(&self) -> Option<(Obstacle<'a>, String)> {
+        let change = self.old.handlers_of("answer:").find_map(|(name, old)| {
+            match self.new.handlers.get(&format!("answer:{name}")) {
+                Some(new) => new.change_from(old, name),
+                None => Some(format!("the answer handler `{name}` is gone")),
+            }
+        })?;
+        let mend = "Try again when it has none, or keep the old handler and give a new one another name";
+        Some((
+            Obstacle::UnansweredCalls,
+            format!("{change}, but the cell has calls that await answers.\n{mend}"),
+        ))
+    }
+}
+
+impl Stored {
+    /// The type in which this item is next read, given the conversions that are still to come, unless that reads `written`.
+    /// A conversion that takes `Raw` reads anything, even bytes of no known type.
+    pub(crate) fn misreader<'a>(
+        &'a self,
+        item: &str,
+        conversions: &'a [Conversion],
+        written: Option<&Described>,
+    ) -> Option<&'a Described> {
+        let next = conversions.iter().filter_map(|it| it.rows.as_ref()).find(|rows| rows.item == item);
+        let reader = next.map_or(&self.value, |rows| &rows.from);
+        let takes_anything =
+            next.is_some() && reader.named.as_ref().or(reader.plain.as_ref()) == Some(&Type::Raw);
+        (!takes_anything && !written.is_some_and(|written| reader.reads(written))).then_some(reader)
+    }
+}
+
+fn label(item: &str) -> String {
+    item.strip_suffix('/').map_or_else(|| format!("the value `{item}`"), |name| format!("the map `{name}`"))
+}

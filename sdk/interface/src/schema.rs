@@ -1,0 +1,282 @@
+//! All that a module says of the bytes which outlast it: its stored items, its handlers' types and its conversions.
+//!
+//! Replicas decide upgrades by this, so a change in what it accepts, or in its words, is a change of the protocol.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use wasmparser::{Parser, Payload};
+
+use crate::described::{Described, Signature, Stored};
+use crate::{Handler, Item, Type, lines_of, sections};
+
+const SECTIONS: [&str; 3] = ["tess.interface", "tess.named", "tess.schema"];
+/// So that a map's prefix is a valid key.
+const ITEM_NAME_BYTES_MAX: usize = 255;
+
+#[derive(Debug, Default)]
+pub struct Schema {
+    /// Whether it has `tess.schema`, and so promises to list every item that it stores and every conversion that it ever had.
+    pub(crate) is_complete: bool,
+    /// Whether it describes nothing at all.
+    pub(crate) is_raw: bool,
+    /// Why the module may not be deployed, if it breaks that promise or contradicts itself.
+    pub flaw: Option<String>,
+    /// By a value's key, or by a map's prefix, which ends in `/`.
+    pub(crate) items: BTreeMap<String, Stored>,
+    /// Every export, by its whole name, such as `call:add`.
+    pub handlers: BTreeMap<String, Signature>,
+    /// The arguments and reply of each method that it may call, by the number with which its code names them.
+    pub callees: BTreeMap<u64, [Described; 2]>,
+    /// Oldest first. Their names are the schema's version.
+    pub(crate) conversions: Vec<Conversion>,
+    /// By an older module's hash in hex, how many of the conversions its cells have had.
+    pub(crate) replaces: BTreeMap<String, usize>,
+    /// The `upgrade` handlers that its interface describes.
+    pub(crate) upgrades: BTreeMap<String, Handler>,
+}
+
+/// One step from a version of the schema to the next.
+#[derive(Debug)]
+pub struct Conversion {
+    pub name: String,
+    /// Without this it is an `upgrade` handler, which may do anything but change a type.
+    pub rows: Option<RowConversion>,
+}
+
+/// A pure function that is applied to each row of one item.
+#[derive(Debug)]
+pub struct RowConversion {
+    /// A value's key, or a map's prefix.
+    pub item: String,
+    pub(crate) from: Described,
+    pub(crate) to: Described,
+}
+
+/// A line of `tess.schema`.
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Line {
+    Value {
+        name: String,
+        value: Described,
+    },
+    Map {
+        name: String,
+        key: Described,
+        value: Described,
+    },
+    Callee {
+        id: u64,
+        args: Described,
+        reply: Described,
+    },
+    Conversion {
+        name: String,
+        #[serde(default)]
+        after: String,
+        value: Option<String>,
+        map: Option<String>,
+        #[serde(default)]
+        from: Described,
+        #[serde(default)]
+        to: Described,
+    },
+    Requires {
+        name: String,
+    },
+    Replaces {
+        name: String,
+        after: Option<String>,
+        before: Option<String>,
+    },
+}
+
+impl Schema {
+    /// A module without `tess.schema` has no flaw. What cannot be read of it is merely unknown.
+    pub fn of(wasm: &[u8]) -> Self {
+        let has = |name| sections(wasm, name).next().is_some();
+        let mut schema = Self {
+            is_complete: has("tess.schema"),
+            is_raw: !SECTIONS.into_iter().any(has),
+            handlers: exports(wasm).map(|name| (name.into(), Signature::default())).collect(),
+            ..Self::default()
+        };
+        let read = schema.read(wasm).and_then(|()| schema.check_conversions());
+        schema.flaw = read.err().filter(|_| schema.is_complete);
+        schema
+    }
+
+    /// How much text [`Schema::of`] has to parse.
+    pub fn text_bytes(wasm: &[u8]) -> usize {
+        SECTIONS.into_iter().flat_map(|name| sections(wasm, name)).map(<[u8]>::len).sum()
+    }
+
+    /// In the order of their names.
+    pub fn methods(&self) -> impl Iterator<Item = (&str, &Signature)> {
+        self.handlers_of("call:")
+    }
+
+    pub fn method(&self, name: &str) -> Option<&Signature> {
+        self.handlers.get(&format!("call:{name}"))
+    }
+
+    pub(crate) fn handlers_of(&self, kind: &str) -> impl Iterator<Item = (&str, &Signature)> {
+        self.handlers.iter().filter_map(move |(export, types)| Some((export.strip_prefix(kind)?, types)))
+    }
+
+    fn read(&mut self, wasm: &[u8]) -> Result<(), String> {
+        let unreadable = |section: &str| format!("its section `{section}` cannot be read");
+        let mut clashes = BTreeSet::new();
+        let forms = [Described::plain as fn(Type) -> Described, Described::named];
+        for (section, form) in SECTIONS.into_iter().zip(forms) {
+            for item in lines_of(wasm, section).map_err(|_| unreadable(section))? {
+                clashes.extend(self.add_own(item, form));
+            }
+        }
+        let (mut unordered, mut required, mut replaced) = (Vec::new(), Vec::new(), Vec::new());
+        for line in lines_of(wasm, "tess.schema").map_err(|_| unreadable("tess.schema"))? {
+            match line {
+                Line::Value { name, value } => clashes.extend(self.add_item(name, None, value)),
+                Line::Map { name, key, value } => clashes.extend(self.add_item(name, Some(key), value)),
+                Line::Callee { id, args, reply } => _ = self.callees.insert(id, [args, reply]),
+                Line::Conversion { name, after, value, map, from, to } => {
+                    let rows =
+                        value.or(map.map(|name| name + "/")).map(|item| RowConversion { item, from, to });
+                    unordered.push((after, Conversion { name, rows }));
+                }
+                Line::Requires { name } => required.push(name),
+                Line::Replaces { name, after, before } => replaced.push((name, after, before)),
+            }
+        }
+        self.items.retain(|item, _| !clashes.contains(item));
+        if let Some(name) = clashes.first().map(|item| item.trim_end_matches('/')) {
+            return Err(match name.len() > ITEM_NAME_BYTES_MAX {
+                true => format!("the name of a #[stored] item may have {ITEM_NAME_BYTES_MAX} bytes"),
+                false => format!(
+                    "two #[stored] items are named `{name}`, with different types. Rename one. To change an item's type, use #[convert]"
+                ),
+            });
+        }
+        self.order(unordered)?;
+        if let Some(name) = required.iter().find(|name| self.position(name).is_err()) {
+            return Err(format!(
+                "a library has the conversion `{name}` for an item that this module uses. Add a #[convert] of that name which calls it"
+            ));
+        }
+        replaced.into_iter().try_for_each(|(module, after, before)| self.add_replaced(module, after, before))
+    }
+
+    /// Returns the item, if it cannot be taken in.
+    fn add_own(&mut self, item: Item, form: fn(Type) -> Described) -> Option<String> {
+        let (kind, handler) = match item {
+            Item::Value(it) => return self.add_item(it.name, None, form(it.value)),
+            Item::Map(it) => return self.add_item(it.name, Some(form(it.key)), form(it.value)),
+            Item::Init(_) => return None,
+            Item::Upgrade(it) => {
+                self.upgrades.entry(it.name.clone()).or_insert(it);
+                return None;
+            }
+            Item::Call(it) => ("call", it),
+            Item::Answer(it) => ("answer", it),
+            Item::Timer(it) => ("timer", it),
+        };
+        // A handler's first description counts, as it does for clients.
+        let known = self.handlers.get_mut(&format!("{kind}:{}", handler.name))?;
+        known.args.merge(form(handler.args));
+        known.reply.merge(form(handler.reply));
+        known.refusal.merge(form(handler.refusal));
+        if let Some(Type::Enum(awaited)) = handler.awaited {
+            known.awaited.iter_mut().zip(awaited).for_each(|(known, (_, kind))| _ = known.merge(form(kind)));
+        }
+        None
+    }
+
+    fn add_item(&mut self, name: String, key: Option<Described>, value: Described) -> Option<String> {
+        let is_short = name.len() <= ITEM_NAME_BYTES_MAX;
+        let item = if key.is_some() { name + "/" } else { name };
+        let known = self.items.entry(item.clone()).or_default();
+        (!(is_short && known.key.merge(key.unwrap_or_default()) && known.value.merge(value))).then_some(item)
+    }
+
+    /// Each conversion comes with the name of the one before it, which is empty for the first.
+    fn order(&mut self, unordered: Vec<(String, Conversion)>) -> Result<(), String> {
+        let (mut by_predecessor, mut names) = (BTreeMap::new(), BTreeSet::new());
+        for (after, conversion) in unordered {
+            let (kind, name) =
+                (if conversion.rows.is_some() { "convert" } else { "upgrade" }, &conversion.name);
+            if !names.insert(name.clone()) || !self.handlers.contains_key(&format!("{kind}:{name}")) {
+                return Err(format!("it must export exactly one conversion named `{name}`"));
+            }
+            match by_predecessor.entry(after) {
+                Entry::Vacant(place) => _ = place.insert(conversion),
+                Entry::Occupied(other) => {
+                    return Err(format!(
+                        "nothing says which of the conversions `{}` and `{name}` comes first. Give the later one `after = ` and the name of the one before it",
+                        other.get().name
+                    ));
+                }
+            }
+        }
+        while let Some(next) = by_predecessor.remove(self.conversions.last().map_or("", |last| &last.name)) {
+            self.conversions.push(next);
+        }
+        by_predecessor.first_key_value().map_or(Ok(()), |(after, Conversion { name, .. })| {
+            Err(format!(
+                "the conversion `{name}` comes after `{after}`, but no list from a first conversion leads there. A module keeps all of its conversions"
+            ))
+        })
+    }
+
+    fn position(&self, name: &str) -> Result<usize, String> {
+        let position = self.conversions.iter().position(|it| it.name == name);
+        position.ok_or_else(|| format!("it has no conversion `{name}`"))
+    }
+
+    fn add_replaced(
+        &mut self,
+        module: String,
+        after: Option<String>,
+        before: Option<String>,
+    ) -> Result<(), String> {
+        let done = match (after, before, self.conversions.first()) {
+            (Some(after), _, _) => self.position(&after)? + 1,
+            (_, Some(before), _) => self.position(&before)?,
+            (None, None, None) => 0,
+            (None, None, Some(Conversion { name, .. })) => {
+                return Err(format!(
+                    "`replaces!` must say which conversions the cells of module {module} have had. After the hash, add \
+                     `before = {name}` if they need them all, or else `after = ` and the last one that they do not need"
+                ));
+            }
+        };
+        match self.replaces.insert(module, done) {
+            Some(other) if other != done => Err("two of its `replaces!` disagree about one module".into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Each conversion of an item must give what the next one takes, and the last what the item has.
+    fn check_conversions(&self) -> Result<(), String> {
+        for (index, Conversion { name, rows }) in self.conversions.iter().enumerate() {
+            let Some(RowConversion { item, to, .. }) = rows else { continue };
+            let stored =
+                self.items.get(item).ok_or_else(|| format!("`{name}` converts no #[stored] item"))?;
+            if let Some(taken) = stored.misreader(item, &self.conversions[index + 1..], Some(to)) {
+                return Err(format!(
+                    "the conversion `{name}` gives {to}, but `{item}` is then read as {taken}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn exports(wasm: &[u8]) -> impl Iterator<Item = &str> {
+    let sections = Parser::new(0).parse_all(wasm).map_while(Result::ok).filter_map(|payload| match payload {
+        Payload::ExportSection(exports) => Some(exports),
+        _ => None,
+    });
+    sections.flatten().map_while(Result::ok).map(|export| export.name)
+}

@@ -1,0 +1,28 @@
+//! `#[stored]`.
+
+use proc_macro2::TokenStream as Tokens;
+use quote::quote;
+use syn::{Expr, Ident, ItemConst, parse_quote};
+
+use crate::lines::{in_the_interface, in_the_schema, is_a_library, item};
+
+pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
+    // A library's item belongs to the schema only if the module's code uses it, which keeps this text in the module's data.
+    let marker = match is_a_library() {
+        true => quote!(concat!("tess.uses ", module_path!(), " ", line!(), " ", column!(), ";")),
+        false => quote!(""),
+    };
+    if let Expr::Call(call) = &mut *constant.expr
+        && let Expr::Path(function) = &mut *call.func
+        && let Some(last) = function.path.segments.last_mut().filter(|last| last.ident == "new")
+    {
+        last.ident = Ident::new("declared", last.ident.span());
+        call.args.push(parse_quote!(#marker));
+    }
+    let ItemConst { ident, ty, .. } = &constant;
+    let types = quote!(<#ty as ::tess_cell::expansion::Stored>::TYPES);
+    let line = |texts| item(quote!(#ident.kind()), quote!(#ident.name()), texts, types.clone());
+    let own = in_the_interface(&line(quote!()));
+    let borrowed = in_the_schema(is_a_library(), &line(quote!(("used_if", #ident.marker()))));
+    quote!(#constant #own #borrowed)
+}
