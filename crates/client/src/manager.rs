@@ -1,6 +1,6 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tess_crypto::Hash;
@@ -8,10 +8,10 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME,
+    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME,
     Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{CellId, Height, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
@@ -158,6 +158,11 @@ impl Manager {
         self.pipeline(UPGRADE_FROM, calls, upgraded).await
     }
 
+    /// Fails as the first of these upgrades would that cannot be made now. It changes no cell.
+    pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
+        self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop).await
+    }
+
     /// With `None`, any key may call the tenant's cells on this subnet.
     pub async fn set_pass_policy(&self, policy: Option<PassPolicy>) -> Result<Receipt, Error> {
         self.call(SET_PASS_POLICY, &encode(&policy)).await
@@ -241,26 +246,6 @@ impl Manager {
     /// The WebAssembly that was deployed under this hash.
     pub async fn module(&self, module: &Hash) -> Result<Option<Bytes>, Error> {
         self.get(keys::module(self.cell.tenant, module)).await
-    }
-
-    /// By their numbers, the modules that cells have been upgraded from since protocol version 9, each with the height at which
-    /// it first was. It reads those of one cell, or of all.
-    pub async fn former_modules(
-        &self,
-        only: Option<u32>,
-    ) -> Result<BTreeMap<u32, BTreeMap<Hash, Height>>, Error> {
-        let of_all = keys::former_modules_of(self.cell.tenant);
-        let prefix = only.map_or(of_all.clone(), |number| keys::former_modules(self.cell(number)));
-        let (mut modules, mut unread) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Some(KeyRange::under(prefix)));
-        while let Some(range) = unread {
-            let page = self.page(range).await?;
-            for (key, left_at) in page.entries {
-                let (number, module) = decode(&key[of_all.len()..])?;
-                modules.entry(u32::from_be_bytes(number)).or_default().insert(module, decode(&left_at)?);
-            }
-            unread = page.rest;
-        }
-        Ok(modules)
     }
 
     pub fn cell(&self, number: u32) -> CellId {

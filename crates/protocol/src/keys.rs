@@ -208,16 +208,6 @@ pub fn ledger() -> Vec<u8> {
     vec![PRIVATE, 0]
 }
 
-/// Under this prefix, followed by its hash, is each module that the cell has been upgraded from. The value is the [`Height`]
-/// at which it first left that module.
-pub fn former_modules(cell: CellId) -> Vec<u8> {
-    [&former_modules_of(cell.tenant)[..], &cell.number.to_be_bytes()].concat()
-}
-
-pub fn former_modules_of(tenant: TenantId) -> Vec<u8> {
-    [&[PRIVATE, 19][..], &tenant.0.to_be_bytes()].concat()
-}
-
 /// From the value under [`ledger`], the height after the last one whose outcomes have been pruned.
 pub fn parse_outcomes_from(ledger: &[u8]) -> Option<Height> {
     ledger.get(32..)?.first_chunk().copied().map(u64::from_le_bytes).map(Height)

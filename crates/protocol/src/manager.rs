@@ -28,6 +28,8 @@ pub const CREATE: &str = "create";
 pub const UPGRADE: &str = "upgrade";
 /// Takes an [`UpgradeFrom`].
 pub const UPGRADE_FROM: &str = "upgrade_from";
+/// Takes an [`UpgradeFrom`], and ends as `upgrade_from` would, but changes nothing.
+pub const CHECK_UPGRADE: &str = "check_upgrade";
 /// Takes nothing and does nothing. Its reply shows that the owner's earlier calls to this manager have run.
 pub const BARRIER: &str = "barrier";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
@@ -132,18 +134,16 @@ pub struct Create {
 pub struct Upgrade {
     pub number: u32,
     pub module: Hash,
-    /// For the new module's `upgrade`, if it has one.
+    /// For the one `upgrade` handler that will run and takes arguments, if there is one.
     pub args: Vec<u8>,
 }
 
 /// An upgrade that fails unless the cell runs `from`, and that is another module than the new one. So however many calls ask
-/// for it, and however late they run, a store is converted once, and only from the module that the caller had in mind.
+/// for it, and however late they run, the cell is upgraded once, and only from the module that the caller had in mind.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UpgradeFrom {
     pub from: Hash,
-    /// Whether the cell may go back to a module that it has left. That module's `upgrade` would convert the store again.
-    pub may_go_back: bool,
-    /// Whether the upgrade may go ahead if the tenant has no room to note the old module.
-    pub may_forget: bool,
+    /// Ignored.
+    pub reserved: [u8; 2],
     pub upgrade: Upgrade,
 }

@@ -89,7 +89,7 @@ pub enum Failure {
     Trapped(String),
     #[error("the handler passed a quota, and was undone: {0}")]
     OverQuota(String),
-    /// A manager would not do what it was asked, the tenant is suspended, or [`Failure::other_types`].
+    /// A manager would not do what it was asked, the tenant is suspended, [`Failure::other_types`] or [`Failure::needs_types`].
     #[error("{0}")]
     Invalid(String),
 }
@@ -99,6 +99,13 @@ impl Failure {
     pub fn other_types() -> Self {
         Self::Invalid(
             "the call did not run: the cell does not take the type of arguments that it names".into(),
+        )
+    }
+
+    /// Rule `types.untyped`.
+    pub fn needs_types() -> Self {
+        Self::Invalid(
+            "the call did not run: it names no types, and the method may have had others. Make a typed call".into(),
         )
     }
 }

@@ -25,6 +25,12 @@ impl TypeDigest {
         self.with_half(HALF, text)
     }
 
+    /// Cells name types to each other by other hashes, which replicas alone compute.
+    #[inline]
+    pub fn from_halves([plain, named]: [u32; 2]) -> Self {
+        Self((u64::from(named) << 32 | u64::from(plain)).to_le_bytes())
+    }
+
     /// Spaces, tabs and line ends are left out.
     fn with_half(mut self, at: usize, text: &str) -> Self {
         let compact: Vec<u8> = text.bytes().filter(|byte| !b" \t\r\n".contains(byte)).collect();
@@ -33,6 +39,7 @@ impl TypeDigest {
     }
 
     /// Whether the two are of one type. Names are compared only if both have them.
+    #[inline]
     pub fn fits(self, other: Self) -> bool {
         let ((ours, our_names), (theirs, their_names)) = (self.0.split_at(HALF), other.0.split_at(HALF));
         ours == theirs && (our_names == their_names || [our_names, their_names].contains(&&[0; HALF][..]))

@@ -5,9 +5,10 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use prefetch_index::prefetch_index;
-use tess_protocol::{CallId, CellId, Failure, NodeIndex, SignedCall, TenantId, Verdict};
+use tess_protocol::{CallId, CellId, Failure, NodeIndex, SignedCall, TenantId, TypeDigest, Verdict};
 
 use crate::bounds::WAY_BACK_STEPS_MAX;
+use crate::{AnswerType, TypedName};
 
 /// Of a handler. A short one needs no memory of its own.
 pub type Name = CompactString;
@@ -58,8 +59,8 @@ impl Message {
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    Call { from: CellId, method: Name, args: Vec<u8> },
-    Answer { from: CellId, handler: Name, context: Vec<u8>, answer: Answer },
+    Call { from: CellId, method: TypedName, args: Vec<u8> },
+    Answer { from: CellId, handler: TypedName, context: Vec<u8>, answer: Answer },
     Client(SignedCall),
     Timer { handler: Name, args: Vec<u8> },
 }
@@ -85,10 +86,10 @@ impl From<Answer> for Verdict {
 #[derive(Debug)]
 pub struct Request {
     pub to: CellId,
-    pub method: Name,
+    pub method: TypedName,
     pub args: Vec<u8>,
     /// The caller's handler for the answer. If it is empty, the answer only frees the call's room.
-    pub handler: Name,
+    pub handler: TypedName,
     pub context: Vec<u8>,
 }
 
@@ -140,6 +141,20 @@ impl WayBack {
         self.steps.is_empty() && self.client.is_some_and(|receipt| receipt.packed & IS_TYPED != 0)
     }
 
+    /// Rule `types.messages`. Whether the next answer goes to a cell that will read it, and whose call is typed.
+    #[inline]
+    pub fn wants_answer_type(&self) -> bool {
+        self.steps.last().is_some_and(|step| step.handler.answer_type == AnswerType::Wanted)
+    }
+
+    /// Tells that cell the type of the reply or refusal that it is about to be sent.
+    #[inline]
+    pub fn name_answer(&mut self, digest: TypeDigest) {
+        if let Some(step) = self.steps.last_mut() {
+            step.handler.answer_type = AnswerType::Named(digest);
+        }
+    }
+
     /// Rule I4.
     pub fn is_full(&self) -> bool {
         self.steps.len() >= WAY_BACK_STEPS_MAX
@@ -149,7 +164,7 @@ impl WayBack {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Step {
     pub(crate) cell: CellId,
-    pub(crate) handler: Name,
+    pub(crate) handler: TypedName,
     pub(crate) context: Vec<u8>,
 }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 pub use described::{Described, Signature};
 pub use plan::{Obstacle, Plan};
-pub use schema::{Conversion, RowConversion, Schema};
+pub use schema::{Conversion, RowConversion, Schema, is_in_item};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -143,7 +143,7 @@ impl Interface {
 }
 
 /// The custom sections of that name, as far as the module can be parsed.
-fn sections<'a>(wasm: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
+pub fn sections<'a>(wasm: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
     Parser::new(0).parse_all(wasm).map_while(Result::ok).filter_map(move |payload| match payload {
         Payload::CustomSection(section) if section.name() == name => Some(section.data()),
         _ => None,

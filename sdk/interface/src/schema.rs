@@ -273,6 +273,11 @@ impl Schema {
     }
 }
 
+/// Whether a key of a cell's store belongs to the item, which is given as a value's key or a map's prefix.
+pub fn is_in_item(key: &[u8], item: &str) -> bool {
+    key.strip_prefix(item.as_bytes()).is_some_and(|rest| rest.is_empty() || item.ends_with('/'))
+}
+
 fn exports(wasm: &[u8]) -> impl Iterator<Item = &str> {
     let sections = Parser::new(0).parse_all(wasm).map_while(Result::ok).filter_map(|payload| match payload {
         Payload::ExportSection(exports) => Some(exports),

@@ -1,16 +1,17 @@
-//! A tenant's methods, which deploy modules, and create and upgrade cells.
+//! A tenant's methods, which deploy modules and create cells.
 
 use tess_crypto::Hash;
-use tess_protocol::keys::CellSummary;
+use tess_interface::Schema;
 use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
-use tess_protocol::manager::{Create, Upgrade};
-use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, encode, keys};
-use tess_routing::layout::{self, row_bytes};
+use tess_protocol::manager::Create;
+use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
+use tess_routing::layout::row_bytes;
 use tess_routing::{Answer, Slot};
 
 use super::{check_name, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
+use crate::typing::Claim;
 use crate::world::{StorageLimit, storage_is_full};
 
 /// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
@@ -27,6 +28,9 @@ impl Runner<'_> {
         let key = keys::module(tenant, &module);
         if traffic.state.get(&key).is_none() {
             sandbox::validate(wasm).map_err(|error| invalid(error.certified_text()))?;
+            if let Some(flaw) = Schema::of(wasm).flaw {
+                return Err(invalid(format!("the module is not valid: {flaw}")));
+            }
             let account = traffic.account(tenant);
             if account.usage.modules >= account.controls.modules {
                 let modules = account.controls.modules;
@@ -70,10 +74,12 @@ impl Runner<'_> {
             return Err(storage_is_full());
         }
         let task = self.preparation(call, module, Entry::Init, &args)?;
+        let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(task);
 
         let slot = self.traffic().create_cell(cell, module);
+        self.traffic().row_mut(slot).methods.is_complete = true;
         self.traffic().usage_mut(cell.tenant).storage_bytes += bytes;
-        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));
+        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.initialize(slot, task));
         let traffic = self.traffic();
         if matches!(answer, Answer::Replied(_)) {
             traffic.usage_mut(cell.tenant).cells += 1;
@@ -87,72 +93,14 @@ impl Runner<'_> {
         Ok(answer)
     }
 
-    /// The cell's inbox, timers and calls in flight are untouched, and so is its store unless the module has an
-    /// `upgrade` handler. One that succeeds counts in `seq`, because a client that reads a cell page by page relies
-    /// on the store not changing while `seq` stands still.
-    pub(super) fn upgrade(
-        &mut self,
-        call: &SignedCall,
-        from: Option<Hash>,
-        may_go_back: bool,
-        may_forget: bool,
-        upgrade: Upgrade,
-    ) -> Result<Answer, Failure> {
-        let Upgrade { number, module, args } = upgrade;
-        let cell = CellId { number, ..call.cell() };
-        if cell.is_manager() {
-            return Err(invalid("a manager cannot be upgraded"));
-        }
-        let slot = self.traffic().open_cell(cell).ok_or(Failure::UnknownCell)?;
-        let before = self.traffic().row(slot).summary;
-        if let Some(from) = from {
-            if before.module == module {
-                return Err(invalid(format!("cell {cell} runs module {module} already")));
-            } else if before.module != from {
-                return Err(invalid(format!("cell {cell} runs module {}, not {from}", before.module)));
-            }
-        }
-        let task = self.preparation(call, module, Entry::Upgrade, &args)?;
-        let traffic = self.traffic();
-        let (left, levels_before) =
-            (layout::former_module(cell, &before.module), traffic.state.levels_descended());
-        let [has_left_before, goes_back] =
-            [&left, &layout::former_module(cell, &module)].map(|key| traffic.state.get(key).is_some());
-        traffic.charge(cell.tenant, gas::of_write_depth(traffic.state.levels_descended() - levels_before));
-        if goes_back && !may_go_back {
-            return Err(invalid(format!(
-                "cell {cell} has run module {module} before, so an `upgrade` handler would convert its store again"
-            )));
-        }
-        // A tenant whose storage is full must still have a way to upgrade, but only if it does without this guard.
-        let left_at = encode(&traffic.height());
-        let account = traffic.account(cell.tenant);
-        let has_room = account.can_store(row_bytes(&left, &left_at));
-        if !has_left_before && !has_room && !may_forget {
-            return Err(storage_is_full());
-        }
-        let bytes = if has_room && !has_left_before { row_bytes(&left, &left_at) } else { 0 };
-        account.usage.storage_bytes += bytes;
-        self.traffic().row_mut(slot).summary =
-            CellSummary { seq: before.seq + u64::from(task.is_some()), module };
-        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.prepare(slot, task));
-        if !matches!(answer, Answer::Replied(_)) {
-            self.traffic().row_mut(slot).summary = before;
-            self.traffic().usage_mut(cell.tenant).storage_bytes -= bytes;
-        } else if bytes > 0 {
-            self.traffic().state.put(&left, &left_at);
-        }
-        Ok(answer)
-    }
-
-    /// The module's `init` or `upgrade`, if it has one.
-    fn preparation<'a>(
+    /// The task of running the module's `init` or `upgrade`.
+    pub(super) fn preparation<'a>(
         &mut self,
         call: &SignedCall,
         module: Hash,
         entry: Entry<'a>,
         args: &'a [u8],
-    ) -> Result<Option<Task<'a>>, Failure> {
+    ) -> Result<Task<'a>, Failure> {
         let tenant = call.cell().tenant;
         if args.len() > INIT_ARGS_BYTES_MAX {
             return Err(invalid(format!(
@@ -163,36 +111,29 @@ impl Runner<'_> {
         if self.traffic().state.get(&keys::module(tenant, &module)).is_none() {
             return Err(invalid(format!("the tenant has not deployed module {module} on this subnet")));
         }
-        let task = Task {
-            module,
-            entry,
-            args,
-            args_type: None,
-            caller: Caller::Client(call.sender()),
-            limit: StorageLimit::Quota,
-        };
-        Ok(self.has_entry(tenant, module, entry)?.then_some(task))
+        let caller = Caller::Client(call.sender());
+        Ok(Task { module, entry, args, claim: Claim::Trusted, caller, limit: StorageLimit::Quota })
     }
 
-    /// Any ending but a reply undoes it: the code that a refusal's writes were meant for will never run.
-    fn prepare(&mut self, slot: Slot, task: Task) -> Answer {
-        let cell_existed = task.entry != Entry::Init;
+    fn initialize(&mut self, slot: Slot, task: Task) -> Answer {
         let ending = self.invoke(slot, task);
-        let answer = match self.world().explain(ending) {
+        let answer = self.answer_to_the_owner(ending);
+        if matches!(answer, Answer::Replied(_)) {
+            self.world().commit();
+            self.world().keep_logs();
+        } else {
+            self.world().undo();
+        }
+        answer
+    }
+
+    /// Any ending but a reply undoes a creation or an upgrade: the code that a refusal's writes were meant for will never run.
+    pub(super) fn answer_to_the_owner(&mut self, ending: Ending) -> Answer {
+        match self.world().explain(ending) {
             Ending::Reply(reply) => Answer::Replied(reply),
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Forward(_) => Answer::Failed(invalid("`init` and `upgrade` may send, but not forward")),
             Ending::Failed(failure) => Answer::Failed(failure),
-        };
-        let (world, succeeded) = (self.world(), matches!(answer, Answer::Replied(_)));
-        if succeeded {
-            world.commit()
-        } else {
-            world.undo()
         }
-        if succeeded || cell_existed {
-            world.keep_logs();
-        }
-        answer
     }
 }

@@ -1,17 +1,20 @@
 //! The built-in cell of each tenant. This file checks a call's sender and picks its method.
 
 mod cells;
+mod methods;
 mod tenants;
+mod upgrade;
 
 use borsh::BorshDeserialize;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ADMIT, BARRIER, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME, SET_PASS_POLICY,
+    ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME, SET_PASS_POLICY,
     SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{Failure, SignedCall, TenantId, decode};
 use tess_routing::{Answer, Body, Slot, WayBack};
 
+use self::upgrade::Mode;
 use crate::draws;
 use crate::runner::Runner;
 
@@ -58,10 +61,11 @@ impl Runner<'_> {
             REALIGN => self.realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
-            UPGRADE => self.upgrade(call, None, true, true, arguments(call)?),
-            UPGRADE_FROM => {
-                let UpgradeFrom { from, may_go_back, may_forget, upgrade } = arguments(call)?;
-                self.upgrade(call, Some(from), may_go_back, may_forget, upgrade)
+            UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply),
+            UPGRADE_FROM | CHECK_UPGRADE => {
+                let UpgradeFrom { from, upgrade, .. } = arguments(call)?;
+                let mode = if call.method() == CHECK_UPGRADE { Mode::CheckOnly } else { Mode::Apply };
+                self.upgrade(call, Some(from), upgrade, mode)
             }
             BARRIER => Ok(Answer::Replied(Vec::new())),
             SET_PASS_POLICY => {
@@ -88,6 +92,10 @@ fn check_name(name: &str) -> Result<(), Failure> {
     }
 }
 
+/// The text may quote names from a module, so it is cut to a size that fits any outcome.
 fn invalid(why: impl Into<String>) -> Failure {
-    Failure::Invalid(why.into())
+    const BYTES_MAX: usize = 3_000;
+    let mut why: String = why.into();
+    why.truncate(why.floor_char_boundary(BYTES_MAX));
+    Failure::Invalid(why)
 }

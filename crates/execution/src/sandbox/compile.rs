@@ -14,7 +14,7 @@ use tess_failpoints::Failpoint;
 use wasmtime::{Config, Engine, Module, OutOfMemory, Strategy};
 
 use super::code_cache::CodeCache;
-use super::handler_types::{self, HandlerTypes};
+use super::handler_types::Types;
 use super::instrument::instrument;
 use super::local_failure;
 use super::rewrite::STACK_BYTES;
@@ -34,8 +34,7 @@ thread_local! {
 pub(super) struct Compiled {
     pub(super) code: Module,
     pub(super) outline: Outline,
-    /// In the order of the outline's handlers.
-    pub(super) types: Vec<Option<HandlerTypes>>,
+    pub(super) types: Types,
 }
 
 /// Whether a panic of this thread would be caught, and count as the refusal of a module. A panic hook must then return.
@@ -91,7 +90,7 @@ pub(super) fn compiled(
     }
     let valid = validated(wasm)?;
     let metered = contain(|| instrument(&valid).map_err(wasmtime::Error::msg))?;
-    let types = handler_types::of_module(wasm, &valid.outline);
+    let types = Types::of(wasm, &valid.outline);
     let compiled = Arc::new(Compiled { code: machine_code(&metered, cache)?, outline: valid.outline, types });
     let mut loaded = loaded();
     loaded.retain(|_, compiled| compiled.strong_count() > 0);

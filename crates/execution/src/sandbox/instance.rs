@@ -96,7 +96,7 @@ impl<H: Host> Instance<H> {
                 self.store.data_mut().dirty.bits |= written;
                 let bytes = host::read(self.memory.data(&self.store), (place >> 32) as u32, place as u32);
                 let len = bytes.as_ref().map_or(0, |bytes| bytes.len() as u64);
-                let ending = bytes.and_then(Ending::parse);
+                let ending = bytes.and_then(|bytes| Ending::parse(bytes, &invocation.entry));
                 let send_gas = if matches!(ending, Ok(Ending::Forward(_))) { gas::SEND } else { 0 };
                 (ending, (gas_max - gas_left) as u64 + send_gas + gas::WRITTEN_BYTE * len)
             }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::BorshDeserialize;
 use tess_crypto::PublicKey;
-use tess_protocol::limits::{ARGS_BYTES_MAX, CONTEXT_BYTES_MAX, NAME_BYTES_MAX};
+use tess_protocol::limits::{ARGS_BYTES_MAX, CELL_VALUE_BYTES_MAX, CONTEXT_BYTES_MAX, NAME_BYTES_MAX};
 use tess_protocol::{Caller, CellId, Failure, Height, Time};
 use tess_routing::Name;
 
@@ -12,7 +12,12 @@ use tess_routing::Name;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entry<'a> {
     Init,
+    /// The handler that runs at the end of every upgrade.
     Upgrade,
+    /// An `upgrade` handler that runs once in a cell's life.
+    Conversion(&'a str),
+    /// The conversion of one row, whose key is given without its map's prefix.
+    Row { handler: &'a str, key: &'a [u8] },
     Call(&'a str),
     Answer { handler: &'a str, context: &'a [u8], answer: Answer<'a> },
     Timer(&'a str),
@@ -67,6 +72,8 @@ pub struct Outgoing {
     pub method: Name,
     pub args: Vec<u8>,
     pub then: Option<Continuation>,
+    /// The line of the module's schema that has the types for which the call was written.
+    pub callee: Option<u64>,
 }
 
 /// Where the answer to a call goes.
@@ -89,6 +96,8 @@ impl Entry<'_> {
         match self {
             Self::Init => ("init", ""),
             Self::Upgrade => ("upgrade", ""),
+            Self::Conversion(name) => ("upgrade", name),
+            Self::Row { handler, .. } => ("convert", handler),
             Self::Call(name) => ("call", name),
             Self::Answer { handler, .. } => ("answer", handler),
             Self::Timer(name) => ("timer", name),
@@ -128,7 +137,11 @@ impl Invocation<'_> {
     }
 
     fn body(&self) -> (u8, &[u8], &[u8]) {
-        let Entry::Answer { context, answer, .. } = self.entry else { return (0, &[], self.args) };
+        let (context, answer) = match self.entry {
+            Entry::Answer { context, answer, .. } => (context, answer),
+            Entry::Row { key, .. } => return (0, key, self.args),
+            _ => return (0, &[], self.args),
+        };
         match answer {
             Answer::Replied(reply) => (0, context, reply),
             Answer::Refused(refusal) => (1, context, refusal),
@@ -156,9 +169,12 @@ impl Ending {
         matches!(self, Self::Reply(_) | Self::CommitThenRefuse(_) | Self::Forward(_))
     }
 
-    pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
+    pub(super) fn parse(bytes: &[u8], entry: &Entry) -> Result<Self, Failure> {
         let answer = |bytes: &[u8]| at_most(ARGS_BYTES_MAX, "a reply", bytes).map(|()| bytes.to_vec());
         match bytes {
+            [0, value @ ..] if matches!(entry, Entry::Row { .. }) => {
+                at_most(CELL_VALUE_BYTES_MAX, "a value", value).map(|()| Self::Reply(value.to_vec()))
+            }
             [0, reply @ ..] => answer(reply).map(Self::Reply),
             [1, refusal @ ..] => answer(refusal).map(Self::Refuse),
             [2, refusal @ ..] => answer(refusal).map(Self::CommitThenRefuse),
@@ -174,20 +190,23 @@ impl Ending {
 }
 
 impl Outgoing {
-    pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
-        let (to, method, args, handler, context): (CellId, Name, Vec<u8>, Name, Vec<u8>) = decode(bytes)?;
+    pub(super) fn parse(mut bytes: &[u8]) -> Result<Self, Failure> {
+        let (to, method, args, handler, context): (CellId, Name, Vec<u8>, Name, Vec<u8>) =
+            BorshDeserialize::deserialize(&mut bytes).map_err(|_| malformed())?;
+        let callee = (!bytes.is_empty()).then(|| bytes.try_into().map(u64::from_le_bytes));
+        let callee = callee.transpose().map_err(|_| malformed())?;
         at_most(NAME_BYTES_MAX, "a method's name", method.as_bytes())?;
         at_most(ARGS_BYTES_MAX, "a call's arguments", &args)?;
         at_most(NAME_BYTES_MAX, "a handler's name", handler.as_bytes())?;
         at_most(CONTEXT_BYTES_MAX, "a call's context", &context)?;
         let then = (!handler.is_empty()).then_some(Continuation { handler, context });
-        Ok(Self { to, method, args, then })
+        Ok(Self { to, method, args, then, callee })
     }
 }
 
 impl Timer {
     pub(super) fn parse(bytes: &[u8]) -> Result<Self, Failure> {
-        let timer: Self = decode(bytes)?;
+        let timer: Self = borsh::from_slice(bytes).map_err(|_| malformed())?;
         at_most(NAME_BYTES_MAX, "a handler's name", timer.handler.as_bytes())?;
         at_most(ARGS_BYTES_MAX, "a timer's arguments", &timer.args)?;
         Ok(timer)
@@ -195,8 +214,8 @@ impl Timer {
 }
 
 /// A library's words stay out of the failure: they would be certified, and may change with its version.
-fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Failure> {
-    borsh::from_slice(bytes).map_err(|_| trapped("the handler passed a malformed call or timer"))
+fn malformed() -> Failure {
+    trapped("the handler passed a malformed call or timer")
 }
 
 pub(super) fn at_most(max: usize, what: &str, bytes: &[u8]) -> Result<(), Failure> {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use tess_interface::Schema;
 use tess_protocol::limits::{MODULE_BYTES_MAX, NAME_BYTES_MAX};
 use wasmparser::ValType::I64;
 use wasmparser::types::{EntityType, Types, TypesRef};
@@ -155,7 +156,7 @@ pub(super) fn validate(wasm: &[u8]) -> Result<Valid<'_>, InvalidModule> {
     for payload in Parser::new(0).parse_all(wasm) {
         survey.section(payload?)?;
     }
-    Ok(Valid { wasm, outline: survey.finish()?, functions, function_count: types.function_count() })
+    Ok(Valid { wasm, outline: survey.finish(wasm)?, functions, function_count: types.function_count() })
 }
 
 /// A function's body whose instructions have yet to be checked.
@@ -313,13 +314,15 @@ impl Survey<'_> {
         if (export.name, export.kind) == ("__heap_base", ExternalKind::Global) {
             self.heap_base = self.constants[export.index as usize];
         }
+        let is_handler = self.is_function(self.types.entity_type_from_export(&export), &[], &[I64]);
         let (kind, name) = match export.name.split_once(':') {
+            // Before version 10 these names meant nothing, so a stored module may use them for anything.
+            Some((kind @ ("upgrade" | "convert"), name)) if is_handler && (1..=NAME_BYTES_MAX).contains(&name.len()) => (kind, name),
             Some((kind @ ("call" | "answer" | "timer"), name)) => (kind, name),
             None if matches!(export.name, "init" | "upgrade") => (export.name, ""),
             _ => return Ok(()),
         };
         at_most(NAME_BYTES_MAX, "bytes in a handler's name", name.len())?;
-        let is_handler = self.is_function(self.types.entity_type_from_export(&export), &[], &[I64]);
         require(is_handler, &format!("`{}` must be a function from nothing to i64", export.name))?;
         self.outline.handlers.push(Handler { kind: kind.into(), name: name.into(), function: export.index });
         Ok(())
@@ -331,7 +334,7 @@ impl Survey<'_> {
         signature.params() == parameters && signature.results() == results
     }
 
-    fn finish(self) -> Result<Outline, InvalidModule> {
+    fn finish(self, wasm: &[u8]) -> Result<Outline, InvalidModule> {
         let mut outline = self.outline;
         outline.heap_base = self.heap_base.filter(|base| *base <= outline.memory_bytes).ok_or_else(|| {
             InvalidModule::BreaksRule(
@@ -340,6 +343,7 @@ impl Survey<'_> {
         })?;
         outline.compile_gas += compile_gas::HANDLER * outline.handlers.len() as u64;
         at_most(compile_gas::MODULE_MAX as usize, "gas of compiling", outline.compile_gas as usize)?;
+        outline.compile_gas = compile_gas::with_descriptions(outline.compile_gas, Schema::text_bytes(wasm));
         outline.handlers.sort_by(|a, b| a.key().cmp(&b.key()));
         Ok(outline)
     }

@@ -1,0 +1,72 @@
+//! Rule `types.untyped`. A call that names no types runs only while its method has the types that it first had in that cell.
+
+use serde_json::json;
+use tess_interface::{Schema, Signature};
+use tess_protocol::TypeDigest;
+use tess_routing::layout::{self, Rows, row_bytes};
+use tess_routing::{Slot, Traffic};
+
+use crate::world::charge_for_row;
+
+/// How an upgrade changes a cell's history of methods.
+#[derive(Default)]
+pub(super) struct MethodChanges {
+    typed_only: Vec<u8>,
+    /// The methods that lose their first types, by the keys of the rows that are to record those.
+    retired: Vec<(Vec<u8>, TypeDigest)>,
+    /// The rows of those that get them back.
+    restored: Vec<Vec<u8>>,
+}
+
+impl MethodChanges {
+    pub(super) fn find(traffic: &mut Traffic, slot: Slot, old: &Schema, new: &Schema) -> Self {
+        let (cell, history) = (traffic.id(slot), &traffic.row(slot).methods);
+        let (is_complete, mut changes, mut kept) = (history.is_complete, Self::default(), Vec::new());
+        for ((name, types), number) in old.methods().zip(0..=u8::MAX) {
+            if history.typed_only.contains(&number) {
+                continue;
+            }
+            match new.method(name).is_some_and(|new| new.change_from(types, name).is_none()) {
+                true => kept.push(name),
+                false => changes.retired.push((layout::former_method(cell, name), digest(types))),
+            }
+        }
+        for ((name, types), number) in new.methods().zip(0..=u8::MAX) {
+            if kept.binary_search(&name).is_ok() {
+                continue;
+            }
+            let key = layout::former_method(cell, name);
+            let first = charge_for_row(traffic, cell.tenant, &key, |state| state.read(&key)).map(TypeDigest);
+            // An undescribed method can take no typed call, and its module promises nothing of its bytes.
+            let is_first = || old.method(name).is_none() && (is_complete || types.args.plain.is_none());
+            match first {
+                Some(first) if first.fits(digest(types)) => changes.restored.push(key),
+                None if is_first() => {}
+                _ => changes.typed_only.push(number),
+            }
+        }
+        changes
+    }
+
+    /// What they add to the tenant's storage.
+    pub(super) fn added_bytes(&self) -> i64 {
+        let bytes = |key: &Vec<u8>| row_bytes(key, &TypeDigest::UNDESCRIBED.0) as i64;
+        self.retired.iter().map(|(key, _)| bytes(key)).sum::<i64>() - self.restored.iter().map(bytes).sum::<i64>()
+    }
+
+    pub(super) fn apply(self, traffic: &mut Traffic, slot: Slot) {
+        for (key, first) in self.retired {
+            charge_for_row(traffic, traffic.id(slot).tenant, &key, |state| state.put(&key, &first.0));
+        }
+        self.restored.iter().for_each(|key| traffic.state.delete(key));
+        traffic.row_mut(slot).methods.typed_only = self.typed_only;
+    }
+}
+
+fn digest(Signature { args, reply, refusal, .. }: &Signature) -> TypeDigest {
+    let plain = TypeDigest::of_json(&json!([args.plain, reply.plain, refusal.plain]).to_string());
+    match args.named {
+        Some(_) => plain.with_names(&json!([args.named, reply.named, refusal.named]).to_string()),
+        None => plain,
+    }
+}
