@@ -6,8 +6,9 @@ use core::marker::PhantomData;
 use borsh::BorshSerialize;
 use tess_macros::data;
 
+use crate::describe::Fields;
 use crate::ending::tag;
-use crate::{CellId, Ends, Forward, Never, Step, Stop, Type, cell, encode, host};
+use crate::{CellId, Ends, Forward, Never, Step, Stop, cell, encode, host};
 
 /// A call not yet sent, to a handler that replies with an `R` or refuses with an `E`.
 ///
@@ -20,7 +21,7 @@ pub struct Call<'a, R, E = Never> {
     /// The line of the module's schema that has the types for which it was written.
     callee: Option<u64>,
     #[cfg(not(target_arch = "wasm32"))]
-    args_type: Option<Type>,
+    types: Option<Fields>,
     answer: PhantomData<(R, E)>,
 }
 
@@ -35,26 +36,27 @@ impl<'a, R, E> Call<'a, R, E> {
             args: encode(args),
             callee: None,
             #[cfg(not(target_arch = "wasm32"))]
-            args_type: None,
+            types: None,
             answer: PhantomData,
         }
     }
 
     #[doc(hidden)]
     #[inline(always)]
-    pub fn typed(self, callee: u64, _args_type: Type) -> Self {
+    pub fn typed(self, callee: u64, _types: Fields) -> Self {
         Self {
             callee: Some(callee),
             #[cfg(not(target_arch = "wasm32"))]
-            args_type: Some(_args_type),
+            types: Some(_types),
             ..self
         }
     }
 
-    /// The JSON of its arguments' type, without and with names, from which a client makes the digest of a typed call.
+    /// The JSON of its arguments', reply's and refusal's types, each without and with names. A client makes the digests of a
+    /// typed call from these. A call from [`Call::new`] has none.
     #[cfg(not(target_arch = "wasm32"))]
-    pub fn args_type(&self) -> Option<[alloc::string::String; 2]> {
-        self.args_type.as_ref().map(Type::json)
+    pub fn types(&self) -> Option<[[alloc::string::String; 2]; 3]> {
+        Some(self.types?.first_chunk()?.map(|(_, kind)| kind.json()))
     }
 
     /// Sends it when this handler commits, and ignores the answer.

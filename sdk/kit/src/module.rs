@@ -13,6 +13,11 @@ impl Module {
         Self::build(env::var_os("CARGO_MANIFEST_DIR").unwrap_or(".".into()))
     }
 
+    /// A module that is built already, such as that of an earlier release.
+    pub fn from_wasm(wasm: &[u8]) -> Self {
+        Self(wasm.into())
+    }
+
     /// Compiles a crate as `tess build` does, once for all tests. Cargo runs tests in their crate's folder.
     pub fn build(folder: impl AsRef<Path>) -> Self {
         static BUILT: Mutex<BTreeMap<PathBuf, Module>> = Mutex::new(BTreeMap::new());

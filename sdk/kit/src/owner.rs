@@ -39,7 +39,7 @@ impl Net {
         self.manage::<Raw>(cell, CREATE, &create).map(drop)
     }
 
-    /// Moves a cell to another module. If that module's `upgrade` refuses or fails, the old one stays.
+    /// Moves a cell to another module. The old one stays if the new one would misread the cell, or a conversion refuses or fails.
     #[track_caller]
     pub fn upgrade(&mut self, cell: CellId, module: &Module, args: &impl BorshSerialize) -> Outcome<(), Raw> {
         let upgrade = Upgrade { number: cell.number, module: self.deploy(cell, module)?, args: encode(args) };

@@ -161,12 +161,13 @@ impl<'a> Handler<'a> {
         // The module does not export a library's handlers. A step that counted on one must fail before it commits anything.
         let missing = format!("the handler `{name}` is in a library, so this module does not have it");
         let check = is_a_library().then(|| quote!(::core::assert!(false, #missing);));
-        let (callee, [args, ..]) = (self.callee(), self.described_types());
+        let (callee, [args, reply, refusal]) = (self.callee(), self.described_types());
         let method = match self.kind {
             Kind::Init | Kind::Upgrade => return quote!(),
             Kind::Call => quote! {
                 fn call(_to: ::tess_cell::CellId, #inputs) -> ::tess_cell::Call<'static, #ends::Reply, #ends::Refusal> {
-                    ::tess_cell::Call::new(_to, #name, #tuple).typed(const { #callee.id() }, const { #args })
+                    ::tess_cell::Call::new(_to, #name, #tuple)
+                        .typed(const { #callee.id() }, const { &[("args", #args), ("reply", #reply), ("refusal", #refusal)] })
                 }
             },
             Kind::Answer => quote! {

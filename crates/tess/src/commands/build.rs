@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tess_crypto::Hash;
-use tess_interface::Interface;
+use tess_interface::Schema;
 use tess_protocol::limits::MODULE_BYTES_MAX;
 
 use crate::Globals;
@@ -42,8 +42,8 @@ pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
     };
     let bytes = module.len();
     ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
-    if let Some(name) = Interface::of(&module).unwrap_or_default().ambiguous_name() {
-        bail!("two #[stored] items are named `{name}`, with different types. Take #[stored] off the old one");
+    if let Some(flaw) = Schema::of(&module).flaw {
+        bail!("the module is not valid: {flaw}");
     }
     Ok(module)
 }

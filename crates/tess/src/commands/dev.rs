@@ -25,7 +25,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         loop {
             let deployed = last_change(&args.cell.source);
             // A mistake in the source is a reason to save again, not to lose the network.
-            if let Err(error) = deploy::deploy(&args.cell, globals, true).await {
+            if let Err(error) = deploy::deploy(&args.cell, globals).await {
                 globals.output().error(&error);
             }
             globals.output().remark(format!("Watching {} for changes.", args.cell.source.display()));
