@@ -1,5 +1,10 @@
 //! What the examples and Gatehouse do not show of the kit.
 
+mod conversions;
+mod message_types;
+mod releases;
+mod stored_types;
+
 use counter::{COUNT, add};
 use tess_cell::{Call, CellId, Never};
 use tess_kit::{Failure, Module, Net, No, User};
@@ -26,7 +31,7 @@ fn an_upgrade_keeps_the_store() {
     let cell = net.create(&counter(), &());
     net.call(&ann, add::call(cell, &3)).unwrap();
 
-    net.upgrade(cell, &Module::build("../../examples/registry"), &()).unwrap();
+    net.upgrade(cell, &releases::release(r#"#[stored] const COUNT: Value<u64> = Value::new("count");"#), &()).unwrap();
 
     assert_eq!(net.call(&ann, add::call(cell, &3)), Err(No::Failed(Failure::UnknownMethod)));
     assert_eq!(net.get(cell, &COUNT), Some(3));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tess_client::Verifier;
 use tess_execution::sandbox::validate;
-use tess_interface::{Interface, Item, Type};
+use tess_interface::{Interface, Item, Plan, Schema, Type, sections};
 use tess_node::Config;
 use tess_protocol::{Addresses, Network, decode, encode};
 
@@ -39,7 +39,7 @@ pub(super) fn interface() -> Box<dyn Target> {
     let samples = texts.flat_map(|text| values.clone().map(|value| encode(&(&text, value))));
     fixed(samples.collect(), |input| {
         let Ok((text, bytes)) = decode::<(Vec<u8>, Vec<u8>)>(input) else { return false };
-        let Ok(interface) = Interface::of(&module_describing(&text)) else { return false };
+        let Ok(interface) = Interface::of(&with_section(b"\0asm\x01\0\0\0", "tess.interface", &text)) else { return false };
         let show = |shape: &Type| _ = shape.decode(&bytes).and_then(|json| shape.encode(&json));
         for item in &interface.items {
             match item {
@@ -59,10 +59,31 @@ pub(super) fn interface() -> Box<dyn Target> {
     })
 }
 
-fn module_describing(text: &[u8]) -> Vec<u8> {
-    let section = [b"\x0etess.interface", text].concat();
+/// An input is a section `tess.schema`. Upgrades are planned to and from a module that has it.
+pub(super) fn schema() -> Box<dyn Target> {
+    const LINES: &str = r#"{"kind":"map","name":"records","key":["u64",null],"value":["u16","u16"]}
+        {"kind":"conversion","name":"b","after":"a","map":"records","from":["raw","raw"],"to":["u16","u16"]}
+        {"kind":"conversion","name":"a"} {"kind":"requires","name":"b"} {"kind":"replaces","name":"old","after":"a"}"#;
+    let exports = r#"(module (func (export "upgrade:a") (export "convert:b") (export "timer:wake")))"#;
+    let (exports, probe) = (wat::parse_str(exports).expect("the module is valid"), Schema::of(&PROBE));
+    let lines = sections(&PROBE, "tess.schema").flat_map(|text| text.split(|byte| *byte == b'\n'));
+    let samples = lines.filter(|line| line.len() < 1000).chain([LINES.as_bytes()]).map(<[u8]>::to_vec);
+    fixed(samples.collect(), move |input| {
+        let schema = Schema::of(&with_section(&exports, "tess.schema", input));
+        for (old, new) in [(&probe, &schema), (&schema, &probe), (&schema, &schema)] {
+            if let Ok(plan) = Plan::new(old, "old", new) {
+                plan.obstacles().chain(plan.leftovers()).for_each(drop);
+                (0..plan.conversions.len()).for_each(|index| drop(plan.unconverted_at(index)));
+            }
+        }
+        schema.flaw.is_none()
+    })
+}
+
+fn with_section(module: &[u8], name: &str, text: &[u8]) -> Vec<u8> {
+    let section = [&[name.len() as u8], name.as_bytes(), text].concat();
     let length = [0, 7, 14].map(|shift| (section.len() >> shift) as u8 | 0x80);
-    [&b"\0asm\x01\0\0\0\0"[..], &length, &[0], &section].concat()
+    [module, &[0], &length, &[0], &section].concat()
 }
 
 pub(super) fn network_file() -> Box<dyn Target> {

@@ -18,6 +18,7 @@ pub const SUBJECTS: &[Subject] = &[
     Subject { name: "checkpoint", target: disk::checkpoint },
     Subject { name: "snapshot-response", target: trie::snapshot_response },
     Subject { name: "interface", target: documents::interface },
+    Subject { name: "schema", target: documents::schema },
     Subject { name: "config", target: documents::config },
     Subject { name: "network-file", target: documents::network_file },
     Subject { name: "log", target: disk::log },

@@ -2,7 +2,16 @@
 
 #![no_std]
 
+use gatehouse_house::Terms;
 use tess_cell::prelude::*;
+
+// A section's items, so that it can take a section's place.
+#[stored]
+pub const TERMS: Value<Terms> = gatehouse_house::TERMS;
+#[stored]
+pub const PAGES: Map<u32, Raw> = Map::new("chart");
+#[stored]
+pub const UNUSED: Map<u32, Raw> = Map::new("unused");
 
 #[call]
 fn relay(to: CellId, method: String, args: Raw) -> Step<Raw, Raw> {

@@ -1,0 +1,77 @@
+//! Modules that are built from a few lines of source, as the releases of one cell.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use borsh::BorshSerialize;
+use tess_cell::{Call, CellId, Data};
+use tess_kit::{Failure, Module, Net, No, Outcome, User};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// The source may use the crate `library`. All tests take turns in one folder, so that the SDK is compiled once.
+pub(crate) fn try_build(library: &str, source: &str) -> Result<Vec<u8>, String> {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("releases");
+    fs::create_dir_all(&folder).unwrap();
+    let lock = File::create(folder.join("lock")).unwrap();
+    lock.lock().unwrap();
+    for (path, name, more, source) in
+        [(".", "release", "library.path = 'library'\n[workspace]", source), ("library", "library", "", library)]
+    {
+        let manifest = format!(
+            "[package]\nname = '{name}'\nedition = '2024'\n[dependencies]\ntess-cell.path = '{ROOT}/sdk/cell'\n{more}"
+        );
+        let head = "#![no_std] extern crate alloc; use alloc::collections::*; use tess_cell::prelude::*;";
+        fs::create_dir_all(folder.join(path).join("src")).unwrap();
+        fs::write(folder.join(path).join("Cargo.toml"), manifest).unwrap();
+        fs::write(folder.join(path).join("src/lib.rs"), format!("{head}\n{source}")).unwrap();
+    }
+    fs::copy(format!("{ROOT}/Cargo.lock"), folder.join("Cargo.lock")).unwrap();
+    tess_build::build_cell(folder).map_err(|error| format!("{error:#}"))
+}
+
+pub(crate) fn with_library(library: &str, source: &str) -> Module {
+    Module::from_wasm(&try_build(library, source).unwrap_or_else(|error| panic!("{error}")))
+}
+
+pub(crate) fn release(source: &str) -> Module {
+    with_library("", source)
+}
+
+/// The module as an SDK without these sections would have built it, and its hash.
+pub(crate) fn older_release(source: &str, sections: &[&str]) -> (Module, String) {
+    let mut wasm = try_build("", source).unwrap();
+    for section in sections {
+        let at = wasm.windows(section.len()).position(|it| it == section.as_bytes()).unwrap();
+        wasm[at] = b'l';
+    }
+    (Module::from_wasm(&wasm), tess_crypto::Hash::of(&wasm).to_string())
+}
+
+/// A net with one cell of that module.
+pub(crate) fn start(module: &Module) -> (Net, CellId) {
+    let mut net = Net::with_subnets(2);
+    let cell = net.create(module, &());
+    (net, cell)
+}
+
+/// A call that names no types.
+pub(crate) fn try_call<R: Data>(net: &mut Net, cell: CellId, method: &str, args: impl BorshSerialize) -> Outcome<R, ()> {
+    net.call(&User::named("ann"), Call::new(cell, method, &args))
+}
+
+#[track_caller]
+pub(crate) fn call(net: &mut Net, cell: CellId, method: &str, args: impl BorshSerialize) {
+    try_call::<()>(net, cell, method, args).unwrap();
+}
+
+#[track_caller]
+pub(crate) fn ask(net: &mut Net, cell: CellId, method: &str) -> u64 {
+    try_call(net, cell, method, ()).unwrap()
+}
+
+#[track_caller]
+pub(crate) fn assert_refused(net: &mut Net, cell: CellId, module: &Module, words: &str) {
+    let outcome = net.upgrade(cell, module, &());
+    assert!(matches!(&outcome, Err(No::Failed(Failure::Invalid(why))) if why.contains(words)), "{outcome:?}");
+}
