@@ -8,8 +8,8 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME,
-    Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
+    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules,
+    REALIGN, RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
@@ -160,7 +160,8 @@ impl Manager {
 
     /// Fails as the first of these upgrades would that cannot be made now. It changes no cell.
     pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
-        self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop).await
+        self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop)
+            .await
     }
 
     /// With `None`, any key may call the tenant's cells on this subnet.

@@ -72,7 +72,9 @@ impl Claim {
             }
             (Self::CellCall { args, .. }, _) => require(fits(types.args.digest(input, gas), args)),
             (Self::Answer { context: saved, answer: named }, Entry::Answer { context, answer, .. }) => {
-                require(saved.is_none_or(|saved| fits(types.args.digest(context, gas), saved)))?;
+                if saved.is_some_and(|saved| !fits(types.args.digest(context, gas), saved)) {
+                    return Err(Mismatch::Fails(Failure::other_context()));
+                }
                 let (awaited, value) = match answer {
                     sandbox::Answer::Replied(reply) => (&types.awaited[0], reply),
                     sandbox::Answer::Refused(refusal) => (&types.awaited[1], refusal),

@@ -102,10 +102,18 @@ impl Failure {
         )
     }
 
+    /// Rule `types.messages`. Only a subnet that was restored from a backup can be sent such an answer.
+    pub fn other_context() -> Self {
+        Self::Trapped(
+            "the context saved with the call is not of the type that its answer handler takes".into(),
+        )
+    }
+
     /// Rule `types.untyped`.
     pub fn needs_types() -> Self {
         Self::Invalid(
-            "the call did not run: it names no types, and the method may have had others. Make a typed call".into(),
+            "the call did not run: it names no types, and the method may have had others. Make a typed call"
+                .into(),
         )
     }
 }

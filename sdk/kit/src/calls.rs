@@ -63,7 +63,8 @@ impl Net {
             None => signed,
         };
         self.endings.remove(&signed.id());
-        let pending = Pending { call: signed.id(), types: types.map(|[_, rest @ ..]| rest), outcome: PhantomData };
+        let pending =
+            Pending { call: signed.id(), types: types.map(|[_, rest @ ..]| rest), outcome: PhantomData };
         self.subnet(to.subnet).calls.push(signed);
         pending
     }
@@ -92,7 +93,9 @@ impl Net {
         Some(match self.endings.get(&pending.call)? {
             Ok(Verdict::Accepted) => return None,
             Ok(Verdict::Replied(reply)) => Ok(read(reply, reply_type).expect("the reply has another type")),
-            Ok(Verdict::Refused(why)) => Err(No::Refused(read(why, refusal_type).expect("the refusal has another type"))),
+            Ok(Verdict::Refused(why)) => {
+                Err(No::Refused(read(why, refusal_type).expect("the refusal has another type")))
+            }
             Ok(Verdict::Failed(failure)) => Err(No::Failed(failure.clone())),
             Err(rejection) => Err(No::TurnedAway(rejection.clone())),
         })

@@ -51,7 +51,8 @@ impl MethodChanges {
     /// What they add to the tenant's storage.
     pub(super) fn added_bytes(&self) -> i64 {
         let bytes = |key: &Vec<u8>| row_bytes(key, &TypeDigest::UNDESCRIBED.0) as i64;
-        self.retired.iter().map(|(key, _)| bytes(key)).sum::<i64>() - self.restored.iter().map(bytes).sum::<i64>()
+        self.retired.iter().map(|(key, _)| bytes(key)).sum::<i64>()
+            - self.restored.iter().map(bytes).sum::<i64>()
     }
 
     pub(super) fn apply(self, traffic: &mut Traffic, slot: Slot) {

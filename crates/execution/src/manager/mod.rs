@@ -8,8 +8,8 @@ mod upgrade;
 use borsh::BorshDeserialize;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME, SET_PASS_POLICY,
-    SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
+    ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
+    SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{Failure, SignedCall, TenantId, decode};
 use tess_routing::{Answer, Body, Slot, WayBack};

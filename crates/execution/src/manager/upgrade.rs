@@ -104,7 +104,8 @@ impl Upgrading<'_, '_> {
             answer = if let Some(rows) = rows {
                 self.convert_rows(name, &rows.item)?
             } else {
-                let args = if taker.is_some_and(|it| it.name == *name) { std::mem::take(&mut args) } else { &[] };
+                let args =
+                    if taker.is_some_and(|it| it.name == *name) { std::mem::take(&mut args) } else { &[] };
                 self.invoke(Entry::Conversion(name), args, Fence::Items(plan.unconverted_at(index)))?
             };
             if !matches!(answer, Answer::Replied(_)) {
@@ -121,14 +122,19 @@ impl Upgrading<'_, '_> {
         Ok(answer)
     }
 
-    fn require_none<'a>(&mut self, obstacles: impl Iterator<Item = (Obstacle<'a>, String)>) -> Result<(), Failure> {
+    fn require_none<'a>(
+        &mut self,
+        obstacles: impl Iterator<Item = (Obstacle<'a>, String)>,
+    ) -> Result<(), Failure> {
         let cell = self.runner.traffic().id(self.slot);
         for (obstacle, why) in obstacles {
             let is_there = match obstacle {
                 Obstacle::Rows(item) => self.next_row(item, item.as_bytes())?.is_some(),
                 Obstacle::Timers(handler) => {
                     let key = layout::timer_count(cell, handler);
-                    charge_for_row(self.runner.traffic(), cell.tenant, &key, |state| state.get(&key).is_some())
+                    charge_for_row(self.runner.traffic(), cell.tenant, &key, |state| {
+                        state.get(&key).is_some()
+                    })
                 }
                 Obstacle::UnansweredCalls => self.runner.traffic().awaits_answers(self.slot),
             };
@@ -144,7 +150,8 @@ impl Upgrading<'_, '_> {
     fn convert_rows(&mut self, handler: &str, item: &str) -> Result<Answer, Failure> {
         let mut from = item.as_bytes().to_vec();
         while let Some((key, old)) = self.next_row(item, &from)? {
-            let answer = self.invoke(Entry::Row { handler, key: &key[item.len()..] }, &old, Fence::Everything)?;
+            let answer =
+                self.invoke(Entry::Row { handler, key: &key[item.len()..] }, &old, Fence::Everything)?;
             let Answer::Replied(new) = answer else { return Ok(answer) };
             self.runner.host().put(&key, &new)?;
             let levels = self.runner.host().last_access().levels;
@@ -178,13 +185,19 @@ impl Upgrading<'_, '_> {
         self.gas += gas;
         match (self.runner.world().lower_fence(), entry) {
             (false, _) => Ok(self.answer_to_the_owner(ending)),
-            (true, Entry::Row { .. }) => Err(refused(cell, &format!(
-                "{entry} uses the store, a call or a timer, but may see only its own row.\nDo the rest in an #[upgrade] handler"
-            ))),
-            (true, _) => Err(refused(cell, &format!(
-                "{entry} uses an item to which a later conversion has yet to give its present type.\n\
+            (true, Entry::Row { .. }) => Err(refused(
+                cell,
+                &format!(
+                    "{entry} uses the store, a call or a timer, but may see only its own row.\nDo the rest in an #[upgrade] handler"
+                ),
+            )),
+            (true, _) => Err(refused(
+                cell,
+                &format!(
+                    "{entry} uses an item to which a later conversion has yet to give its present type.\n\
                  First deploy a release from before that conversion"
-            ))),
+                ),
+            )),
         }
     }
 

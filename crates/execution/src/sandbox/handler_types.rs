@@ -60,7 +60,11 @@ impl Types {
         };
         Self {
             handlers: outline.handlers.iter().zip(client_digests(wasm, outline)).map(types).collect(),
-            callees: schema.callees.iter().map(|(id, types)| (*id, types.each_ref().map(ValueType::new))).collect(),
+            callees: schema
+                .callees
+                .iter()
+                .map(|(id, types)| (*id, types.each_ref().map(ValueType::new)))
+                .collect(),
         }
     }
 }

@@ -17,9 +17,16 @@ pub enum Entry<'a> {
     /// An `upgrade` handler that runs once in a cell's life.
     Conversion(&'a str),
     /// The conversion of one row, whose key is given without its map's prefix.
-    Row { handler: &'a str, key: &'a [u8] },
+    Row {
+        handler: &'a str,
+        key: &'a [u8],
+    },
     Call(&'a str),
-    Answer { handler: &'a str, context: &'a [u8], answer: Answer<'a> },
+    Answer {
+        handler: &'a str,
+        context: &'a [u8],
+        answer: Answer<'a>,
+    },
     Timer(&'a str),
 }
 

@@ -317,7 +317,11 @@ impl Survey<'_> {
         let is_handler = self.is_function(self.types.entity_type_from_export(&export), &[], &[I64]);
         let (kind, name) = match export.name.split_once(':') {
             // Before version 10 these names meant nothing, so a stored module may use them for anything.
-            Some((kind @ ("upgrade" | "convert"), name)) if is_handler && (1..=NAME_BYTES_MAX).contains(&name.len()) => (kind, name),
+            Some((kind @ ("upgrade" | "convert"), name))
+                if is_handler && (1..=NAME_BYTES_MAX).contains(&name.len()) =>
+            {
+                (kind, name)
+            }
             Some((kind @ ("call" | "answer" | "timer"), name)) => (kind, name),
             None if matches!(export.name, "init" | "upgrade") => (export.name, ""),
             _ => return Ok(()),

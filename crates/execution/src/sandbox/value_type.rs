@@ -100,10 +100,15 @@ impl Layout {
                 (b'a', inner.repeated(*len))
             }
             Type::Tuple(members) => (b't', Self::row(members.iter().map(|it| ("", it)), text, has_enum)),
-            Type::Struct(fields) => (b'c', Self::row(fields.iter().map(|it| (&*it.0, &it.1)), text, has_enum)),
+            Type::Struct(fields) => {
+                (b'c', Self::row(fields.iter().map(|it| (&*it.0, &it.1)), text, has_enum))
+            }
             Type::Enum(variants) => {
                 *has_enum |= !variants.is_empty();
-                (b'e', Self::Enum(variants.iter().map(|(name, kind)| outline(name, kind, has_enum)).collect()))
+                (
+                    b'e',
+                    Self::Enum(variants.iter().map(|(name, kind)| outline(name, kind, has_enum)).collect()),
+                )
             }
         };
         text.push(tag);
@@ -131,7 +136,11 @@ impl Layout {
         }
     }
 
-    fn row<'a>(members: impl Iterator<Item = (&'a str, &'a Type)>, text: &mut Vec<u8>, has_enum: &mut bool) -> Self {
+    fn row<'a>(
+        members: impl Iterator<Item = (&'a str, &'a Type)>,
+        text: &mut Vec<u8>,
+        has_enum: &mut bool,
+    ) -> Self {
         let mut parts = Vec::new();
         text.push(b'(');
         for (name, kind) in members {
@@ -220,7 +229,8 @@ mod tests {
     /// It would never end if empty members were walked one by one.
     #[test]
     fn a_variant_is_found_behind_any_number_of_empty_members() {
-        let empty = r#"{"array":[{"tuple":[{"array":[{"enum":[["A","u8"]]},0]},{"tuple":[]}]},999999999999]}"#;
+        let empty =
+            r#"{"array":[{"tuple":[{"array":[{"enum":[["A","u8"]]},0]},{"tuple":[]}]},999999999999]}"#;
         let kind = format!(r#"{{"tuple":[{{"list":{empty}}},{{"enum":[["A","u8"],["B","u8"]]}}]}}"#);
         assert_ne!(digest(&kind, &[255, 255, 255, 255, 0, 0]), digest(&kind, &[255, 255, 255, 255, 1, 0]));
     }

@@ -2,7 +2,7 @@
 
 use probe::{Op, script};
 use tess_crypto::Hash;
-use tess_protocol::manager::{DEPLOY, UPGRADE, Upgrade};
+use tess_protocol::manager::{CREATE, Create, DEPLOY, UPGRADE, Upgrade};
 use tess_protocol::*;
 
 use crate::net::*;
@@ -49,6 +49,23 @@ fn upgrade(net: &mut Net, cell: CellId, wasm: &[u8]) {
     assert_eq!(net.manage(manager(0, SHOP), UPGRADE, &encode(&upgrade)), replied(&()));
 }
 
+fn create(net: &mut Net, wasm: &[u8]) -> CellId {
+    net.manage(manager(0, SHOP), DEPLOY, wasm);
+    let create = Create { number: 1, name: None, module: Hash::of(wasm), args: Vec::new() };
+    assert_eq!(net.manage(manager(0, SHOP), CREATE, &encode(&create)), replied(&()));
+    CellId { number: 1, ..manager(0, SHOP) }
+}
+
+/// Gives the cell a module that no upgrade could give it now, as restoring its subnet from a backup may.
+fn restore_with(net: &mut Net, cell: CellId, wasm: &[u8]) {
+    net.manage(manager(0, SHOP), DEPLOY, wasm);
+    let host = &mut net.subnets[0];
+    let mut row = host.state.get(&keys::cell(cell)).unwrap().to_vec();
+    row[8..40].copy_from_slice(&Hash::of(wasm).0);
+    host.state.put(&keys::cell(cell), &row);
+    host.twin = None;
+}
+
 #[test]
 fn a_reply_or_refusal_starts_with_its_type() {
     let mut net = Net::of(1);
@@ -65,12 +82,13 @@ fn a_reply_or_refusal_starts_with_its_type() {
 fn a_call_is_not_run_by_a_module_that_takes_other_arguments_or_does_not_say() {
     let (mut undescribed, at) = (PROBE.clone(), after(&["tess.interface"]));
     undescribed[at - 1] = b'x';
-    let unreadable = redescribed("add", r#""args":"#, r#""args"]"#);
+    // Only a module without a schema may be deployed so.
+    let mut unreadable = redescribed("add", r#""args":"#, r#""args"]"#);
+    unreadable[after(&["tess.schema"]) - 1] = b'x';
     let renamed = redescribed("add", r#"["n""#, r#"["m""#);
     for wasm in [redescribed("add", "u64", "i64"), renamed, undescribed, unreadable] {
         let mut net = Net::of(1);
-        let [cell] = net.probes([0]);
-        upgrade(&mut net, cell, &wasm);
+        let cell = create(&mut net, &wasm);
 
         let call = add(&mut net, cell, 0);
         net.settle();
@@ -95,8 +113,7 @@ fn the_names_of_types_are_compared_if_both_the_call_and_the_module_have_them() {
         (&nameless, TypeDigest::of_json(other).with_names(N), false),
     ] {
         let mut net = Net::of(1);
-        let [cell] = net.probes([0]);
-        upgrade(&mut net, cell, wasm);
+        let cell = create(&mut net, wasm);
 
         let call = net.submit(&sign(&net, cell, 0, "add", &encode(&5u64), args_type));
         net.settle();
@@ -136,16 +153,16 @@ fn an_upgrade_that_keeps_the_arguments_fails_no_call() {
     assert_eq!(net.verdict(call), Verdict::Replied(typed(r#""u64""#, &encode(&5u64))));
 }
 
-/// The answer handler must run whatever its types are, or the chain would be left half done.
+/// The answer handler must run whatever it replies with, or the chain would be left half done.
 #[test]
-fn a_chain_that_ends_between_an_upgrade_and_its_undoing_says_which_type_ended_it() {
+fn a_chain_that_ends_in_another_module_than_it_began_in_says_which_type_ended_it() {
     let mut net = Net::of(2);
     let [cell, far] = net.probes([0, 1]);
     net.cut_off.insert(1);
     let call = run(&mut net, cell, &[Op::Forward(ask(far, &[Op::Add(5)], 9))]);
     net.block(0);
 
-    upgrade(&mut net, cell, &redescribed("answered", r#""reply":"raw""#, r#""reply":"i64""#));
+    restore_with(&mut net, cell, &redescribed("answered", r#""reply":"raw""#, r#""reply":"i64""#));
     net.cut_off.clear();
     net.settle();
     upgrade(&mut net, cell, &PROBE);
@@ -153,6 +170,21 @@ fn a_chain_that_ends_between_an_upgrade_and_its_undoing_says_which_type_ended_it
     let digest = TypeDigest::of_json(r#""i64""#).with_names(r#""raw""#);
     assert_eq!(net.verdict(call), Verdict::Replied([&digest.0[..], &encode(&5u64)].concat()));
     assert_eq!(net.tags(cell), [9]);
+}
+
+#[test]
+fn a_context_is_not_given_to_an_answer_handler_that_takes_another_type() {
+    let mut net = Net::of(2);
+    let [cell, far] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+    let call = run(&mut net, cell, &[Op::Forward(ask(far, &[], 9))]);
+    net.block(0);
+
+    restore_with(&mut net, cell, &redescribed("answered", "u64", "i64"));
+    net.cut_off.clear();
+    net.settle();
+
+    assert_eq!((net.verdict(call), net.tags(cell)), (Verdict::Failed(Failure::other_context()), vec![]));
 }
 
 #[test]

@@ -64,9 +64,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
                  Leave --subnet out to upgrade it, or give a new cell another --name",
                 cell.subnet
             );
-            deployment
-                .upgrade(cell, &args.upgrade, args.all)
-                .await
+            deployment.upgrade(cell, &args.upgrade, args.all).await
         }
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
@@ -174,7 +172,8 @@ impl Deployment<'_> {
             outcome => outcome?,
         };
         let others = if all { format!(", and {}", count(upgraded - 1, "other")) } else { String::new() };
-        let conversions = Vec::from_iter(plan.conversions.iter().map(|it| format!("`{}`", it.name))).join(", ");
+        let conversions =
+            Vec::from_iter(plan.conversions.iter().map(|it| format!("`{}`", it.name))).join(", ");
         let converted = if conversions.is_empty() { String::new() } else { format!(" Ran {conversions}.") };
         let text = format!("Upgraded {}, cell {cell}{others}.{converted}", self.name);
         let warnings = changed_methods(&before, &after);

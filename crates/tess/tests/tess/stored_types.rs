@@ -1,12 +1,14 @@
-//! Upgrades that change the types of what a cell has written.
+//! `tess` and upgrades that change types. The kit's tests have the replicas' rules for those, case by case.
 
 use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
-use probe::{Op, script};
 use serde_json::json;
 use tess_cluster::Options;
+use tess_crypto::Hash;
+use tess_protocol::encode;
+use tess_protocol::manager::Upgrade;
 
 use crate::desk::{Desk, signal};
 use crate::net::{Net, PROBE, room};
@@ -15,229 +17,99 @@ use crate::site::{Site, options};
 const ACCOUNT: &str =
     r#"{"kind":"value","name":"account","value":{"struct":[["balance","u64"],["debt","u64"]]}}"#;
 const SEATS: &str = r#"{"kind":"map","name":"seats","key":"u16","value":{"enum":[["Free",{"tuple":[]}]]}}"#;
-const TIMER: &str = r#"{"kind":"timer","name":"due","args":{"struct":[["n","u64"]]},"reply":{"tuple":[]},"refusal":{"enum":[]}}"#;
-const UPGRADE: &str =
-    r#"{"kind":"upgrade","name":"convert","args":{"struct":[]},"reply":{"tuple":[]},"refusal":{"enum":[]}}"#;
 
 /// Writes `bank.wasm`, which has no code and these lines for its interface.
 fn write(desk: &Desk, lines: &[&str]) {
-    write_with_kept(desk, lines, &[]);
-}
-
-fn write_with_kept(desk: &Desk, lines: &[&str], kept: &[&str]) {
-    let (interface, kept) = (lines.concat(), kept.concat());
+    let interface = lines.concat();
     let text = format!(
-        r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 0)) (@custom "tess.interface" {interface:?}) (@custom "tess.kept" {kept:?}))"#
+        r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 0)) (@custom "tess.interface" {interface:?}))"#
     );
     fs::write(desk.path("bank.wasm"), wat::parse_str(text).unwrap()).unwrap();
 }
 
-#[tokio::test]
-async fn an_upgrade_that_would_misread_what_was_written_is_refused_unless_it_converts_or_is_forced() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[ACCOUNT, SEATS, TIMER]);
-    desk.json("deploy bank.wasm");
-
-    let swapped = ACCOUNT.replace("balance", "?").replace("debt", "balance").replace('?', "debt");
-    let longer = ACCOUNT.replace("]]", r#"],["frozen","bool"]]"#);
-    let variant_first = SEATS.replace("[[", r#"[["Held","u8"],["#);
-    for (lines, reason) in [
-        (
-            &[&swapped, SEATS, TIMER][..],
-            "was {balance: u64, debt: u64}, and is now {debt: u64, balance: u64}",
-        ),
-        (&[&longer, SEATS, TIMER], "frozen: bool"),
-        (&[SEATS, TIMER], "the value `account` is gone"),
-        (&[ACCOUNT, &SEATS.replace("u16", "u32"), TIMER], "the key of `seats` was u16"),
-        (&[ACCOUNT, &variant_first, TIMER], "the map `seats` was Free"),
-        (&[ACCOUNT, SEATS, &TIMER.replace("u64", "i64"), UPGRADE], "the timer `due` was {n: u64}"),
-    ] {
-        write(&desk, lines);
-        desk.expect("deploy bank.wasm", 1, reason);
-    }
-    write(&desk, &[ACCOUNT, SEATS, TIMER]);
-    assert_eq!(desk.json("deploy bank.wasm")["action"], "unchanged");
-
-    let variant_last = SEATS.replace("]]}}", r#"],["Held","u8"]]}}"#);
-    write(&desk, &[ACCOUNT, &variant_last, TIMER]);
-    assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
-    write(&desk, &[&swapped, &variant_last, TIMER, UPGRADE]);
-    assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
-    write(&desk, &[ACCOUNT]);
-    assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
+fn hash_of(desk: &Desk, name: &str) -> Hash {
+    Hash::of(&fs::read(desk.path(&format!("{name}.wasm"))).unwrap())
 }
 
-/// Bug 187.
+/// Bug 218. Of the three cells only the second has data, and it is neither the first nor the last to be upgraded.
 #[tokio::test]
-async fn an_upgrade_handler_that_was_left_in_the_source_neither_runs_again_nor_excuses_a_change() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let signed = ACCOUNT.replace("u64", "i64");
-    write(&desk, &[ACCOUNT, UPGRADE]);
-    desk.json("deploy bank.wasm");
-
-    for lines in [&[ACCOUNT, SEATS, UPGRADE][..], &[&signed, UPGRADE]] {
-        write(&desk, lines);
-        desk.expect("deploy bank.wasm", 1, "`convert` would convert the store of bank again");
-    }
-
-    write(&desk, &[&signed, &UPGRADE.replace("convert", "make_signed")]);
-    let warnings = desk.json("deploy bank.wasm")["warnings"].to_string();
-    assert!(warnings.contains("must convert: the value `account` was"), "{warnings}");
-
-    let recurring = UPGRADE.replace("convert", "on_every_upgrade");
-    for lines in [&[&signed, &*recurring][..], &[&signed, SEATS, &recurring]] {
-        write(&desk, lines);
-        assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
-    }
-    write(&desk, &[ACCOUNT, SEATS, &recurring]);
-    desk.expect("deploy bank.wasm", 1, "the value `account` was");
-}
-
-/// Bug 187.
-#[tokio::test]
-async fn nor_does_it_run_again_when_a_cell_goes_back_to_its_module() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    for lines in [&[ACCOUNT][..], &[ACCOUNT, UPGRADE], &[ACCOUNT]] {
-        write(&desk, lines);
-        desk.json("deploy bank.wasm");
-    }
-
-    write(&desk, &[ACCOUNT, UPGRADE]);
-
-    assert_ne!(desk.run("deploy bank.wasm").0, 0, "it would convert the store a second time");
-    assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
-}
-
-/// Bug 187. The newer cell has never left the module with the handler.
-#[tokio::test]
-async fn nor_does_it_run_in_a_newer_cell_when_all_are_to_go_back() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    for lines in [&[ACCOUNT][..], &[ACCOUNT, UPGRADE], &[ACCOUNT, SEATS]] {
-        write(&desk, lines);
-        desk.json("deploy bank.wasm");
-    }
-    desk.json("deploy bank.wasm --name newer");
-
-    write(&desk, &[ACCOUNT, UPGRADE]);
-    assert_ne!(desk.run("deploy bank.wasm --all").0, 0);
-
-    write(&desk, &[ACCOUNT, SEATS]);
-    assert_eq!(desk.json("deploy bank.wasm --name newer")["action"], "unchanged");
-}
-
-/// Bug 187. The module that goes back is built anew, and so has another hash.
-#[tokio::test]
-async fn nor_does_it_run_in_a_cell_that_is_past_it_but_it_does_in_one_that_is_behind() {
+async fn fields_change_places_only_by_a_conversion_whichever_client_asks_and_for_all_cells_or_none() {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --subnets 2 --nodes 1");
-    let deploy = |lines: &[&str], cell: &str| {
-        write(&desk, lines);
-        desk.run(&format!("deploy bank.wasm --name {cell}"))
-    };
-    let assert_refused = |cell: &str| {
-        let (code, said) = deploy(&[SEATS, UPGRADE, ACCOUNT], cell);
-        assert!(code == 1 && said.contains("`convert` would convert the store again"), "{cell}: {said}");
-    };
-    for lines in [&[ACCOUNT][..], &[ACCOUNT, UPGRADE], &[ACCOUNT, SEATS]] {
-        assert_eq!(deploy(lines, "first").0, 0);
+    let account = "#[data] pub struct Account { pub balance: u64, pub debt: u64 }";
+    let rest = r#"#[stored] const A: Value<Account> = Value::new("account");
+        #[call] fn set(balance: u64, debt: u64) { A.set(&Account { balance, debt }) }"#;
+    let swapped = format!("#[data] struct Account {{ debt: u64, balance: u64 }} {rest}");
+    let conversions = "#[convert(A)] fn swap(old: v1::Account) -> Account { Account { balance: old.balance, debt: old.debt } }
+        #[upgrade(after = swap)] fn lend(debt: u64) { if let Some(old) = A.get() { set(old.balance, debt) } }";
+    let converting = format!("{swapped} mod v1 {{ use super::data; {account} }} {conversions}");
+    build(&desk, "bank", &format!("{account} {rest}"));
+    build(&desk, "swapped", &swapped);
+    build(&desk, "converting", &converting);
+    build(&desk, "later", &format!("{converting} #[call] fn later() {{}}"));
+    for cell in ["bank", "empty", "used --subnet 1"] {
+        desk.json(&format!("deploy bank.wasm --name {cell}"));
     }
-    assert_eq!([deploy(&[ACCOUNT], "behind").0, deploy(&[ACCOUNT, SEATS], "newer --subnet 1").0], [0, 0]);
+    desk.json("call used set 490 0");
 
-    assert_refused("first");
-    assert_refused("newer");
-    assert_eq!(deploy(&[ACCOUNT, SEATS, TIMER], "first").0, 0);
-    assert_refused("newer");
-    assert_eq!(deploy(&[ACCOUNT, SEATS, &SEATS.replace("seats", "rows")], "newer").0, 0);
-    assert_refused("newer");
-    assert_eq!(deploy(&[ACCOUNT, SEATS, &SEATS.replace("seats", "rows")], "newest").0, 0);
-    assert_refused("newest");
+    desk.expect(
+        "deploy swapped.wasm --name bank --all",
+        3,
+        "cell 1.1.1 cannot take the new module: the value `account` was",
+    );
+    let upgrade = Upgrade { number: 1, module: hash_of(&desk, "swapped"), args: Vec::new() };
+    desk.expect(
+        &format!("call 1.1.0 upgrade --hex {}", hex::encode(encode(&upgrade))),
+        3,
+        "#[convert(ITEM)]",
+    );
 
-    assert_eq!(deploy(&[ACCOUNT, UPGRADE], "behind").0, 0);
+    desk.expect("deploy converting.wasm --name bank --all", 1, "`debt` is missing");
+    desk.expect(
+        "deploy converting.wasm --name bank --all --upgrade 7",
+        0,
+        "and 2 others. Ran `swap`, `lend`.",
+    );
+    desk.json("deploy later.wasm --name used");
+    desk.expect("deploy bank.wasm --name used", 1, "has had the conversion `swap`");
+    assert_eq!(desk.json("read used account")["value"], json!({ "balance": 490, "debt": 7 }));
 }
 
-/// Bug 187, which is open for this case. The cell is created under the release after the conversion, which no cell has had.
-#[tokio::test]
-#[should_panic(expected = "Upgraded bank")]
-async fn nor_in_one_that_is_past_it_though_no_cell_has_gone_that_way() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[ACCOUNT]);
-    desk.json("deploy bank.wasm");
-
-    write(&desk, &[ACCOUNT, UPGRADE]);
-
-    desk.expect("deploy bank.wasm", 1, "would convert the store again");
-}
-
-/// Bug 144. The handler need not have removed the old bytes.
-#[tokio::test]
-async fn a_stored_item_may_not_get_its_name_back_with_another_type() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    for lines in [&[ACCOUNT, SEATS][..], &[UPGRADE]] {
-        write(&desk, lines);
-        desk.json("deploy bank.wasm");
-    }
-
-    write(&desk, &[&ACCOUNT.replace("u64", "i64")]);
-
-    desk.expect("deploy bank.wasm", 1, "the value `account` was");
-    write(&desk, &[ACCOUNT]);
-    desk.json("deploy bank.wasm");
-    write(&desk, &[ACCOUNT, &SEATS.replace("u16", "u32"), &UPGRADE.replace("convert", "other")]);
-    let warnings = desk.json("deploy bank.wasm")["warnings"].to_string();
-    assert!(warnings.contains("must convert or remove: the key of `seats` was"), "{warnings}");
-}
-
-/// Bug 187.
-#[tokio::test]
-async fn a_handler_for_every_upgrade_excuses_no_change_even_where_it_is_new() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[ACCOUNT, UPGRADE]);
-    desk.json("deploy bank.wasm");
-
-    write(&desk, &[&ACCOUNT.replace("u64", "i64"), &UPGRADE.replace("convert", "on_every_upgrade")]);
-
-    desk.expect("deploy bank.wasm", 1, "the value `account` was");
-}
-
-/// Upgrades the counter to a probe that describes its count, and the reply of `run` and its answer handler, as of this type. The upgrade adds 1.
-fn redescribe(desk: &Desk, kind: &str) {
+/// Offers the counter a probe that describes the reply of `run` and of its answer handler as of this type.
+fn redescribe(desk: &Desk, kind: &str, code: i32) {
     let mut wasm = PROBE.clone();
-    for (item, role) in [
-        (r#""name":"count""#, r#""value":""#),
-        (r#""name":"run""#, r#""reply":""#),
-        (r#""name":"answered""#, r#""reply":""#),
-    ] {
+    for handler in [r#""name":"run""#, r#""name":"answered""#] {
         let after = |from: usize, text: &str| {
             from + wasm[from..].windows(text.len()).position(|it| it == text.as_bytes()).unwrap() + text.len()
         };
-        let at = after(after(after(0, "tess.interface"), item), role);
+        let at = after(after(after(0, "tess.interface"), handler), r#""reply":""#);
         wasm[at..at + 3].copy_from_slice(kind.as_bytes());
     }
     fs::write(desk.path("next.wasm"), wasm).unwrap();
-    desk.json(&format!(
-        r#"deploy next.wasm --name counter --force --upgrade "{}""#,
-        hex::encode(script(&[Op::Add(1)]))
-    ));
+    desk.expect("deploy next.wasm --name counter", code, "the reply of");
 }
 
 /// Bug 144. The count is described as a float whenever it is odd.
 #[tokio::test]
 async fn a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height() {
     let site = Site::with_counter(Options { nodes: 1, rtt: Duration::from_millis(100), ..options() }).await;
-    site.add(0);
-    let desk: &Desk = &site;
+    let (desk, mut conversions): (&Desk, _) = (&site, String::new());
+    for release in 0..=6 {
+        let kind = ["u64", "f64"][release % 2];
+        let item = format!(r#"#[stored] const COUNT: Value<{kind}> = Value::new("count");"#);
+        let source = format!("{item} #[init] fn open() {{ COUNT.set(&Default::default()) }} {conversions}");
+        build(desk, &format!("v{release}"), &source);
+        let after = if release == 0 { String::new() } else { format!("after = step{}", release - 1) };
+        let step =
+            ["(old: u64) -> f64 { f64::from_bits(old + 1) }", "(old: f64) -> u64 { old.to_bits() + 1 }"];
+        conversions += &format!("#[convert(COUNT, {after})] fn step{release}{}", step[release % 2]);
+    }
+    let deploy = |release| drop(desk.json(&format!("deploy v{release}.wasm --name tally")));
+    deploy(0);
 
     thread::scope(|threads| {
-        let upgrades =
-            threads.spawn(|| ["f64", "u64"].repeat(3).iter().for_each(|kind| redescribe(desk, kind)));
-        let read = || desk.json("read counter count")["value"].take();
+        let upgrades = threads.spawn(|| (1..=6).for_each(deploy));
+        let read = || desk.json("read tally count")["value"].take();
         while !upgrades.is_finished() {
             let reads = [0, 100, 200, 300].map(|ms| {
                 thread::sleep(Duration::from_millis(ms / 2));
@@ -255,53 +127,31 @@ async fn a_read_is_decoded_by_the_module_that_the_cell_ran_at_its_height() {
 #[tokio::test]
 async fn a_reply_is_not_decoded_by_a_module_that_may_not_have_given_it() {
     let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
-    redescribe(&site, "u64");
+    redescribe(&site, "u64", 0);
     let resend = site.interrupted_call();
     assert_eq!(site.json(&resend)["value"], 5);
 
-    redescribe(&site, "f64");
+    redescribe(&site, "f64", 0);
 
     assert_eq!(site.json(&resend)["value"], "0500000000000000");
 }
 
 /// Bug 144.
 #[tokio::test]
-async fn nor_is_it_if_the_cell_was_upgraded_and_put_back_while_the_call_was_under_way() {
+async fn a_call_that_is_under_way_is_ended_in_the_type_that_it_began_with() {
     let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
-    redescribe(&site, "u64");
-    let resend = site.interrupted_call_and(|| redescribe(&site, "f64"));
-    site.json(&resend);
+    redescribe(&site, "u64", 0);
 
-    redescribe(&site, "u64");
+    let resend = site.interrupted_call_and(|| {
+        while site.json("read 0.1.1 --hex ff")["seq"] == 1 {}
+        redescribe(&site, "f64", 3);
+    });
 
-    assert_eq!(site.json(&resend)["value"], "0500000000000000");
+    assert_eq!(site.json(&resend)["value"], 5);
 }
 
 fn borrower() -> Vec<u8> {
     tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/borrower")).unwrap()
-}
-
-/// Bug 156. Each older module is the same but for a few bytes of its description.
-#[tokio::test]
-async fn an_upgrade_is_refused_if_it_changes_a_librarys_item_or_makes_a_set_of_a_list() {
-    let (desk, _room, wasm) = (Desk::new(), room().await, borrower());
-    let _up = desk.start("up --nodes 1");
-    fs::write(desk.path("new.wasm"), &wasm).unwrap();
-
-    let set = r#"{"struct":[["sorted",{"list":"u32"}]]}"#;
-    let list = format!("{:1$}", r#"{"list":"u32"}"#, set.len());
-    for (name, now, before) in
-        [("till", r#""till","value":"u64""#, r#""till","value":"i64""#), ("members", set, &list)]
-    {
-        let mut old = wasm.clone();
-        if let Some(at) = old.windows(now.len()).position(|it| it == now.as_bytes()) {
-            old[at..at + now.len()].copy_from_slice(before.as_bytes());
-        }
-        fs::write(desk.path("old.wasm"), old).unwrap();
-        desk.json(&format!("deploy old.wasm --name {name}"));
-
-        desk.expect(&format!("deploy new.wasm --name {name}"), 1, &format!("the value `{name}` was"));
-    }
 }
 
 /// Bug 159.
@@ -315,76 +165,6 @@ async fn a_step_that_names_a_librarys_handler_commits_nothing() {
     desk.expect("call till pay", 3, "the handler `paid` is in a library");
 
     assert_eq!(desk.json(&format!("read till --hex {}", hex::encode("till")))["value"], json!({}));
-}
-
-/// Bug 144.
-#[tokio::test]
-async fn an_upgrade_that_would_misread_calls_under_way_is_refused_unless_they_get_new_names() {
-    const PAY: &str = r#"{"kind":"call","name":"pay","args":{"struct":[["to","u64"],["sum","u64"]]},"reply":"u64","refusal":{"enum":[]}}"#;
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[PAY]);
-    desk.json("deploy bank.wasm");
-
-    let swapped = PAY.replace(r#"["to","u64"],["sum","u64"]"#, r#"["sum","u64"],["to","u64"]"#);
-    write(&desk, &[&swapped]);
-    desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was {to: u64, sum: u64}");
-    write(&desk, &[&PAY.replace(r#""reply":"u64""#, r#""reply":"i64""#)]);
-    desk.expect("deploy bank.wasm", 1, "the reply of `pay` was u64");
-
-    write(&desk, &[&swapped.replace("pay", "pay2")]);
-    assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
-}
-
-/// The first fix for bug 156 let these through.
-#[tokio::test]
-async fn another_crates_item_of_the_same_name_hides_no_change() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let (signed, wider) = (ACCOUNT.replace("u64", "i64"), SEATS.replace("u16", "u32"));
-    for (name, own, old, new_own, new) in [
-        ("own", &[ACCOUNT][..], &[ACCOUNT, ACCOUNT][..], &[&*signed][..], [ACCOUNT, &signed]),
-        ("copied", &[ACCOUNT], &[ACCOUNT], &[&signed], [ACCOUNT, &signed]),
-        ("both-versions", &[], &[ACCOUNT], &[], [ACCOUNT, &signed]),
-        ("beside-another", &[SEATS], &[SEATS, ACCOUNT], &[&*wider], [&wider, &signed]),
-        ("library", &[], &[ACCOUNT, ACCOUNT], &[], [ACCOUNT, &signed]),
-    ] {
-        write_with_kept(&desk, own, old);
-        desk.json(&format!("deploy bank.wasm --name {name}"));
-        write_with_kept(&desk, new_own, &new);
-        desk.expect(&format!("deploy bank.wasm --name {name}"), 1, "the value `account` was");
-    }
-}
-
-/// Bug 144. A call that has forwarded is ended by the answer handler, whatever has become of its method.
-#[tokio::test]
-async fn nor_may_an_answer_handler_give_another_type_than_its_callers_wait_for() {
-    const PAID: &str = r#"{"kind":"answer","name":"paid","args":{"struct":[]},"reply":"u64","refusal":"u8"}"#;
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[PAID]);
-    desk.json("deploy bank.wasm");
-
-    for (part, was, is) in [("reply", "u64", "i64"), ("refusal", "u8", "i8")] {
-        write(&desk, &[&PAID.replace(was, is)]);
-        desk.expect("deploy bank.wasm", 1, &format!("the {part} of `paid` was {was}"));
-    }
-}
-
-/// Bug 144. The callee may be about to answer in the old type.
-#[tokio::test]
-async fn nor_may_it_take_another_type_than_it_is_about_to_be_given() {
-    let (desk, _room, mut wasm) = (Desk::new(), room().await, borrower());
-    let _up = desk.start("up --nodes 1");
-    fs::write(desk.path("till.wasm"), &wasm).unwrap();
-    desk.json("deploy till.wasm");
-
-    let (old, new) = (br#"["Reply","u16"]"#, br#"["Reply","i16"]"#);
-    let at = wasm.windows(old.len()).position(|it| it == old).expect("the answer is not described");
-    wasm[at..at + old.len()].copy_from_slice(new);
-    fs::write(desk.path("till.wasm"), wasm).unwrap();
-
-    desk.expect("deploy till.wasm", 1, "the answer of `counted` was");
 }
 
 /// Builds `NAME.wasm` from this source with the SDK.
@@ -401,14 +181,13 @@ fn build(desk: &Desk, name: &str, source: &str) {
     desk.json(&format!("build cell -o {name}.wasm"));
 }
 
-/// Makes `NAME.wasm` look as if the SDK of version 8 had built it, by hiding the section that is newer.
-fn age(desk: &Desk, name: &str) {
-    let path = desk.path(&format!("{name}.wasm"));
-    let mut wasm = fs::read(&path).unwrap();
-    if let Some(at) = wasm.windows(10).position(|it| it == b"tess.named") {
+/// Makes a module look as if the SDK of version 8 had built it, by hiding the sections that are newer.
+fn aged(mut wasm: Vec<u8>) -> Vec<u8> {
+    for section in ["tess.named", "tess.schema"] {
+        let at = wasm.windows(section.len()).position(|it| it == section.as_bytes()).unwrap();
         wasm[at] = b'l';
     }
-    fs::write(path, wasm).unwrap();
+    wasm
 }
 
 const SEAT_SET: &str = r#"#[stored] const SEATS: Value<BTreeSet<(u32, u32)>> = Value::new("seats");
@@ -418,26 +197,14 @@ fn seat_map() -> String {
     SEAT_SET.replace("BTreeSet<(u32, u32)>", "BTreeMap<u32, u32>").replace("((user, seat))", "(user, seat)")
 }
 
-/// Bug 185.
-#[tokio::test]
-async fn a_set_of_pairs_may_not_become_a_map() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    build(&desk, "set", SEAT_SET);
-    build(&desk, "map", &seat_map());
-    desk.json("deploy set.wasm");
-
-    desk.expect("deploy map.wasm --name set", 1, "the value `seats` was {set of:");
-}
-
 /// Bug 185. The old module's description does not say which of the two it has.
 #[tokio::test]
-async fn nor_does_a_map_drop_what_a_module_of_version_8_stored_as_a_set() {
+async fn a_map_does_not_drop_what_a_module_of_version_8_stored_as_a_set() {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --nodes 1");
     build(&desk, "set", SEAT_SET);
-    age(&desk, "set");
-    build(&desk, "map", &seat_map());
+    fs::write(desk.path("set.wasm"), aged(fs::read(desk.path("set.wasm")).unwrap())).unwrap();
+    build(&desk, "map", &format!(r#"{} tess_cell::replaces!("{}");"#, seat_map(), hash_of(&desk, "set")));
     desk.json("deploy set.wasm");
     desk.json("call set sell 7 1");
     desk.json("call set sell 7 2");
@@ -450,86 +217,22 @@ async fn nor_does_a_map_drop_what_a_module_of_version_8_stored_as_a_set() {
 
 const WRAPPERS: &str = "#[data] struct Balance(u64); #[data] struct Debt(u64);";
 
-/// Bug 186.
-#[tokio::test]
-async fn two_types_that_are_encoded_alike_may_not_change_places() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let old = format!(
-        r#"{WRAPPERS} #[data] struct From {{ id: u8 }} #[data] struct To {{ id: u8 }}
-        #[stored] const ACCOUNT: Value<(Balance, Debt)> = Value::new("account");
-        #[stored] const MOVES: Map<u8, (From, To)> = Map::new("moves");
-        #[timer] fn due(_sum: Balance) {{}} #[call] fn pay(_paid: Debt) {{}}"#
-    );
-    build(&desk, "bank", &old);
-    desk.json("deploy bank.wasm");
-
-    for (was, is, reason) in [
-        ("(Balance, Debt)", "(Debt, Balance)", "the value `account` was ({Balance: u64}, {Debt: u64})"),
-        ("(From, To)", "(To, From)", "the map `moves` was"),
-        ("_sum: Balance", "_sum: Debt", "the timer `due` was"),
-        ("_paid: Debt", "_paid: Balance", "the argument list of `pay` was"),
-    ] {
-        build(&desk, "bank", &old.replace(was, is));
-        desk.expect("deploy bank.wasm", 1, reason);
-    }
-}
-
-/// Bugs 185 and 186. Clients and the digests of typed calls go by the first description, and upgrades from version 8 by both.
-#[tokio::test]
-async fn the_released_descriptions_of_maps_and_wrappers_are_as_they_were() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
+/// Bugs 185 and 186. Clients, the digests of typed calls and the upgrades of stored modules all go by these.
+#[test]
+fn the_released_descriptions_of_maps_and_wrappers_are_as_they_were() {
+    let desk = Desk::new();
     let source = format!("{WRAPPERS} #[call] fn pay(debts: BTreeMap<u8, Debt>) {{ drop(debts) }}");
     build(&desk, "new", &source);
     let wasm = fs::read(desk.path("new.wasm")).unwrap();
 
-    let list = r#"{"list":{"tuple":["u8","u64"]}}"#;
-    for (section, debts) in
-        [("interface", list.into()), ("kept", format!(r#"{{"struct":[["sorted",{list}]]}}"#))]
-    {
+    for (section, debts) in [
+        ("interface", r#"{"list":{"tuple":["u8","u64"]}}"#),
+        ("named", r#"{"struct":[["map of",{"list":{"tuple":["u8",{"struct":[["Debt","u64"]]}]}}]]}"#),
+    ] {
         let line =
             format!(r#"tess.{section}{{"kind":"call","name":"pay","args":{{"struct":[["debts",{debts}]]}},"#);
         assert!(String::from_utf8_lossy(&wasm).contains(&line), "{line}");
     }
-    fs::write(desk.path("old.wasm"), wasm).unwrap();
-    age(&desk, "old");
-    desk.json("deploy old.wasm");
-    assert_eq!(desk.json("deploy new.wasm --name old")["action"], "upgraded");
-    desk.expect("deploy old.wasm", 1, "an older SDK");
-}
-
-/// Bugs 185 and 186. The old module does not say whether it has a map or a set.
-#[tokio::test]
-async fn a_cell_does_not_go_to_a_module_of_version_8_unless_that_is_forced() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let seats = |kind| format!(r#"{WRAPPERS} #[stored] const SEATS: Value<{kind}> = Value::new("seats");"#);
-    build(&desk, "bank", &seats("BTreeSet<(u32, u32)>"));
-    desk.json("deploy bank.wasm");
-
-    build(&desk, "bank", &seats("BTreeMap<u32, u32>"));
-    age(&desk, "bank");
-
-    desk.expect("deploy bank.wasm", 1, "an older SDK");
-    assert_eq!(desk.json("deploy bank.wasm --force")["action"], "upgraded");
-}
-
-/// Bug 186, which is open for this case.
-#[tokio::test]
-#[should_panic(expected = "Upgraded bank")]
-async fn nor_may_they_in_the_first_upgrade_from_a_module_of_version_8() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let old =
-        format!(r#"{WRAPPERS} #[stored] const ACCOUNT: Value<(Balance, Debt)> = Value::new("account");"#);
-    build(&desk, "bank", &old);
-    age(&desk, "bank");
-    desk.json("deploy bank.wasm");
-
-    build(&desk, "bank", &old.replace("(Balance, Debt)", "(Debt, Balance)"));
-
-    desk.expect("deploy bank.wasm", 1, "the value `account` was");
 }
 
 /// Bug 189.
@@ -542,7 +245,7 @@ async fn two_stored_items_of_one_name_are_refused_or_else_shown_as_bytes() {
     fs::write(desk.path("bank.wasm"), &wasm).unwrap();
     desk.expect("build bank.wasm -o out.wasm", 1, "two #[stored] items are named `count`");
 
-    let cell = net.install(2, &wasm).await;
+    let cell = net.install(2, &aged(wasm)).await;
     let tess = |line: String| {
         desk.json(&format!("--dir {} {line}", net.cluster.folder().path().display()))["value"].take()
     };
@@ -601,9 +304,7 @@ async fn pay_after_the_name_has_come_back(old: &str, new: &str, args: &str) {
     let said = String::from_utf8(call.wait_with_output().unwrap().stderr).unwrap();
     site.json("resume 1");
     site.json("deploy v2.wasm --name bank");
-    let (code, refusal) = site.run("deploy v3.wasm --name bank");
-    assert!(code == 1 && refusal.contains("the argument list of `pay` was"), "{refusal}");
-    site.json("deploy v3.wasm --name bank --force");
+    site.expect("deploy v3.wasm --name bank", 0, "Upgraded bank");
 
     let (code, said) = site.run(&said[said.find("resend ").unwrap()..][.."resend ".len() + 16]);
 
@@ -624,98 +325,9 @@ async fn a_typed_call_is_not_misread_by_a_method_that_gets_its_name_back() {
 
 /// Bug 144.
 #[tokio::test]
-async fn nor_is_it_if_only_the_names_of_its_types_have_changed_places() {
+async fn a_typed_call_is_not_misread_if_only_the_names_of_its_types_have_changed_places() {
     pay_after_the_name_has_come_back("(_, debt): (Balance, Debt)", "(debt, _): (Debt, Balance)", "[490,0]")
         .await;
-}
-
-/// Bug 144. Calls from other cells and from older clients name no type.
-#[tokio::test]
-async fn a_method_may_not_get_its_name_back_with_other_types() {
-    const PAY: &str = r#"{"kind":"call","name":"pay","args":{"struct":[["to","u64"],["sum","u64"]]},"reply":"u64","refusal":"u8"}"#;
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let swapped = PAY.replace(r#"["to","u64"],["sum","u64"]"#, r#"["sum","u64"],["to","u64"]"#);
-    for line in [PAY, &swapped.replace("pay", "pay2")] {
-        write(&desk, &[line]);
-        desk.json("deploy bank.wasm");
-    }
-
-    write(&desk, &[&swapped]);
-
-    desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was");
-    write(&desk, &[PAY]);
-    desk.json("deploy bank.wasm");
-}
-
-/// Bug 144. Only one of the two cells has ever had the method.
-#[tokio::test]
-async fn nor_may_it_in_another_cell_that_is_upgraded_with_the_named_one() {
-    const PAY: &str = r#"{"kind":"call","name":"pay","args":"u64","reply":"u64","refusal":"u8"}"#;
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[PAY]);
-    desk.json("deploy bank.wasm --name older");
-    write(&desk, &[&PAY.replace("pay", "pay2")]);
-    for name in ["older", "newer"] {
-        desk.json(&format!("deploy bank.wasm --name {name}"));
-    }
-
-    write(&desk, &[&PAY.replace("u64", "i64")]);
-
-    desk.expect("deploy bank.wasm --name newer --all", 1, "the argument list of `pay` was");
-    assert_eq!(desk.json("deploy bank.wasm --name newer")["action"], "upgraded");
-}
-
-/// Has a cell of a tenant whose storage is full leave a module with `pay`, with these options, and then brings `pay` back with other types.
-async fn come_back_after_an_upgrade_without_room(options: &str) {
-    const PAY: &str = r#"{"kind":"call","name":"pay","args":"u64","reply":"u64","refusal":"u8"}"#;
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    write(&desk, &[PAY]);
-    desk.json("deploy bank.wasm");
-    write(&desk, &[&PAY.replace("pay", "pay2")]);
-    desk.json("deploy bank.wasm --name other");
-    desk.json("admit 1 --storage-mib 0");
-    desk.run(&format!("deploy bank.wasm {options}"));
-    desk.json("admit 1 --storage-mib 9");
-    desk.json("deploy bank.wasm");
-
-    write(&desk, &[&PAY.replace("u64", "i64")]);
-
-    desk.expect("deploy bank.wasm", 1, "the argument list of `pay` was");
-}
-
-/// Bug 144.
-#[tokio::test]
-async fn nor_may_it_after_an_upgrade_that_had_no_room_to_note_the_old_module() {
-    come_back_after_an_upgrade_without_room("").await;
-}
-
-/// Bug 144, which is open for this case. Version 8 noted no module that a cell left, and nor does this forced upgrade.
-#[tokio::test]
-#[should_panic(expected = "Upgraded bank")]
-async fn nor_may_it_if_nothing_says_that_the_cell_has_had_it() {
-    come_back_after_an_upgrade_without_room("--force").await;
-}
-
-/// Bug 189.
-#[tokio::test]
-async fn a_stored_item_may_not_get_a_namesake_of_another_type_in_a_library() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let signed = ACCOUNT.replace("u64", "i64");
-
-    write_with_kept(&desk, &[ACCOUNT], &[ACCOUNT, &signed]);
-
-    desk.expect("deploy bank.wasm", 1, "each have a #[stored] item named `account`");
-    desk.json("deploy bank.wasm --force");
-    write_with_kept(&desk, &[ACCOUNT, SEATS], &[ACCOUNT, &signed, SEATS]);
-    assert_eq!(desk.json("deploy bank.wasm")["action"], "upgraded");
-    let (rows, wider) =
-        (SEATS.replace("seats", "rows"), SEATS.replace("seats", "rows").replace("u16", "u32"));
-    write_with_kept(&desk, &[ACCOUNT, SEATS, &rows], &[ACCOUNT, &signed, SEATS, &rows, &wider]);
-    desk.expect("deploy bank.wasm", 1, "each have a #[stored] item named `rows`");
 }
 
 /// Bug 206. A library's items are not in the interface either.
@@ -724,13 +336,12 @@ async fn a_read_of_everything_shows_the_entries_that_the_interface_does_not_desc
     let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
     site.add(5);
     assert_eq!(site.json("read counter")["value"].get("(not described)"), None);
-    write(&site, &[SEATS]);
-    site.json("deploy bank.wasm --name counter --force");
+    site.json(r#"call counter run [{"Put":["ab","cd"]}]"#);
 
     let shown = site.json("read counter")["value"].take();
 
     assert_eq!(
         shown,
-        json!({ "seats": [], "(not described)": { hex::encode("count"): "0500000000000000" } })
+        json!({ "count": 5, "record_count": null, "records": [], "(not described)": { "ab": "cd" } })
     );
 }

@@ -6,7 +6,8 @@ use tess_kit::{Failure, Module, Net, No};
 use crate::releases::*;
 use crate::stored_types::{FIELDS, SWAPPED, bank};
 
-const PRICE: &str = r#"#[stored] const P: Value<u64> = Value::new("price"); #[call] fn set(n: u64) { P.set(&n) }"#;
+const PRICE: &str =
+    r#"#[stored] const P: Value<u64> = Value::new("price"); #[call] fn set(n: u64) { P.set(&n) }"#;
 const TO_PENCE: &str = "#[upgrade] fn pounds_to_pence() { P.set(&(P.get().unwrap_or(0) * 100)) }";
 const ADD_FEE: &str = "#[convert(P, after = pounds_to_pence)] fn add_fee(old: u64) -> u64 { old + 7 }";
 
@@ -22,8 +23,7 @@ fn price(net: &mut Net, cell: CellId) -> u64 {
 #[test]
 fn no_order_of_releases_skips_a_conversion_or_repeats_one() {
     let later = "#[call] fn later() {}";
-    let releases =
-        [(&[][..], 5), (&[TO_PENCE], 500), (&[TO_PENCE, later], 500), (&[ADD_FEE, TO_PENCE], 507)];
+    let releases = [(&[][..], 5), (&[TO_PENCE], 500), (&[TO_PENCE, later], 500), (&[ADD_FEE, TO_PENCE], 507)];
     let (releases, mut net) = (releases.map(|(source, price)| (shop(source), price)), Net::new());
 
     for series in 0..4usize.pow(4) {
@@ -41,7 +41,8 @@ fn no_order_of_releases_skips_a_conversion_or_repeats_one() {
 #[test]
 fn a_list_of_conversions_may_only_grow_at_its_end() {
     let (mut net, cell) = start(&shop(&[TO_PENCE]));
-    let (renamed, second) = (TO_PENCE.replace("pounds_to", "to"), TO_PENCE.replace("upgrade", "upgrade(after = first)"));
+    let (renamed, second) =
+        (TO_PENCE.replace("pounds_to", "to"), TO_PENCE.replace("upgrade", "upgrade(after = first)"));
 
     for (conversions, words) in [
         (&[][..], "has had the conversion `pounds_to_pence`"),
@@ -65,7 +66,12 @@ fn a_cell_of_an_older_sdk_is_converted_only_from_where_its_replacement_says() {
     call(&mut net, ahead, "set", 500u64);
     let replaces = |hash, place| format!(r#"tess_cell::replaces!("{hash}", {place});"#);
 
-    assert_refused(&mut net, behind, &shop(&[TO_PENCE, &replaces(&pounds, "")]), "must say which conversions");
+    assert_refused(
+        &mut net,
+        behind,
+        &shop(&[TO_PENCE, &replaces(&pounds, "")]),
+        "must say which conversions",
+    );
     let again = shop(&[TO_PENCE, &replaces(&pence, "before = pounds_to_pence")]);
     assert_refused(&mut net, ahead, &again, "would convert its store again");
 
@@ -92,7 +98,9 @@ fn a_conversion_changes_a_type_only_from_the_one_that_is_stored() {
 
     let idle = release(&(bank(SWAPPED) + "#[convert(A)] fn swap(old: Account) -> Account { old }"));
     assert_refused(&mut net, cell, &idle, "the value `account` was");
-    let astray = release(&(bank(FIELDS) + "#[convert(A)] fn swap(old: Account) -> (u64, u64) { (old.debt, old.balance) }"));
+    let astray = release(
+        &(bank(FIELDS) + "#[convert(A)] fn swap(old: Account) -> (u64, u64) { (old.debt, old.balance) }"),
+    );
     assert_refused(&mut net, cell, &astray, "the conversion `swap` gives (u64, u64)");
     net.upgrade(cell, &release(&swapping("")), &()).unwrap();
 
@@ -119,7 +127,9 @@ const ROWS: &str = r#"#[stored] const ROWS: Map<u32, u8> = Map::new("rows"); #[s
 
 fn widening(body: &str) -> Module {
     let first = "#[convert(NEXT)] fn negate(old: i8) -> i8 { -old }";
-    let second = format!("#[convert(ROWS, after = negate)] fn widen(key: u32, old: u8) -> u64 {{ {body}; u64::from(key) + u64::from(old) }}");
+    let second = format!(
+        "#[convert(ROWS, after = negate)] fn widen(key: u32, old: u8) -> u64 {{ {body}; u64::from(key) + u64::from(old) }}"
+    );
     release(&[&ROWS.replace("u8", "u64"), first, &second].concat())
 }
 
@@ -153,7 +163,8 @@ fn a_conversion_takes_and_gives_values_of_the_largest_size() {
     let blob = r#"#[stored] const B: Value<Raw> = Value::new("b"); #[init] fn fill() { B.set(&Raw(vec![1; 65_536])) }"#;
     let (mut net, cell) = start(&release(blob));
 
-    let doubling = "#[convert(B)] fn double(old: Raw) -> Raw { Raw(old.0.iter().map(|byte| 2 * byte).collect()) }";
+    let doubling =
+        "#[convert(B)] fn double(old: Raw) -> Raw { Raw(old.0.iter().map(|byte| 2 * byte).collect()) }";
     net.upgrade(cell, &release(&[blob, doubling].concat()), &()).unwrap();
 
     assert!(net.get(cell, &Value::new("b")) == Some(tess_cell::Raw(vec![2; 65_536])));

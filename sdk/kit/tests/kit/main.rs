@@ -31,7 +31,8 @@ fn an_upgrade_keeps_the_store() {
     let cell = net.create(&counter(), &());
     net.call(&ann, add::call(cell, &3)).unwrap();
 
-    net.upgrade(cell, &releases::release(r#"#[stored] const COUNT: Value<u64> = Value::new("count");"#), &()).unwrap();
+    net.upgrade(cell, &releases::release(r#"#[stored] const COUNT: Value<u64> = Value::new("count");"#), &())
+        .unwrap();
 
     assert_eq!(net.call(&ann, add::call(cell, &3)), Err(No::Failed(Failure::UnknownMethod)));
     assert_eq!(net.get(cell, &COUNT), Some(3));

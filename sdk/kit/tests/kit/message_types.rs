@@ -22,7 +22,10 @@ fn swapped_bank() -> String {
 }
 
 fn payer(bank: &str, args: &str) -> Module {
-    with_library(bank, &format!("#[call] fn open(to: CellId) {{ library::set::call(to, {args}).send().unwrap() }}"))
+    with_library(
+        bank,
+        &format!("#[call] fn open(to: CellId) {{ library::set::call(to, {args}).send().unwrap() }}"),
+    )
 }
 
 fn account(net: &mut Net, cell: CellId) -> Option<(u64, u64)> {
@@ -72,7 +75,10 @@ fn an_untyped_call_runs_only_while_its_method_has_its_first_types() {
         let (mut net, cell) = start(&first);
         detour.iter().for_each(|module| net.upgrade(cell, module, &()).unwrap());
 
-        assert_eq!(try_call::<()>(&mut net, cell, "set", (490u64, 0u64)), Err(No::Failed(Failure::needs_types())));
+        assert_eq!(
+            try_call::<()>(&mut net, cell, "set", (490u64, 0u64)),
+            Err(No::Failed(Failure::needs_types()))
+        );
 
         net.upgrade(cell, &first, &()).unwrap();
         call(&mut net, cell, "set", (490u64, 0u64));
@@ -85,7 +91,8 @@ fn an_untyped_call_runs_only_while_its_method_has_its_first_types() {
 #[test]
 fn a_full_tenant_can_upgrade_unless_a_method_would_have_to_be_forgotten() {
     let [first, wider, renamed] =
-        [bank(FIELDS), bank(FIELDS) + "#[call] fn more() {}", bank(FIELDS).replace("fn set", "fn set2")].map(|it| release(&it));
+        [bank(FIELDS), bank(FIELDS) + "#[call] fn more() {}", bank(FIELDS).replace("fn set", "fn set2")]
+            .map(|it| release(&it));
     let (mut net, cell) = start(&first);
     _ = [&wider, &renamed].map(|module| net.create(module, &()));
     net.set_quotas(1, Quotas { storage_bytes: 0, ..Quotas::default() });
@@ -167,7 +174,8 @@ fn a_timer_keeps_its_handler_and_types_until_the_last_that_was_set_has_run() {
     let old = r#"#[stored] const SUM: Value<u64> = Value::new("sum"); #[timer] fn idle() {}
         #[call] fn go(seconds: u64) { due::at(cell::time_us() + seconds * 1_000_000, &245) }
         #[timer] fn due(sum: u64) { SUM.set(&(SUM.get().unwrap_or(0) + sum as u64)) }"#;
-    let (signed, renamed) = (release(&old.replace("sum: u64", "sum: i64")), release(&old.replace("due", "late")));
+    let (signed, renamed) =
+        (release(&old.replace("sum: u64", "sum: i64")), release(&old.replace("due", "late")));
     let (mut net, cell) = start(&release(old));
     [10u64, 30].into_iter().for_each(|seconds| call(&mut net, cell, "go", seconds));
     net.advance(Duration::from_secs(20));

@@ -15,9 +15,10 @@ pub(crate) fn try_build(library: &str, source: &str) -> Result<Vec<u8>, String> 
     fs::create_dir_all(&folder).unwrap();
     let lock = File::create(folder.join("lock")).unwrap();
     lock.lock().unwrap();
-    for (path, name, more, source) in
-        [(".", "release", "library.path = 'library'\n[workspace]", source), ("library", "library", "", library)]
-    {
+    for (path, name, more, source) in [
+        (".", "release", "library.path = 'library'\n[workspace]", source),
+        ("library", "library", "", library),
+    ] {
         let manifest = format!(
             "[package]\nname = '{name}'\nedition = '2024'\n[dependencies]\ntess-cell.path = '{ROOT}/sdk/cell'\n{more}"
         );
@@ -56,7 +57,12 @@ pub(crate) fn start(module: &Module) -> (Net, CellId) {
 }
 
 /// A call that names no types.
-pub(crate) fn try_call<R: Data>(net: &mut Net, cell: CellId, method: &str, args: impl BorshSerialize) -> Outcome<R, ()> {
+pub(crate) fn try_call<R: Data>(
+    net: &mut Net,
+    cell: CellId,
+    method: &str,
+    args: impl BorshSerialize,
+) -> Outcome<R, ()> {
     net.call(&User::named("ann"), Call::new(cell, method, &args))
 }
 

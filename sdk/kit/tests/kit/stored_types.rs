@@ -100,7 +100,8 @@ fn a_caller_is_not_refused_for_its_callees_items_even_if_it_has_one_of_the_same_
     let caller = r#"#[stored] const MINE: Value<u8> = Value::new("account"); #[init] fn fill() { MINE.set(&1) }
         #[call] fn open(to: CellId) { library::set::call(to, &490, &0).send().unwrap() }"#;
     let (mut net, cell) = start(&with_library(&bank(FIELDS), caller));
-    let converting = bank(SWAPPED) + "#[convert(A)] fn swap(_old: Raw) -> Account { Account { debt: 0, balance: 0 } }";
+    let converting =
+        bank(SWAPPED) + "#[convert(A)] fn swap(_old: Raw) -> Account { Account { debt: 0, balance: 0 } }";
 
     assert_eq!(net.upgrade(cell, &with_library(&converting, caller), &()), Ok(()));
 }
@@ -113,12 +114,19 @@ fn a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are() {
 
     assert_refused(&mut net, cell, &with_library(&bank(SWAPPED), user), "the value `account` was");
     let namesake = format!(r#"{user} #[stored] const MINE: Value<u8> = Value::new("account");"#);
-    assert_refused(&mut net, cell, &with_library(&bank(FIELDS), &namesake), "two #[stored] items are named `account`");
+    assert_refused(
+        &mut net,
+        cell,
+        &with_library(&bank(FIELDS), &namesake),
+        "two #[stored] items are named `account`",
+    );
 
     let doubling = bank(FIELDS)
         + "#[convert(A)] pub fn double(old: Account) -> Account { Account { balance: 2 * old.balance, ..old } }";
     assert_refused(&mut net, cell, &with_library(&doubling, user), "a library has the conversion `double`");
-    let user = format!("{user} use library::Account; #[convert(library::A)] fn double(old: Account) -> Account {{ library::double(old) }}");
+    let user = format!(
+        "{user} use library::Account; #[convert(library::A)] fn double(old: Account) -> Account {{ library::double(old) }}"
+    );
     net.upgrade(cell, &with_library(&doubling, &user), &()).unwrap();
     assert_eq!(net.get(cell, &Value::new("account")), Some((980u64, 0u64)));
 }

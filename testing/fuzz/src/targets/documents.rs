@@ -39,7 +39,9 @@ pub(super) fn interface() -> Box<dyn Target> {
     let samples = texts.flat_map(|text| values.clone().map(|value| encode(&(&text, value))));
     fixed(samples.collect(), |input| {
         let Ok((text, bytes)) = decode::<(Vec<u8>, Vec<u8>)>(input) else { return false };
-        let Ok(interface) = Interface::of(&with_section(b"\0asm\x01\0\0\0", "tess.interface", &text)) else { return false };
+        let Ok(interface) = Interface::of(&with_section(b"\0asm\x01\0\0\0", "tess.interface", &text)) else {
+            return false;
+        };
         let show = |shape: &Type| _ = shape.decode(&bytes).and_then(|json| shape.encode(&json));
         for item in &interface.items {
             match item {
