@@ -3,14 +3,15 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, SignedCall, TenantId, TypeDigest, keys};
+use tess_protocol::{Caller, Failure, SignedCall, TenantId, keys};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Shortage, Slot, Traffic, WayBack, timer_bytes};
 
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
+use crate::typing::{self, Claim};
 use crate::world::{StorageLimit, World, pay_for_disk};
-use crate::{logs, suspension};
+use crate::{logs, suspension, timers};
 
 /// Runs the messages of one block.
 pub(crate) struct Runner<'a> {
@@ -26,8 +27,7 @@ pub(crate) struct Task<'a> {
     pub(crate) module: Hash,
     pub(crate) entry: Entry<'a>,
     pub(crate) args: &'a [u8],
-    /// The type that a client says its arguments have.
-    pub(crate) args_type: Option<TypeDigest>,
+    pub(crate) claim: Claim,
     pub(crate) caller: Caller,
     pub(crate) limit: StorageLimit,
 }
@@ -42,7 +42,7 @@ impl<'a> Runner<'a> {
         Self { sandbox, world: Some(Box::new(World::new(traffic))), resident }
     }
 
-    pub(crate) fn world(&mut self) -> &mut World {
+    pub(crate) fn world(&mut self) -> &mut Box<World> {
         self.world.as_mut().expect("no handler is running")
     }
 
@@ -98,9 +98,9 @@ impl<'a> Runner<'a> {
         traffic.begin_trial(call)?;
         traffic.begin(slot, message);
         let (module, caller) = (traffic.row(slot).summary.module, Caller::Client(call.sender()));
-        let (entry, args, args_type) = (Entry::Call(call.method()), call.args(), call.args_type());
+        let (entry, args, claim) = (Entry::Call(call.method()), call.args(), Claim::of_client(call));
         let ending =
-            self.invoke(slot, Task { module, entry, args, args_type, caller, limit: StorageLimit::Quota });
+            self.invoke(slot, Task { module, entry, args, claim, caller, limit: StorageLimit::Quota });
         let world = self.world();
         let must_wait = world.awaited_room(&ending).is_some();
         world.undo();
@@ -139,8 +139,8 @@ impl<'a> Runner<'a> {
             Body::Timer { .. } => StorageLimit::QuotaAtTheEnd,
         };
         way_back.follows_an_answer = limit == StorageLimit::None;
-        let args_type = if let Body::Client(call) = body { call.args_type() } else { None };
-        let task = Task { module, entry, args, args_type, caller, limit };
+        let claim = Claim::of(body, &way_back);
+        let task = Task { module, entry, args, claim, caller, limit };
         let ending = self.invoke(slot, task);
         if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
             let handler = entry.to_string();
@@ -148,6 +148,10 @@ impl<'a> Runner<'a> {
             return self.defer(slot, &message, &handler, shortage);
         }
         let ending = self.clean_up(slot, task, ending);
+        if let Body::Timer { handler, .. } = body {
+            let cell = self.traffic().id(slot);
+            timers::count(self.traffic(), cell, handler, -1);
+        }
 
         let world = self.world();
         let tenant = world.traffic.id(slot).tenant;
@@ -185,10 +189,13 @@ impl<'a> Runner<'a> {
             world.undo()
         }
         world.keep_logs();
-        let answer = match ending {
+        let mut answer = match ending {
             Ending::Forward(call) => {
                 world.traffic.occupy(slot, call.to.subnet, &way_back);
-                return world.traffic.call(slot, call.into(), way_back);
+                let (callee, mut request, mut gas) = (call.callee, call.into(), 0);
+                typing::name_request(self.sandbox.types(module), callee, &mut request, &mut gas);
+                self.charge_for_types(tenant, gas);
+                return self.traffic().call(slot, request, way_back);
             }
             Ending::Reply(reply) => Answer::Replied(reply),
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
@@ -197,8 +204,14 @@ impl<'a> Runner<'a> {
         if let (Answer::Failed(failure), true) = (&answer, way_back.is_empty()) {
             logs::report(&mut world.traffic, slot, entry, failure);
         }
-        let answer =
-            if way_back.ends_a_typed_call() { self.with_type(answer, module, entry) } else { answer };
+        // After a failure the module may not even be loaded.
+        if (way_back.ends_a_typed_call() || way_back.wants_answer_type())
+            && !matches!(answer, Answer::Failed(_))
+        {
+            let mut gas = 0;
+            typing::name_answer(self.sandbox.types(module), entry, &mut answer, &mut way_back, &mut gas);
+            self.charge_for_types(tenant, gas);
+        }
         self.traffic().answer(slot, way_back, answer);
     }
 
@@ -225,16 +238,10 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Rule I7. The cell may have been upgraded since the call first ran, so the type is that of the handler which has ended it.
-    fn with_type(&self, answer: Answer, module: Hash, entry: Entry) -> Answer {
-        let types = || self.sandbox.types_of(module, entry);
-        let join = |digest: Option<TypeDigest>, value: &[u8]| {
-            [&digest.unwrap_or(TypeDigest::UNDESCRIBED).0, value].concat()
-        };
-        match answer {
-            Answer::Replied(reply) => Answer::Replied(join(types().map(|it| it.reply), &reply)),
-            Answer::Refused(refusal) => Answer::Refused(join(types().map(|it| it.refusal), &refusal)),
-            Answer::Failed(_) => answer,
+    /// Only a type with an enum costs anything to name.
+    fn charge_for_types(&mut self, tenant: TenantId, gas: u64) {
+        if gas > 0 {
+            self.traffic().charge(tenant, gas);
         }
     }
 
@@ -264,19 +271,24 @@ impl<'a> Runner<'a> {
 
     /// Runs a handler and charges for it. The caller then commits or undoes the world.
     pub(crate) fn invoke(&mut self, slot: Slot, task: Task) -> Ending {
-        let Task { module, entry, args, args_type, caller, limit } = task;
-        let cell = self.traffic().id(slot);
-        self.world().begin(slot, limit);
+        self.world().begin(slot, task.limit);
+        self.run_handler(slot, task).0
+    }
+
+    /// The same in a world that has begun already. Also returns the handler's gas.
+    pub(crate) fn run_handler(&mut self, slot: Slot, task: Task) -> (Ending, u64) {
+        let Task { module, entry, args, claim, caller, .. } = task;
+        let (cell, mut types_gas) = (self.traffic().id(slot), 0);
         if let Err(failure) = self.load(cell.tenant, module) {
-            return Ending::Failed(failure);
+            return (Ending::Failed(failure), 0);
         }
-        // Rule I7. A method that is gone fails as it does for any call.
-        if let Some(args_type) = args_type
-            && self.sandbox.has_entry(module, entry)
-            && !self.sandbox.types_of(module, entry).is_some_and(|it| it.args.fits(args_type))
+        let methods = &self.world.as_ref().expect("no handler is running").traffic.row(slot).methods;
+        if !claim.needs_no_check(methods)
+            && let Err(failure) =
+                claim.check(self.sandbox.types(module), methods, entry, args, &mut types_gas)
         {
-            self.traffic().charge(cell.tenant, gas::MESSAGE);
-            return Ending::Failed(Failure::other_types());
+            self.traffic().charge(cell.tenant, gas::MESSAGE + types_gas);
+            return (Ending::Failed(failure), 0);
         }
         let traffic = self.traffic();
         let invocation = Invocation {
@@ -293,12 +305,19 @@ impl<'a> Runner<'a> {
         let world = self.world.take().expect("no handler is running");
         let (world, Run { ending, gas }) = self.sandbox.run(module, &invocation, world);
         let world = self.world.insert(world);
+        for (callee, request) in world.new_sends() {
+            // Past the limit nothing will be sent.
+            if gas + types_gas <= MESSAGE_GAS_MAX {
+                typing::name_request(self.sandbox.types(module), callee, request, &mut types_gas);
+            }
+        }
+        let gas = gas + types_gas;
         world.traffic.charge(cell.tenant, gas);
         // Rule G4.
         if ending.commits() && gas + world.postage() > MESSAGE_GAS_MAX {
-            return Ending::Failed(Failure::OutOfGas);
+            return (Ending::Failed(Failure::OutOfGas), gas);
         }
-        ending
+        (ending, gas)
     }
 
     pub(crate) fn has_entry(
@@ -311,7 +330,7 @@ impl<'a> Runner<'a> {
     }
 
     /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.
-    fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
+    pub(crate) fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
         let world = self.world.as_mut().expect("no handler is running");
         self.resident.prepare(&mut world.traffic, self.sandbox, tenant, module)
     }

@@ -2,9 +2,10 @@
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};
-use tess_routing::{Body, Message, Name, Slot, Traffic, WayBack, timer_bytes};
+use tess_routing::{Body, Message, Name, Slot, Traffic, WayBack, count_timers, timer_bytes};
 
 use crate::sandbox::Timer;
+use crate::world::charge_for_row;
 
 /// How many of one tenant's timers a block moves into inboxes.
 const RELEASED_MAX: usize = 1_024;
@@ -14,10 +15,17 @@ type Row = (Time, CellId, Name, Vec<u8>);
 /// Its storage has been counted already.
 pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }: Timer) {
     let cell = traffic.id(slot);
+    count(traffic, cell, &handler, 1);
     let key = layout::timer(cell.tenant, at, traffic.ticket());
     traffic.state.write(&key, &(at, cell, handler, args));
     let usage = traffic.usage_mut(cell.tenant);
     usage.next_timer = Some(usage.next_timer.map_or(at, |next| next.min(at)));
+}
+
+/// Rule `types.upgrade`. Counts a timer that has been set (1) or has run (-1).
+pub(crate) fn count(traffic: &mut Traffic, cell: CellId, handler: &str, change: i64) {
+    let key = layout::timer_count(cell, handler);
+    charge_for_row(traffic, cell.tenant, &key, |state| count_timers(state, &key, change));
 }
 
 /// A congested tenant's timers stay where they are from the first whose cell is loaded.

@@ -13,15 +13,14 @@ pub(crate) enum Claim {
     Trusted,
     UntypedCall,
     ClientCall(TypeDigest),
-    CellCall { args: TypeDigest, awaits_reply: bool },
-    Answer { context: Option<TypeDigest>, answer: AnswerType },
-}
-
-/// Why a handler cannot be given a message as it is.
-pub(crate) enum Mismatch {
-    Fails(Failure),
-    /// An answer handler must run all the same, since it may have steps to undo.
-    UnreadableAnswer,
+    CellCall {
+        args: TypeDigest,
+        awaits_reply: bool,
+    },
+    Answer {
+        context: Option<TypeDigest>,
+        answer: AnswerType,
+    },
 }
 
 impl Claim {
@@ -36,7 +35,9 @@ impl Claim {
                 args,
                 awaits_reply: way_back.wants_answer_type(),
             }),
-            Body::Answer { handler, .. } => Self::Answer { context: handler.args_type, answer: handler.answer_type },
+            Body::Answer { handler, .. } => {
+                Self::Answer { context: handler.args_type, answer: handler.answer_type }
+            }
             Body::Timer { .. } => Self::Trusted,
         }
     }
@@ -58,13 +59,13 @@ impl Claim {
         entry: Entry,
         input: &[u8],
         gas: &mut u64,
-    ) -> Result<(), Mismatch> {
+    ) -> Result<(), Failure> {
         let Some(types) = module.handler(entry) else { return Ok(()) };
         let fits = |ours: Option<TypeDigest>, theirs| ours.is_some_and(|ours| ours.fits(theirs));
-        let require = |fits| if fits { Ok(()) } else { Err(Mismatch::Fails(Failure::other_types())) };
+        let require = |fits| if fits { Ok(()) } else { Err(Failure::other_types()) };
         match (self, entry) {
             (Self::UntypedCall, _) if methods.typed_only.contains(&types.method_number) => {
-                Err(Mismatch::Fails(Failure::needs_types()))
+                Err(Failure::needs_types())
             }
             (Self::ClientCall(args), _) => require(fits(types.for_clients.map(|it| it.args), args)),
             (Self::CellCall { args, awaits_reply: true }, _) => {
@@ -73,7 +74,7 @@ impl Claim {
             (Self::CellCall { args, .. }, _) => require(fits(types.args.digest(input, gas), args)),
             (Self::Answer { context: saved, answer: named }, Entry::Answer { context, answer, .. }) => {
                 if saved.is_some_and(|saved| !fits(types.args.digest(context, gas), saved)) {
-                    return Err(Mismatch::Fails(Failure::other_context()));
+                    return Err(Failure::other_context());
                 }
                 let (awaited, value) = match answer {
                     sandbox::Answer::Replied(reply) => (&types.awaited[0], reply),
@@ -83,7 +84,8 @@ impl Claim {
                 match named {
                     AnswerType::Unnamed => Ok(()),
                     AnswerType::Named(named) if fits(awaited.digest(value, gas), named) => Ok(()),
-                    _ => Err(Mismatch::UnreadableAnswer),
+                    // Rule I6 then runs the handler without the answer, since it may have steps to undo.
+                    _ => Err(Failure::Trapped("the answer is not of the type that the handler takes".into())),
                 }
             }
             _ => Ok(()),
@@ -111,7 +113,13 @@ pub(crate) fn name_request(module: ModuleTypes, callee: Option<u64>, request: &m
 
 /// Names the type of a reply or a refusal to the cell or client that wants it. The cell may have been upgraded since the call
 /// first ran, so the type is that of the handler which has ended it.
-pub(crate) fn name_answer(module: ModuleTypes, entry: Entry, answer: &mut Answer, way_back: &mut WayBack, gas: &mut u64) {
+pub(crate) fn name_answer(
+    module: ModuleTypes,
+    entry: Entry,
+    answer: &mut Answer,
+    way_back: &mut WayBack,
+    gas: &mut u64,
+) {
     let Some(types) = module.handler(entry) else { return };
     let (value, kind, for_clients) = match answer {
         Answer::Replied(reply) => (reply, &types.reply, types.for_clients.map(|it| it.reply)),

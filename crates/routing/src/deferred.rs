@@ -49,9 +49,8 @@ pub fn timer_bytes(handler: &str, args: &[u8]) -> u64 {
 /// What a timer, or a callback that is deferred, counts for.
 pub(crate) fn storage_bytes(message: &Message) -> u64 {
     match &message.body {
-        Body::Timer { handler, args, .. } | Body::Answer { handler, context: args, .. } => {
-            timer_bytes(handler, args)
-        }
+        Body::Timer { handler, args, .. } => timer_bytes(handler, args),
+        Body::Answer { handler, context, .. } => timer_bytes(handler, context),
         Body::Call { .. } | Body::Client(_) => 0,
     }
 }

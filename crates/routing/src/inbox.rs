@@ -19,7 +19,7 @@ use crate::overtaking::Overtaking;
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::waiting::Source;
-use crate::{Account, Body, Message, Traffic, deferred};
+use crate::{Account, Body, Message, MethodHistory, Traffic, deferred};
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -57,6 +57,8 @@ pub struct CellRow {
     /// Rule I8.
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) overtaking: Option<Overtaking>,
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub methods: MethodHistory,
 }
 
 impl CellRow {
@@ -136,6 +138,7 @@ impl Traffic {
             own_message_gas: None,
             taken: 0,
             overtaking: None,
+            methods: MethodHistory::default(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;

@@ -3,7 +3,6 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_crypto::Hash;
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
 use tess_state::{State, VALUE_BYTES_MAX};
@@ -11,7 +10,7 @@ use tess_state::{State, VALUE_BYTES_MAX};
 use crate::bounds::ROW_OVERHEAD_BYTES;
 use crate::outcomes::append;
 
-// Tag 0 is that of `keys::ledger`, and 19 that of `keys::former_modules`.
+// Tag 0 is that of `keys::ledger`, and under 19 version 9 noted the modules that cells had left.
 const USAGE: u8 = 1;
 const OUTCOME_MARKS: u8 = 2;
 const DRAW_WANTED: u8 = 3;
@@ -33,6 +32,8 @@ const RESTS: u8 = 33;
 const OUTCOME_LISTS: u8 = 34;
 const SHORTAGES: u8 = 40;
 const SWEEPS: u8 = 41;
+const FORMER_METHODS: u8 = 48;
+const TIMER_COUNTS: u8 = 49;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -74,9 +75,18 @@ pub fn inbox(cell: CellId) -> Vec<u8> {
     key
 }
 
-/// See [`keys::former_modules`].
-pub fn former_module(cell: CellId, module: &Hash) -> Vec<u8> {
-    [&keys::former_modules(cell)[..], &module.0].concat()
+/// The digest of the types that the cell's method first had, while it has others or is gone (rule `types.untyped`).
+pub fn former_method(cell: CellId, method: &str) -> Vec<u8> {
+    of_handler(FORMER_METHODS, cell, method)
+}
+
+/// How many of the cell's timers for that handler have yet to run, as a `u64`, if any have.
+pub fn timer_count(cell: CellId, handler: &str) -> Vec<u8> {
+    of_handler(TIMER_COUNTS, cell, handler)
+}
+
+fn of_handler(table: u8, cell: CellId, handler: &str) -> Vec<u8> {
+    [&of_tenant(table, cell.tenant)[..], &cell.number.to_be_bytes(), handler.as_bytes()].concat()
 }
 
 pub(crate) fn all_held() -> Vec<u8> {
@@ -141,6 +151,10 @@ pub(crate) fn warm_nodes(tenant: TenantId) -> Vec<u8> {
 
 pub(crate) fn early_calls(tenant: TenantId) -> Vec<u8> {
     of_tenant(EARLY_CALLS, tenant)
+}
+
+pub(crate) fn all_timers() -> Vec<u8> {
+    vec![PRIVATE, TIMERS]
 }
 
 pub fn timers(tenant: TenantId) -> Vec<u8> {

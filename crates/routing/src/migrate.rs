@@ -4,6 +4,7 @@
 //! read. Only the working copy changes, and the next block commits it. So the old state stays as it was certified, peers
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
+mod timer_counts;
 mod timer_storage;
 
 use tess_protocol::{Block, Network, PROTOCOL_VERSION, SubnetId, keys};
@@ -24,7 +25,8 @@ pub struct Migration<'a> {
 type Step = fn(&mut Migration<'_>);
 
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
-const STEPS: &[(u16, Step)] = &[(10, |it| timer_storage::count_due_timers(it.state))];
+const STEPS: &[(u16, Step)] =
+    &[(10, |it| timer_storage::count_due_timers(it.state)), (10, |it| timer_counts::count(it.state))];
 
 impl Migration<'_> {
     /// Returns the version that the state was of, if that is an older one.

@@ -6,7 +6,7 @@ use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
 use syn::{Attribute, Data, DeriveInput, Error, Fields, Meta, Token, parse_quote};
 
-use crate::type_of;
+use crate::lines::type_of;
 
 pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     check_attributes(&item)?;

@@ -28,7 +28,7 @@ impl Runner<'_> {
         self.traffic().charge(tenant, MANAGER_GAS);
         let answer = match body {
             Body::Client(call) => self.obey(call),
-            Body::Call { from, method, .. } if method == RANDOM && from.tenant == tenant => {
+            Body::Call { from, method, .. } if method.name == RANDOM && from.tenant == tenant => {
                 return draws::ask(self.traffic(), slot, way_back);
             }
             _ => Err(Failure::UnknownMethod),

@@ -153,8 +153,8 @@ impl Upgrading<'_, '_> {
             let answer =
                 self.invoke(Entry::Row { handler, key: &key[item.len()..] }, &old, Fence::Everything)?;
             let Answer::Replied(new) = answer else { return Ok(answer) };
-            self.runner.host().put(&key, &new)?;
-            let levels = self.runner.host().last_access().levels;
+            self.runner.world().put(&key, &new)?;
+            let levels = self.runner.world().last_access().levels;
             self.spend(gas::of_write(key.len() + new.len().max(old.len()), levels))?;
             from = [&key[..], &[0]].concat();
         }
@@ -166,8 +166,8 @@ impl Upgrading<'_, '_> {
         if item.len() > CELL_KEY_BYTES_MAX {
             return Ok(None);
         }
-        let row = self.runner.host().next(from).map(|(key, value)| (key.to_vec(), value.to_vec()));
-        let levels = self.runner.host().last_access().levels;
+        let row = self.runner.world().next(from).map(|(key, value)| (key.to_vec(), value.to_vec()));
+        let levels = self.runner.world().last_access().levels;
         self.spend(gas::of_read(row.as_ref().map_or(0, |(key, value)| key.len() + value.len()), levels))?;
         Ok(row.filter(|(key, _)| tess_interface::is_in_item(key, item)))
     }
@@ -184,7 +184,7 @@ impl Upgrading<'_, '_> {
         let (ending, gas) = self.runner.run_handler(self.slot, Task { entry, args, ..self.task });
         self.gas += gas;
         match (self.runner.world().lower_fence(), entry) {
-            (false, _) => Ok(self.answer_to_the_owner(ending)),
+            (false, _) => Ok(self.runner.answer_to_the_owner(ending)),
             (true, Entry::Row { .. }) => Err(refused(
                 cell,
                 &format!(

@@ -173,11 +173,7 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
     });
     let mut upgrade = |from, module| {
         let upgrade = Upgrade { number: cell.number, module, args: script(&[Add(1)]) };
-        net.manage(
-            manager(0, SHOP),
-            UPGRADE_FROM,
-            &encode(&UpgradeFrom { from, may_go_back: false, may_forget: false, upgrade }),
-        )
+        net.manage(manager(0, SHOP), UPGRADE_FROM, &encode(&UpgradeFrom { from, reserved: [0; 2], upgrade }))
     };
 
     assert_eq!(upgrade(first, second), replied(&1u64));
@@ -188,36 +184,41 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
     assert_eq!((net.count(cell), net.summary_of(cell).unwrap().module), (1, second));
 }
 
-/// Bug 187.
+/// Bug 144.
 #[test]
-fn the_modules_that_a_cell_has_left_are_paid_for_and_a_full_tenant_can_still_upgrade() {
+fn the_record_of_a_methods_first_types_is_paid_for_until_it_has_them_again() {
     let mut net = Net::of(1);
-    let [cell] = net.probes([0]);
-    let modules = [PROBE.clone(), [&PROBE[..], &[0, 1, 0]].concat(), [&PROBE[..], &[0, 2, 1, b'x']].concat()];
-    let [first, second, third] = modules.map(|wasm| {
-        net.manage(manager(0, SHOP), DEPLOY, &wasm);
-        Hash::of(&wasm)
-    });
-    let upgrade = |net: &mut Net, from, module, may_go_back, ops: &[Op]| {
-        let upgrade = Upgrade { number: cell.number, module, args: script(ops) };
-        net.manage(
-            manager(0, SHOP),
-            UPGRADE_FROM,
-            &encode(&UpgradeFrom { from, may_go_back, may_forget: may_go_back, upgrade }),
-        )
+    let ([cell], mut renamed) = (net.probes([0]), PROBE.clone());
+    renamed[PROBE.windows(8).position(|it| it == b"call:add").unwrap() + 5] = b'o';
+    net.manage(manager(0, SHOP), DEPLOY, &renamed);
+    let mut stored_after = |wasm: &[u8], ops: &[Op]| {
+        let upgrade = Upgrade { number: cell.number, module: Hash::of(wasm), args: script(ops) };
+        net.manage(manager(0, SHOP), UPGRADE, &encode(&upgrade));
+        net.values::<tess_routing::Usage>(0, layout::usage(SHOP))[0].storage_bytes
     };
-    let stored = |net: &mut Net| net.values::<tess_routing::Usage>(0, layout::usage(SHOP))[0].storage_bytes;
-    let (before, row) = (stored(&mut net), layout::row_bytes(&layout::former_module(cell, &first), &[0; 8]));
+    let (before, row) =
+        (stored_after(&PROBE, &[]), layout::row_bytes(&layout::former_method(cell, "add"), &[0; 8]));
 
-    assert!(matches!(upgrade(&mut net, first, second, false, &[Trap]), Verdict::Failed(Failure::Trapped(_))));
-    assert_eq!(upgrade(&mut net, first, second, false, &[]), replied(&()));
-    assert_invalid(upgrade(&mut net, second, first, false, &[]), "convert its store again");
-    assert_eq!(upgrade(&mut net, second, first, true, &[]), replied(&()));
-    assert_eq!(upgrade(&mut net, first, third, false, &[]), replied(&()));
-    net.admit(SHOP, Quotas { storage_bytes: before + 2 * row, ..Quotas::default() });
+    assert_eq!(stored_after(&renamed, &[Trap]), before);
+    assert_eq!(stored_after(&renamed, &[]), before + row);
+    assert_eq!(stored_after(&PROBE, &[]), before);
+}
 
-    assert!(matches!(upgrade(&mut net, third, first, true, &[]), Verdict::Replied(_)));
-    assert_eq!(stored(&mut net), before + 2 * row);
+#[test]
+fn checking_an_upgrade_gives_its_reply_and_changes_nothing() {
+    let mut net = Net::of(1);
+    let ([cell, other], wasm) = (net.probes([0, 0]), [&PROBE[..], &[0, 1, 0]].concat());
+    net.manage(manager(0, SHOP), DEPLOY, &wasm);
+    let timer = SetTimer { at_us: 0, script: script(&[Add(1)]) };
+    let args = script(&[timer, Send(ask(other, &[Add(1)], 0)), Log("converted".into()), Add(7)]);
+    let upgrade = Upgrade { number: cell.number, module: Hash::of(&wasm), args };
+
+    let check = encode(&UpgradeFrom { from: Hash::of(&PROBE), reserved: [0; 2], upgrade });
+    assert_eq!(net.manage(manager(0, SHOP), CHECK_UPGRADE, &check), replied(&7u64));
+
+    net.wait(2);
+    assert_eq!(net.summary_of(cell), Some(CellSummary { seq: 0, module: Hash::of(&PROBE) }));
+    assert_eq!((net.count(cell), net.count(other), net.entries(0, keys::cell_logs(cell))), (0, 0, vec![]));
 }
 
 #[test]

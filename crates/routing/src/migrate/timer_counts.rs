@@ -2,33 +2,48 @@
 
 use std::collections::BTreeMap;
 
-use tess_protocol::manager::Tenant;
-use tess_protocol::{CellId, TenantId, Time, keys};
+use tess_protocol::{CellId, Time};
+use tess_state::State;
 
-use super::Migration;
-use crate::held::Kind;
 use crate::layout::{self, Rows};
-use crate::{Body, Message, Name, count_timer};
+use crate::{Body, Message, Name, count_timers};
 
-pub(super) fn count(Migration { state, .. }: &mut Migration<'_>) {
-    let (mut counts, mut tenants) = (BTreeMap::<(CellId, Name), i64>::new(), Vec::new());
-    state.read_all(keys::tenants(), |key, _: Tenant| {
-        tenants.extend(key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id))));
+pub(super) fn count(state: &mut State) {
+    let mut counts = BTreeMap::<Vec<u8>, i64>::new();
+    let mut note = |cell, handler: Name| *counts.entry(layout::timer_count(cell, &handler)).or_default() += 1;
+    state.read_all(layout::all_timers(), |_, (_, cell, handler, _): (Time, CellId, Name, Vec<u8>)| {
+        note(cell, handler)
     });
-    for tenant in &tenants {
-        state.read_all(layout::timers(*tenant), |_, (_, cell, handler, _): (Time, CellId, Name, Vec<u8>)| {
-            *counts.entry((cell, handler)).or_default() += 1;
-        });
-    }
-    let held = tenants.iter().map(|tenant| layout::held(*tenant, Kind::Timer as u8));
-    for queues in held.chain([layout::inboxes()]) {
+    for queues in [layout::inboxes(), layout::all_held()] {
         state.read_all(queues, |_, message: Message| {
             if let Body::Timer { handler, .. } = message.body {
-                *counts.entry((message.to, handler)).or_default() += 1;
+                note(message.to, handler);
             }
         });
     }
-    for ((cell, handler), count) in counts {
-        count_timer(state, cell, &handler, count);
+    counts.into_iter().for_each(|(key, count)| count_timers(state, &key, count));
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_protocol::{SubnetId, TenantId};
+
+    use super::*;
+    use crate::WayBack;
+    use crate::layout::numbered;
+
+    #[test]
+    fn timers_are_counted_whether_they_are_set_or_due_or_held() {
+        let (mut state, to) =
+            (State::in_memory(), CellId { subnet: SubnetId(0), tenant: TenantId(1), number: 1 });
+        state.write(&layout::timer(to.tenant, Time(5), 1), &(Time(5), to, "pay", vec![0u8; 8]));
+        for queue in [layout::inbox(to), numbered(layout::held(to.tenant, 1), 1)] {
+            let body = Body::Timer { handler: "pay".into(), args: vec![0; 8] };
+            state.write(&numbered(queue, 0), &Message { to, body, way_back: WayBack::default() });
+        }
+
+        count(&mut state);
+
+        assert_eq!(state.read(&layout::timer_count(to, "pay")), Some(3u64));
     }
 }
