@@ -301,5 +301,6 @@ impl<'a> Json<'a> {
             self.out[self.len] = byte;
         }
         self.len += 1;
+        self.hash = (self.hash ^ byte as u64).wrapping_mul(0x100_0000_01b3);
     }
 }
