@@ -1,7 +1,7 @@
 // Bug 144. Real cells that are upgraded under a running client.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
@@ -17,10 +17,27 @@ const wasm = readFileSync(module);
 let deployed = 0;
 const [QUERY, SUBSCRIBE] = [5, 6];
 
-/** A counter at 1. `upgrade` gives it the same code, with the interface that `edit` makes, which must be as long. */
-async function counterOf(client: Client, options?: CellOptions) {
+/** The counter with another type in the place of each `u64`, and the conversion of its count, as text for `upgrade`. */
+function releaseWith(type: string, definition: string, wrap: string, unwrap: string) {
+  const folder = join(scratch, "release");
+  mkdirSync(join(folder, "src"), { recursive: true });
+  copyFileSync(join(ROOT, "Cargo.lock"), join(folder, "Cargo.lock"));
+  const manifest = `[package]\nname = "release"\nedition = "2024"\n[workspace]\n[dependencies]`;
+  writeFileSync(join(folder, "Cargo.toml"), `${manifest}\ntess-cell.path = '${join(ROOT, "sdk/cell")}'`);
+  const source = `#![no_std] use tess_cell::prelude::*; ${definition}
+    #[stored] const COUNT: Value<${type}> = Value::new("count");
+    #[call] fn add(n: ${type}) -> ${type} { let sum = ${wrap}(COUNT.get().unwrap()${unwrap} + n${unwrap}); COUNT.set(&sum); sum }
+    #[convert(COUNT)] fn retype(old: u64) -> ${type} { ${wrap}(old as _) }`;
+  writeFileSync(join(folder, "src/lib.rs"), source);
+  tess("build", folder);
+  const text = readFileSync(join(folder, "release.wasm"), "latin1");
+  return (_: string) => text;
+}
+
+/** A counter at 1. `upgrade` gives it the module that `edit` makes of the counter's, whose sections must keep their lengths. */
+async function counterOf(client: Client, options?: CellOptions, first = module) {
   const name = `--name=counter${deployed++}`;
-  const { cell } = JSON.parse(tess("deploy", module, name));
+  const { cell } = JSON.parse(tess("deploy", first, name));
   const catchUp = () => client.see(0, JSON.parse(tess("read", cell, "--hex=00")).height);
   catchUp();
   const counter = new Cell(client, parseCell(cell), interfaceOf(wasm), options);
@@ -29,14 +46,16 @@ async function counterOf(client: Client, options?: CellOptions) {
     const next = join(scratch, "next.wasm");
     writeFileSync(next, edit(wasm.toString("latin1")), "latin1");
     assert(!readFileSync(next).equals(wasm));
-    tess("deploy", next, name, "--force");
+    tess("deploy", next, name);
     catchUp();
   };
-  const putBack = () => (tess("deploy", module, name, "--force"), catchUp());
+  const putBack = () => (tess("deploy", module, name), catchUp());
   return { counter, upgrade, putBack, count: [counter.value("count")] };
 }
 
-const signed = (text: string) => text.replaceAll('"u64"', '"i64"');
+const signed = releaseWith("i64", "", "i64::from", "");
+/** Its types differ only in `tess.named`, as when two types that are encoded alike change places. */
+const otherNames = releaseWith("Debt", "#[data] struct Debt(u64);", "Debt", ".0");
 const signedReply = (text: string) => text.replaceAll('"reply":"u64"', '"reply":"i64"');
 const storedCount = () => JSON.parse(tess("read", `counter${deployed - 1}`, "count")).value;
 
@@ -93,8 +112,9 @@ test("nor does one that is served with the hash of an old module", async () => {
 });
 
 test("a module with no interface is called only by a program that says so", async () => {
-  const { counter, upgrade } = await counterOf(new Client(network));
-  upgrade((text) => text.replaceAll("tess.interface", "tess.something"));
+  const bare = join(scratch, "bare.wasm");
+  writeFileSync(bare, wasm.toString("latin1").replaceAll("tess.interface", "tess.something"), "latin1");
+  const { counter } = await counterOf(new Client(network), { isUndescribed: true }, bare);
   const add = (options: CellOptions) =>
     new Cell(counter.client, counter.id, interfaceOf(wasm), options).call("add", { n: 1 }, patient());
 
@@ -107,7 +127,7 @@ test("enums that have gained variants are still written and read by their old ty
   const [old, longer] = ['[["A","u8"]]', '[["A","u8"],["B","u8"]]'].map((variants) => {
     const type = `{"enum":${variants}}`;
     const line = `{"kind":"call","name":"add","args":{"tuple":[${type},{"array":["u8",6]}]},"reply":{"tuple":[${type},{"array":["u8",6]}]},"refusal":{"enum":[]}}`;
-    const section = `\x0etess.interface${line}`;
+    const section = `\x0etess.interface${line}\n{"kind":"value","name":"count","value":"u64"}`;
     const size = String.fromCharCode(128 | (section.length & 127), section.length >> 7);
     return (text: string) => `${text.replaceAll("tess.interface", "tess.something")}\x00${size}${section}`;
   });
@@ -212,10 +232,6 @@ test("an old client's call is not run by a method that has got its name back wit
 
   assert.deepEqual([kind, storedCount()], ["failed", 1]);
 });
-
-/** Changes the types only in `tess.named`, as when two types that are encoded alike change places. */
-const otherNames = (text: string) =>
-  text.replace(/tess\.named[ -~\n]*/g, (section) => section.replaceAll('"u64"', '"i64"'));
 
 test("nor is it run, and nothing is read, if only the names of its types have changed", async () => {
   const { counter, upgrade, count } = await counterOf(new Client(network), { isCurrent: true });

@@ -189,7 +189,7 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
 fn the_record_of_a_methods_first_types_is_paid_for_until_it_has_them_again() {
     let mut net = Net::of(1);
     let ([cell], mut renamed) = (net.probes([0]), PROBE.clone());
-    renamed[PROBE.windows(8).position(|it| it == b"call:add").unwrap() + 5] = b'o';
+    renamed[PROBE.windows(8).position(|it| it == b"call:add").unwrap()] = b'x';
     net.manage(manager(0, SHOP), DEPLOY, &renamed);
     let mut stored_after = |wasm: &[u8], ops: &[Op]| {
         let upgrade = Upgrade { number: cell.number, module: Hash::of(wasm), args: script(ops) };

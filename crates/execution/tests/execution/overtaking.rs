@@ -137,7 +137,10 @@ fn an_inbox_of_version_8_is_overtaken_too() {
     net.block(0);
     let (host, key) = (&mut net.subnets[0], keys::cell(front));
     let row = host.state.get(&key).unwrap().to_vec();
-    host.state.put(&key, &row[..row.len() - encode(&Some((0i64, 0u64))).len()]);
+    host.state.put(
+        &key,
+        &row[..row.len() - encode(&(Some((0i64, 0u64)), tess_routing::MethodHistory::default())).len()],
+    );
     host.twin = None;
 
     net.gas = 20_000_000;
