@@ -53,7 +53,7 @@ async function counterOf(client: Client, options?: CellOptions, first = module) 
   return { counter, upgrade, putBack, count: [counter.value("count")] };
 }
 
-const signed = releaseWith("i64", "", "i64::from", "");
+const signed = releaseWith("i64", "", "", "");
 /** Its types differ only in `tess.named`, as when two types that are encoded alike change places. */
 const otherNames = releaseWith("Debt", "#[data] struct Debt(u64);", "Debt", ".0");
 const signedReply = (text: string) => text.replaceAll('"reply":"u64"', '"reply":"i64"');
