@@ -129,6 +129,10 @@ impl Interface {
         find!(self, Item::Init(handler) => handler)
     }
 
+    pub fn upgrade(&self, name: &str) -> Option<&Handler> {
+        find!(self, Item::Upgrade(handler) if handler.name == name => handler)
+    }
+
     pub fn call(&self, name: &str) -> Option<&Handler> {
         find!(self, Item::Call(handler) if handler.name == name => handler)
     }

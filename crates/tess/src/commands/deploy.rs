@@ -68,12 +68,9 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
         }
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
-            deployment
-                .create(
-                    SubnetId(args.subnet.unwrap_or(0)),
-                    values::handler_args(interface.init(), &args.init)?,
-                )
-                .await
+            let init = values::handler_args(interface.init(), &args.init)?;
+            values::refuse_repeats(Interface::named_by(&module)?.init(), &init)?;
+            deployment.create(SubnetId(args.subnet.unwrap_or(0)), init).await
         }
     }
 }
@@ -141,7 +138,9 @@ impl Deployment<'_> {
         let (before, after) = (Schema::of(&old_wasm), Schema::of(self.module));
         let plan = Plan::new(&before, &old.to_string(), &after)
             .map_err(|why| anyhow!("nothing was changed: cell {cell} cannot take the new module: {why}"))?;
-        let args = values::handler_args(plan.handlers_with_arguments().next(), words)?;
+        let (handler, named) = (plan.handlers_with_arguments().next(), Interface::named_by(self.module)?);
+        let args = values::handler_args(handler, words)?;
+        values::refuse_repeats(handler.and_then(|it| named.upgrade(&it.name)), &args)?;
         let upgrade = |number| UpgradeFrom {
             from: old,
             reserved: [0; 2],

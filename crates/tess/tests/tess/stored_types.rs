@@ -345,3 +345,16 @@ async fn a_read_of_everything_shows_the_entries_that_the_interface_does_not_desc
         json!({ "count": 5, "record_count": null, "records": [], "(not described)": { "ab": "cd" } })
     );
 }
+
+#[tokio::test]
+async fn a_deploy_refuses_arguments_whose_set_would_drop_a_member() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    build(&desk, "hall", "#[init] fn open(_seats: BTreeSet<u32>) {}");
+    build(&desk, "wider", "#[upgrade] fn widen(_seats: BTreeSet<u32>) {}");
+
+    for line in ["deploy hall.wasm --init", "deploy wider.wasm --name hall --upgrade"] {
+        desk.expect(&format!("{line} [7,7]"), 1, "nothing was sent");
+        desk.json(&format!("{line} [7,8]"));
+    }
+}
