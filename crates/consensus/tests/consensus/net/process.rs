@@ -238,14 +238,6 @@ impl Payloads for Pool<'_> {
         false
     }
 
-    fn set_notice(&mut self, _: Option<Duration>) {}
-
-    fn announce(&mut self, _: &Block) {}
-
-    fn noticed_by(&self, _: &Block) -> Time {
-        Time(0)
-    }
-
     fn has_busy_stream(&self, _: Height) -> bool {
         false
     }
