@@ -75,3 +75,8 @@ If the upgrade has a conversion, the change is left to it with a warning, as any
 **What is left.** Version 8 noted no module that a cell left, and nor does a forced upgrade of a tenant with no room. A method that was removed then can come back with other types unseen, and calls that name no type are misread.
 The state is the same as if only another cell of the tenant had had that method, so nothing can tell the two apart. To refuse both, `tess deploy` would have to fetch all the tenant's modules, and forbid a new `get` because an unrelated cell has one.
 We did not build that. `nor_may_it_if_nothing_says_that_the_cell_has_had_it` is expected to fail. And `--force` still means what it says: calls that name no type are run by the new module, whatever its types.
+
+## Closed in version 10
+
+Cells' calls now name their types, and an untyped call runs only under its method's first types ([types.md](types.md)). That replaces the comparisons in `tess deploy`, and their tests. The expected failure became
+`a_full_tenant_can_upgrade_unless_a_method_would_have_to_be_forgotten` and `a_cell_of_version_5_takes_a_module_that_names_its_own_and_keeps_its_timers`.

@@ -31,3 +31,8 @@ the same new module is right for one and wrong for the other. Deploy the unchang
 
 A tester showed the same gap in two more places. TypeScript declarations that were generated from a module of version 8 have no names, so their client misreads such a swap even after a proper conversion, until they are generated again.
 And a method that is removed in the first upgrade from version 8 can come back with two such types swapped.
+
+## Closed in version 10
+
+Replicas refuse the first upgrade from such a module unless the new one names it, and so vouches for its types ([types.md](types.md)). The expected failure became
+`a_cell_of_an_older_sdk_goes_on_running_and_takes_only_a_module_that_names_its_own`.

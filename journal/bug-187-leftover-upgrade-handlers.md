@@ -57,3 +57,8 @@ A fourth found that the order was not followed from one cell's history to anothe
 Never deploy old source with its handler. `nor_in_one_that_is_past_it_though_no_cell_has_gone_that_way` is expected to fail. It looks just like a first conversion, so only a release that says what it follows could make it pass.
 
 A fifth tester found that these last changes held.
+
+## Closed in version 10
+
+A release now says what it follows, by keeping its whole list of conversions ([types.md](types.md)). That replaces the search of histories, and its tests. The expected failure is one of the 256 series of
+`no_order_of_releases_skips_a_conversion_or_repeats_one`.

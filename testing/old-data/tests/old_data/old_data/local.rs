@@ -102,7 +102,9 @@ async fn an_upgrade_that_was_cut_off_between_two_renames_is_finished() {
 
 #[test]
 fn tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently() {
-    for (archive, why) in [("network-9", "more work than gas"), ("local-5", "messages to another subnet")] {
+    for (archive, why) in
+        [("network-9", "cannot take the new module"), ("local-5", "messages to another subnet")]
+    {
         let files = Unpacked::new(archive);
         remove_from_every_node(&files, "state-");
         remove_from_every_node(&files, "stop-at-");
