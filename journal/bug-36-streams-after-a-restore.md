@@ -32,7 +32,7 @@ replayed slice of the lost time can call for a second `realign`. Each ran for 1,
 - `realign` left a stream that it had skipped without a stamp. If the peer was restored before its next slice, its new messages were dropped in silence again. The stamp is now taken from the peer's head
   when it has no further slice. Test: `a_subnet_that_was_realigned_notices_when_its_peer_is_restored_too`.
 - With both subnets restored, a head from the peer's lost time, which a liar could show, made messages run twice. `tess realign` now goes only by a state of the peer that is as recent, by certified time, as a
-  call of its own. That costs one more call and block for each peer. Test: `a_liar_cannot_make_realign_go_by_an_old_head`. A program that calls the manager itself must take the same care.
+  call of its own. That costs one more call and block for each peer. Test: `a_liar_cannot_make_realign_go_by_an_old_head`. Replicas now check this too ([bug 229](bug-229-false-realign.md)).
 
 A second attack restored a subnet of whole simulated nodes from a bare checkpoint, with calls crossing throughout, while either subnet lost power, was cut off or finalized nothing. In 88 seeds every call since the restore ran once
 (`restores::every_call_after_a_restore_amid_traffic_and_outages_runs_once` plays six). On real processes, a gateway served nothing of the restored subnet until it was restarted, since it had seen later heights. The manual now says to restart them.

@@ -94,17 +94,16 @@ impl Manager {
     /// For the operator's manager of a subnet that has been restored. Returns `None` if `peer` has never dealt with it.
     pub async fn realign(&self, peer: SubnetId) -> Result<Option<Receipt>, Error> {
         let realign = async |head| self.call(REALIGN, &encode(&Realign { peer, head })).await;
-        // If the peer was restored too, a head from its lost time would make messages run twice. The head of streams that have
-        // carried nothing changes nothing, and that call's certificate tells a time that is later than any that was lost.
-        let since = realign(encode(&[0u64; 5])).await?.certificate.header.time;
+        // If the peer was restored too, an older head may be from its lost time, so replicas would refuse it.
+        let since = realign(None).await?.certificate.header.time;
         let (began, head) = (Instant::now(), KeyRange::only(keys::stream_head(self.cell.subnet)));
         loop {
             self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
-            let Reading { certificate, mut pages, .. } =
+            let Reading { certificate, pages, witness, .. } =
                 self.pool.read(Some(&self.client), peer, vec![head.clone()]).await?;
             if certificate.header.time >= since {
-                let Some((_, head)) = pages[0].entries.pop() else { return Ok(None) };
-                return realign(head.into()).await.map(Some);
+                let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
+                return Ok((!pages[0].entries.is_empty()).then_some(receipt));
             } else if began.elapsed() >= self.pool.timeout() {
                 return Err(Error::ReadTimedOut {
                     waited: began.elapsed(),

@@ -3,7 +3,7 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, SignedCall, TenantId, TypeDigest, keys};
+use tess_protocol::{Caller, Failure, Network, SignedCall, TenantId, TypeDigest, keys};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Shortage, Slot, Traffic, WayBack, timer_bytes};
 
@@ -14,6 +14,7 @@ use crate::{logs, suspension};
 
 /// Runs the messages of one block.
 pub(crate) struct Runner<'a> {
+    pub(crate) network: &'a Network,
     sandbox: &'a mut Sandbox<Box<World>>,
     /// Absent only while the sandbox has it.
     world: Option<Box<World>>,
@@ -34,12 +35,13 @@ pub(crate) struct Task<'a> {
 
 impl<'a> Runner<'a> {
     pub(crate) fn new(
+        network: &'a Network,
         sandbox: &'a mut Sandbox<Box<World>>,
         resident: &'a mut ResidentModules,
         traffic: Traffic,
     ) -> Self {
         sandbox.begin_block();
-        Self { sandbox, world: Some(Box::new(World::new(traffic))), resident }
+        Self { network, sandbox, world: Some(Box::new(World::new(traffic))), resident }
     }
 
     pub(crate) fn world(&mut self) -> &mut World {

@@ -91,11 +91,13 @@ impl Default for Controls {
 }
 
 /// Has a subnet that was restored from a backup go on with its streams from where one peer has them.
+///
+/// That takes two calls. The first has no proof, and the second proves a state of the peer's that is no older than the first call.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Realign {
     pub peer: SubnetId,
     /// The peer's row under [`crate::keys::stream_head`] of the restored subnet.
-    pub head: Vec<u8>,
+    pub head: Option<crate::Proof>,
 }
 
 /// Stops a tenant's cells from starting anything new. Suspending it again replaces its `grace_gas`.

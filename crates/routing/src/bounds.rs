@@ -67,6 +67,8 @@ pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// One that owes nothing, and towards which calls wait for room, is sent an empty slice after this much silence.
 pub const PROBE_AFTER: Duration = Duration::from_secs(2);
+/// The most block time between the two calls that realign a stream.
+pub const REALIGNING_MAX: Duration = Duration::from_secs(60);
 /// Clients' calls leave this part of a cell's quota of calls in flight to its timers and the sends of its later steps,
 pub const CELL_RESERVE_DIVISOR: u32 = 8;
 /// and this part of a tenant's to those, and to cells with little in flight.

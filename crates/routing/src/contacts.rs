@@ -12,8 +12,8 @@ pub(crate) struct Contact {
     /// The time of its newest header that moved a stream, or when an idle stream to it was next used. A subnet that
     /// is slow falls behind by this measure, though it never falls silent.
     heard_at: Time,
-    /// Only version 6 used it.
-    retired: Time,
+    /// Rule `realign.proof`. The block time at which the operator began to realign its streams, until a proof is shown. Otherwise 0.
+    pub(crate) realigning_since: Time,
 }
 
 impl Router {

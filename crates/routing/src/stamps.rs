@@ -4,9 +4,11 @@
 //! of the slice before it. A subnet takes only a slice that follows the last that it took, and frees only what the peer has truly taken.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{SubnetId, Time, encode};
+use tess_crypto::threshold::Verifier;
+use tess_protocol::{Certificate, Network, Proof, SubnetId, Time, decode, encode};
+use tess_state::Witness;
 
-use crate::bounds::ROW_BYTE_GAS;
+use crate::bounds::{REALIGNING_MAX, ROW_BYTE_GAS};
 use crate::layout::{self, numbered};
 use crate::{StreamHead, Traffic};
 
@@ -40,6 +42,17 @@ impl Stamps {
     }
 }
 
+/// The head of `peer`'s streams with `here`, if the proof is `peer`'s own and shows it or its absence.
+fn proven_head(network: &Network, peer: SubnetId, here: SubnetId, proof: &Proof) -> Option<StreamHead> {
+    let Certificate { header, signature } = proof.certificate;
+    let verifier = Verifier::new(&network.subnet(peer)?.certifying.key).ok()?;
+    if header.subnet != peer || !verifier.verify(&header.message(network.id), &signature) {
+        return None;
+    }
+    let witness = Witness::parse(&proof.witness).ok().filter(|witness| witness.root() == header.root)?;
+    witness.get(&layout::stream_head(here)).ok()?.map_or(Some(StreamHead::default()), |row| decode(row).ok())
+}
+
 impl Traffic {
     /// Whether `theirs`, the peer's head, acknowledges a slice that this subnet does not remember having sent.
     pub(crate) fn has_forgotten(&mut self, peer: SubnetId, ours: &StreamHead, theirs: &StreamHead) -> bool {
@@ -47,7 +60,33 @@ impl Traffic {
             && self.stamp_of(peer, theirs.received - 1) != Some(theirs.received_stamp)
     }
 
-    /// The operator's step after a restore. Goes on with both streams from where the peer has them, and returns whether
+    /// Rule `realign.proof`. The operator's first step after a restore.
+    pub fn begin_realigning(&mut self, peer: SubnetId) {
+        self.router.ledger.contacts.entry(peer).or_default().realigning_since = self.time();
+    }
+
+    /// Rule `realign.proof`. The second step. A genuine head may still be from a time that the peer has since lost, so it must be
+    /// no older than the first step. The error's words are certified.
+    pub fn finish_realigning(
+        &mut self,
+        network: &Network,
+        peer: SubnetId,
+        proof: &Proof,
+    ) -> Result<bool, &'static str> {
+        let contact = self.router.ledger.contacts.get_mut(&peer);
+        let since = contact
+            .map(|contact| std::mem::take(&mut contact.realigning_since))
+            .filter(|since| *since != Time::default() && self.time().since(*since) <= REALIGNING_MAX)
+            .ok_or("`realign` must first be called without a proof, at most a minute earlier")?;
+        let head = proven_head(network, peer, self.router.here, proof)
+            .ok_or("that is no proof of the peer's head of the stream")?;
+        if proof.certificate.header.time < since {
+            return Err("the proof is older than the first call of `realign`");
+        }
+        Ok(self.realign(peer, &head))
+    }
+
+    /// Goes on with both streams from where the peer has them, and returns whether
     /// either had to move. Any head that the peer has had leaves streams that are in line as they are.
     pub fn realign(&mut self, peer: SubnetId, theirs: &StreamHead) -> bool {
         if self.router.destination(peer) == self.router.here {

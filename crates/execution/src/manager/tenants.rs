@@ -1,11 +1,14 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
 use tess_protocol::manager::{Admit, Controls, Realign, Suspend};
-use tess_protocol::{Failure, TenantId, decode, encode};
+use tess_protocol::{Failure, TenantId, encode};
 use tess_routing::Answer;
 
 use super::{check_name, invalid};
 use crate::runner::Runner;
+
+/// Checking a threshold signature under a key that has not been prepared, and a witness.
+const PROOF_GAS: u64 = 3_000_000;
 
 impl Runner<'_> {
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
@@ -45,7 +48,17 @@ impl Runner<'_> {
     }
 
     pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
-        let head = decode(&head).map_err(|_| invalid("that is not the head of a stream"))?;
-        Ok(Answer::Replied(encode(&self.traffic().realign(peer, &head))))
+        let network = self.network;
+        let traffic = self.traffic();
+        if traffic.router().destination(peer) == traffic.router().here() {
+            return Err(invalid(format!("subnet {peer} is not a peer of this one")));
+        }
+        let Some(proof) = head else {
+            traffic.begin_realigning(peer);
+            return Ok(Answer::Replied(encode(&false)));
+        };
+        traffic.charge(TenantId::OPERATOR, PROOF_GAS);
+        let has_moved = traffic.finish_realigning(network, peer, &proof).map_err(invalid)?;
+        Ok(Answer::Replied(encode(&has_moved)))
     }
 }

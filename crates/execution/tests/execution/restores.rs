@@ -2,11 +2,16 @@
 
 use probe::Op::{Add, Flood, Forward, Get, Note, Put, Send};
 use tess_crypto::Hash;
+use tess_crypto::threshold::{Combiner, Shares};
 use tess_execution::Executor;
+use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Quotas, REALIGN, Realign};
-use tess_protocol::{CellId, CertifiedSlice, SubnetId, TenantId, Verdict, encode, keys};
-use tess_routing::bounds::WAITING_MAX;
+use tess_protocol::{
+    Block, CellId, Certificate, CertifiedSlice, Failure, Header, Proof, SubnetId, TenantId, Verdict, encode,
+    keys,
+};
+use tess_routing::bounds::{REALIGNING_MAX, WAITING_MAX};
 use tess_routing::{Stamps, StreamHead, layout};
 use tess_state::State;
 
@@ -31,18 +36,49 @@ fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
     net.outcomes.clear();
 }
 
-/// Returns whether the streams moved.
-fn realign(net: &mut Net, subnet: u16, head: StreamHead) -> bool {
-    let (manager, operator) = (manager(subnet, TenantId::OPERATOR), key(OWNER).public());
-    let nonce = net.values(subnet, keys::nonce(manager, &operator).into())[0];
-    let args = encode(&Realign { peer: SubnetId(1 - subnet), head: encode(&head) });
-    let call = net.submit(&net.sign_call(OWNER, manager, nonce, REALIGN, &args));
-    net.block(subnet);
-    net.verdict(call) == replied(&true)
+/// A proof of one row of the subnet's newest state.
+fn prove(net: &mut Net, subnet: u16, key: Vec<u8>) -> Proof {
+    let host = &mut net.subnets[usize::from(subnet)];
+    let Block { height, time, .. } = host.summary.block;
+    let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
+    let header = Header { subnet: SubnetId(subnet), height, time, block, root };
+    let witness = host.state.witness(height.0, &[KeyRange::only(key).bounds()], usize::MAX).unwrap().into();
+    let mut shares = Shares::new(&header.message(net.network.id));
+    for identity in net.identities.iter().filter(|it| it.node.subnet == header.subnet) {
+        shares.add(identity.node.index.0.into(), shares.sign(&identity.certifying));
+    }
+    let combiner = Combiner::new(&net.network.subnets[usize::from(subnet)].certifying).unwrap();
+    let signature = combiner.combine(&mut shares, |_| false).unwrap();
+    Proof { certificate: Certificate { header, signature }, witness }
 }
 
+/// What the other subnet has of its streams with this one.
+fn peers_head(net: &mut Net, subnet: u16) -> Proof {
+    prove(net, 1 - subnet, keys::stream_head(SubnetId(subnet)))
+}
+
+fn call_realign(net: &mut Net, subnet: u16, head: Option<Proof>) -> Verdict {
+    let (manager, operator) = (manager(subnet, TenantId::OPERATOR), key(OWNER).public());
+    let nonce = net.values(subnet, keys::nonce(manager, &operator).into())[0];
+    let args = encode(&Realign { peer: SubnetId(1 - subnet), head });
+    let call = net.submit(&net.sign_call(OWNER, manager, nonce, REALIGN, &args));
+    net.block(subnet);
+    net.verdict(call)
+}
+
+/// Makes both calls, with a block of the peer's between them.
+fn realign(net: &mut Net, subnet: u16, head: impl FnOnce(&mut Net) -> Proof) -> Verdict {
+    assert_eq!(call_realign(net, subnet, None), replied(&false));
+    net.block(1 - subnet);
+    let head = head(net);
+    call_realign(net, subnet, Some(head))
+}
+
+/// Returns whether the streams moved.
 fn realign_now(net: &mut Net, subnet: u16) -> bool {
-    realign(net, subnet, net.head(1 - subnet, subnet))
+    let verdict = realign(net, subnet, |net| peers_head(net, subnet));
+    assert!(matches!(verdict, Verdict::Replied(_)), "{verdict:?}");
+    verdict == replied(&true)
 }
 
 /// Sends a note in a slice of its own. Each has its own client, since a restore takes nonces back.
@@ -75,7 +111,7 @@ struct Story {
     random: Hash,
     /// By the subnet that they are for.
     parcels: [Vec<CertifiedSlice>; 2],
-    heads: [Vec<StreamHead>; 2],
+    heads: [Vec<Proof>; 2],
     sent: [Vec<u32>; 2],
     next_tag: u32,
     /// Whether a parcel has been refused, or the operator has moved a stream.
@@ -102,7 +138,7 @@ impl Story {
             let here = self.below(2);
             let (subnet, peer) = (here as u16, 1 - here as u16);
             let head = self.net.head(peer, subnet);
-            self.heads[here].push(head);
+            self.heads[here].push(peers_head(&mut self.net, subnet));
             if head != StreamHead::default() {
                 let next = self.net.head(subnet, peer).received.max(head.acknowledged);
                 self.parcels[here].push(self.net.parcel(peer, subnet, next));
@@ -120,8 +156,11 @@ impl Story {
                     self.is_disturbed |= !self.net.block(subnet).out_of_line.is_empty();
                 }
                 _ => {
+                    // Any head since the operator's last turn is taken, and it begins anew for its next.
                     let place = self.below(heads);
-                    self.is_disturbed |= realign(&mut self.net, subnet, self.heads[here][place]);
+                    let verdict = call_realign(&mut self.net, subnet, Some(self.heads[here][place].clone()));
+                    self.is_disturbed |= verdict == replied(&true);
+                    call_realign(&mut self.net, subnet, None);
                 }
             }
         }
@@ -174,7 +213,7 @@ fn every_message_that_is_sent_after_a_restore_runs_once() {
 }
 
 #[test]
-fn so_it_does_if_both_subnets_are_restored() {
+fn every_new_message_runs_once_if_both_subnets_are_restored() {
     for seed in 0..SEEDS {
         let mut story = Story::new(seed);
         let saved = [0, 1].map(|subnet| {
@@ -184,13 +223,75 @@ fn so_it_does_if_both_subnets_are_restored() {
         story.play(30);
         (0..2).for_each(|subnet| restore(&mut story.net, subnet, &saved[usize::from(subnet)]));
         let first_tag = story.next_tag;
-        // `tess realign` sees to it that no head is from the lost time.
-        story.heads = Default::default();
+        // The operator keeps the heads of the lost time.
+        story.net.now = story.net.now + REALIGNING_MAX;
         story.play(60);
 
         (0..2).for_each(|subnet| _ = realign_now(&mut story.net, subnet));
         story.end(first_tag, seed);
     }
+}
+
+#[track_caller]
+fn assert_invalid(verdict: Verdict, words: &str) {
+    assert!(matches!(&verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains(words)), "{verdict:?}");
+}
+
+/// Bug 229. The false head says that the note has been taken and freed.
+#[test]
+fn a_head_that_the_peer_has_not_certified_drops_no_message() {
+    let mut net = Net::of(3);
+    let [here, there, third] = net.probes([0, 1, 2]);
+    note(&mut net, third, here, 0);
+    net.settle();
+    net.cut_off.insert(0);
+    note(&mut net, there, here, 1);
+    let forgeries: [fn(Proof, Proof, Proof) -> Proof; 4] = [
+        |_, of_third, _| of_third,
+        |genuine, of_third, _| Proof { witness: of_third.witness, ..genuine },
+        |genuine, mut of_third, _| {
+            let header = Header { root: of_third.certificate.header.root, ..genuine.certificate.header };
+            of_third.certificate = Certificate { header, ..genuine.certificate };
+            of_third
+        },
+        |_, _, of_another_row| of_another_row,
+    ];
+
+    for forge in forgeries {
+        let verdict = realign(&mut net, 0, |net| {
+            net.block(2);
+            let of_third = prove(net, 2, keys::stream_head(SubnetId(0)));
+            forge(peers_head(net, 0), of_third, prove(net, 1, keys::last_block()))
+        });
+        assert_invalid(verdict, "no proof");
+    }
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!(notes(&mut net, here, 0), [0, 1]);
+}
+
+/// Bug 229. The head is genuine, and says that a slice has been freed whose number the peer has since used again.
+#[test]
+fn a_head_from_a_time_that_the_peer_has_lost_drops_no_message() {
+    let mut net = Net::of(2);
+    let [here, there] = net.probes([0, 1]);
+    call_realign(&mut net, 0, None);
+    let saved = [0, 1].map(|subnet| backup(&mut net, subnet));
+    note(&mut net, there, here, 0);
+    net.settle();
+    let lost = peers_head(&mut net, 0);
+    net.now = net.now + REALIGNING_MAX;
+    (0..2).for_each(|subnet| restore(&mut net, subnet, &saved[usize::from(subnet)]));
+    net.cut_off.insert(0);
+    note(&mut net, there, here, 1);
+
+    assert_invalid(call_realign(&mut net, 0, Some(lost.clone())), "must first be called");
+    assert_invalid(realign(&mut net, 0, |_| lost), "older than the first call");
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!(notes(&mut net, here, 0), [1]);
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! A whole subnet goes back to a backup, while the subnet beside it remembers what has happened since (rule S8).
 
 use probe::{Event, Message, Op, Record};
-use tess_client::Receipt;
+use tess_client::{Reading, Receipt};
 use tess_consensus::Message::Vote;
 use tess_consensus::Step;
 use tess_disk::Disk;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{REALIGN, Realign};
-use tess_protocol::{CellId, NodeSet, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, NodeSet, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim, Ticket};
 
@@ -57,12 +57,21 @@ fn cross(sim: &mut Sim, from: CellId, to: CellId, calls: usize) -> Vec<Ticket<Re
 
 /// Returns whether the streams moved.
 fn realign(sim: &mut Sim) -> bool {
-    let operator = sim.operator();
-    let read = sim.begin_read(&operator, OTHER, vec![KeyRange::only(keys::stream_head(RESTORED))]);
-    let head = sim.wait(&read).pages[0].entries[0].1.to_vec();
-    let manager = CellId::manager(RESTORED, TenantId::OPERATOR);
+    let (operator, manager) = (sim.operator(), CellId::manager(RESTORED, TenantId::OPERATOR));
+    let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head: None });
+    let since = sim.wait(&call).certificate.header.time;
+    let head = loop {
+        let read = sim.begin_read(&operator, OTHER, vec![KeyRange::only(keys::stream_head(RESTORED))]);
+        let Reading { certificate, witness, .. } = sim.wait(&read);
+        if certificate.header.time >= since {
+            break Some(Proof { certificate, witness });
+        }
+    };
     let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head });
-    sim.wait(&call).verdict == Verdict::Replied(encode(&true))
+    match sim.wait(&call).verdict {
+        Verdict::Replied(has_moved) => decode(&has_moved).unwrap(),
+        other => panic!("{other:?}"),
+    }
 }
 
 fn replies(sim: &mut Sim, calls: &[Ticket<Receipt>]) -> Vec<u64> {
