@@ -649,3 +649,8 @@ Two forms of it that spared a busy disk were found less strict, and were undone.
 
 `no_call_waits_for_ever_and_none_is_refused_below_the_quota` let an outage stand for chains that never end, and so required the bug. Its chains now wait for a draw that is never made, among healthy subnets. Its times and counts
 are the same, and it also demands the failure's words.
+
+## A false `realign` (bug 229)
+
+Execution's and the simulator's `restores::` now make both calls of `realign`, with real proofs, and demand what they did. `so_it_does_if_both_subnets_are_restored` is now `every_new_message_runs_once_if_both_subnets_are_restored`.
+Its operator keeps the heads of the lost time, which it used to be denied, and its restore takes a minute.
