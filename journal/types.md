@@ -20,6 +20,9 @@ It ran with the benchmark's thread clock replaced, since Valgrind cannot run tha
 A client's untyped call pays for one test of an empty list. A call between subnets also carries 32 more bytes, there and back, which is 2,048 gas by the price list, and which this benchmark does not show.
 A timer costs 4,000 more, and loading a module 48 for each byte of its descriptions.
 
+Six hostile modules of over 650 KB were deployed, loaded and upgraded: 250,000 empty sections, a wide tuple, a deep one, 70,000 variants, 22,000 nested lists and 15,000 items. The worst took 2.1 ns
+for a unit of gas on a busy machine, where the bound is 3. The first version went over a module's sections ten times and priced only their text, so empty sections were nearly free.
+
 Only the chosen options below were built. The other figures are computed from the price list.
 
 ## Where an item's type is recorded

@@ -100,7 +100,7 @@ impl Interface {
         let unreadable =
             |error: &dyn std::fmt::Display| Error(format!("the interface is unreadable: {error}"));
         Parser::new(0).parse_all(wasm).try_for_each(|it| it.map(drop)).map_err(|error| unreadable(&error))?;
-        Ok(Self { items: lines_of(wasm, name).map_err(|error| unreadable(&error))? })
+        Ok(Self { items: lines_of(sections(wasm, name)).map_err(|error| unreadable(&error))? })
     }
 
     /// Describes as bytes each value or map that is described twice, with different types, as an older module's may be.
@@ -154,8 +154,8 @@ pub fn sections<'a>(wasm: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]
     })
 }
 
-fn lines_of<T: DeserializeOwned>(wasm: &[u8], name: &str) -> serde_json::Result<Vec<T>> {
-    sections(wasm, name).flat_map(|text| serde_json::Deserializer::from_slice(text).into_iter()).collect()
+fn lines_of<'a, T: DeserializeOwned>(sections: impl Iterator<Item = &'a [u8]>) -> serde_json::Result<Vec<T>> {
+    sections.flat_map(|text| serde_json::Deserializer::from_slice(text).into_iter()).collect()
 }
 
 impl StoredMap {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use wasmparser::{Parser, Payload};
 
 use crate::described::{Described, Signature, Stored};
-use crate::{Handler, Item, Type, lines_of, sections};
+use crate::{Handler, Item, Type, lines_of};
 
 const SECTIONS: [&str; 3] = ["tess.interface", "tess.named", "tess.schema"];
 /// So that a map's prefix is a valid key.
@@ -96,21 +96,22 @@ enum Line {
 impl Schema {
     /// A module without `tess.schema` has no flaw. What cannot be read of it is merely unknown.
     pub fn of(wasm: &[u8]) -> Self {
-        let has = |name| sections(wasm, name).next().is_some();
+        let Parts { sections, exports, .. } = Parts::of(wasm);
         let mut schema = Self {
-            is_complete: has("tess.schema"),
-            is_raw: !SECTIONS.into_iter().any(has),
-            handlers: exports(wasm).map(|name| (name.into(), Signature::default())).collect(),
+            is_complete: !sections[2].is_empty(),
+            is_raw: sections.iter().all(Vec::is_empty),
+            handlers: exports.into_iter().map(|name| (name.into(), Signature::default())).collect(),
             ..Self::default()
         };
-        let read = schema.read(wasm).and_then(|()| schema.check_conversions());
+        let read = schema.read(&sections).and_then(|()| schema.check_conversions());
         schema.flaw = read.err().filter(|_| schema.is_complete);
         schema
     }
 
-    /// How much text [`Schema::of`] has to parse.
+    /// How much text [`Schema::of`] has to parse. Stepping over any section counts for a few bytes too.
     pub fn text_bytes(wasm: &[u8]) -> usize {
-        SECTIONS.into_iter().flat_map(|name| sections(wasm, name)).map(<[u8]>::len).sum()
+        let Parts { sections, custom_sections, .. } = Parts::of(wasm);
+        8 * custom_sections + sections.iter().flatten().map(|text| text.len()).sum::<usize>()
     }
 
     /// In the order of their names.
@@ -126,17 +127,18 @@ impl Schema {
         self.handlers.iter().filter_map(move |(export, types)| Some((export.strip_prefix(kind)?, types)))
     }
 
-    fn read(&mut self, wasm: &[u8]) -> Result<(), String> {
+    fn read(&mut self, [plain, named, schema]: &[Vec<&[u8]>; 3]) -> Result<(), String> {
         let unreadable = |section: &str| format!("its section `{section}` cannot be read");
         let mut clashes = BTreeSet::new();
-        let forms = [Described::plain as fn(Type) -> Described, Described::named];
-        for (section, form) in SECTIONS.into_iter().zip(forms) {
-            for item in lines_of(wasm, section).map_err(|_| unreadable(section))? {
+        let forms = [(plain, Described::plain as fn(Type) -> Described), (named, Described::named)];
+        for (section, (texts, form)) in SECTIONS.into_iter().zip(forms) {
+            for item in lines_of(texts.iter().copied()).map_err(|_| unreadable(section))? {
                 clashes.extend(self.add_own(item, form));
             }
+            clashes.iter().for_each(|item| self.forget(item, section));
         }
         let (mut unordered, mut required, mut replaced) = (Vec::new(), Vec::new(), Vec::new());
-        for line in lines_of(wasm, "tess.schema").map_err(|_| unreadable("tess.schema"))? {
+        for line in lines_of(schema.iter().copied()).map_err(|_| unreadable("tess.schema"))? {
             match line {
                 Line::Value { name, value } => clashes.extend(self.add_item(name, None, value)),
                 Line::Map { name, key, value } => clashes.extend(self.add_item(name, Some(key), value)),
@@ -150,7 +152,6 @@ impl Schema {
                 Line::Replaces { name, after, before } => replaced.push((name, after, before)),
             }
         }
-        self.items.retain(|item, _| !clashes.contains(item));
         if let Some(name) = clashes.first().map(|item| item.trim_end_matches('/')) {
             return Err(match name.len() > ITEM_NAME_BYTES_MAX {
                 true => format!("the name of a #[stored] item may have {ITEM_NAME_BYTES_MAX} bytes"),
@@ -166,6 +167,14 @@ impl Schema {
             ));
         }
         replaced.into_iter().try_for_each(|(module, after, before)| self.add_replaced(module, after, before))
+    }
+
+    /// An older module may describe one item twice, as when a callee's has its name. Nothing says which of the two is stored.
+    fn forget(&mut self, item: &str, section: &str) {
+        let Some(Stored { key, value }) = self.items.get_mut(item) else { return };
+        for Described { plain, named } in [key, value] {
+            *(if section == "tess.named" { named } else { plain }) = None;
+        }
     }
 
     /// Returns the item, if it cannot be taken in.
@@ -278,10 +287,32 @@ pub fn is_in_item(key: &[u8], item: &str) -> bool {
     key.strip_prefix(item.as_bytes()).is_some_and(|rest| rest.is_empty() || item.ends_with('/'))
 }
 
-fn exports(wasm: &[u8]) -> impl Iterator<Item = &str> {
-    let sections = Parser::new(0).parse_all(wasm).map_while(Result::ok).filter_map(|payload| match payload {
-        Payload::ExportSection(exports) => Some(exports),
-        _ => None,
-    });
-    sections.flatten().map_while(Result::ok).map(|export| export.name)
+/// What one pass over a module finds, as far as it can be parsed.
+#[derive(Default)]
+struct Parts<'a> {
+    /// In the order of [`SECTIONS`].
+    sections: [Vec<&'a [u8]>; 3],
+    custom_sections: usize,
+    exports: Vec<&'a str>,
+}
+
+impl<'a> Parts<'a> {
+    fn of(wasm: &'a [u8]) -> Self {
+        let mut parts = Self::default();
+        for payload in Parser::new(0).parse_all(wasm).map_while(Result::ok) {
+            match payload {
+                Payload::ExportSection(exports) => {
+                    parts.exports.extend(exports.into_iter().map_while(Result::ok).map(|it| it.name))
+                }
+                Payload::CustomSection(section) => {
+                    parts.custom_sections += 1;
+                    if let Some(index) = SECTIONS.iter().position(|name| *name == section.name()) {
+                        parts.sections[index].push(section.data());
+                    }
+                }
+                _ => {}
+            }
+        }
+        parts
+    }
 }

@@ -3,7 +3,7 @@
 use probe::{Message, Op, script};
 use serde_json::{Value, json};
 use tess_cell::{Caller, CellId, Map, encode};
-use tess_interface::{Interface, StoredMap, Type};
+use tess_interface::{Interface, Plan, Schema, StoredMap, Type};
 
 fn interface(crate_dir: &str) -> Interface {
     let wasm = tess_build::build_cell(format!("{}/../../{crate_dir}", env!("CARGO_MANIFEST_DIR")));
@@ -108,4 +108,26 @@ fn a_float_is_sent_as_it_was_written_or_refused() {
         assert_eq!(Type::F64.encode(&json).unwrap(), encode(&value), "{value}");
     }
     assert!(Type::F32.encode(&json!(1e40)).is_err());
+}
+
+/// The SDK of version 9 wrote its callees' items into `tess.named`, beside the cell's own.
+#[test]
+fn an_older_modules_item_is_compared_even_if_a_callees_has_its_name() {
+    let line = |kind| format!(r#"{{"kind":"value","name":"a","value":"{kind}"}}"#);
+    let schema = |sections: [(&str, String); 2]| {
+        let sections = sections.map(|(name, text)| {
+            [&[0, (1 + name.len() + text.len()) as u8, name.len() as u8], name.as_bytes(), text.as_bytes()]
+                .concat()
+        });
+        Schema::of(&[&b"\0asm\x01\0\0\0"[..], &sections.concat()].concat())
+    };
+    let old = schema([("tess.interface", line("u64")), ("tess.named", line("bool") + &line("u64"))]);
+
+    for (kind, obstacles) in [("u64", 0), ("i64", 1)] {
+        let new = schema([
+            ("tess.interface", line(kind)),
+            ("tess.schema", r#"{"kind":"replaces","name":"old"}"#.into()),
+        ]);
+        assert_eq!(Plan::new(&old, "old", &new).unwrap().obstacles().count(), obstacles);
+    }
 }
