@@ -65,7 +65,7 @@ take none. A row of its own for that would have cost each of Gatehouse's untyped
 Any `#[upgrade]` handler used to excuse any change of type. Now only `#[convert]` does, for one item, and its signature must match what is stored. An `#[upgrade]` handler is compiled with the newest types, so
 in an upgrade that skips releases it could meet older bytes. The manager fences such items off, and refuses the upgrade if the handler touches one.
 
-The manager, not the cell, loops over the rows, and a conversion may touch nothing but its own. That costs a message's overhead for each row, and one upgrade converts about 3,000 small ones, much as a hand-written loop did.
+The manager, not the cell, loops over the rows, and a conversion may touch nothing but its own. That costs a message's overhead for each row, and one upgrade converts 3,500 rows of one integer.
 In return the result does not depend on when or in what order rows are converted, and only a key is carried from one to the next. So the same modules can later be converted over many blocks.
 That is not built. It needs an answer to a conversion that traps half way, and to clients that read a map of two types.
 
@@ -77,3 +77,5 @@ It is checked as far as the old module describes itself, but two wrappers that c
 ## A mistake
 
 The number by which a module's code names a callee was at first the same for all of them, since the hash was never fed. Every new test passed, because each caller had one callee. Gatehouse's gifts failed at once.
+
+With the checks switched off, 18 of the kit's 26 tests of upgrades fail. The others are of upgrades that must succeed, or of checks that were left on.
