@@ -90,6 +90,11 @@ pub fn last_block() -> Vec<u8> {
     vec![CHAIN, 0]
 }
 
+/// The chain's [`crate::TimeGaps`].
+pub fn time_gaps() -> Vec<u8> {
+    vec![CHAIN, 1]
+}
+
 /// A [`crate::manager::Tenant`].
 pub fn tenant(tenant: TenantId) -> Vec<u8> {
     [&tenants()[..], &tenant.0.to_be_bytes()].concat()

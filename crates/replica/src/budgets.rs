@@ -144,5 +144,6 @@ pub(crate) fn is_question(message: &PeerMessage) -> bool {
             | PeerMessage::FetchBlocks(_)
             | PeerMessage::FetchSnapshots
             | PeerMessage::FetchPiece(_)
+            | PeerMessage::FetchTimeGaps(_)
     )
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tess_failpoints::probe;
 use tess_peers::RateLimiter;
-use tess_protocol::{NodeIndex, Time};
+use tess_protocol::{NodeIndex, NodeSet, Time};
 use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
 
 /// What one node sends one other. Nine such sources bring the 250 MB of a subnet at launch in five seconds, and each
@@ -32,6 +32,8 @@ pub(crate) struct SnapshotServer {
     waiting_since: Option<Time>,
     /// When a peer last asked for a piece.
     asked_at: Option<Time>,
+    /// The peers for which the state worker is proving a state's time gaps.
+    proving: NodeSet,
 }
 
 struct Client {
@@ -45,7 +47,7 @@ struct Client {
 
 impl SnapshotServer {
     pub(crate) fn new(me: NodeIndex) -> Self {
-        Self { me, clients: BTreeMap::new(), waiting_since: None, asked_at: None }
+        Self { me, clients: BTreeMap::new(), waiting_since: None, asked_at: None, proving: NodeSet::EMPTY }
     }
 
     /// Says whether this node is waiting for a certificate. Each that comes ends the wait.
@@ -79,6 +81,15 @@ impl SnapshotServer {
         } else {
             probe!("catch-up: a source drops a request for pieces");
         }
+    }
+
+    /// Returns whether the peer may have a proof of time gaps made, which it may one at a time.
+    pub(crate) fn begin_proof(&mut self, peer: NodeIndex) -> bool {
+        self.proving.insert(peer)
+    }
+
+    pub(crate) fn end_proof(&mut self, peer: NodeIndex) {
+        self.proving = self.proving.without(peer);
     }
 
     /// The requests to serve now. Each must be followed by [`SnapshotServer::served`].

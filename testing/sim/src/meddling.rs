@@ -47,6 +47,17 @@ impl Sim {
         self.observer.forget_history(subnet, from);
     }
 
+    /// For a story in which this node is on another chain than its subnet. It is held to nothing, and may halt.
+    pub fn allow_halt(&mut self, number: usize) {
+        let node = &mut self.nodes[number];
+        (node.halts, node.is_two_faced, node.may_diverge) = (Some(Vec::new()), true, true);
+    }
+
+    /// The reasons that the node has given since [`Self::allow_halt`].
+    pub fn halts(&self, number: usize) -> &[String] {
+        self.nodes[number].halts.as_deref().unwrap_or_default()
+    }
+
     /// For a story that goes beyond the fault assumption. Clients are still held to one header at each height.
     pub fn allow_second_final_block(&mut self) {
         self.observer.allow_second_final_block();

@@ -18,6 +18,8 @@ pub(crate) struct Node {
     pub(crate) disk: MemoryDisk,
     pub(crate) saved_disk: Option<MemoryDisk>,
     pub(crate) disk_fails: bool,
+    /// Why it has halted each time, if the story lets it do so on a healthy disk.
+    pub(crate) halts: Option<Vec<String>>,
     pub(crate) stop_at: Option<Time>,
     pub(crate) process: Option<Process>,
     pub(crate) lie: Option<Lie>,
@@ -144,6 +146,7 @@ impl Node {
             disk: MemoryDisk::new(),
             saved_disk: None,
             disk_fails: false,
+            halts: None,
             stop_at: None,
             process: None,
             lie: None,

@@ -289,7 +289,11 @@ impl Sim {
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
             Effect::Halt(why) => {
-                assert!(node.disk_fails, "restart: node {number} stopped on a healthy disk: {why}");
+                assert!(
+                    node.disk_fails || node.halts.is_some(),
+                    "restart: node {number} stopped on a healthy disk: {why}"
+                );
+                node.halts.iter_mut().for_each(|halts| halts.push(why.clone()));
                 tracing::info!("halts: {why}");
                 // The power may go too, which is how a crash gets into the middle of a worker's job.
                 if self.rng.bool() { self.power_off([number]) } else { self.kill([number]) }

@@ -7,6 +7,7 @@ use tess_streams::StreamMessage;
 use super::{Replica, STALE_AFTER};
 use crate::PeerMessage;
 use crate::budgets::is_question;
+use crate::job::StateTask;
 
 impl Replica {
     /// Most of a busy round's messages only add to a count that is still short, or to what the next maker will look at.
@@ -110,6 +111,14 @@ impl Replica {
             }
             PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),
+            PeerMessage::FetchTimeGaps(height) => {
+                if self.snapshot_server.begin_proof(from) {
+                    out.state(StateTask::ProveTimeGaps(from, height));
+                }
+            }
+            PeerMessage::TimeGaps(witness) => {
+                self.catch_up.receive_time_gaps(now, from, &witness, &self.ledger, out)
+            }
             PeerMessage::Stream(_) => {}
         }
     }

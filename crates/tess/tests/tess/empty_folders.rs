@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tess_cluster::{Cluster, Fault, Folder, Options};
+use tess_node::FoundingPermit;
 
 use crate::desk::Desk;
-use crate::net::{PATIENCE, TESS, node};
+use crate::net::{PATIENCE, TESS, eventually, node};
 use crate::site::{Site, options};
 
 const PERMIT: &str = ".tess/nodes/0.0/founding.json";
@@ -112,4 +113,43 @@ fn a_permit_that_cannot_be_removed_is_not_used() {
     assert!(String::from_utf8_lossy(&said).contains("it must be removed"), "{}", said.escape_ascii());
     fs::remove_file(desk.path(PERMIT)).unwrap();
     assert!(!serves(&desk));
+}
+
+/// Bug 235. Three nodes are founded again by force, and overtake the fourth.
+#[tokio::test]
+async fn the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it() {
+    let site = Site::with_counter(options()).await;
+    let saved = site.json("call counter add 490")["height"].as_u64().unwrap();
+    let has_reached = async |index, height| {
+        eventually("a height", async || {
+            site.cluster.status(node(index)).ok().filter(|it| it.finalized.0 > height)
+        })
+        .await
+    };
+    let height = has_reached(3, saved + 2).await.finalized.0;
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    let data = |index| site.cluster.folder().data(node(index));
+    for index in 0..3 {
+        let identity =
+            serde_json::from_slice(&fs::read(data(index).with_file_name("identity.json")).unwrap()).unwrap();
+        let permit = serde_json::to_vec(&FoundingPermit::issue(&identity)).unwrap();
+        fs::write(data(index).with_file_name(FoundingPermit::FILE), permit).unwrap();
+    }
+    site.suffer(&[0, 1, 2], Fault::Wipe);
+    has_reached(0, height + 200).await;
+
+    site.suffer(&[3], Fault::Start);
+
+    let exit = eventually("node 3 to stop", async || site.cluster.unexpected_exits().pop()).await;
+    assert!(exit.to_string().contains("are on another chain"), "{exit}");
+    // The manual's steps under "Two chains".
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    for index in 0..3 {
+        let owner = fs::read(data(index).join("owner.json")).unwrap();
+        fs::remove_dir_all(data(index)).unwrap();
+        assert!(Command::new("cp").arg("-r").args([data(3), data(index)]).status().unwrap().success());
+        fs::write(data(index).join("owner.json"), owner).unwrap();
+    }
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    assert_eq!(site.add(1), 491);
 }

@@ -34,6 +34,7 @@ mod snapshots;
 mod staleness;
 mod stories;
 mod streams;
+mod two_chains;
 mod uncertified_outcomes;
 mod unfinalized;
 mod unheld_batch;

@@ -1,0 +1,87 @@
+//! Rule `catch-up.same-chain` (bug 235). No node gives up its chain for another.
+
+use std::time::Duration;
+
+use tess_protocol::{CellId, NodeSet, SubnetId};
+use tess_replica::PeerMessage;
+use tess_sim::{Setup, Sim};
+
+use crate::stories::{SECOND, add, comes_back};
+
+/// Node 3 is down, with a count of 490. The others have gone back to before that call, or to nothing, and have run on for so long.
+fn forked(seed: u64, is_founded_again: bool, time: Duration) -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { seed, nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    sim.run_for(5 * SECOND);
+    sim.save_disk(0..3);
+    let shared = if is_founded_again { Default::default() } else { sim.status(0).unwrap().finalized };
+    add(&mut sim, cell, 490);
+    // With an even seed, the call is in no checkpoint.
+    sim.run_for(if seed.is_multiple_of(2) { 2 * SECOND } else { 70 * SECOND });
+    sim.power_off(0..4);
+    sim.run_for(3 * SECOND);
+
+    sim.forget_history(SubnetId(0), shared.next());
+    sim.allow_halt(3);
+    if is_founded_again {
+        sim.found(0..3)
+    } else {
+        sim.rewind(0..3)
+    }
+    sim.run_for(time);
+    (sim, cell)
+}
+
+/// The other chain is behind the node's, a little ahead of it, or has long been pruned past it.
+#[test]
+fn a_node_stops_with_its_state_intact_if_its_peers_are_on_another_chain() {
+    for (seed, seconds) in (0..).zip([1, 1, 10, 10, 100, 100, 2000, 2000]) {
+        for is_founded_again in [false, true] {
+            let (mut sim, _) = forked(seed, is_founded_again, seconds * SECOND);
+            let replay_alone = |sim: &mut Sim| {
+                sim.partition([3]);
+                sim.start([3]);
+                sim.run_for(2 * SECOND);
+                let replayed = (
+                    sim.status(3).unwrap().finalized,
+                    sim.status(3).unwrap().executed,
+                    sim.executed_headers(3).last(),
+                );
+                sim.kill([3]);
+                sim.heal([3]);
+                replayed
+            };
+            let before = replay_alone(&mut sim);
+
+            for starts in 1..=2 {
+                sim.start([3]);
+                let halts = sim.run_until(5 * SECOND, |sim| sim.halts(3).len() == starts);
+                assert!(halts, "seed {seed}, {is_founded_again}\n{}", sim.describe());
+            }
+
+            assert!(sim.halts(3).iter().all(|why| why.contains("are on another chain")));
+            assert_eq!(replay_alone(&mut sim), before);
+            sim.wipe([3]);
+            comes_back(&mut sim, 3, 10 * SECOND);
+        }
+    }
+}
+
+/// Node 3 hears no offers, so it goes on offering its higher state, as a liar could.
+#[test]
+fn one_peer_with_a_lost_chain_neither_stops_a_restored_node_nor_leads_it_away() {
+    let (mut sim, _) = forked(1, false, 5 * SECOND);
+    sim.meddle(|sending| {
+        if sending.from != 3 && matches!(sending.message, PeerMessage::Snapshots(_)) {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    sim.power_off(0..3);
+
+    sim.start([0, 3]);
+    sim.run_for(10 * SECOND);
+
+    assert!(sim.metric(3, "tess_checkpoint_height") > sim.status(0).unwrap().executed.0);
+    sim.start(0..3);
+    (0..3).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+}
