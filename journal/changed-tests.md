@@ -654,3 +654,8 @@ are the same, and it also demands the failure's words.
 
 Execution's and the simulator's `restores::` now make both calls of `realign`, with real proofs, and demand what they did. `so_it_does_if_both_subnets_are_restored` is now `every_new_message_runs_once_if_both_subnets_are_restored`.
 Its operator keeps the heads of the lost time, which it used to be denied, and its restore takes a minute.
+
+## Bug 201's expected failures
+
+`a_bad_sector_stops_counting_once_its_node_serves` is now an ordinary test. `a_small_subnet_starts_beside_a_bad_sector` demanded what [twice lost saved calls](bug-201-bad-sector-at-a-start.md).
+`a_subnet_of_two_or_three_waits_for_a_bad_sector_and_loses_nothing` replaces it, with the same faults. `nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start` now also restarts its bare quorum at the end.

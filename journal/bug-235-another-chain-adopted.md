@@ -1,0 +1,31 @@
+# Bug 235: an intact node gave up its chain for a higher one
+
+**How it showed.** In [bug 234](bug-234-second-chain.md), three nodes founded an empty chain, which overtook the true one at height 36. The nodes with intact disks then fetched its snapshot, and wrote it over the last copies of all data.
+The same happened to a disk that turned up after its subnet had been restored from an older backup.
+
+**Cause.** A node took any genuine certificate of a greater height. Within the fault assumption there is only one chain, so nothing checked that.
+
+**The difficulty.** A header names its block but no ancestors, and peers prune blocks after a minute. A higher and later certificate of another chain looks like any other.
+
+| Option | Why not |
+|---|---|
+| Ask the peers for the certificate at the node's own height | They keep 1,024, and only in memory |
+| Put the first block's hash in the state | It misses a restore, and networks that exist have no such row |
+| Keep block hashes in the state, thinning with age | A write for every block, and it misses a short lost suffix once that is old |
+| Keep every block's hash | 55 MB a day at the busy pace |
+| Keep the chain's gaps in time (rule `catch-up.same-chain`) | |
+
+Only the last was built. A quorum cannot run two chains at once, so whatever one chain lacks was made while it stood still. The list takes at most 4 KB, and is written only after a round of 2 s or more. A block of the same chain is never
+inside a gap, whatever the clocks did, so there is no false alarm. The node needs only the date of its own last final block, so folders of old releases are protected too.
+
+- The check comes before the download and not after it, because consensus goes ahead of a download (J10), and would have logged the other chain's blocks. The proof is asked for with the first pieces, which wait for it, so it adds no round trip.
+- One peer's word does not stop a node, even with a proof. A liar could keep a lost state, and stop every node of a restored subnet at each start.
+- A certificate of another block no longer makes a node distrust its own execution (H2).
+
+**What is left.** A fork goes unseen if the subnet stood still for under 2 s, if its gap has been pushed out of the list, or if the clocks were set back to before the lost blocks and the new chain has overtaken them.
+A restore that an older release carried out left no gap in the list.
+
+**Tests.** `a_node_stops_with_its_state_intact_if_its_peers_are_on_another_chain` has 16 forks, restored or founded again, from 1 s to 2,000 s old. It and `one_peer_with_a_lost_chain_neither_stops_a_restored_node_nor_leads_it_away` fail without the rule.
+`the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` follows the manual on real processes.
+
+With this change, `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` once missed its probe: the node returned in 21 s instead of 32, too soon to need its spool. Other changes to the timing brought it back to 33 s. The test is unchanged, and rests on that chance.
