@@ -56,11 +56,12 @@ impl Traffic {
     }
 
     /// Rule U6. Whether the call is from neither the owner nor the holder of a current pass from the tenant's issuer.
+    /// A manager has no guests, since only the tenant's own keys reach it.
     fn is_guest(&self, account: &Account, call: &SignedCall) -> bool {
         let is_holder = account.pass_policy.zip(call.pass()).is_some_and(|(policy, issued)| {
             issued.issuer == policy.issuer && issued.pass.is_valid_at(self.time())
         });
-        !is_holder && call.sender() != account.terms.owner
+        !is_holder && call.sender() != account.terms.owner && !call.cell().is_manager()
     }
 
     /// Rule U6. A lying node's calls have not been through admission, so a tenant that takes no guests is checked here too.

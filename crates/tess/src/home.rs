@@ -128,6 +128,10 @@ impl Home {
         Ok(Self(path))
     }
 
+    pub(crate) fn path(&self) -> &Path {
+        &self.0
+    }
+
     /// Two runs that signed with one key at once would pick the same nonce.
     pub(crate) fn take_turn(&self, signer: PublicKey) -> io::Result<File> {
         self.lock(&signer.to_string())

@@ -15,7 +15,7 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, found, keygen, logs, manifests, new,
+    admit, backup, build, call, ceremony, completions, deploy, dev, found, govern, keygen, logs, manifests, new,
     passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
@@ -115,12 +115,15 @@ enum Command {
     Found(found::Args),
     /// Print Kubernetes manifests for the nodes of the network file
     Manifests(manifests::Args),
-    /// Let a tenant deploy, or change its owner or quotas
+    /// Let a tenant deploy, or change its quotas
     Admit(admit::Args),
     /// Stop a tenant's cells from taking calls and running timers
     Suspend(suspend::Suspend),
     /// End a tenant's suspension
     Resume(suspend::Target),
+    /// Give orders that several governors, or several of a tenant's owners, must sign
+    #[command(subcommand)]
+    Govern(govern::Command),
     /// Go on with the streams of a subnet that has been restored from a backup
     Realign(realign::Args),
     /// Copy a certified snapshot out of a running node
@@ -163,6 +166,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
+        Command::Govern(command) => block_on(govern::run(command, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => block_on(backup::backup(args, globals)),

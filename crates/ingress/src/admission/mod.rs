@@ -28,6 +28,7 @@ use tess_crypto::PublicKey;
 use tess_fair::{ConnectionId, Origin};
 use tess_peers::RateLimiter;
 use tess_protocol::api::{Alias, Rejection};
+use tess_protocol::directory::is_veto;
 use tess_protocol::{
     CallId, IssuedPass, Nonce, OutcomeRoom, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
 };
@@ -77,6 +78,8 @@ pub struct Taken {
 /// Decides which of the calls that clients send to this node go into its batches, and in which order.
 pub struct Admission {
     tenants: BTreeMap<TenantId, TenantTerms>,
+    /// The keys that sign a tenant's orders may call its manager too. Each has its next nonce for that.
+    signers: BTreeMap<(TenantId, PublicKey), Nonce>,
     /// This node's part of the allowance of each tenant that requires passes.
     guests: BTreeMap<TenantId, RateLimiter>,
     unverified: UnverifiedCalls,
@@ -94,6 +97,7 @@ impl Admission {
     pub fn new(nodes: usize, seed: u64) -> Self {
         Self {
             tenants: BTreeMap::new(),
+            signers: BTreeMap::new(),
             guests: BTreeMap::new(),
             unverified: UnverifiedCalls::new(),
             queue: Queue::new(nodes, seed),
@@ -120,6 +124,11 @@ impl Admission {
         (self.tenants, self.block_time) = (tenants, (block_time, now));
     }
 
+    /// Takes the signers from the newest state's directory.
+    pub fn set_signers(&mut self, signers: &BTreeMap<(TenantId, PublicKey), Nonce>) {
+        self.signers.clone_from(signers);
+    }
+
     /// Takes the time between this node's batches.
     pub fn set_period(&mut self, period: Duration) {
         self.queue.set_period(period);
@@ -143,14 +152,20 @@ impl Admission {
         let cell = call.cell();
         let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
         let is_owner = || call.sender() == terms.owner;
+        if terms.is_suspended && !is_veto(&call) {
+            return Err(Rejection::Suspended);
+        }
         let (standing, pass) = match (terms.pass_policy, pass) {
-            _ if terms.is_suspended => return Err(Rejection::Suspended),
-            _ if (cell.is_manager() || terms.is_private) && !is_owner() => return Err(Rejection::NotOwner),
-            // An owner's calls go first, so anyone who has kept its old ones could otherwise hold up all others.
-            _ if cell.is_manager() && call.nonce() < terms.owner_nonce => {
-                return Err(Rejection::NonceUsed { next: terms.owner_nonce });
+            _ if cell.is_manager() => {
+                let signers = self.signers.get(&(cell.tenant, call.sender())).copied();
+                let next = is_owner().then_some(terms.owner_nonce).or(signers).ok_or(Rejection::NotOwner)?;
+                // An owner's calls go first, so anyone who has kept its old ones could otherwise hold up all others.
+                if call.nonce() < next {
+                    return Err(Rejection::NonceUsed { next });
+                }
+                (Standing::Owner, None)
             }
-            _ if cell.is_manager() => (Standing::Owner, None),
+            _ if terms.is_private && !is_owner() => return Err(Rejection::NotOwner),
             (None, _) => (Standing::Client, None),
             _ if is_owner() => (Standing::Client, None),
             (Some(policy), Some(pass)) => (Standing::Client, Some(self.claimed_pass(now, policy, pass)?)),

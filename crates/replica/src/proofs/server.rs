@@ -47,7 +47,6 @@ pub(crate) struct ProofServer {
     subnet: SubnetId,
     state: SharedState,
     progress: Progress,
-    operator_nonce: KeyRange,
     backlogs: BTreeMap<ConnectionId, Backlog>,
     /// The connections that have work.
     queue: FairQueue<ConnectionId>,
@@ -124,7 +123,6 @@ impl Proofs for ProofServer {
 impl ProofServer {
     pub(crate) fn new(
         subnet: SubnetId,
-        operator: PublicKey,
         state: SharedState,
         metrics: ProofMetrics,
     ) -> Self {
@@ -132,10 +130,6 @@ impl ProofServer {
             subnet,
             state,
             progress: Progress::default(),
-            operator_nonce: KeyRange::only(keys::nonce(
-                CellId::manager(subnet, TenantId::OPERATOR),
-                &operator,
-            )),
             backlogs: BTreeMap::new(),
             queue: FairQueue::new(usize::MAX),
             holders: FairQueue::new(MEMORY_BYTES),
@@ -161,9 +155,14 @@ impl ProofServer {
             ReadAt::Newest { .. } | ReadAt::Retained { .. } => self.progress.fresh_until,
             ReadAt::Exactly(_) | ReadAt::AnyAge { .. } => self.progress.serving_until,
         };
-        let is_operators =
-            self.progress.serves_operator && ranges == std::slice::from_ref(&self.operator_nonce);
-        now < until || is_operators
+        now < until || self.progress.serves_operator && self.is_operators_nonce(ranges)
+    }
+
+    /// Whether this reads only one key's nonce for the operator's manager. The governors can change whose calls that takes.
+    fn is_operators_nonce(&self, ranges: &[KeyRange]) -> bool {
+        let ([range], manager) = (ranges, CellId::manager(self.subnet, TenantId::OPERATOR)) else { return false };
+        let nonce_of = |key: &[u8; 32]| KeyRange::only(keys::nonce(manager, &PublicKey(*key)));
+        range.start.last_chunk().is_some_and(|key| *range == nonce_of(key))
     }
 
     /// Changes a connection's backlog. Every change goes through here, which keeps the totals, the queues and the timers true.

@@ -7,6 +7,7 @@ pub(crate) mod completions;
 pub(crate) mod deploy;
 pub(crate) mod dev;
 pub(crate) mod found;
+pub(crate) mod govern;
 pub(crate) mod keygen;
 pub(crate) mod logs;
 pub(crate) mod manifests;

@@ -17,9 +17,8 @@ use crate::values::public_key;
 /// A pass is valid from this long before it is issued, because a subnet's time may be behind the issuer's clock.
 const BACKDATING: Duration = Duration::from_secs(60);
 
-/// What to do about the tenant's passes.
 #[derive(clap::Subcommand)]
-pub(crate) enum Action {
+pub(crate) enum Policy {
     /// Require a pass of every caller of the tenant's cells, on every subnet that has admitted the tenant
     Require {
         /// The public key that signs passes [default: your own]
@@ -34,6 +33,13 @@ pub(crate) enum Action {
     },
     /// Take calls from any key again
     Waive,
+}
+
+/// What to do about the tenant's passes.
+#[derive(clap::Subcommand)]
+pub(crate) enum Action {
+    #[command(flatten)]
+    Policy(Policy),
     /// Sign a pass with your key, and print it in hex. This does not use the network
     Issue {
         /// The caller's public key, as `tess whoami` prints it
@@ -45,14 +51,17 @@ pub(crate) enum Action {
     },
 }
 
+impl Policy {
+    pub(crate) fn resolve(self, globals: &Globals) -> Result<Option<PassPolicy>> {
+        let Self::Require { issuer, guest_calls_per_s, guest_nonce_kib } = self else { return Ok(None) };
+        let issuer = issuer.map_or_else(|| globals.existing_key().map(|key| key.public()), Ok)?;
+        Ok(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes: u64::from(guest_nonce_kib) << 10 }))
+    }
+}
+
 pub(crate) async fn run(action: Action, globals: &Globals) -> Result<Exit> {
     match action {
-        Action::Require { issuer, guest_calls_per_s, guest_nonce_kib } => {
-            let issuer = issuer.map_or_else(|| globals.existing_key().map(|key| key.public()), Ok)?;
-            let guest_nonce_bytes = u64::from(guest_nonce_kib) << 10;
-            set_policy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes }), globals).await
-        }
-        Action::Waive => set_policy(None, globals).await,
+        Action::Policy(policy) => set_policy(policy.resolve(globals)?, globals).await,
         Action::Issue { client, seconds } => {
             issue(client, Duration::from_secs(seconds.into()), globals).map(|()| Exit::Done)
         }

@@ -17,7 +17,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let (session, subnet) = (Session::open(globals).await?, SubnetId(args.subnet));
-    let (pool, (operator, _turn)) = (&session.pool, session.operator(globals)?);
+    let (pool, (operator, _turn)) = (&session.pool, session.operator(globals).await?);
     operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
     let realign = async |peer| {
         let Some(receipt) = pool.manager(&operator, subnet, TenantId::OPERATOR).realign(peer).await? else {

@@ -12,6 +12,7 @@ use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Certificate, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode};
 
 use crate::Globals;
+use crate::commands::govern::{directory, words};
 use crate::output::Exit;
 use crate::session::Session;
 
@@ -59,6 +60,13 @@ async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
     {
         suspended.iter().try_for_each(|tenant| write!(finding.text, "\n  tenant {tenant} is suspended"))?;
         finding.json["suspended"] = json!(suspended);
+    }
+    if finding.is_serving
+        && let Ok((recoveries, now)) =
+            directory::recoveries(&limited_to(&session.pool, SECOND_TIMEOUT), &session.client, id).await
+    {
+        recoveries.iter().try_for_each(|it| write!(finding.text, "\n  {}", words::recovery(it, now)))?;
+        finding.json["recoveries"] = json!(recoveries);
     }
     Ok(finding)
 }

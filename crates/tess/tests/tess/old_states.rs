@@ -169,7 +169,13 @@ impl Liar {
 async fn a_liar_cannot_make_admit_give_a_tenant_back_to_its_former_owner() {
     let (site, new_owner) = (Site::with_counter(options()).await, key(1).public());
     let liars = Liar::pair(&site).await;
-    let moved = site.json(&format!("admit 1 --owner {new_owner}"));
+    fs::write(site.path("new.key"), hex::encode(key(1).seed())).unwrap();
+    site.json(&format!("govern propose owners {new_owner}"));
+    for step in ["sign order.json", "sign order.json --key new.key", "submit order.json"] {
+        site.json(&format!("govern {step}"));
+    }
+    let moved = site.json("admit 1 --storage-mib 7");
+    assert_eq!(moved["tenant"]["owner"], new_owner.to_string());
 
     for liar in liars {
         let (code, said) = liar.run(&site, "admit 1 --cells 100").await;
@@ -177,6 +183,7 @@ async fn a_liar_cannot_make_admit_give_a_tenant_back_to_its_former_owner() {
         // A call shows a state that is newer than anything that the command did.
         let now = site.json("admit 1");
         assert_eq!(now["tenant"]["owner"], moved["tenant"]["owner"], "exit {code}: {said}");
+        assert_eq!(now["tenant"]["quotas"]["storage_bytes"], 7 << 20, "exit {code}: {said}");
     }
 }
 

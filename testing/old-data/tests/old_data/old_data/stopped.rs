@@ -87,6 +87,14 @@ impl Upgraded {
         assert_streams_carry_calls(&self.pool).await;
     }
 
+    fn assert_the_operator_governs(&self) {
+        for step in ["propose suspend 1", "sign order.json", "submit order.json"] {
+            run(&mut self.files.tess(&format!("govern {step}"))).unwrap();
+        }
+        let status = run(&mut self.files.tess("govern status")).unwrap();
+        assert_eq!(status.matches("Orders of the governors so far: 1.").count(), 2, "{status}");
+    }
+
     async fn assert_whole(&self) {
         // The early calls have only seconds of running time left.
         self.assert_replied(&self.expected.missing_calls).await;
@@ -95,6 +103,7 @@ impl Upgraded {
         self.assert_all_ran_once_and_in_order().await;
         self.assert_replied(&self.expected.unanswered_calls).await;
         self.assert_new_calls_run().await;
+        self.assert_the_operator_governs();
         self.assert_all_ran_once_and_in_order().await;
     }
 

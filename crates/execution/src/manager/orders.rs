@@ -1,0 +1,102 @@
+//! Takes the orders of a tenant's owners, and of the governors. See [`tess_protocol::directory`].
+
+use std::collections::BTreeMap;
+
+use tess_crypto::PublicKey;
+use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
+use tess_protocol::manager::{LimitModules, Tenant};
+use tess_protocol::{CellId, Failure, Nonce, SignedCall, SubnetId, TenantId, encode, keys};
+use tess_routing::Answer;
+use tess_routing::layout::Rows;
+use tess_state::State;
+
+use super::invalid;
+use super::upgrade::Mode;
+use crate::runner::Runner;
+
+const SIGNATURE_GAS: u64 = 100_000;
+/// Encoding and hashing an order, twice.
+const ORDER_BYTE_GAS: u64 = 4;
+/// It has small order, so no call or signature is ever this key's.
+const NO_DELEGATE: PublicKey = PublicKey([0; 32]);
+
+/// Every key in the directory, with its next nonce for its tenant's manager.
+pub(crate) fn signers(state: &mut State, here: SubnetId) -> BTreeMap<(TenantId, PublicKey), Nonce> {
+    let mut signers = Vec::new();
+    state.read_all(Ownership::PREFIX.into(), |row_key, ownership: Ownership| {
+        let tenant = TenantId(row_key.last_chunk().copied().map_or(0, u16::from_be_bytes));
+        signers.extend(ownership.signers.keys.into_iter().map(|key| (tenant, key)));
+    });
+    let mut nonce = |(tenant, key)| state.read(&keys::nonce(CellId::manager(here, tenant), &key));
+    signers.into_iter().map(|signer| (signer, nonce(signer).unwrap_or_default())).collect()
+}
+
+impl Runner<'_> {
+    /// Rule `orders.chain`. A valid order takes its number even if what it asks fails here. That may differ between subnets,
+    /// and their chains must not.
+    pub(super) fn take_order(&mut self, call: &SignedCall, signed: SignedOrder) -> Result<Answer, Failure> {
+        let (tenant, traffic) = (call.cell().tenant, self.traffic());
+        let signatures = signed.approvals.len().min(2 * SIGNERS_MAX) as u64;
+        traffic.charge(tenant, signatures * SIGNATURE_GAS + call.args().len() as u64 * ORDER_BYTE_GAS);
+        let sole = Ownership::sole(traffic.account(tenant).terms.owner);
+        let mut ownership = traffic.state.read(&Ownership::key(tenant)).unwrap_or(sole);
+        // A batch is valid only if its calls name this network.
+        signed.check(call.network(), tenant, &ownership).map_err(|why| invalid(why.to_string()))?;
+
+        if tenant == TenantId::OPERATOR {
+            let bytes = traffic.state.write(&SignedOrder::key(signed.order.number), &signed);
+            traffic.charge_row(tenant, bytes);
+        }
+        let (hash, Order { number, action, .. }) = (signed.order.hash(), signed.order);
+        let outcome = match action {
+            Action::HandOver { signers, delegate } => {
+                (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
+                self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
+                // The keys are evidently not lost, and the new owners might not know of the notice.
+                self.end_recovery(tenant);
+                Ok(())
+            }
+            Action::Manage { only_on: Some(other), .. } if other != call.cell().subnet => Ok(()),
+            Action::Manage { tasks, .. } => tasks.into_iter().try_for_each(|task| self.perform(call, task)),
+            Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash),
+            Action::CancelRecovery { tenant } => {
+                self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
+            }
+        };
+        (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, outcome.err());
+        self.set_ownership(tenant, &ownership);
+        Ok(Answer::Replied(encode(&ownership.last_failure)))
+    }
+
+    fn perform(&mut self, call: &SignedCall, task: Task) -> Result<(), String> {
+        let answer = match task {
+            Task::Admit(admit) => self.admit(admit),
+            Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
+            Task::Suspend(suspend) => self.suspend(suspend),
+            Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
+            Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
+            Task::Create(create) => self.create(call, create),
+            Task::UpgradeFrom(from, upgrade) => self.upgrade(call, Some(from), upgrade, Mode::Apply),
+            Task::SetPassPolicy(policy) => self.set_pass_policy(call.cell().tenant, policy),
+        };
+        // These words are certified, so they are not those that clients show for a failure, which may change.
+        Err(match answer.unwrap_or_else(Answer::Failed) {
+            Answer::Replied(_) => return Ok(()),
+            Answer::Refused(_) => "the module's handler refused".into(),
+            Answer::Failed(Failure::Invalid(why) | Failure::OverQuota(why) | Failure::Trapped(why)) => why,
+            Answer::Failed(Failure::UnknownCell) => "there is no such cell".into(),
+            Answer::Failed(Failure::OutOfGas) => "the module's handler ran out of gas".into(),
+            Answer::Failed(Failure::Busy | Failure::UnknownMethod) => "the module's handler failed".into(),
+        })
+    }
+
+    pub(super) fn set_ownership(&mut self, tenant: TenantId, ownership: &Ownership) {
+        let bytes = self.traffic().state.write(&Ownership::key(tenant), ownership);
+        self.traffic().charge_row(tenant, bytes);
+    }
+
+    pub(super) fn set_delegate(&mut self, tenant: TenantId, owner: PublicKey) {
+        let terms = Tenant { owner, ..self.traffic().account(tenant).terms.clone() };
+        self.traffic().admit_tenant(tenant, terms);
+    }
+}

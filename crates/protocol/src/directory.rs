@@ -1,0 +1,269 @@
+//! The directory: who governs the network and who owns each tenant, and the orders by which alone that changes.
+//!
+//! Each tenant has its own chain of orders, signed by k of its n owners. The owners of tenant 0 are the network's *governors*.
+//! Every subnet keeps its own copy of the directory and checks each order itself, so no subnet rules another.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
+
+use crate::manager::{Admit, Create, LimitModules, Suspend, Upgrade};
+use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
+
+/// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
+/// Otherwise it replies with the new [`Ownership::last_failure`].
+pub const ORDER: &str = "order";
+/// A manager's method, for any one owner or the delegate. Takes nothing, and replies whether there was a [`Recovery`] to end.
+pub const VETO: &str = "veto";
+/// A method of the operator's manager, for any one governor or the delegate. Takes the [`TenantId`] of a [`Recovery`] that is due.
+pub const COMPLETE_RECOVERY: &str = "complete_recovery";
+
+pub const RECOVERY_DELAY: Duration = Duration::from_hours(7 * 24);
+pub const SIGNERS_MAX: usize = 16;
+pub const TASKS_MAX: usize = 4;
+/// Each new owner leaves a nonce that no quota can refuse, so a tenant's handovers are bounded. The governors' are not.
+pub const HANDOVERS_MAX: u32 = 1_000;
+
+/// The first byte of the directory's keys. The others are in [`crate::keys`].
+const DIRECTORY: u8 = 6;
+
+/// Any `threshold` of these keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Signers {
+    pub threshold: u8,
+    pub keys: Vec<PublicKey>,
+}
+
+/// Who owns a tenant, and how far their chain of orders has come on this subnet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Ownership {
+    pub signers: Signers,
+    /// The number and hash of the last order taken.
+    pub orders: u64,
+    pub last_order: Hash,
+    /// Why that order was not carried out in full here, if it was not.
+    pub last_failure: Option<String>,
+    pub handovers: u32,
+}
+
+/// The governors' notice that they will give a tenant to another key, unless one of its own keys objects first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Recovery {
+    pub tenant: TenantId,
+    pub owner: PublicKey,
+    /// The governors' order. The new owner's chain begins from it.
+    pub order: Hash,
+    pub due: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub network: NetworkId,
+    /// Whose owners give it.
+    pub tenant: TenantId,
+    /// From 1.
+    pub number: u64,
+    pub previous: Hash,
+    pub action: Action,
+}
+
+/// Orders are signed and stored in this encoding, so new kinds go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// Replaces the owners and their *delegate*: the one key, [`crate::manager::Tenant::owner`], that may do any [`Task`] alone.
+    /// One order names both, so that no former key keeps a power by oversight.
+    HandOver { signers: Signers, delegate: Option<PublicKey> },
+    /// Done in turn until one fails, on every subnet or on one.
+    Manage { only_on: Option<SubnetId>, tasks: Vec<Task> },
+    /// For governors. Begins a [`Recovery`], in place of any that the tenant has.
+    Recover { tenant: TenantId, owner: PublicKey },
+    /// For governors.
+    CancelRecovery { tenant: TenantId },
+}
+
+/// What the manager's method of the same name does. The first four are for governors.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Task {
+    Admit(Admit),
+    LimitModules(LimitModules),
+    Suspend(Suspend),
+    Resume(TenantId),
+    Deploy(Vec<u8>),
+    Create(Create),
+    UpgradeFrom(Hash, Upgrade),
+    SetPassPolicy(Option<PassPolicy>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Approval {
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedOrder {
+    pub order: Order,
+    pub approvals: Vec<Approval>,
+}
+
+/// Why an order is not taken. These words are certified, so a change to them is a change of the protocol.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadOrder {
+    #[error("the order is for network {0}")]
+    OtherNetwork(NetworkId),
+    #[error("the order is for tenant {0}")]
+    OtherTenant(TenantId),
+    #[error("this is order {number}, and the next must be order {next}")]
+    OutOfSequence { number: u64, next: u64 },
+    #[error("the order follows another than the last one taken here, which is {0}")]
+    OtherChain(Hash),
+    #[error("key {0} has signed twice")]
+    SignedTwice(PublicKey),
+    #[error("key {0} has signed, but has no say")]
+    Stranger(PublicKey),
+    #[error("the signature of key {0} is not on this order")]
+    Forged(PublicKey),
+    #[error("{signed} of the {which} keys have signed, and it takes {needed}")]
+    TooFew { which: &'static str, signed: usize, needed: u8 },
+    #[error("name 1 to {SIGNERS_MAX} different keys, and a threshold from 1 to their number")]
+    BadSigners,
+    #[error("the governors' threshold must be over half of their number")]
+    NoMajority,
+    #[error("key {0} has small order")]
+    SmallOrder(PublicKey),
+    #[error("only the governors may order that")]
+    NotGovernors,
+    #[error("tenant 0 is the governors' own, and cannot be recovered")]
+    RecoversGovernors,
+    #[error("an order has 1 to {TASKS_MAX} tasks")]
+    TaskCount,
+    #[error("a tenant may be handed over {HANDOVERS_MAX} times")]
+    TooManyHandovers,
+}
+
+impl From<SmallOrderKey> for BadOrder {
+    fn from(SmallOrderKey(key): SmallOrderKey) -> Self {
+        Self::SmallOrder(key)
+    }
+}
+
+fn require(holds: bool, otherwise: BadOrder) -> Result<(), BadOrder> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+/// Rule `recovery.veto`. No suspension stops such a call, or the governors could suspend a tenant in order to take it.
+pub fn is_veto(call: &SignedCall) -> bool {
+    call.cell().is_manager() && call.method() == VETO && call.args().is_empty()
+}
+
+impl Ownership {
+    pub const PREFIX: [u8; 2] = [DIRECTORY, 0];
+
+    pub fn key(tenant: TenantId) -> Vec<u8> {
+        [Self::PREFIX, tenant.0.to_be_bytes()].concat()
+    }
+
+    /// What holds of a tenant without this row: the key that it was admitted with owns it alone. So the first governor is the
+    /// network file's operator.
+    pub fn sole(owner: PublicKey) -> Self {
+        let signers = Signers { threshold: 1, keys: vec![owner] };
+        Self { signers, orders: 0, last_order: Hash::default(), last_failure: None, handovers: 0 }
+    }
+
+    pub fn next_order(&self, network: NetworkId, tenant: TenantId, action: Action) -> Order {
+        Order { network, tenant, number: self.orders + 1, previous: self.last_order, action }
+    }
+}
+
+impl Recovery {
+    pub const PREFIX: [u8; 2] = [DIRECTORY, 1];
+
+    pub fn key(tenant: TenantId) -> Vec<u8> {
+        [Self::PREFIX, tenant.0.to_be_bytes()].concat()
+    }
+}
+
+impl Order {
+    /// Owners sign an order's hash under this namespace.
+    pub const NAMESPACE: &[u8] = b"tess/order";
+
+    pub fn hash(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+
+    pub fn approve(&self, key: &SecretKey) -> Approval {
+        Approval { key: key.public(), signature: key.sign(Self::NAMESPACE, &self.hash().0) }
+    }
+
+    /// Whether any signatures could make this a valid order.
+    pub fn check_form(&self) -> Result<(), BadOrder> {
+        let is_governors = self.tenant == TenantId::OPERATOR;
+        match &self.action {
+            Action::HandOver { signers: Signers { threshold, keys }, delegate } => {
+                let (k, n) = (usize::from(*threshold), keys.len());
+                let are_distinct = BTreeSet::from_iter(keys).len() == n;
+                require(are_distinct && n <= SIGNERS_MAX && (1..=n).contains(&k), BadOrder::BadSigners)?;
+                // Two groups with no key in common could give two subnets different orders of one number.
+                require(!is_governors || 2 * k > n, BadOrder::NoMajority)?;
+                Ok(keys.iter().chain(delegate).try_for_each(|key| key.refuse_small_order().map(drop))?)
+            }
+            Action::Manage { tasks, .. } => {
+                use Task::{Admit, LimitModules, Resume, Suspend};
+                let governs = |task| matches!(task, &Admit(_) | &LimitModules(_) | &Suspend(_) | &Resume(_));
+                require((1..=TASKS_MAX).contains(&tasks.len()), BadOrder::TaskCount)?;
+                require(is_governors || !tasks.iter().any(governs), BadOrder::NotGovernors)
+            }
+            Action::Recover { tenant, owner } => {
+                owner.refuse_small_order()?;
+                require(*tenant != TenantId::OPERATOR, BadOrder::RecoversGovernors)?;
+                require(is_governors, BadOrder::NotGovernors)
+            }
+            Action::CancelRecovery { .. } => require(is_governors, BadOrder::NotGovernors),
+        }
+    }
+}
+
+impl Approval {
+    pub fn is_of(&self, order: Hash) -> bool {
+        self.key.verify(Order::NAMESPACE, &order.0, &self.signature)
+    }
+}
+
+impl SignedOrder {
+    /// The governors' orders are kept, so that a subnet which lacks one can be given it from another.
+    pub fn key(number: u64) -> Vec<u8> {
+        [&[DIRECTORY, 2][..], &number.to_be_bytes()].concat()
+    }
+
+    /// Rule `orders.chain`. Whether this is the tenant's next order. The answer follows from the chain alone, so all subnets
+    /// that have taken the same orders agree on it. Signatures are checked last, since they cost most.
+    pub fn check(&self, network: NetworkId, tenant: TenantId, now: &Ownership) -> Result<(), BadOrder> {
+        let (Self { order, approvals }, next) = (self, now.orders + 1);
+        require(order.network == network, BadOrder::OtherNetwork(order.network))?;
+        require(order.tenant == tenant, BadOrder::OtherTenant(order.tenant))?;
+        require(order.number == next, BadOrder::OutOfSequence { number: order.number, next })?;
+        require(order.previous == now.last_order, BadOrder::OtherChain(now.last_order))?;
+        order.check_form()?;
+
+        let mut groups = vec![("present", &now.signers)];
+        if let Action::HandOver { signers, .. } = &order.action {
+            require(tenant == TenantId::OPERATOR || now.handovers < HANDOVERS_MAX, BadOrder::TooManyHandovers)?;
+            // Nobody could undo a handover to mistyped keys, so the new ones must show that they can sign.
+            groups.push(("new", signers));
+        }
+        let mut keys = BTreeSet::new();
+        for Approval { key, .. } in approvals {
+            require(groups.iter().any(|(_, group)| group.keys.contains(key)), BadOrder::Stranger(*key))?;
+            require(keys.insert(key), BadOrder::SignedTwice(*key))?;
+        }
+        for (which, group) in groups {
+            let (signed, needed) = (group.keys.iter().filter(|key| keys.contains(key)).count(), group.threshold);
+            require(signed >= needed.into(), BadOrder::TooFew { which, signed, needed })?;
+        }
+        let hash = order.hash();
+        approvals.iter().try_for_each(|it| require(it.is_of(hash), BadOrder::Forged(it.key)))
+    }
+}

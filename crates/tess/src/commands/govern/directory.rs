@@ -1,0 +1,80 @@
+//! Certified reads of a subnet's directory, and `tess govern status`.
+
+use anyhow::Result;
+use borsh::BorshDeserialize;
+use serde_json::json;
+use tess_client::{Client, ConnectionPool};
+use tess_protocol::directory::{Ownership, Recovery};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::manager::Tenant;
+use tess_protocol::{SubnetId, TenantId, Time, decode};
+
+use super::words;
+use crate::Globals;
+use crate::output::Exit;
+use crate::session::{Session, on_each};
+
+/// The rows of a range, and the block time at which the last of them was read.
+pub(super) async fn rows<T: BorshDeserialize>(
+    pool: &ConnectionPool,
+    client: &Client,
+    subnet: SubnetId,
+    mut range: KeyRange,
+) -> Result<(Vec<T>, Time)> {
+    let mut rows = Vec::new();
+    loop {
+        let mut reading = pool.read(Some(client), subnet, vec![range]).await?;
+        let page = reading.pages.remove(0);
+        for (_, row) in page.entries {
+            rows.push(decode(&row)?);
+        }
+        let Some(rest) = page.rest else { return Ok((rows, reading.certificate.header.time)) };
+        range = rest;
+    }
+}
+
+pub(crate) async fn recoveries(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<(Vec<Recovery>, Time)> {
+    rows(pool, client, subnet, KeyRange::under(Recovery::PREFIX.into())).await
+}
+
+/// `None` if the subnet has no such tenant.
+pub(super) async fn tenant(session: &Session, subnet: SubnetId, id: TenantId) -> Result<Option<(Tenant, Ownership)>> {
+    session.catch_up(subnet).await?;
+    let ranges = [keys::tenant(id), Ownership::key(id)].map(KeyRange::only);
+    let pages = session.pool.allowing_any_age().read(Some(&session.client), subnet, ranges.into()).await?.pages;
+    let Some((_, terms)) = pages[0].entries.first() else { return Ok(None) };
+    let terms: Tenant = decode(terms)?;
+    let ownership = pages[1].entries.first().map_or(Ok(Ownership::sole(terms.owner)), |(_, row)| decode(row))?;
+    Ok(Some((terms, ownership)))
+}
+
+pub(super) async fn status(globals: &Globals) -> Result<Exit> {
+    let session = Session::open(globals).await?;
+    let describe = async |subnet, id| {
+        let Some((terms, ownership)) = tenant(&session, subnet, id).await? else {
+            return anyhow::Ok((json!(null), format!("There is no tenant {id}, so the operator can admit any key as that.")));
+        };
+        let delegate = terms.owner.refuse_small_order().ok();
+        let text = format!(
+            "Orders of {} so far: {}.\n{}",
+            words::group(id),
+            ownership.orders,
+            words::ownership(id, &ownership.signers, delegate)
+        );
+        let mut json = json!(ownership);
+        json["delegate"] = json!(delegate);
+        Ok((json, text.replace('\n', "\n    ")))
+    };
+    let show = async |subnet| {
+        let (governors, owners) = (describe(subnet, TenantId::OPERATOR).await?, describe(subnet, session.tenant).await?);
+        let (recoveries, now) = recoveries(&session.pool, &session.client, subnet).await?;
+        let notices = recoveries.iter().map(|recovery| words::recovery(recovery, now));
+        session.output.result(
+            json!({ "subnet": subnet, "governors": governors.0, "tenant": session.tenant, "owners": owners.0,
+                "recoveries": recoveries }),
+            format!("subnet {subnet}:{}", words::list([governors.1, owners.1].into_iter().chain(notices))),
+        );
+        Ok(())
+    };
+    Ok(session.output.errors(on_each(session.pool.network().subnet_ids(), show).await))
+}

@@ -1,0 +1,65 @@
+//! `tess govern`: orders that k of n governors, or k of a tenant's n owners, sign on their own machines.
+
+pub(crate) mod directory;
+mod file;
+mod propose;
+mod recovery;
+mod sign;
+mod submit;
+pub(crate) mod words;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tess_cluster::Folder;
+use tess_crypto::SecretKey;
+use tess_protocol::TenantId;
+
+use crate::Globals;
+use crate::output::Exit;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Write the next order to a file, for others to sign. It needs no key
+    Propose(Box<propose::Args>),
+    /// Say what an order would do, and who has signed it. It works offline
+    Show { file: PathBuf },
+    /// Add your signature to an order's file. It works offline
+    Sign(sign::Args),
+    /// Send a signed order to every subnet. Run it again for those that failed
+    Submit {
+        /// The order. If several copies were signed apart, name them all
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// Show the governors, the owners of your tenant, and every recovery under way, with proof
+    Status,
+    /// Stop the governors from giving your tenant to another key. Any one of its keys can
+    Veto,
+    /// Give a tenant to the key that an order named, once seven days have passed without a veto
+    CompleteRecovery {
+        /// The tenant's number
+        id: u16,
+    },
+}
+
+pub(crate) async fn run(command: Command, globals: &Globals) -> Result<Exit> {
+    match command {
+        Command::Propose(args) => propose::run(*args, globals).await,
+        Command::Show { file } => sign::show(&file, globals),
+        Command::Sign(args) => sign::run(&args, globals),
+        Command::Submit { files } => submit::run(&files, globals).await,
+        Command::Status => directory::status(globals).await,
+        Command::Veto => recovery::veto(globals).await,
+        Command::CompleteRecovery { id } => recovery::complete(TenantId(id), globals).await,
+    }
+}
+
+/// Unless `--key` names another, a governor signs with `operator.key` and a tenant's owner with `user.key`.
+fn key_for(tenant: TenantId, globals: &Globals) -> Result<SecretKey> {
+    if tenant == TenantId::OPERATOR && globals.key.is_none() {
+        Folder::open(globals.dir()?)?.operator()
+    } else {
+        globals.existing_key()
+    }
+}

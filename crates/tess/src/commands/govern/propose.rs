@@ -1,0 +1,184 @@
+//! `tess govern propose`.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tess_crypto::{Hash, PublicKey};
+use tess_interface::{Interface, Plan, Schema};
+use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
+use tess_protocol::manager::{Admit, Create, LimitModules, Suspend, Upgrade};
+use tess_protocol::{CellId, SubnetId, TenantId, encode};
+
+use super::file::ORDER_BYTES_MAX;
+use super::{directory, file, sign};
+use crate::commands::{admit, build, deploy, passes, suspend};
+use crate::output::Exit;
+use crate::session::{Session, on_each};
+use crate::values::{self, public_key};
+use crate::Globals;
+
+#[derive(clap::Args)]
+#[group(id = "propose")]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    proposal: Proposal,
+    /// Where to write the order. No file is replaced
+    #[arg(long, short, global = true, default_value = "order.json", value_name = "FILE")]
+    out: PathBuf,
+    /// Follow this subnet's last order [default: that of the subnet which has taken most]
+    #[arg(long, global = true, value_name = "SUBNET")]
+    follow: Option<u16>,
+}
+
+#[derive(clap::Subcommand)]
+enum Proposal {
+    /// Governors: replace the governors, and the key that may admit and suspend tenants alone
+    Governors(HandOver),
+    /// Governors: admit a tenant, or change its quotas
+    Admit(admit::Args),
+    /// Governors: suspend a tenant
+    Suspend(suspend::Suspend),
+    /// Governors: end a tenant's suspension
+    Resume(suspend::Target),
+    /// Governors: give a tenant whose keys are lost to a new one, after seven days without its veto
+    Recover {
+        /// The tenant's number
+        id: u16,
+        /// The new owner's public key
+        #[arg(long, value_name = "KEY", value_parser = public_key)]
+        owner: PublicKey,
+    },
+    /// Governors: call off a recovery
+    CancelRecovery {
+        /// The tenant's number
+        id: u16,
+    },
+    /// A tenant's owners: replace the owners, and the key that may deploy alone
+    Owners(HandOver),
+    /// A tenant's owners: create or upgrade one cell, as `tess deploy` does
+    Deploy(deploy::Args),
+    /// A tenant's owners: require passes, or waive them
+    #[command(subcommand)]
+    Passes(passes::Policy),
+}
+
+#[derive(clap::Args)]
+struct HandOver {
+    /// All the public keys that are to have a say, those that stay included
+    #[arg(required = true, value_name = "KEY", value_parser = public_key)]
+    keys: Vec<PublicKey>,
+    /// How many of them must sign an order [default: over half]
+    #[arg(long, value_name = "K")]
+    threshold: Option<u8>,
+    /// The one key that may act without an order [default: none, unless only one key is named]
+    #[arg(long, value_name = "KEY", value_parser = public_key)]
+    delegate: Option<PublicKey>,
+}
+
+pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals) -> Result<Exit> {
+    ensure!(!out.exists(), "{} exists, and may hold signatures. Name another file with --out", out.display());
+    let session = Session::open(globals).await?;
+    let tenant = match proposal {
+        Proposal::Owners(_) | Proposal::Deploy(_) | Proposal::Passes(_) => session.tenant,
+        _ => TenantId::OPERATOR,
+    };
+    let (subnet, ownership) = longest_chain(&session, tenant, follow.map(SubnetId)).await?;
+    let action = proposal.action(&session, subnet, globals).await?;
+    if let Action::Manage { only_on: Some(subnet), .. } = action {
+        session.pool.network().subnet(subnet).with_context(|| format!("there is no subnet {subnet}"))?;
+    }
+    let order = ownership.next_order(session.pool.network().id, tenant, action);
+    order.check_form()?;
+    let bytes = encode(&order).len();
+    ensure!(bytes <= ORDER_BYTES_MAX, "the order would have {bytes} bytes; {ORDER_BYTES_MAX} is the most");
+
+    let unsigned = SignedOrder { order, approvals: Vec::new() };
+    file::write(&out, &unsigned)?;
+    session.output.remark(format!("Wrote {0}. Each signer now runs `tess govern sign {0}`.", out.display()));
+    Ok(sign::print(&unsigned, *session.output))
+}
+
+/// A subnet that is down must not keep the others from being governed, so that is only a warning.
+async fn longest_chain(session: &Session, tenant: TenantId, only: Option<SubnetId>) -> Result<(SubnetId, Ownership)> {
+    let chains = RefCell::new(Vec::new());
+    let read = async |subnet| {
+        let found = directory::tenant(session, subnet, tenant).await?;
+        chains.borrow_mut().extend(found.map(|(_, ownership)| (subnet, ownership)));
+        Ok(())
+    };
+    let subnets = only.map_or_else(|| session.pool.network().subnet_ids().collect(), |only| vec![only]);
+    let (mut errors, chains) = (on_each(subnets, read).await, chains.take());
+    let Some((subnet, longest)) = chains.iter().max_by_key(|(subnet, it)| (it.orders, Reverse(subnet))) else {
+        return Err(errors.pop().unwrap_or_else(|| anyhow!("no subnet has a tenant {tenant}")));
+    };
+    errors.iter().for_each(|error| session.output.remark(format!("warning: {error:#}")));
+    for (other, chain) in chains.iter().filter(|(_, chain)| chain.orders == longest.orders) {
+        ensure!(
+            (chain.last_order, &chain.signers) == (longest.last_order, &longest.signers),
+            "subnets {subnet} and {other} differ in the owners or orders of tenant {tenant}. Propose an order for each, with --follow"
+        );
+    }
+    Ok((*subnet, longest.clone()))
+}
+
+fn manage(only_on: Option<u16>, tasks: impl IntoIterator<Item = Task>) -> Action {
+    Action::Manage { only_on: only_on.map(SubnetId), tasks: tasks.into_iter().collect() }
+}
+
+impl Proposal {
+    /// Quotas that are not named are taken from `subnet`, unless the order is for another alone.
+    async fn action(self, session: &Session, subnet: SubnetId, globals: &Globals) -> Result<Action> {
+        Ok(match self {
+            Self::Governors(HandOver { keys, threshold, delegate })
+            | Self::Owners(HandOver { keys, threshold, delegate }) => {
+                let threshold = threshold.unwrap_or((keys.len() / 2 + 1) as u8);
+                let delegate = delegate.or((keys.len() == 1).then(|| keys[0]));
+                Action::HandOver { signers: Signers { threshold, keys }, delegate }
+            }
+            Self::Admit(args) => {
+                let id = TenantId(args.id);
+                let old = directory::tenant(session, args.subnet.map_or(subnet, SubnetId), id).await?;
+                let admit = Task::Admit(Admit { id, tenant: args.change(old.map(|(terms, _)| terms))? });
+                let limit = args.modules.map(|modules| Task::LimitModules(LimitModules { id, modules }));
+                manage(args.subnet, [admit].into_iter().chain(limit))
+            }
+            Self::Suspend(suspend::Suspend { target, grace_gas }) => {
+                manage(target.subnet, [Task::Suspend(Suspend { id: TenantId(target.id), grace_gas })])
+            }
+            Self::Resume(target) => manage(target.subnet, [Task::Resume(TenantId(target.id))]),
+            Self::Recover { id, owner } => Action::Recover { tenant: TenantId(id), owner },
+            Self::CancelRecovery { id } => Action::CancelRecovery { tenant: TenantId(id) },
+            Self::Deploy(args) => deployment(session, &args).await?,
+            Self::Passes(policy) => manage(None, [Task::SetPassPolicy(policy.resolve(globals)?)]),
+        })
+    }
+}
+
+async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
+    ensure!(!args.all, "an order upgrades one cell. For --all, appoint a delegate, and remove it afterwards");
+    let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
+    let wasm = build::module(&args.source, *session.output)?;
+    let module = Hash::of(&wasm);
+    let (subnet, task) = match deploy::existing_cell(session, &name, args).await? {
+        Some(cell @ CellId { subnet, tenant, number }) => {
+            ensure!(tenant == session.tenant, "cell {cell} is of tenant {tenant}; say so with --tenant");
+            let from = session.module_of(cell).await?;
+            ensure!(from != module, "{name} runs this module already");
+            let old = session.manager(subnet).module(&from).await?.context("the cell's module is missing")?;
+            let (before, after) = (Schema::of(&old), Schema::of(&wasm));
+            let plan = Plan::new(&before, &from.to_string(), &after)
+                .map_err(|why| anyhow!("cell {cell} cannot take the new module: {why}"))?;
+            let args = values::handler_args(plan.handlers_with_arguments().next(), &args.upgrade)?;
+            (subnet, Task::UpgradeFrom(from, Upgrade { number, module, args }))
+        }
+        None => {
+            let subnet = SubnetId(args.subnet.unwrap_or(0));
+            let number = deploy::free_number(&session.manager(subnet)).await?;
+            let args = values::handler_args(Interface::of(&wasm)?.init(), &args.init)?;
+            (subnet, Task::Create(Create { number, name: Some(name), module, args }))
+        }
+    };
+    Ok(manage(Some(subnet.0), [Task::Deploy(wasm), task]))
+}

@@ -1,0 +1,101 @@
+//! What an order means, in plain words. Every field that is signed is shown. Names are quoted and escaped, so that whoever
+//! proposes an order cannot make it read as another.
+
+use tess_crypto::{Hash, PublicKey};
+use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
+use tess_protocol::manager::{Admit, Create, LimitModules, Quotas, Suspend, Tenant, Upgrade};
+use tess_protocol::{PassPolicy, TenantId, Time};
+
+use crate::output::count;
+
+pub(super) fn order(order: &Order) -> String {
+    let Order { network, tenant, number, previous, action } = order;
+    let effect = match action {
+        Action::HandOver { signers, delegate } => format!(
+            "Replace {}. Every key that is not named here loses its say.\n{}\n\
+             Enough of the new keys must sign this too.",
+            group(*tenant),
+            ownership(*tenant, signers, *delegate)
+        ),
+        Action::Manage { only_on, tasks } => {
+            let place = only_on.map_or("every subnet".into(), |subnet| format!("subnet {subnet}"));
+            format!("On {place}:{}", list(tasks.iter().map(task)))
+        }
+        Action::Recover { tenant, owner } => format!(
+            "Take tenant {tenant} from its owners, with all its cells and their data, and give it to key {owner}.\n\
+             That can be done after seven days, unless one of the tenant's keys vetoes it first."
+        ),
+        Action::CancelRecovery { tenant } => format!("Call off the recovery of tenant {tenant}."),
+    };
+    format!(
+        "Order {number} of {}, in network {network}.\n\n{effect}\n\nHash: {}\nFollows: {previous}",
+        group(*tenant),
+        order.hash()
+    )
+}
+
+pub(super) fn group(tenant: TenantId) -> String {
+    if tenant == TenantId::OPERATOR { "the governors".into() } else { format!("the owners of tenant {tenant}") }
+}
+
+pub(super) fn list(items: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    items.into_iter().map(|item| format!("\n  {item}")).collect()
+}
+
+pub(super) fn ownership(tenant: TenantId, signers: &Signers, delegate: Option<PublicKey>) -> String {
+    let powers = if tenant == TenantId::OPERATOR {
+        "admit tenants, set their quotas, suspend them and realign streams"
+    } else {
+        "create cells, replace their code and so their data, and set the pass policy"
+    };
+    let who = delegate.map_or("No key".into(), |key| format!("Key {key}"));
+    let Signers { threshold, keys } = signers;
+    format!("An order takes {threshold} of {}:{}\n{who} alone may {powers}.", count(keys.len(), "key"), list(keys))
+}
+
+pub(crate) fn recovery(Recovery { tenant, owner, due, .. }: &Recovery, now: Time) -> String {
+    let when = match due.since(now).as_secs() / 3600 {
+        0 => "now or within the hour".into(),
+        hours => format!("in {}", count(hours as usize, "hour")),
+    };
+    format!(
+        "The governors can give tenant {tenant} to key {owner} {when}. Its owners can stop that with `tess govern veto --tenant {tenant}`"
+    )
+}
+
+fn task(task: &Task) -> String {
+    match task {
+        Task::Admit(Admit { id, tenant: Tenant { name, owner, quotas } }) => {
+            let Quotas { cells, storage_bytes, cell_calls_in_flight, calls_in_flight, assured_gas } = quotas;
+            format!(
+                "Give tenant {id} the name {name:?}, and quotas of {cells} cells, {storage_bytes} bytes of storage, \
+                 {calls_in_flight} calls in flight ({cell_calls_in_flight} for each cell) and {assured_gas} assured gas. \
+                 If it is new, it belongs to key {owner}."
+            )
+        }
+        Task::LimitModules(LimitModules { id, modules }) => format!("Let tenant {id} deploy {modules} modules."),
+        Task::Suspend(Suspend { id, grace_gas }) => {
+            format!("Suspend tenant {id}, so that it takes no calls. It has {grace_gas} gas to finish those under way.")
+        }
+        Task::Resume(id) => format!("End the suspension of tenant {id}."),
+        Task::Deploy(wasm) => format!("Store module {}, of {} bytes.", Hash::of(wasm), wasm.len()),
+        Task::Create(Create { number, name, module, args }) => {
+            let name = name.as_ref().map_or("no name".into(), |name| format!("the name {name:?}"));
+            format!("Create cell number {number} from module {module}, with {name} and {}.", arguments(args))
+        }
+        Task::UpgradeFrom(from, Upgrade { number, module, args }) => format!(
+            "Replace the code of cell number {number}, if that is module {from}, by module {module}, with {}. \
+             The new code can change all that the cell holds.",
+            arguments(args)
+        ),
+        Task::SetPassPolicy(None) => "Let any key call the tenant's cells, without a pass.".into(),
+        Task::SetPassPolicy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes })) => format!(
+            "Require passes signed by key {issuer}. Callers without one share {guest_calls_per_s} calls a second, and \
+             {guest_nonce_bytes} bytes of nonces."
+        ),
+    }
+}
+
+fn arguments(bytes: &[u8]) -> String {
+    if bytes.is_empty() { "no arguments".into() } else { format!("the arguments {} (in hex)", hex::encode(bytes)) }
+}
