@@ -1,0 +1,39 @@
+//! What the state records of a cell so that an upgrade can be checked (rules `types.upgrade` and `types.untyped`).
+//!
+//! The types of its items and the version of its schema need no rows. They are those of its module, since no upgrade may
+//! leave behind anything that the new module does not describe.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_state::State;
+
+use crate::held::Kind;
+use crate::layout::Rows;
+use crate::{Slot, Traffic};
+
+/// Which of a cell's methods take only calls that name their types.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct MethodHistory {
+    /// Whether every method that the cell ever had is in its module or under [`crate::layout::former_method`]. That is not known of a
+    /// cell that is older than protocol version 10.
+    pub is_complete: bool,
+    /// By their places among the module's methods, in the order of their names.
+    pub typed_only: Vec<u8>,
+}
+
+impl Traffic {
+    /// Whether the cell has made any call whose answer has yet to run.
+    pub fn awaits_answers(&mut self, slot: Slot) -> bool {
+        let row = self.row(slot);
+        !row.unanswered.is_empty()
+            || !row.unanswered_for_others.is_empty()
+            || self.holds(self.id(slot), Kind::Draw)
+    }
+}
+
+/// Changes the row [`crate::layout::timer_count`]. A timer counts from when it is set until it has run, wherever it waits.
+pub fn count_timers(state: &mut State, key: &[u8], change: i64) {
+    match state.read::<u64>(key).unwrap_or(0).saturating_add_signed(change) {
+        0 => state.delete(key),
+        count => _ = state.write(key, &count),
+    }
+}
