@@ -10,7 +10,9 @@ use crate::world::storage_is_full;
 pub(crate) fn refusal(traffic: &mut Traffic, slot: Slot, body: &Body) -> Option<Failure> {
     let tenant = traffic.id(slot).tenant;
     let is_foreign = matches!(body, Body::Call { from, .. } if from.tenant != tenant);
-    if (is_foreign || matches!(body, Body::Client(call) if !is_veto(call))) && traffic.account(tenant).controls.is_suspended {
+    if (is_foreign || matches!(body, Body::Client(call) if !is_veto(call)))
+        && traffic.account(tenant).controls.is_suspended
+    {
         return Some(Failure::Invalid("the operator has suspended the tenant".into()));
     }
     // Rule I1. It might overtake an answer that its sender gave earlier.

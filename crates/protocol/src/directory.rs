@@ -250,7 +250,10 @@ impl SignedOrder {
 
         let mut groups = vec![("present", &now.signers)];
         if let Action::HandOver { signers, .. } = &order.action {
-            require(tenant == TenantId::OPERATOR || now.handovers < HANDOVERS_MAX, BadOrder::TooManyHandovers)?;
+            require(
+                tenant == TenantId::OPERATOR || now.handovers < HANDOVERS_MAX,
+                BadOrder::TooManyHandovers,
+            )?;
             // Nobody could undo a handover to mistyped keys, so the new ones must show that they can sign.
             groups.push(("new", signers));
         }
@@ -260,7 +263,8 @@ impl SignedOrder {
             require(keys.insert(key), BadOrder::SignedTwice(*key))?;
         }
         for (which, group) in groups {
-            let (signed, needed) = (group.keys.iter().filter(|key| keys.contains(key)).count(), group.threshold);
+            let (signed, needed) =
+                (group.keys.iter().filter(|key| keys.contains(key)).count(), group.threshold);
             require(signed >= needed.into(), BadOrder::TooFew { which, signed, needed })?;
         }
         let hash = order.hash();

@@ -1,7 +1,7 @@
 //! The methods of the built-in manager cells, and their arguments.
 //!
 //! Each tenant has one manager on each subnet ([`crate::CellId::manager`]), which takes calls from the tenant's
-//! owner alone. The operator's manager admits the other tenants, and can suspend them.
+//! own keys alone (see [`crate::directory`]). The operator's manager admits the other tenants, and can suspend them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use tess_crypto::{Hash, PublicKey};
 use crate::limits::BLOCK_GAS_MAX;
 use crate::{SubnetId, TenantId};
 
-/// Takes an [`Admit`]. Admitting a tenant again changes its owner and quotas.
+/// Takes an [`Admit`]. Admitting a tenant again changes its name and quotas, and never its owner.
 pub const ADMIT: &str = "admit";
 /// Takes a [`Suspend`].
 pub const SUSPEND: &str = "suspend";
@@ -46,6 +46,7 @@ pub struct Admit {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Tenant {
     pub name: String,
+    /// The one key that may manage it without an order: its sole owner, or its owners' delegate. All zeros if there is none.
     pub owner: PublicKey,
     pub quotas: Quotas,
 }

@@ -15,8 +15,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, found, govern, keygen, logs, manifests, new,
-    passes, read, realign, resend, status, suspend, up, whoami,
+    admit, backup, build, call, ceremony, completions, deploy, dev, found, govern, keygen, logs, manifests,
+    new, passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 

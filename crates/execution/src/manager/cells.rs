@@ -111,7 +111,7 @@ impl Runner<'_> {
         if self.traffic().state.get(&keys::module(tenant, &module)).is_none() {
             return Err(invalid(format!("the tenant has not deployed module {module} on this subnet")));
         }
-        let caller = Caller::Client(call.sender());
+        let caller = Caller::Client(self.traffic().account(call.cell().tenant).terms.owner);
         Ok(Task { module, entry, args, claim: Claim::Trusted, caller, limit: StorageLimit::Quota })
     }
 

@@ -2,18 +2,24 @@
 
 mod cells;
 mod methods;
+mod orders;
+mod recovery;
 mod tenants;
 mod upgrade;
 
 use borsh::BorshDeserialize;
+use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
     SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{Failure, SignedCall, TenantId, decode};
+use tess_protocol::{Failure, PassPolicy, SignedCall, TenantId, decode, encode};
+use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, Slot, WayBack};
 
+pub(crate) use self::orders::signers;
+pub(crate) use self::recovery::postpone_after_a_gap;
 use self::upgrade::Mode;
 use crate::draws;
 use crate::runner::Runner;
@@ -38,17 +44,16 @@ impl Runner<'_> {
 
     fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
-        // Routing lets no client through but the owner, who may have been replaced while the call waited.
-        if call.sender() != self.traffic().account(tenant).terms.owner {
-            return Err(invalid("the tenant has a new owner"));
-        }
+        self.check_sender(call)?;
         // Rule I7. A manager describes no method.
         if call.args_type().is_some() {
             return Err(Failure::other_types());
         }
         self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
-            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN if tenant != TenantId::OPERATOR => {
+            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY
+                if tenant != TenantId::OPERATOR =>
+            {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
             }
             ADMIT => self.admit(arguments(call)?),
@@ -68,16 +73,35 @@ impl Runner<'_> {
                 self.upgrade(call, Some(from), upgrade, mode)
             }
             BARRIER => Ok(Answer::Replied(Vec::new())),
-            SET_PASS_POLICY => {
-                let policy: Option<tess_protocol::PassPolicy> = arguments(call)?;
-                if policy.is_some_and(|policy| policy.issuer.has_small_order()) {
-                    return Err(invalid("the issuer's key has small order"));
-                }
-                self.traffic().set_pass_policy(call.cell().tenant, policy);
-                Ok(Answer::Replied(Vec::new()))
-            }
+            SET_PASS_POLICY => self.set_pass_policy(tenant, arguments(call)?),
+            ORDER => self.take_order(call, arguments(call)?),
+            VETO => Ok(Answer::Replied(encode(&self.end_recovery(tenant).is_some()))),
+            COMPLETE_RECOVERY => self.complete_recovery(arguments(call)?),
             _ => Err(Failure::UnknownMethod),
         }
+    }
+
+    /// Routing lets through only the tenant's own keys, but they may have been replaced while the call waited.
+    fn check_sender(&mut self, call: &SignedCall) -> Result<(), Failure> {
+        let (tenant, sender, method) = (call.cell().tenant, call.sender(), call.method());
+        let signs = |ownership: Ownership| ownership.signers.keys.contains(&sender);
+        if sender == self.traffic().account(tenant).terms.owner {
+            Ok(())
+        } else if !self.traffic().state.read(&Ownership::key(tenant)).is_some_and(signs) {
+            Err(invalid("the tenant has a new owner"))
+        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | BARRIER) {
+            Ok(())
+        } else {
+            Err(invalid(format!("this key is not the delegate, so it can `{method}` only by an order")))
+        }
+    }
+
+    fn set_pass_policy(&mut self, tenant: TenantId, policy: Option<PassPolicy>) -> Result<Answer, Failure> {
+        if policy.is_some_and(|policy| policy.issuer.has_small_order()) {
+            return Err(invalid("the issuer's key has small order"));
+        }
+        self.traffic().set_pass_policy(tenant, policy);
+        Ok(Answer::Replied(Vec::new()))
     }
 }
 

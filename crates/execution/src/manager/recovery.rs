@@ -22,12 +22,19 @@ pub(crate) fn postpone_after_a_gap(traffic: &mut Traffic) {
         traffic.state.read_all(Recovery::PREFIX.into(), |_, recovery: Recovery| recoveries.push(recovery));
     }
     for recovery in recoveries {
-        traffic.state.write(&Recovery::key(recovery.tenant), &Recovery { due: recovery.due + gap, ..recovery });
+        traffic
+            .state
+            .write(&Recovery::key(recovery.tenant), &Recovery { due: recovery.due + gap, ..recovery });
     }
 }
 
 impl Runner<'_> {
-    pub(super) fn begin_recovery(&mut self, tenant: TenantId, owner: PublicKey, order: Hash) -> Result<(), String> {
+    pub(super) fn begin_recovery(
+        &mut self,
+        tenant: TenantId,
+        owner: PublicKey,
+        order: Hash,
+    ) -> Result<(), String> {
         let traffic = self.traffic();
         traffic.router().account(tenant).ok_or(format!("there is no tenant {tenant}"))?;
         let recovery = Recovery { tenant, owner, order, due: traffic.time() + RECOVERY_DELAY };
@@ -42,7 +49,8 @@ impl Runner<'_> {
     }
 
     pub(super) fn complete_recovery(&mut self, tenant: TenantId) -> Result<Answer, Failure> {
-        let Some(Recovery { owner, order, due, .. }) = self.traffic().state.read(&Recovery::key(tenant)) else {
+        let Some(Recovery { owner, order, due, .. }) = self.traffic().state.read(&Recovery::key(tenant))
+        else {
             return Err(invalid(format!("tenant {tenant} is not being recovered")));
         };
         let left = due.since(self.traffic().time());

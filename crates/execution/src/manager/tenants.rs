@@ -10,10 +10,13 @@ use crate::runner::Runner;
 impl Runner<'_> {
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
-        tenant.owner.refuse_small_order().map_err(|_| invalid("the owner's key has small order"))?;
-        // Whoever owns that tenant is the operator, so nobody could undo a slip.
-        if id == TenantId::OPERATOR && tenant.owner != self.traffic().account(id).terms.owner {
-            return Err(invalid("tenant 0 is the operator's own, and cannot be given another owner"));
+        match self.traffic().router().account(id) {
+            // An owner changes only by the owners' own order, or by a recovery that they could have vetoed.
+            Some(old) if old.terms.owner != tenant.owner => {
+                return Err(invalid(format!("tenant {id} has another owner, which `admit` cannot change")));
+            }
+            None if tenant.owner.has_small_order() => return Err(invalid("the owner's key has small order")),
+            _ => {}
         }
         self.traffic().admit_tenant(id, tenant);
         Ok(Answer::Replied(Vec::new()))

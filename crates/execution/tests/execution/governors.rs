@@ -172,7 +172,8 @@ fn an_order_is_taken_only_in_its_own_network_chain_and_place() {
 #[test]
 fn one_governor_cannot_pass_for_two() {
     let mut net = Net::governed(1);
-    let (order, other) = (net.next_order(GOVERNORS, suspend(SHOP)), net.next_order(GOVERNORS, suspend(RIVAL)));
+    let (order, other) =
+        (net.next_order(GOVERNORS, suspend(SHOP)), net.next_order(GOVERNORS, suspend(RIVAL)));
     let mut borrowed = signed(&order, &[A]);
     borrowed.approvals.push(other.approve(&key(B)));
 
@@ -339,7 +340,8 @@ fn governors_cannot_keep_an_owner_from_its_veto_by_a_suspension_or_by_quotas() {
     let ([ours], theirs) = (net.probes([0]), net.probe(0, RIVAL, 1));
     net.order(GOVERNORS, hand_over(2, &[A, B, C], None), &[OWNER, A, B]);
     net.run(ours, &[Op::Burn(15_000_000)]);
-    let quotas = Quotas { cells: 0, storage_bytes: 0, cell_calls_in_flight: 0, calls_in_flight: 0, assured_gas: 0 };
+    let quotas =
+        Quotas { cells: 0, storage_bytes: 0, cell_calls_in_flight: 0, calls_in_flight: 0, assured_gas: 0 };
     let starve = Task::Admit(Admit { id: SHOP, tenant: Tenant { quotas, ..net.terms(0, SHOP) } });
     for action in [everywhere([starve]), suspend(SHOP), recover_for_bob()] {
         assert_eq!(net.order(GOVERNORS, action, &[A, B]), done());

@@ -121,11 +121,7 @@ impl Proofs for ProofServer {
 }
 
 impl ProofServer {
-    pub(crate) fn new(
-        subnet: SubnetId,
-        state: SharedState,
-        metrics: ProofMetrics,
-    ) -> Self {
+    pub(crate) fn new(subnet: SubnetId, state: SharedState, metrics: ProofMetrics) -> Self {
         Self {
             subnet,
             state,
@@ -160,7 +156,9 @@ impl ProofServer {
 
     /// Whether this reads only one key's nonce for the operator's manager. The governors can change whose calls that takes.
     fn is_operators_nonce(&self, ranges: &[KeyRange]) -> bool {
-        let ([range], manager) = (ranges, CellId::manager(self.subnet, TenantId::OPERATOR)) else { return false };
+        let ([range], manager) = (ranges, CellId::manager(self.subnet, TenantId::OPERATOR)) else {
+            return false;
+        };
         let nonce_of = |key: &[u8; 32]| KeyRange::only(keys::nonce(manager, &PublicKey(*key)));
         range.start.last_chunk().is_some_and(|key| *range == nonce_of(key))
     }

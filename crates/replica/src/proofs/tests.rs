@@ -71,8 +71,7 @@ impl Fixture {
         let state = SharedState::new(
             StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0,
         );
-        let server =
-            ProofServer::new(SUBNET, state.clone(), ProofMetrics::default());
+        let server = ProofServer::new(SUBNET, state.clone(), ProofMetrics::default());
         let mut fixture =
             Self { server, state, clients: Recorder::default(), now: Time(1), height: Height(0) };
         fixture.block(|state| {

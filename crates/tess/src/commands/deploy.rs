@@ -23,19 +23,19 @@ pub(crate) struct Args {
     pub(crate) source: PathBuf,
     /// The cell's name, or the id of one to upgrade [default: the name of the crate's folder or the module's file]
     #[arg(long)]
-    name: Option<String>,
+    pub(crate) name: Option<String>,
     /// Where a new cell is to live [default: 0]
     #[arg(long)]
-    subnet: Option<u16>,
+    pub(crate) subnet: Option<u16>,
     /// The arguments of the module's `init`, as for `tess call`
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
-    init: Vec<String>,
+    pub(crate) init: Vec<String>,
     /// The arguments of the `#[upgrade]` handler that is to run
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
-    upgrade: Vec<String>,
+    pub(crate) upgrade: Vec<String>,
     /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one
     #[arg(long)]
-    all: bool,
+    pub(crate) all: bool,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -50,22 +50,9 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
         Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
 
     let _turn = session.home.take_turn(session.client.public())?;
-    let existing = if name.parse::<CellId>().is_ok() {
-        Some(session.cell(&name).await?)
-    } else {
-        session.find(&name).await?
-    };
     let deployment = Deployment { session: &session, name: &name, module: &module };
-    match existing {
-        Some(cell) => {
-            ensure!(
-                args.subnet.is_none_or(|subnet| SubnetId(subnet) == cell.subnet),
-                "`{name}` is cell {cell}, on subnet {}, and a cell cannot move, so nothing was changed. \
-                 Leave --subnet out to upgrade it, or give a new cell another --name",
-                cell.subnet
-            );
-            deployment.upgrade(cell, &args.upgrade, args.all).await
-        }
+    match existing_cell(&session, &name, args).await? {
+        Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all).await,
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
             let init = values::handler_args(interface.init(), &args.init)?;
@@ -73,6 +60,23 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
             deployment.create(SubnetId(args.subnet.unwrap_or(0)), init).await
         }
     }
+}
+
+pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) -> Result<Option<CellId>> {
+    let existing = if name.parse::<CellId>().is_ok() {
+        Some(session.cell(name).await?)
+    } else {
+        session.find(name).await?
+    };
+    if let Some(cell) = existing {
+        ensure!(
+            args.subnet.is_none_or(|subnet| SubnetId(subnet) == cell.subnet),
+            "`{name}` is cell {cell}, on subnet {}, and a cell cannot move, so nothing was changed. \
+                 Leave --subnet out to upgrade it, or give a new cell another --name",
+            cell.subnet
+        );
+    }
+    Ok(existing)
 }
 
 struct Deployment<'a> {
@@ -216,7 +220,7 @@ fn changed_methods(old: &Schema, new: &Schema) -> Vec<String> {
 }
 
 /// Strides double, so a tenant with thousands of unnamed cells costs a few reads.
-async fn free_number(manager: &Manager) -> Result<u32> {
+pub(crate) async fn free_number(manager: &Manager) -> Result<u32> {
     let named = manager.names().await?.iter().map(|(_, cell)| cell.number).max().unwrap_or(0);
     for number in (0..u32::BITS).filter_map(|power| named.checked_add(1 << power)) {
         if manager.summary(number).await?.is_none() {

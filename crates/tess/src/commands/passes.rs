@@ -55,7 +55,11 @@ impl Policy {
     pub(crate) fn resolve(self, globals: &Globals) -> Result<Option<PassPolicy>> {
         let Self::Require { issuer, guest_calls_per_s, guest_nonce_kib } = self else { return Ok(None) };
         let issuer = issuer.map_or_else(|| globals.existing_key().map(|key| key.public()), Ok)?;
-        Ok(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes: u64::from(guest_nonce_kib) << 10 }))
+        Ok(Some(PassPolicy {
+            issuer,
+            guest_calls_per_s,
+            guest_nonce_bytes: u64::from(guest_nonce_kib) << 10,
+        }))
     }
 }
 

@@ -53,7 +53,10 @@ async fn governors_take_over_from_the_operator_and_replace_each_other_while_a_su
     };
 
     let meaning = site.enact(&format!("governors {ann} {ben} {cy}"), &[".tess", "ann", "ben"]);
-    assert!(meaning.contains("An order takes 2 of 3 keys") && meaning.contains("No key alone may admit"), "{meaning}");
+    assert!(
+        meaning.contains("An order takes 2 of 3 keys") && meaning.contains("No key alone may admit"),
+        "{meaning}"
+    );
     site.expect("suspend 1", 1, "is not the governors' delegate");
     site.expect("suspend 1 --dir ann", 1, "is not the governors' delegate");
 
@@ -61,7 +64,11 @@ async fn governors_take_over_from_the_operator_and_replace_each_other_while_a_su
     fs::copy(site.path("order.json"), site.path("copy.json")).unwrap();
     site.json("govern sign order.json --dir ann");
     site.json("govern sign order.json --dir ann");
-    site.expect("govern submit order.json order.json --dir ann", 1, "1 of the present keys have signed, and it takes 2");
+    site.expect(
+        "govern submit order.json order.json --dir ann",
+        1,
+        "1 of the present keys have signed, and it takes 2",
+    );
     site.json("govern sign copy.json --dir cy");
     site.json("govern sign copy.json --dir dee");
     site.expect("govern submit order.json copy.json", 1, "is not among the governors");
@@ -70,7 +77,11 @@ async fn governors_take_over_from_the_operator_and_replace_each_other_while_a_su
 
     site.draft(&format!("governors {ann} {ben} {dee} --delegate {dee} --follow 0"), &["ann", "ben"]);
     subnet_1(Fault::Start);
-    site.expect("govern submit order.json --dir ann", 0, "Subnet 1 had missed order 2, and has now taken it.");
+    site.expect(
+        "govern submit order.json --dir ann",
+        0,
+        "Subnet 1 had missed order 2, and has now taken it.",
+    );
     site.expect("govern submit order.json --dir ann", 0, "Subnet 1 has taken order 3");
     site.expect("govern submit copy.json --dir ann", 1, "this is order 2, and the next must be order 4");
 
@@ -126,7 +137,11 @@ async fn two_of_a_tenants_three_owners_deploy_together_and_none_can_alone() {
     assert!(meaning.contains("Replace the code of cell number 1"), "{meaning}");
     site.enact("deploy probe.wasm --name other", &["cy", "ann"]);
 
-    site.expect("govern propose deploy second.wasm --name counter -o next.json", 1, "runs this module already");
+    site.expect(
+        "govern propose deploy second.wasm --name counter -o next.json",
+        1,
+        "runs this module already",
+    );
     assert_eq!((site.add(1), site.json("call other add 2")["value"].take()), (json!(6), json!(2)));
 }
 
@@ -137,7 +152,10 @@ async fn a_signer_is_not_misled_by_an_altered_foreign_or_rival_order() {
     assert!(hidden.contains(r#""a\u{1b}[2K\n\u{202e}b""#), "{hidden}");
     site.draft("suspend 1", &[".tess"]);
     site.expect("govern propose resume 1", 1, "order.json exists");
-    let (text, hash) = (fs::read_to_string(site.path("order.json")).unwrap(), site.json("govern show order.json")["hash"].take());
+    let (text, hash) = (
+        fs::read_to_string(site.path("order.json")).unwrap(),
+        site.json("govern show order.json")["hash"].take(),
+    );
 
     let grace = hex::encode(tess_protocol::manager::Suspend::GRACE_GAS.to_le_bytes());
     for (altered, why) in [
@@ -148,7 +166,9 @@ async fn a_signer_is_not_misled_by_an_altered_foreign_or_rival_order() {
         (format!("\u{feff}{text}"), "byte-order mark"),
     ] {
         fs::write(site.path("altered.json"), &altered).unwrap();
-        ["show", "sign", "submit"].iter().for_each(|verb| _ = site.expect(&format!("govern {verb} altered.json"), 1, why));
+        ["show", "sign", "submit"]
+            .iter()
+            .for_each(|verb| _ = site.expect(&format!("govern {verb} altered.json"), 1, why));
         assert_eq!(fs::read_to_string(site.path("altered.json")).unwrap(), altered);
     }
     fs::write(site.path("mailed.json"), text.replace('\n', "\r\n")).unwrap();

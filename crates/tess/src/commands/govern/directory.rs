@@ -33,18 +33,28 @@ pub(super) async fn rows<T: BorshDeserialize>(
     }
 }
 
-pub(crate) async fn recoveries(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<(Vec<Recovery>, Time)> {
+pub(crate) async fn recoveries(
+    pool: &ConnectionPool,
+    client: &Client,
+    subnet: SubnetId,
+) -> Result<(Vec<Recovery>, Time)> {
     rows(pool, client, subnet, KeyRange::under(Recovery::PREFIX.into())).await
 }
 
 /// `None` if the subnet has no such tenant.
-pub(super) async fn tenant(session: &Session, subnet: SubnetId, id: TenantId) -> Result<Option<(Tenant, Ownership)>> {
+pub(super) async fn tenant(
+    session: &Session,
+    subnet: SubnetId,
+    id: TenantId,
+) -> Result<Option<(Tenant, Ownership)>> {
     session.catch_up(subnet).await?;
     let ranges = [keys::tenant(id), Ownership::key(id)].map(KeyRange::only);
-    let pages = session.pool.allowing_any_age().read(Some(&session.client), subnet, ranges.into()).await?.pages;
+    let pages =
+        session.pool.allowing_any_age().read(Some(&session.client), subnet, ranges.into()).await?.pages;
     let Some((_, terms)) = pages[0].entries.first() else { return Ok(None) };
     let terms: Tenant = decode(terms)?;
-    let ownership = pages[1].entries.first().map_or(Ok(Ownership::sole(terms.owner)), |(_, row)| decode(row))?;
+    let ownership =
+        pages[1].entries.first().map_or(Ok(Ownership::sole(terms.owner)), |(_, row)| decode(row))?;
     Ok(Some((terms, ownership)))
 }
 
@@ -52,7 +62,10 @@ pub(super) async fn status(globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let describe = async |subnet, id| {
         let Some((terms, ownership)) = tenant(&session, subnet, id).await? else {
-            return anyhow::Ok((json!(null), format!("There is no tenant {id}, so the operator can admit any key as that.")));
+            return anyhow::Ok((
+                json!(null),
+                format!("There is no tenant {id}, so the operator can admit any key as that."),
+            ));
         };
         let delegate = terms.owner.refuse_small_order().ok();
         let text = format!(
@@ -66,7 +79,8 @@ pub(super) async fn status(globals: &Globals) -> Result<Exit> {
         Ok((json, text.replace('\n', "\n    ")))
     };
     let show = async |subnet| {
-        let (governors, owners) = (describe(subnet, TenantId::OPERATOR).await?, describe(subnet, session.tenant).await?);
+        let (governors, owners) =
+            (describe(subnet, TenantId::OPERATOR).await?, describe(subnet, session.tenant).await?);
         let (recoveries, now) = recoveries(&session.pool, &session.client, subnet).await?;
         let notices = recoveries.iter().map(|recovery| words::recovery(recovery, now));
         session.output.result(

@@ -13,11 +13,11 @@ use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, file, sign};
+use crate::Globals;
 use crate::commands::{admit, build, deploy, passes, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
 use crate::values::{self, public_key};
-use crate::Globals;
 
 #[derive(clap::Args)]
 #[group(id = "propose")]
@@ -101,7 +101,11 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
 }
 
 /// A subnet that is down must not keep the others from being governed, so that is only a warning.
-async fn longest_chain(session: &Session, tenant: TenantId, only: Option<SubnetId>) -> Result<(SubnetId, Ownership)> {
+async fn longest_chain(
+    session: &Session,
+    tenant: TenantId,
+    only: Option<SubnetId>,
+) -> Result<(SubnetId, Ownership)> {
     let chains = RefCell::new(Vec::new());
     let read = async |subnet| {
         let found = directory::tenant(session, subnet, tenant).await?;
@@ -110,7 +114,8 @@ async fn longest_chain(session: &Session, tenant: TenantId, only: Option<SubnetI
     };
     let subnets = only.map_or_else(|| session.pool.network().subnet_ids().collect(), |only| vec![only]);
     let (mut errors, chains) = (on_each(subnets, read).await, chains.take());
-    let Some((subnet, longest)) = chains.iter().max_by_key(|(subnet, it)| (it.orders, Reverse(subnet))) else {
+    let Some((subnet, longest)) = chains.iter().max_by_key(|(subnet, it)| (it.orders, Reverse(subnet)))
+    else {
         return Err(errors.pop().unwrap_or_else(|| anyhow!("no subnet has a tenant {tenant}")));
     };
     errors.iter().for_each(|error| session.output.remark(format!("warning: {error:#}")));

@@ -15,7 +15,8 @@ use crate::session::{Session, on_each};
 
 pub(super) async fn veto(globals: &Globals) -> Result<Exit> {
     let id = TenantId(globals.tenant);
-    let state = |reply: &[u8]| Ok(if decode(reply)? { "no longer being recovered" } else { "not being recovered" });
+    let state =
+        |reply: &[u8]| Ok(if decode(reply)? { "no longer being recovered" } else { "not being recovered" });
     call_where_admitted(globals, id, id, (VETO, &[]), state).await
 }
 

@@ -48,7 +48,9 @@ pub(super) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
 
     // Rule `orders.one-per-number`. Whoever held two signed orders of one number could give each to different subnets.
     let _turn = home.take_turn(key.public())?;
-    let note = home.path().join(format!("signed-{}.json", Hash::of(&encode(&(key.public(), tenant, number, previous)))));
+    let note = home
+        .path()
+        .join(format!("signed-{}.json", Hash::of(&encode(&(key.public(), tenant, number, previous)))));
     if note.exists() {
         let earlier: Hash = secrets::read(&note)?;
         ensure!(

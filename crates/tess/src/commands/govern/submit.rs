@@ -66,7 +66,12 @@ impl<'a> Sender<'a> {
     }
 
     /// Calls the tenant's manager, and returns its reply.
-    pub(super) async fn call(&self, subnet: SubnetId, method: &str, args: &[u8]) -> Result<(Vec<u8>, Receipt)> {
+    pub(super) async fn call(
+        &self,
+        subnet: SubnetId,
+        method: &str,
+        args: &[u8],
+    ) -> Result<(Vec<u8>, Receipt)> {
         self.call_with(subnet, method, |_| Ok(args.into())).await
     }
 
@@ -77,10 +82,12 @@ impl<'a> Sender<'a> {
         args: impl FnOnce(&Ownership) -> Result<Vec<u8>>,
     ) -> Result<(Vec<u8>, Receipt)> {
         let (Self { session, tenant, client, .. }, key) = (self, self.client.public());
-        let (terms, ownership) = directory::tenant(session, subnet, *tenant).await?.context("the tenant is gone")?;
+        let (terms, ownership) =
+            directory::tenant(session, subnet, *tenant).await?.context("the tenant is gone")?;
         let has_say = key == terms.owner || ownership.signers.keys.contains(&key);
         ensure!(has_say, "key {key} is not among {}, and is not their delegate", words::group(*tenant));
-        let receipt = session.pool.call(client, CellId::manager(subnet, *tenant), method, &args(&ownership)?).await?;
+        let receipt =
+            session.pool.call(client, CellId::manager(subnet, *tenant), method, &args(&ownership)?).await?;
         match &receipt.verdict {
             Verdict::Replied(reply) => Ok((reply.clone(), receipt)),
             _ => Err(Error::ManagerDenied(receipt.verdict).into()),
@@ -88,7 +95,12 @@ impl<'a> Sender<'a> {
     }
 
     /// Sends the order unless the subnet has it, and first any that the subnet has missed. Returns why it was not carried out.
-    async fn deliver(&self, subnet: SubnetId, signed: &SignedOrder, now: Ownership) -> Result<Option<String>> {
+    async fn deliver(
+        &self,
+        subnet: SubnetId,
+        signed: &SignedOrder,
+        now: Ownership,
+    ) -> Result<Option<String>> {
         if (now.orders, now.last_order) == (signed.order.number, signed.order.hash()) {
             return Ok(now.last_failure);
         }
@@ -103,8 +115,11 @@ impl<'a> Sender<'a> {
             let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
             let failure: Option<String> = decode(&reply)?;
             let Some(following) = later.pop() else { return Ok(failure) };
-            let (number, but) = (next.order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
-            self.session.output.remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
+            let (number, but) =
+                (next.order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
+            self.session
+                .output
+                .remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
             next = following;
         }
     }

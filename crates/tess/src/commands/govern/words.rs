@@ -35,7 +35,11 @@ pub(super) fn order(order: &Order) -> String {
 }
 
 pub(super) fn group(tenant: TenantId) -> String {
-    if tenant == TenantId::OPERATOR { "the governors".into() } else { format!("the owners of tenant {tenant}") }
+    if tenant == TenantId::OPERATOR {
+        "the governors".into()
+    } else {
+        format!("the owners of tenant {tenant}")
+    }
 }
 
 pub(super) fn list(items: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
@@ -50,7 +54,11 @@ pub(super) fn ownership(tenant: TenantId, signers: &Signers, delegate: Option<Pu
     };
     let who = delegate.map_or("No key".into(), |key| format!("Key {key}"));
     let Signers { threshold, keys } = signers;
-    format!("An order takes {threshold} of {}:{}\n{who} alone may {powers}.", count(keys.len(), "key"), list(keys))
+    format!(
+        "An order takes {threshold} of {}:{}\n{who} alone may {powers}.",
+        count(keys.len(), "key"),
+        list(keys)
+    )
 }
 
 pub(crate) fn recovery(Recovery { tenant, owner, due, .. }: &Recovery, now: Time) -> String {
@@ -73,9 +81,13 @@ fn task(task: &Task) -> String {
                  If it is new, it belongs to key {owner}."
             )
         }
-        Task::LimitModules(LimitModules { id, modules }) => format!("Let tenant {id} deploy {modules} modules."),
+        Task::LimitModules(LimitModules { id, modules }) => {
+            format!("Let tenant {id} deploy {modules} modules.")
+        }
         Task::Suspend(Suspend { id, grace_gas }) => {
-            format!("Suspend tenant {id}, so that it takes no calls. It has {grace_gas} gas to finish those under way.")
+            format!(
+                "Suspend tenant {id}, so that it takes no calls. It has {grace_gas} gas to finish those under way."
+            )
         }
         Task::Resume(id) => format!("End the suspension of tenant {id}."),
         Task::Deploy(wasm) => format!("Store module {}, of {} bytes.", Hash::of(wasm), wasm.len()),
@@ -97,5 +109,9 @@ fn task(task: &Task) -> String {
 }
 
 fn arguments(bytes: &[u8]) -> String {
-    if bytes.is_empty() { "no arguments".into() } else { format!("the arguments {} (in hex)", hex::encode(bytes)) }
+    if bytes.is_empty() {
+        "no arguments".into()
+    } else {
+        format!("the arguments {} (in hex)", hex::encode(bytes))
+    }
 }
