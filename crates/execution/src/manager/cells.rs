@@ -8,7 +8,7 @@ use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
 use tess_routing::layout::row_bytes;
 use tess_routing::{Answer, Slot};
 
-use super::{check_name, invalid};
+use super::{FIRST_WITH_TYPES, check_name, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
 use crate::typing::Claim;
@@ -77,7 +77,7 @@ impl Runner<'_> {
         let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(task);
 
         let slot = self.traffic().create_cell(cell, module);
-        self.traffic().row_mut(slot).methods.is_complete = true;
+        self.traffic().row_mut(slot).methods.is_complete = self.traffic().version >= FIRST_WITH_TYPES;
         self.traffic().usage_mut(cell.tenant).storage_bytes += bytes;
         let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.initialize(slot, task));
         let traffic = self.traffic();

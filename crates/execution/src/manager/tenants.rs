@@ -10,13 +10,13 @@ use crate::runner::Runner;
 impl Runner<'_> {
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
-        match self.traffic().router().account(id) {
+        let owner = self.traffic().router().account(id).map(|account| account.terms.owner);
+        if owner != Some(tenant.owner) {
+            tenant.owner.refuse_small_order().map_err(|_| invalid("the owner's key has small order"))?;
             // An owner changes only by the owners' own order, or by a recovery that they could have vetoed.
-            Some(old) if old.terms.owner != tenant.owner => {
+            if owner.is_some() {
                 return Err(invalid(format!("tenant {id} has another owner, which `admit` cannot change")));
             }
-            None if tenant.owner.has_small_order() => return Err(invalid("the owner's key has small order")),
-            _ => {}
         }
         self.traffic().admit_tenant(id, tenant);
         Ok(Answer::Replied(Vec::new()))

@@ -5,11 +5,12 @@ use tess_interface::{Conversion, Obstacle, Plan, Schema};
 use tess_protocol::keys::{self, CellSummary};
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::Upgrade;
-use tess_protocol::{CellId, Failure, SignedCall, TenantId};
+use tess_protocol::{CellId, Failure, SignedCall, TenantId, encode};
+use tess_routing::layout::Rows;
 use tess_routing::{Answer, Slot, layout};
 
-use super::invalid;
 use super::methods::MethodChanges;
+use super::{FIRST_WITH_TYPES, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{Entry, Host, gas};
 use crate::world::{Fence, StorageLimit, charge_for_row};
@@ -62,7 +63,10 @@ impl Runner<'_> {
         }
         let task = self.preparation(call, module, Entry::Upgrade, &args)?;
         let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
-        let [old, new] = [before.module, module].map(|module| self.schema(cell.tenant, module));
+        // An older block has made this upgrade already, and compared no types. But it may have refused to run a handler twice.
+        let was_made = self.traffic().version < FIRST_WITH_TYPES && !(has_handler && from.is_some());
+        let schema = |module| if was_made { Schema::of(&[]) } else { self.schema(cell.tenant, module) };
+        let [old, new] = [before.module, module].map(schema);
         let plan = Plan::new(&old, &before.module.to_string(), &new).map_err(|why| refused(cell, &why))?;
         let methods = MethodChanges::find(self.traffic(), slot, &old, &new);
 
@@ -75,6 +79,9 @@ impl Runner<'_> {
             self.world().commit();
             self.world().keep_logs();
             methods.apply(self.traffic(), slot);
+            if self.traffic().version == 9 {
+                self.note_former_module(cell, before.module);
+            }
         } else {
             self.world().undo();
             if !matches!(answer, Answer::Replied(_)) {
@@ -83,6 +90,17 @@ impl Runner<'_> {
             self.traffic().row_mut(slot).summary = before;
         }
         Ok(answer)
+    }
+
+    /// Version 9 alone wrote these rows, and its clients could read them.
+    fn note_former_module(&mut self, cell: CellId, module: Hash) {
+        let key =
+            encode(&(keys::PRIVATE, 19u8, cell.tenant.0.to_be_bytes(), cell.number.to_be_bytes(), module));
+        let traffic = self.traffic();
+        if traffic.state.get(&key).is_none() {
+            let bytes = traffic.state.write(&key, &traffic.height());
+            traffic.usage_mut(cell.tenant).storage_bytes += bytes;
+        }
     }
 
     fn schema(&mut self, tenant: TenantId, module: Hash) -> Schema {

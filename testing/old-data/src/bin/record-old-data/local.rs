@@ -48,6 +48,10 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
         let forward = Op::Forward(message(callee, &[Op::Note(5), Op::Inspect], 6));
         driver.run(here, &[Op::Random(3), timer(Time(0), &[Op::Note(4)]), forward]).await?;
     }
+    // An empty custom section makes it another module.
+    let edited = out.path().join("counter.wasm");
+    fs::write(&edited, [fs::read(release.folder.join("counter.wasm"))?, vec![0, 2, 1, b'2']].concat())?;
+    run(tess("deploy").arg(edited))?;
     sleep(Duration::from_secs(1)).await;
     run(&mut tess("call counter add 1"))?;
     for node in [0, 1].map(first_node) {

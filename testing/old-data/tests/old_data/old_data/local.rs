@@ -55,9 +55,10 @@ async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
 
 #[test]
 fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
-    for version in [1, 3, 5, 9] {
+    // Version 9's `tess deploy` makes one more call, a barrier.
+    for (version, calls) in [(1, 5), (3, 5), (5, 5), (9, 6)] {
         let upgraded = Unpacked::new(&format!("local-{version}")).folder.upgrade().unwrap().unwrap();
-        assert_eq!((upgraded.from, upgraded.calls), (version, 3));
+        assert_eq!((upgraded.from, upgraded.calls), (version, calls));
     }
 }
 
@@ -102,9 +103,7 @@ async fn an_upgrade_that_was_cut_off_between_two_renames_is_finished() {
 
 #[test]
 fn tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently() {
-    for (archive, why) in
-        [("network-9", "cannot take the new module"), ("local-5", "messages to another subnet")]
-    {
+    for (archive, why) in [("network-9", "more work than gas"), ("local-5", "messages to another subnet")] {
         let files = Unpacked::new(archive);
         remove_from_every_node(&files, "state-");
         remove_from_every_node(&files, "stop-at-");
