@@ -19,6 +19,7 @@ use probe::{Op, script};
 use tess_client::{Client, ConnectionPool};
 use tess_cluster::{Binary, Fault};
 use tess_crypto::PublicKey;
+use tess_protocol::directory::{self, ORDER, Ownership, SignedOrder};
 use tess_protocol::api::Request;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{ARGS_BYTES_MAX, CELL_KEY_BYTES_MAX};
@@ -220,12 +221,7 @@ async fn prepare(drill: &Drill, stage: &Stage, neighbour: &Neighbour, turns: &mu
                     tenant.install().await.with_context(|| format!("could not install `{}`", turn.name))?;
                 }
             }
-            Attack::ForgedOwner => {
-                // The real owner has just laid out the shop, and a busy client's calls go last.
-                let tenant =
-                    Tenant { name: "gatehouse".into(), owner: quiet_owner(), quotas: stage.shop.quotas() };
-                operator(stage, pool)?.admit(GATEHOUSE, tenant).await?;
-            }
+            Attack::ForgedOwner => hand_to_quiet_owner(stage, pool).await?,
             Attack::DeepRead => build_deep_paths(pool).await?,
             Attack::Share(attack) => attack.prepare(stage, neighbour).await?,
             _ => {}
@@ -243,8 +239,20 @@ fn shortened(attack: &tess_hostile::Attack) -> tess_hostile::Attack {
     attack
 }
 
-fn quiet_owner() -> PublicKey {
-    key("a quiet owner", 0).public()
+fn quiet_owner() -> SecretKey {
+    key("a quiet owner", 0)
+}
+
+/// The real owner has just laid out the shop, and a busy client's calls go last.
+async fn hand_to_quiet_owner(stage: &Stage, pool: &ConnectionPool) -> Result<()> {
+    let (old, new) = (stage.shop.owner(), quiet_owner());
+    let signers = Ownership::sole(new.public()).signers;
+    let action = directory::Action::HandOver { signers, delegate: Some(new.public()) };
+    let order = Ownership::sole(old.public()).next_order(pool.network().id, GATEHOUSE, action);
+    let signed = SignedOrder { approvals: vec![old.approve(&order), order.approve(&new)], order };
+    let verdict = pool.call(old, CellId::manager(SUBNET, GATEHOUSE), ORDER, &encode(&signed)).await?.verdict;
+    anyhow::ensure!(matches!(verdict, tess_protocol::Verdict::Replied(_)), "the handover ended as {verdict:?}");
+    Ok(())
 }
 
 /// Gives two of the neighbour's cells a key with a branch at each of its bits.
@@ -309,7 +317,8 @@ impl Attacker<'_> {
                 tried?
             }
             Attack::ForgedOwner => {
-                let load = self.forgeries(CellId::manager(SUBNET, GATEHOUSE), 66_000, |_| quiet_owner());
+                let owner = quiet_owner().public();
+                let load = self.forgeries(CellId::manager(SUBNET, GATEHOUSE), 66_000, move |_| owner);
                 self.flood(turn, load, 20.0 * nodes as f64).await?.sent
             }
             Attack::ForgedNewcomers => {
