@@ -18,13 +18,13 @@ use gatehouse_onsale::trace::Cell;
 use probe::{Op, script};
 use tess_client::{Client, ConnectionPool};
 use tess_cluster::{Binary, Fault};
-use tess_crypto::PublicKey;
-use tess_protocol::directory::{self, ORDER, Ownership, SignedOrder};
+use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::api::Request;
+use tess_protocol::directory::{self, ORDER, Ownership, SignedOrder};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{ARGS_BYTES_MAX, CELL_KEY_BYTES_MAX};
-use tess_protocol::manager::{Create, Quotas, Suspend, Tenant};
-use tess_protocol::{Call, CellId, Nonce, TenantId};
+use tess_protocol::manager::{Create, Quotas, Suspend};
+use tess_protocol::{Call, CellId, Nonce, TenantId, Verdict, encode};
 use tokio::time::timeout_at;
 use tokio_tungstenite::Connector;
 
@@ -251,7 +251,7 @@ async fn hand_to_quiet_owner(stage: &Stage, pool: &ConnectionPool) -> Result<()>
     let order = Ownership::sole(old.public()).next_order(pool.network().id, GATEHOUSE, action);
     let signed = SignedOrder { approvals: vec![old.approve(&order), order.approve(&new)], order };
     let verdict = pool.call(old, CellId::manager(SUBNET, GATEHOUSE), ORDER, &encode(&signed)).await?.verdict;
-    anyhow::ensure!(matches!(verdict, tess_protocol::Verdict::Replied(_)), "the handover ended as {verdict:?}");
+    ensure!(matches!(verdict, Verdict::Replied(_)), "the handover ended as {verdict:?}");
     Ok(())
 }
 
