@@ -50,3 +50,12 @@ None of these was built.
 
 **Tests.** `staleness::a_slow_subnet_answers_calls_and_serves_no_state_that_is_over_5_s_old` is an ordinary test now. It used to take the phase `Serving` for a served read, but that phase also stands for calls.
 It now makes 900 reads at one node.
+`a_very_slow_subnet_takes_calls_and_refuses_reads_directly_and_through_a_gateway` does the same on real processes, with messages of 2 s. There `tess call` took 28 s directly and 26 s through a gateway.
+
+**The runs that found it** were made again, with the same workload and checker.
+
+| Fault | Old states before | Now | `Newest` reads served | refused as `Unavailable` | Calls saved |
+|---|---|---|---|---|---|
+| Messages of 0.3 to 1.5 s | 3,577 | 0 | 10,230 | 6,150 | 5,333 |
+| Syncs of 0.5 to 2 s | 1,686 | 0 | 5,836 | 5,237 | 3,963 |
+| One of three subnets slowed, cut off and paused | 206 | 0 | 22,912 | 1,579 | 23,262 |
