@@ -655,6 +655,12 @@ are the same, and it also demands the failure's words.
 Execution's and the simulator's `restores::` now make both calls of `realign`, with real proofs, and demand what they did. `so_it_does_if_both_subnets_are_restored` is now `every_new_message_runs_once_if_both_subnets_are_restored`.
 Its operator keeps the heads of the lost time, which it used to be denied, and its restore takes a minute.
 
+## `admit` no longer changes owners
+
+Four tests used it to replace an owner, which [only an order can do now](governors.md). `a_former_owners_calls_do_not_run_after_it_has_been_replaced`,
+`a_liar_cannot_make_admit_give_a_tenant_back_to_its_former_owner` and the `hostile` drill's `forged-owner` hand the tenant over instead, and demand what they did.
+The second also demands that a quota is not written back. `the_operator_cannot_give_its_own_tenant_away` ends by admitting a new tenant, where it took an old one.
+
 ## Bug 201's expected failures
 
 `a_bad_sector_stops_counting_once_its_node_serves` is now an ordinary test. `a_small_subnet_starts_beside_a_bad_sector` demanded what [twice lost saved calls](bug-201-bad-sector-at-a-start.md).

@@ -16,7 +16,7 @@ Each holds every row that the old nodes served at the end, and a list of what th
 |---|---|---|
 | Build the old commits in CI | about 2 minutes each, and their compiler and dependencies for ever | no |
 | Commit rows, and load them into a new state | a few KB, but it skips checkpoints, logs, marks and proofs against liars | no |
-| Commit whole folders | 1.4 MB for versions 1, 3, 5 and 9. All 16 tests take about 7 s | **chosen** |
+| Commit whole folders | 1.4 MB for versions 1, 3, 5 and 9. Their tests take under 10 s | **chosen** |
 
 Version 9's network has rows in every table but two. The list of warm nodes needs a tenant of over 64 MiB, and the rest of a long row needs
 a row of over 1 MiB. Versions 3 and 5 have rows in all of their tables. Version 1 cannot stop, so it lacks the two tables of unanswered draws.

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! user.key        the seed of the user's key, in hex
-//! client/NETWORK/ seen.json, the newest heights seen; calls/, those without a last verdict;
+//! client/NETWORK/ signed-*.json, the orders that each key has signed;
+//!                 seen.json, the newest heights seen; calls/, those without a last verdict;
 //!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
