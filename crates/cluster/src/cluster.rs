@@ -14,7 +14,10 @@ use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 use crate::fault::Ailments;
 use crate::keeper::{Kept, Step};
 use crate::probe::Probe;
-use crate::{Binary, Exit, Fault, Folder, Options, Scheduled, Sent, Usage, limits, needs_rogue, usage};
+use crate::{
+    Binary, Exit, Fault, Folder, Options, PageCacheEvictor, Scheduled, Sent, Usage, limits, needs_rogue,
+    usage,
+};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// Nodes that are not serving by then are asked why.
@@ -259,6 +262,12 @@ impl Cluster {
     pub fn sent(&self) -> Sent {
         let pages = self.running().into_iter().filter_map(|node| self.metrics(node).ok());
         pages.fold(Sent::default(), |sent, metrics| sent.with_metrics(&metrics))
+    }
+
+    /// Drops the nodes' files from the page cache now, and every second for as long as the result is kept.
+    #[must_use]
+    pub fn keep_cold(&self) -> PageCacheEvictor {
+        PageCacheEvictor::start(self.nodes.keys().map(|node| self.folder.data(*node)))
     }
 
     pub fn disk_bytes(&self, node: NodeId) -> u64 {

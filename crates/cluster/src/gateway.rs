@@ -15,7 +15,7 @@ use tess_gateway::Config;
 
 use crate::folder::split;
 use crate::probe::Probe;
-use crate::usage::kib_field;
+use crate::usage::number_field;
 use crate::{Folder, listening_host, process_cpu};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -153,7 +153,7 @@ impl Gateway {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         GatewayUsage {
             cpu: self.past.cpu + process_cpu(pid).unwrap_or_default(),
-            peak_rss_bytes: self.past.peak_rss_bytes.max(kib_field(&status, "VmHWM").unwrap_or(0) << 10),
+            peak_rss_bytes: self.past.peak_rss_bytes.max(number_field(&status, "VmHWM").unwrap_or(0) << 10),
         }
     }
 

@@ -6,6 +6,7 @@
 mod binary;
 mod ceremony;
 mod cluster;
+mod cold;
 mod fault;
 mod folder;
 mod gateway;
@@ -18,11 +19,12 @@ mod usage;
 
 pub use binary::{Binary, prebuilt};
 pub use cluster::Cluster;
+pub use cold::PageCacheEvictor;
 pub use fault::{Fault, Scheduled, needs_rogue};
 pub use folder::{Folder, listening_host, private_host};
 pub use gateway::{Gateway, GatewayLie, GatewayUsage};
 pub use keeper::Exit;
-pub use options::Options;
+pub use options::{Options, default_memory_budget_mib};
 pub use tess_gateway::Config as GatewayConfig;
 pub use tess_node::{ApiTls, Lie, Pace, raise_open_files};
 pub use upgrade::Upgraded;

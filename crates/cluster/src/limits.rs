@@ -10,7 +10,7 @@ use tess_protocol::NodeId;
 
 use crate::Folder;
 use crate::folder::{is_loopback, split};
-use crate::usage::kib_field;
+use crate::usage::number_field;
 
 /// What an idle node needs. Its state comes on top.
 const NODE_MIB: u64 = 40;
@@ -66,7 +66,7 @@ pub(crate) fn check_ports(folder: &Folder, node: NodeId, with_admin: bool) -> Re
 }
 
 fn available_mib() -> Option<u64> {
-    Some(kib_field(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable")? >> 10)
+    Some(number_field(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable")? >> 10)
 }
 
 /// The lowest of this process's cgroup and those above it. Systemd sets such limits outside containers too.

@@ -90,3 +90,8 @@ impl Options {
         Ok(Conditions { rtt_us, bandwidth_mbit_s: self.bandwidth_mbit_s, ..Conditions::default() })
     }
 }
+
+/// What a node has if [`Options::memory_budget_mib`] is not set.
+pub fn default_memory_budget_mib() -> usize {
+    tess_node::Config::new("", "", "").memory_budget_mib
+}

@@ -43,22 +43,35 @@ pub struct Usage {
     /// Zero while it is stopped.
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+    /// From the disk itself, and not from the page cache. Like the next, it counts all of the node's processes.
+    pub disk_read_bytes: u64,
+    pub disk_written_bytes: u64,
 }
 
 impl Usage {
     pub(crate) fn none(node: NodeId) -> Self {
-        Self { node, cpu: Duration::ZERO, rss_bytes: 0, peak_rss_bytes: 0 }
+        Self {
+            node,
+            cpu: Duration::ZERO,
+            rss_bytes: 0,
+            peak_rss_bytes: 0,
+            disk_read_bytes: 0,
+            disk_written_bytes: 0,
+        }
     }
 
     /// Adds one process. Once it has exited its CPU time can still be read, but not its memory.
     pub(crate) fn with_process(self, pid: u32) -> Self {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        let bytes = |field| kib_field(&status, field).unwrap_or(0) << 10;
+        let bytes = |field| number_field(&status, field).unwrap_or(0) << 10;
+        let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
         Self {
             node: self.node,
             cpu: self.cpu + process_cpu(pid).unwrap_or_default(),
             rss_bytes: bytes("VmRSS"),
             peak_rss_bytes: self.peak_rss_bytes.max(bytes("VmHWM")),
+            disk_read_bytes: self.disk_read_bytes + number_field(&io, "read_bytes").unwrap_or(0),
+            disk_written_bytes: self.disk_written_bytes + number_field(&io, "write_bytes").unwrap_or(0),
         }
     }
 }
@@ -72,8 +85,8 @@ pub fn process_cpu(pid: u32) -> Option<Duration> {
     Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
 }
 
-/// Finds a line such as `VmRSS:   1234 kB`.
-pub(crate) fn kib_field(text: &str, name: &str) -> Option<u64> {
+/// The number in a line such as `VmRSS:   1234 kB`.
+pub(crate) fn number_field(text: &str, name: &str) -> Option<u64> {
     let line = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
     line.split_whitespace().next()?.parse().ok()
 }

@@ -13,6 +13,7 @@ mod ledger;
 mod load;
 pub mod record;
 mod replay;
+mod rows;
 mod section;
 mod stalls;
 mod starvation;

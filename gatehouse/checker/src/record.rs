@@ -15,6 +15,8 @@ recorded! {
     pub struct Run {
         pub version: u32,
         pub world: World,
+        #[serde(default)]
+        pub live_rows: u32,
         pub start_unix_us: u64,
         pub end_us: u64,
         pub events: u64,
@@ -162,6 +164,7 @@ recorded! {
     pub enum Final {
         Section { section: u32, at: At, seats: Vec<(Seat, Taken)> },
         User { user: u32, at: At, account: Account },
+        Rows { cell: Cell, at: At, rows: Vec<(u32, Option<u64>)> },
     }
 
     #[derive(Copy)]
@@ -258,11 +261,12 @@ impl Final {
         match *self {
             Self::Section { section, .. } => Cell::Section(section),
             Self::User { user, .. } => world.wallet_of(user),
+            Self::Rows { cell, .. } => cell,
         }
     }
 
     pub(crate) fn at(&self) -> &At {
-        let (Self::Section { at, .. } | Self::User { at, .. }) = self;
+        let (Self::Section { at, .. } | Self::User { at, .. } | Self::Rows { at, .. }) = self;
         at
     }
 }

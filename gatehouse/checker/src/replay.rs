@@ -9,6 +9,7 @@ use crate::Promise;
 use crate::findings::{Findings, broken};
 use crate::load::Record;
 use crate::record::{Answer, At, Call, Cell, Final, Outcome, Read, Step, Verdict};
+use crate::rows::Rows;
 use crate::section::Section;
 use crate::wallet::Wallet;
 
@@ -79,7 +80,7 @@ impl fmt::Display for Sighting<'_> {
         match self {
             Self::Read(read, _) => write!(f, "the read of event {}", read.event)?,
             Self::Final(Final::User { user, .. }) => write!(f, "the final read of user {user}")?,
-            Self::Final(Final::Section { .. }) => write!(f, "the final read")?,
+            Self::Final(Final::Section { .. } | Final::Rows { .. }) => write!(f, "the final read")?,
         }
         write!(f, " at seq {}, height {}", self.at().seq, self.at().height)
     }
@@ -144,9 +145,10 @@ pub(crate) fn check(record: &Record, histories: &[History], findings: &Findings)
         history.check_order(findings);
         history.check_heights(world.subnet_of(history.cell), findings);
         let known_seq = history.check_seqs(findings);
+        let rows = Rows::new(history.cell, record.run.live_rows);
         match history.cell {
-            Cell::Section(_) => history.replay(Section::new(world), known_seq, findings),
-            Cell::Wallet(_) => history.replay(Wallet::new(world), known_seq, findings),
+            Cell::Section(_) => history.replay(Section::new(world), rows, known_seq, findings),
+            Cell::Wallet(_) => history.replay(Wallet::new(world), rows, known_seq, findings),
         }
     });
 }
@@ -236,7 +238,7 @@ impl History<'_> {
     }
 
     /// Past `known_seq` the cell's state is anyone's guess, and the record has failed already.
-    fn replay(&self, mut model: impl Model, known_seq: u64, findings: &Findings) {
+    fn replay(&self, mut model: impl Model, mut rows: Rows, known_seq: u64, findings: &Findings) {
         let cell = self.cell;
         let mut messages = self.messages.iter().take_while(|message| message.seq <= known_seq).peekable();
         let mut sightings = self.sightings.iter().take_while(|s| s.at().seq <= known_seq).peekable();
@@ -245,16 +247,26 @@ impl History<'_> {
             while let Some(sighting) = sightings.next_if(|sighting| sighting.at().seq < next_seq) {
                 let (promise, result) = match *sighting {
                     Sighting::Read(read, answer) => (Promise::TrueReads, model.read(read.user, answer)),
+                    Sighting::Final(Final::Rows { rows: shown, .. }) => {
+                        (Promise::FinalState, rows.read_final(shown))
+                    }
                     Sighting::Final(last) => (Promise::FinalState, model.read_final(last)),
                 };
                 if let Err(why) = result {
                     findings.add(promise, format!("{cell}: {sighting} {why}"));
                 }
             }
-            let Some(message) = messages.next() else { return };
+            let Some(message) = messages.next() else { break };
+            if message.index == 0 {
+                rows.rewrite(message.call, &message.outcome.verdict);
+            }
             if let Err(Breach(promise, why)) = model.run(message) {
                 findings.add(promise, format!("{message}: {why}"));
             }
+        }
+        let is_replayed = self.sightings.last().is_none_or(|last| last.at().seq <= known_seq);
+        if let Some(row) = rows.first_unread().filter(|_| is_replayed) {
+            broken!(findings, WholeRecord, "row {row} of {cell} was rewritten, and has no final read");
         }
     }
 }

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::findings::{Findings, broken};
 use crate::load::Record;
-use crate::record::{Final, Op, Reply, Sender, World};
+use crate::record::{Cell, Final, Op, Reply, Sender, World};
 
 pub(crate) fn check(record: &mut Record, findings: &Findings) {
     check_events(record, findings);
@@ -64,7 +64,10 @@ fn remove_impossible(record: &mut Record, findings: &Findings) {
     });
     keep(&mut record.asked, findings, |asked| asked.subnet < world.subnets && asked.node < world.nodes);
     keep(&mut record.finals, findings, |last| match *last {
-        Final::Section { section, .. } => section < world.sections,
+        Final::Section { section, .. } | Final::Rows { cell: Cell::Section(section), .. } => {
+            section < world.sections
+        }
+        Final::Rows { cell: Cell::Wallet(wallet), .. } => wallet < world.wallets,
         Final::User { user, .. } => user < world.users,
     });
 }
@@ -113,6 +116,7 @@ fn check_coverage(record: &Record, findings: &Findings) {
         let subject = match *last {
             Final::Section { section, .. } => ("section", section),
             Final::User { user, .. } => ("user", user),
+            Final::Rows { .. } => continue,
         };
         *final_reads.entry(subject).or_default() += 1;
     }

@@ -18,6 +18,7 @@
 
 pub mod apart;
 pub mod buyers;
+mod conditions;
 mod cost;
 mod open;
 mod progress;
@@ -34,6 +35,7 @@ pub mod trace;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use conditions::Conditions;
 pub use open::OpenShop;
 pub use progress::Progress;
 pub use record::Record;

@@ -12,7 +12,7 @@ use gatehouse_onsale::apart::{self, Machines, Plan};
 use gatehouse_onsale::buyers::{self, Buyers, Setup};
 use gatehouse_onsale::report::plot::{self, Plot};
 use gatehouse_onsale::trace::{self, Trace};
-use gatehouse_onsale::{OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
+use gatehouse_onsale::{Conditions, OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
 use tess_client::Upstream;
 use tess_cluster::Pace;
 
@@ -108,6 +108,8 @@ struct Load {
     /// How many gateways serve each driver's buyers [default: one for 12,500 users, and at least 3]
     #[arg(long, requires = "buyers", value_parser = clap::value_parser!(u16).range(1..))]
     gateways: Option<u16>,
+    #[command(flatten, next_help_heading = "Conditions")]
+    conditions: Conditions,
     #[command(flatten, next_help_heading = "The standard trace")]
     standard: Standard,
 }
@@ -172,7 +174,15 @@ impl Onsale {
             trace::write(trace, BufWriter::new(File::create(self.out.join("trace.jsonl"))?))?;
             return Ok(ExitCode::SUCCESS);
         }
-        local(trace, self.load.pace(), self.load.buyers(), &self.tuning, &self.out, progress)
+        local(
+            trace,
+            self.load.conditions.clone(),
+            self.load.pace(),
+            self.load.buyers(),
+            &self.tuning,
+            &self.out,
+            progress,
+        )
     }
 }
 
@@ -188,7 +198,8 @@ impl Load {
 
     fn plan(self, machines: Machines, out: &Path) -> Result<ExitCode> {
         let (pace, buyers) = (self.pace(), self.buyers());
-        let plan = Plan::write(out, machines, self.standard, self.trace.as_deref(), pace, buyers)?;
+        let plan =
+            Plan::write(out, machines, self.standard, self.trace.as_deref(), self.conditions, pace, buyers)?;
         let (fewest, most) = plan.nodes_a_host();
         println!("Each host gets {fewest} to {most} nodes. Copy {} to every machine.", out.display());
         Ok(ExitCode::SUCCESS)
@@ -227,6 +238,7 @@ impl Tuning {
 
 fn local(
     trace: Trace,
+    conditions: Conditions,
     pace: Pace,
     buyers: Option<Setup>,
     tuning: &Tuning,
@@ -234,7 +246,7 @@ fn local(
     progress: Progress,
 ) -> Result<ExitCode> {
     progress.show("preparing the trace");
-    let script = Script::prepare(trace, out)?;
+    let script = Script::prepare_under(conditions, trace, out)?;
     progress.show("building the node");
     let options = tess_cluster::Options { pace, ..Stage::cluster_options(&script)? };
     let (stage, options) = (Stage::set(&script, options, out, progress)?, tuning.sale_options(progress));
@@ -270,7 +282,15 @@ fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {
         world.users,
         world.faults_tolerated()
     );
-    let passed = local(standard.trace()?, Pace::default(), None, &Tuning::default(), out, progress)?;
+    let passed = local(
+        standard.trace()?,
+        Conditions::default(),
+        Pace::default(),
+        None,
+        &Tuning::default(),
+        out,
+        progress,
+    )?;
     OpenShop::default().run(out, progress)?;
     Ok(passed)
 }

@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use tess_cluster::Scheduled;
 use tess_protocol::SubnetId;
 
-use crate::tape;
 use crate::trace::{Action, Cell, Event, Line, Op, Sender, Trace, World};
+use crate::{Conditions, tape};
 
 /// Its files go when it does, unless it is borrowed from another process.
 #[derive(Serialize, Deserialize)]
 pub struct Script {
     pub world: World,
+    pub conditions: Conditions,
     pub faults: Vec<Scheduled>,
     pub events: u64,
     /// When the last line is due.
@@ -56,10 +57,16 @@ pub(crate) enum Deed {
 
 impl Script {
     /// `out` is the run's folder.
-    pub fn prepare(Trace { world, lines }: Trace, out: &Path) -> Result<Self> {
+    pub fn prepare(trace: Trace, out: &Path) -> Result<Self> {
+        Self::prepare_under(Conditions::default(), trace, out)
+    }
+
+    pub fn prepare_under(conditions: Conditions, Trace { world, lines }: Trace, out: &Path) -> Result<Self> {
+        conditions.validate(&world)?;
         let subnets = usize::from(world.subnets);
         let mut script = Self {
             world,
+            conditions,
             faults: Vec::new(),
             events: 0,
             end_us: 0,

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use tess_cluster::{Binary, Cluster, Scheduled};
+use tess_cluster::{Binary, Cluster, PageCacheEvictor, Scheduled};
 
+use crate::Conditions;
 use crate::buyers::Buyers;
 use crate::progress::Progress;
 use crate::record::{Measured, Record, Run};
@@ -29,6 +30,7 @@ pub struct Stage {
     pub cluster: Arc<Cluster>,
     pub shop: Shop,
     layout: Duration,
+    cache_budget_mib: usize,
     nodes: Nodes,
 }
 
@@ -41,15 +43,23 @@ pub(crate) struct Nodes {
 impl Stage {
     /// The nodes that the script needs, which a caller may want to adjust. Builds their program.
     pub fn cluster_options(script: &Script) -> Result<tess_cluster::Options> {
-        Ok(tess_cluster::Options { admin: true, ..Self::options_for(script.world, &script.faults)? })
+        Ok(tess_cluster::Options {
+            admin: true,
+            ..Self::options_for(script.world, &script.conditions, &script.faults)?
+        })
     }
 
-    pub(crate) fn options_for(world: World, faults: &[Scheduled]) -> Result<tess_cluster::Options> {
+    pub(crate) fn options_for(
+        world: World,
+        conditions: &Conditions,
+        faults: &[Scheduled],
+    ) -> Result<tess_cluster::Options> {
         let needs_rogue = faults.iter().any(|scheduled| tess_cluster::needs_rogue(&scheduled.fault));
         let binary = if needs_rogue { Binary::Rogue } else { Binary::Tess }.build()?;
         let mut options = tess_cluster::Options::new(binary);
         (options.subnets, options.nodes, options.rtt) =
             (world.subnets, world.nodes, Duration::from_millis(world.rtt_ms));
+        options.memory_budget_mib = conditions.memory_mib.map(|mib| mib as usize);
         Ok(options)
     }
 
@@ -61,6 +71,10 @@ impl Stage {
         progress: Progress,
     ) -> Result<Self> {
         Record::within(out).clear()?;
+        if script.conditions.cold {
+            PageCacheEvictor::check(out)?;
+        }
+        let cache_budget_mib = options.memory_budget_mib.unwrap_or(script.conditions.cache_budget_mib());
         // Usually there are none, and whatever cannot be removed fails later with a better message.
         let _ = fs::remove_dir_all(out.join(NODES_FOLDER));
         let _ = ["report.json", "report.html"].map(|stale| fs::remove_file(out.join(stale)));
@@ -74,11 +88,11 @@ impl Stage {
         })?;
 
         let started = Instant::now();
-        let shop = Shop::new(cluster.folder(), script.world)?;
+        let shop = Shop::new(cluster.folder(), script.world)?.under(&script.conditions);
         let laid_out = shop.lay_out(progress).and_then(|()| shop.add_costly_cells(&script.faults));
         let crashes: Vec<_> = cluster.unexpected_exits().iter().map(ToString::to_string).collect();
         ensure!(crashes.is_empty(), "nodes stopped while the world was laid out:\n{}", crashes.join("\n"));
-        laid_out.map(|()| Self { cluster, shop, layout: started.elapsed(), nodes })
+        laid_out.map(|()| Self { cluster, shop, layout: started.elapsed(), cache_budget_mib, nodes })
     }
 
     /// Plays the script and finishes its record. See [`Sale::play`] for `beside`.
@@ -105,7 +119,11 @@ impl Stage {
         let sale = Sale { shop: &self.shop, script, cluster: Some(self.cluster.clone()), options };
         let run = sale.play_with(buyers, &record, beside)?;
         record.finish(&Run {
-            measured: Measured { layout_s: self.layout.as_secs_f64(), ..run.measured },
+            measured: Measured {
+                layout_s: self.layout.as_secs_f64(),
+                cache_budget_mib: self.cache_budget_mib,
+                ..run.measured
+            },
             ..run
         })
     }

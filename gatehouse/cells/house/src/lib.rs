@@ -3,8 +3,11 @@
 #![no_std]
 
 mod ballast;
+pub mod live;
+mod state;
 
 pub use ballast::Ballast;
+pub use state::StateKind;
 use tess_cell::prelude::*;
 
 /// (row - 1) * letters + letter, with A as 0.

@@ -7,9 +7,14 @@ mod chart;
 mod page;
 
 use chart::Chart;
-use gatehouse_house::{Ballast, Holder, Refusal, Seat, Stamp, TERMS, Terms, require, require_owner};
+use gatehouse_house::live::ClientCall;
+use gatehouse_house::{
+    Ballast, Holder, Refusal, Seat, Stamp, StateKind, TERMS, Terms, require, require_owner,
+};
 pub use page::{Claim, PAGE_SEATS, Page};
 use tess_cell::prelude::*;
+
+const STATE: StateKind = StateKind { is_live: cfg!(feature = "live") };
 
 /// A look reads these. The name sorts first, next to the row that holds the cell's `seq`.
 #[stored]
@@ -25,49 +30,55 @@ pub struct Sale {
 #[init]
 fn open(terms: Terms, ballast: Ballast) {
     TERMS.set(&terms);
-    ballast.store();
+    STATE.store(ballast);
 }
 
 /// For more ballast than one message has gas for.
 #[call]
 fn load(ballast: Ballast) -> Result<(), Refusal> {
-    require_owner().map(|()| ballast.store())
+    require_owner().map(|()| STATE.store(ballast))
 }
 
 #[call]
-pub fn hold(seats: Vec<Seat>) -> Result<(), Refusal> {
-    let (holder, terms) = (Holder::calling()?, Terms::get());
-    terms.require_party(&seats)?;
-    let mut chart = Chart::of(&terms);
-    let mut fresh = Vec::with_capacity(seats.len());
-    for seat in seats {
-        match chart.claim(seat) {
-            Some(claim) => require(claim.is_held_by(holder), Refusal::Taken)?,
-            None => fresh.push(seat),
+pub fn hold(seats: Vec<Seat>) -> Step<(), Refusal> {
+    STATE.begin(ClientCall::Hold { seats: &seats });
+    STATE.finish(|| {
+        let (holder, terms) = (Holder::calling()?, Terms::get());
+        terms.require_party(&seats)?;
+        let mut chart = Chart::of(&terms);
+        let mut fresh = Vec::with_capacity(seats.len());
+        for seat in seats {
+            match chart.claim(seat) {
+                Some(claim) => require(claim.is_held_by(holder), Refusal::Taken)?,
+                None => fresh.push(seat),
+            }
         }
-    }
 
-    let until_us = cell::time_us().saturating_add(terms.hold_us);
-    require(chart.held_by(holder) + fresh.len() as u32 <= terms.limit, Refusal::Limit)?;
-    for seat in fresh {
-        chart.set(seat, Some(Claim::Held { holder, until_us }));
-    }
-    chart.save();
-    Ok(())
+        let until_us = cell::time_us().saturating_add(terms.hold_us);
+        require(chart.held_by(holder) + fresh.len() as u32 <= terms.limit, Refusal::Limit)?;
+        for seat in fresh {
+            chart.set(seat, Some(Claim::Held { holder, until_us }));
+        }
+        chart.save();
+        Ok(())
+    })
 }
 
 #[call]
-pub fn release(seats: Vec<Seat>) -> Result<(), Refusal> {
-    let (holder, terms) = (Holder::calling()?, Terms::get());
-    terms.require_party(&seats)?;
-    let mut chart = Chart::of(&terms);
-    for seat in seats {
-        if chart.claim(seat).is_some_and(|claim| claim.is_held_by(holder)) {
-            chart.set(seat, None);
+pub fn release(seats: Vec<Seat>) -> Step<(), Refusal> {
+    STATE.begin(ClientCall::Release { seats: &seats });
+    STATE.finish(|| {
+        let (holder, terms) = (Holder::calling()?, Terms::get());
+        terms.require_party(&seats)?;
+        let mut chart = Chart::of(&terms);
+        for seat in seats {
+            if chart.claim(seat).is_some_and(|claim| claim.is_held_by(holder)) {
+                chart.set(seat, None);
+            }
         }
-    }
-    chart.save();
-    Ok(())
+        chart.save();
+        Ok(())
+    })
 }
 
 /// The wallet vouches that `holder` is `user`, and has checked the party.

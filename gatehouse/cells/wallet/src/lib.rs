@@ -5,10 +5,15 @@
 
 #![no_std]
 
-use gatehouse_house::{Ballast, Holder, Refusal, Seat, Stamp, TERMS, Terms, require, require_owner};
+use gatehouse_house::live::ClientCall;
+use gatehouse_house::{
+    Ballast, Holder, Refusal, Seat, Stamp, StateKind, TERMS, Terms, require, require_owner,
+};
 use gatehouse_section::bounds::BUY_SEATS_MAX;
 use gatehouse_section::{Sale, sell, transfer};
 use tess_cell::prelude::*;
+
+const STATE: StateKind = StateKind { is_live: cfg!(feature = "live") };
 
 /// By user. The name sorts first, next to the row that holds the cell's `seq`.
 #[stored]
@@ -80,14 +85,14 @@ fn count_gift(giver: u32, change: i32) {
 #[init]
 fn open(terms: Terms, ballast: Ballast, newcomers: Newcomers) {
     TERMS.set(&terms);
-    ballast.store();
+    STATE.store(ballast);
     new_accounts(&terms, newcomers).for_each(|(user, account)| ACCOUNTS.insert(&user, &account));
 }
 
 /// For more ballast than one message has gas for.
 #[call]
 fn load(ballast: Ballast) -> Result<(), Refusal> {
-    require_owner().map(|()| ballast.store())
+    require_owner().map(|()| STATE.store(ballast))
 }
 
 /// For more users than one message has gas for. An account that exists is left alone, so the call can be repeated.
@@ -110,11 +115,14 @@ fn new_accounts(terms: &Terms, newcomers: Newcomers) -> impl Iterator<Item = (u3
 
 /// Replies with the new balance.
 #[call]
-pub fn topup(user: u32, amount: u64) -> Result<u128, Refusal> {
-    let mut account = Account::of_caller(user)?;
-    account.balance += u128::from(amount);
-    ACCOUNTS.insert(&user, &account);
-    Ok(account.balance)
+pub fn topup(user: u32, amount: u64) -> Step<u128, Refusal> {
+    STATE.begin(ClientCall::Topup { amount });
+    STATE.finish(|| {
+        let mut account = Account::of_caller(user)?;
+        account.balance += u128::from(amount);
+        ACCOUNTS.insert(&user, &account);
+        Ok(account.balance)
+    })
 }
 
 /// What a buy remembers while the section decides.
@@ -135,21 +143,25 @@ impl Order {
 
 #[call]
 pub fn buy(user: u32, section: u32, seats: Vec<Seat>) -> Step<[Stamp; 2], Refusal> {
-    let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
-    require(section < terms.sections && seats.len() <= BUY_SEATS_MAX, Refusal::Invalid)?;
-    terms.require_party(&seats)?;
+    STATE.begin(ClientCall::Buy { section, seats: &seats });
+    STATE.finish(|| {
+        let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
+        require(section < terms.sections && seats.len() <= BUY_SEATS_MAX, Refusal::Invalid)?;
+        terms.require_party(&seats)?;
 
-    let order = Order { user, section, seats: seats.len() as u32, price: terms.price, paid: Stamp::now() };
-    require(
-        account.seats() + order.seats <= terms.limit && account.has_room(user, order.seats),
-        Refusal::Limit,
-    )?;
-    account.balance = account.balance.checked_sub(order.cost()).ok_or(Refusal::Funds)?;
-    account.buying += order.seats;
-    ACCOUNTS.insert(&user, &account);
+        let order =
+            Order { user, section, seats: seats.len() as u32, price: terms.price, paid: Stamp::now() };
+        require(
+            account.seats() + order.seats <= terms.limit && account.has_room(user, order.seats),
+            Refusal::Limit,
+        )?;
+        account.balance = account.balance.checked_sub(order.cost()).ok_or(Refusal::Funds)?;
+        account.buying += order.seats;
+        ACCOUNTS.insert(&user, &account);
 
-    let section = terms.section(cell::id().tenant, section);
-    sell::call(section, &user, &account.holder, &seats).forward(bought::with(&order))
+        let section = terms.section(cell::id().tenant, section);
+        sell::call(section, &user, &account.holder, &seats).forward(bought::with(&order))
+    })
 }
 
 #[answer]
@@ -182,20 +194,23 @@ struct Gift {
 /// a slow subnet of wallets would tie up room that buyers need to reach a healthy section.
 #[call]
 pub fn give(user: u32, ticket: Ticket, to: u32) -> Step<[Stamp; 4], Refusal> {
-    let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
-    require(to < terms.users, Refusal::Invalid)?;
-    let owned = account.tickets.iter().position(|owned| *owned == ticket).ok_or(Refusal::NotOwner)?;
-    // A later step is never turned away, so this is the last moment to say that its subnet has no room.
-    let tenant = cell::id().tenant;
-    if !cell::has_room(terms.wallet_of(tenant, to).subnet) {
-        return Err(Stop::Busy);
-    }
-    account.tickets.swap_remove(owned);
-    ACCOUNTS.insert(&user, &account);
-    count_gift(user, 1);
+    STATE.begin(ClientCall::Give { section: ticket.section, seat: ticket.seat, to });
+    STATE.finish(|| {
+        let (mut account, terms) = (Account::of_caller(user)?, Terms::get());
+        require(to < terms.users, Refusal::Invalid)?;
+        let owned = account.tickets.iter().position(|owned| *owned == ticket).ok_or(Refusal::NotOwner)?;
+        // A later step is never turned away, so this is the last moment to say that its subnet has no room.
+        let tenant = cell::id().tenant;
+        if !cell::has_room(terms.wallet_of(tenant, to).subnet) {
+            return Err(Stop::Busy);
+        }
+        account.tickets.swap_remove(owned);
+        ACCOUNTS.insert(&user, &account);
+        count_gift(user, 1);
 
-    transfer::call(terms.section(tenant, ticket.section), &ticket.seat, &user, &to, &false)
-        .forward(transferred::with(&Gift { giver: user, to, ticket }, &Stamp::now()))
+        transfer::call(terms.section(tenant, ticket.section), &ticket.seat, &user, &to, &false)
+            .forward(transferred::with(&Gift { giver: user, to, ticket }, &Stamp::now()))
+    })
 }
 
 #[answer]

@@ -72,6 +72,7 @@ impl Shop {
         let run = Run {
             version: 1,
             world: world.clone(),
+            live_rows: 0,
             start_unix_us: START,
             end_us: 0,
             events: 0,

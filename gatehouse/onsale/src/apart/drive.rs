@@ -27,9 +27,12 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
     record.clear()?;
 
     progress.show("preparing the users and the trace");
-    let (shop, script) =
-        rayon::join(|| Shop::new(&plan.folder, plan.terms.world), || Script::prepare(plan.trace()?, out));
-    let (shop, script, began) = (shop?, script?, Instant::now());
+    let conditions = &plan.terms.conditions;
+    let (shop, script) = rayon::join(
+        || Shop::new(&plan.folder, plan.terms.world),
+        || Script::prepare_under(conditions.clone(), plan.trace()?, out),
+    );
+    let (shop, script, began) = (shop?.under(conditions), script?, Instant::now());
     if part.leads() {
         shop.lay_out(progress)?;
         shop.add_costly_cells(&script.faults)?;
@@ -62,6 +65,7 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
 
     let (drivers, mut total) = (parts.values().chain([&run.measured]), total(hosts, &bills));
     total.driver_cpu_s = drivers.clone().map(|bill| bill.driver_cpu_s).sum();
+    total.cache_budget_mib = conditions.cache_budget_mib();
     total.buyers = drivers.clone().filter_map(|bill| bill.buyers).reduce(std::ops::Add::add);
     total.crashes.extend(drivers.flat_map(|bill| bill.crashes.clone()));
     let Measured { batched_check_us, build, .. } = run.measured;
@@ -79,6 +83,8 @@ fn total(hosts: &[String], bills: &BTreeMap<String, Measured>) -> Measured {
         };
         total.cores += bill.cores;
         total.replica_cpu_s += bill.replica_cpu_s;
+        total.disk_read_bytes += bill.disk_read_bytes;
+        total.disk_written_bytes += bill.disk_written_bytes;
         total.node_peak_rss_mib = total.node_peak_rss_mib.max(bill.node_peak_rss_mib);
         total.crashes.extend(bill.crashes.iter().cloned());
         yardsticks += bill.replica_cpu_s / bill.yardstick_us;

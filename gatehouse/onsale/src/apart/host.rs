@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use tess_cluster::{Cluster, Options};
+use tess_cluster::{Cluster, Options, PageCacheEvictor};
 
 use super::handover::{Handover, Sender};
 use super::{BILLS_WITHIN, Plan, time_until};
@@ -18,6 +18,8 @@ use crate::{Stage, cost};
 
 /// The bill is saved this often, so a power cut loses no more of it.
 const BILLING_PERIOD: Duration = Duration::from_secs(1);
+/// Cold files are first evicted this long before the sale, so that the layout is not slowed.
+const COLD_AHEAD: Duration = Duration::from_secs(2);
 
 /// Returns when the first driver needs the nodes no longer. Before `start` it begins with empty disks. After it, it
 /// resumes those in `data`, and leaves out the faults that are past.
@@ -34,13 +36,20 @@ pub fn host(plan: &Plan, name: &str, start: SystemTime, data: &Path) -> Result<(
     let saved = fs::read(&bill_file).context("the sale has begun, and there are no nodes here to resume")?;
     let earlier: Measured = serde_json::from_slice(&saved)?;
 
-    let options = Stage::options_for(terms.world, &terms.faults)?;
+    if terms.conditions.cold {
+        PageCacheEvictor::check(&folder)?;
+    }
+    let options = Stage::options_for(terms.world, &terms.conditions, &terms.faults)?;
     let options = Options { only_host: Some(name.into()), pace: terms.pace, ..options };
     let nodes = Nodes { cluster: Arc::new(Cluster::open(&folder, options)?), out: data.to_owned() };
     let cluster = &*nodes.cluster;
     let past = start.elapsed().unwrap_or_default();
     let faults = &terms.faults[terms.faults.partition_point(|it| Duration::from_micros(it.at_us) < past)..];
 
+    let _cold = terms.conditions.cold.then(|| {
+        thread::sleep(time_until(start - COLD_AHEAD));
+        cluster.keep_cold()
+    });
     let mut bill = thread::scope(|scope| {
         let striking = scope.spawn(|| cluster.follow(start, faults));
         let bill = keep_bill(cluster, &earlier, start..plan.end(start), &bill_file);
@@ -74,6 +83,8 @@ fn keep_bill(
         thread::sleep(time_until(sale.end).min(BILLING_PERIOD));
         let used = Measured::of_nodes(&before, &cluster.usage());
         bill.replica_cpu_s = earlier.replica_cpu_s + used.replica_cpu_s;
+        bill.disk_read_bytes = earlier.disk_read_bytes + used.disk_read_bytes;
+        bill.disk_written_bytes = earlier.disk_written_bytes + used.disk_written_bytes;
         bill.node_peak_rss_mib = earlier.node_peak_rss_mib.max(used.node_peak_rss_mib);
         bill.crashes = crashes(cluster, earlier);
         save(&bill, file)?;

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tess_cluster::{Fault, Folder, Options, Pace, Scheduled};
 
-use crate::Standard;
 use crate::buyers::Setup;
 use crate::trace::{Line, Trace, World};
+use crate::{Conditions, Standard};
 
 const PLAN_FILE: &str = "plan.json";
 const TRACE_FILE: &str = "trace.jsonl";
@@ -51,6 +51,7 @@ pub struct Plan {
 pub(super) struct Terms {
     pub(super) machines: Machines,
     pub(super) world: World,
+    pub(super) conditions: Conditions,
     pub(super) pace: Pace,
     /// If there is one, each driver plays its users as separate buyers, through gateways on its own machine.
     pub(super) buyers: Option<Setup>,
@@ -68,11 +69,13 @@ impl Plan {
         machines: Machines,
         standard: Standard,
         trace_file: Option<&Path>,
+        conditions: Conditions,
         pace: Pace,
         buyers: Option<Setup>,
     ) -> Result<Self> {
         machines.validate()?;
         let Trace { world, lines } = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
+        conditions.validate(&world)?;
         let (mut faults, mut end_us) = (Vec::new(), 0);
         for line in lines {
             let line = line?;
@@ -93,7 +96,7 @@ impl Plan {
         if let Some(file) = trace_file {
             fs::copy(file, dir.join(TRACE_FILE))?;
         }
-        let terms = Terms { machines, world, pace, buyers, standard, faults, end_us };
+        let terms = Terms { machines, world, conditions, pace, buyers, standard, faults, end_us };
         fs::write(dir.join(PLAN_FILE), serde_json::to_vec(&terms)?)?;
         let plan = Self { folder, terms };
         ensure!(plan.nodes_a_host().0 > 0, "there are more hosts than nodes");

@@ -148,6 +148,7 @@ pub struct WrongRoot {
 pub enum Final {
     Section { section: u32, at: At, seats: Vec<(Seat, Taken)> },
     User { user: u32, at: At, account: Account },
+    Rows { cell: Cell, at: At, rows: Vec<(u32, Option<u64>)> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

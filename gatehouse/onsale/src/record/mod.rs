@@ -10,8 +10,8 @@ pub use entry::*;
 use serde::{Deserialize, Serialize};
 use tess_cluster::{Scheduled, Sent, Usage};
 
-use crate::tape;
 use crate::trace::World;
+use crate::{Conditions, tape};
 
 /// An event that is not answered this long after the trace ends has waited for ever.
 pub const GRACE_US: u64 = 30_000_000;
@@ -21,6 +21,10 @@ pub const GRACE_US: u64 = 30_000_000;
 pub struct Run {
     pub version: u32,
     pub world: World,
+    #[serde(default)]
+    pub conditions: Conditions,
+    #[serde(default)]
+    pub live_rows: u32,
     pub start_unix_us: u64,
     pub end_us: u64,
     pub events: u64,
@@ -46,6 +50,14 @@ pub struct Measured {
     pub replica_cpu_s: f64,
     pub driver_cpu_s: f64,
     pub node_peak_rss_mib: f64,
+    /// Each node's `memory_budget_mib`.
+    #[serde(default)]
+    pub cache_budget_mib: usize,
+    /// By all nodes during the trace. Reads that the page cache served do not count.
+    #[serde(default)]
+    pub disk_read_bytes: u64,
+    #[serde(default)]
+    pub disk_written_bytes: u64,
     pub yardstick_us: f64,
     /// For each signature of a batch, on the driver's machine.
     #[serde(default)]
@@ -111,7 +123,12 @@ impl Measured {
     pub fn of_nodes(before: &[Usage], after: &[Usage]) -> Self {
         let cpu_s = |usage: &[Usage]| usage.iter().map(|node| node.cpu.as_secs_f64()).sum::<f64>();
         let peak_rss_bytes = after.iter().map(|node| node.peak_rss_bytes).max().unwrap_or(0);
+        let growth = |of: fn(&Usage) -> u64| {
+            after.iter().map(of).sum::<u64>().saturating_sub(before.iter().map(of).sum())
+        };
         Self {
+            disk_read_bytes: growth(|node| node.disk_read_bytes),
+            disk_written_bytes: growth(|node| node.disk_written_bytes),
             replica_cpu_s: cpu_s(after) - cpu_s(before),
             node_peak_rss_mib: peak_rss_bytes as f64 / f64::from(1 << 20),
             ..Self::default()

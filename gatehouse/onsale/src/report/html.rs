@@ -3,10 +3,10 @@
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart::{Chart, Series, colour};
-use super::{Report, Wait};
+use super::{Report, Setting, Wait};
 
 pub(super) fn page(report: &Report) -> Markup {
-    let Report { world, seconds, measured, .. } = report;
+    let Report { world: Setting { trace: world, .. }, seconds, measured, .. } = report;
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -119,7 +119,7 @@ fn waits_chart(report: &Report) -> Markup {
 }
 
 fn heights_chart(report: &Report) -> Markup {
-    let series = (0..report.world.subnets).map(|subnet| {
+    let series = (0..report.world.trace.subnets).map(|subnet| {
         let spans = report.heights.range((subnet, 0)..=(subnet, report.seconds));
         let (shadow, points) = spans
             .map(|(&(_, second), &(low, high))| ((second as f64, low as f64), (second as f64, high as f64)))
@@ -149,6 +149,7 @@ fn cost(report: &Report) -> Markup {
         ("One signature of a batch", format!("{:.1} µs", measured.batched_check_us)),
         ("Build", measured.build.clone()),
         ("Most memory used by a node", format!("{:.0} MiB", measured.node_peak_rss_mib)),
+        ("Cache and disk", report.memory_and_disks()),
         ("Driver's CPU", cpu(measured.driver_cpu_s)),
         ("Driver's lateness", format!("p99 {} ms, at most {} ms", late.p99_ms, late.max_ms)),
         ("Laying out the world", format!("{:.1} s", measured.layout_s)),

@@ -16,12 +16,13 @@ use tally::{OpTally, Tally};
 use tess_cluster::Fault;
 pub use waits::{Spread, Wait, Waits};
 
+use crate::Conditions;
 use crate::record::{self, Applied, Entry, Measured, Record, Run};
 use crate::trace::{Kind, World};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    pub world: World,
+    pub world: Setting,
     pub seconds: u64,
     pub ops: BTreeMap<Kind, OpReport>,
     pub answered_calls_per_s: f64,
@@ -29,6 +30,8 @@ pub struct Report {
     pub fresh_reads_percent: f64,
     #[serde(flatten)]
     pub measured: Measured,
+    /// The peak memory of a node beyond its cache's budget. `None` if it stayed within that, so that the cache never filled.
+    pub node_rest_mib: Option<f64>,
     /// Replica CPU for each answered call and replica. `None` without calls, or without a measure of the nodes.
     pub yardsticks_per_call: Option<f64>,
     pub answered_calls_per_s_per_core: f64,
@@ -44,6 +47,15 @@ pub struct Report {
     /// By subnet and second: the lowest and the highest of its nodes' certified heights.
     #[serde(skip)]
     pub heights: BTreeMap<(u16, u64), (u64, u64)>,
+}
+
+/// The trace's world, and the conditions under which it was played.
+#[derive(Clone, Debug, Serialize)]
+pub struct Setting {
+    #[serde(flatten)]
+    pub trace: World,
+    #[serde(flatten)]
+    pub conditions: Conditions,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -123,10 +135,12 @@ impl Report {
         catch_ups.sort_by_key(|catch_up| (catch_up.at_us, catch_up.subnet, catch_up.node));
         let meets = |factor| ops.iter().all(|(kind, op)| op.meets(factor * first_row_ms(*kind)));
 
-        let Run { world, measured, faults, .. } = run;
+        let Run { world, conditions, measured, faults, .. } = run;
         let replica_us_per_call = measured.replica_cpu_s * 1e6 / calls / f64::from(world.nodes);
         Ok(Self {
-            world,
+            world: Setting { trace: world, conditions },
+            node_rest_mib: Some(measured.node_peak_rss_mib - measured.cache_budget_mib as f64)
+                .filter(|rest| *rest > 0.0),
             seconds,
             answered_calls_per_s: calls / seconds as f64,
             answered_reads_per_s: total(true, OpReport::answered) / seconds as f64,
@@ -167,6 +181,18 @@ impl Report {
     /// The p99 that this run is held to.
     pub fn target_ms(&self, kind: Kind) -> u64 {
         first_row_ms(kind) * if self.target.second_row_applies { 2 } else { 1 }
+    }
+
+    fn memory_and_disks(&self) -> String {
+        let Measured { cache_budget_mib, disk_read_bytes, disk_written_bytes, .. } = self.measured;
+        let node_seconds =
+            self.seconds * u64::from(self.world.trace.subnets) * u64::from(self.world.trace.nodes);
+        let [read, written] =
+            [disk_read_bytes, disk_written_bytes].map(|bytes| bytes as f64 / 1e6 / node_seconds as f64);
+        format!(
+            "a node had {cache_budget_mib} MiB for its cache and used {:.0} MiB beyond that; it read {read:.1} MB/s from disk and wrote {written:.1}",
+            self.node_rest_mib.unwrap_or(0.0)
+        )
     }
 
     fn yardsticks(&self) -> String {
@@ -249,6 +275,7 @@ impl fmt::Display for Report {
         write!(f, "replicas used {replica_cores:.1} cores and at most {node_peak_rss_mib:.0} MiB each; ")?;
         let late = self.driver_lateness.worst_window_p99_ms;
         writeln!(f, "the driver used {driver_cores:.1} cores and ran {late} ms late (worst p99)")?;
+        writeln!(f, "{}", self.memory_and_disks())?;
         let Measured { build, yardstick_us, batched_check_us, .. } = &self.measured;
         writeln!(
             f,
@@ -284,7 +311,7 @@ impl fmt::Display for Report {
             .iter()
             .try_for_each(|(kind, op)| write!(f, " {} {}", kind.name(), op.waits.worst_window_p99_ms))?;
         let verdict = if self.target.waits_met() { "met" } else { "missed" };
-        write!(f, "; {} row {verdict} at rtt {} ms", self.target.row(), self.world.rtt_ms)?;
+        write!(f, "; {} row {verdict} at rtt {} ms", self.target.row(), self.world.trace.rtt_ms)?;
         write!(f, "; {:.0} calls/s; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
         write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
         write!(f, "; {} crashes", crashes.len())?;

@@ -10,7 +10,6 @@ use serde::Deserialize;
 
 use super::chart::{colour, even_ticks};
 use crate::record::Measured;
-use crate::trace::World;
 
 const PANEL_WIDTH: f64 = 330.0;
 const LEFT: f64 = 50.0;
@@ -32,12 +31,18 @@ pub enum Plot {
 
 #[derive(Deserialize)]
 struct Saved {
-    world: World,
+    world: Shape,
     seconds: f64,
     answered_calls_per_s: f64,
     ops: BTreeMap<String, SavedOp>,
     #[serde(flatten)]
     measured: Measured,
+}
+
+#[derive(Deserialize)]
+struct Shape {
+    subnets: u16,
+    nodes: u8,
 }
 
 #[derive(Deserialize)]

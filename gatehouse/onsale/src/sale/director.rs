@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tess_client::{ConnectionPool, Upstream};
+use tess_cluster::Cluster;
 use tess_protocol::Time;
 use tokio::sync::oneshot;
 
@@ -68,7 +69,14 @@ impl<'a> Director<'a> {
         };
         let course = async {
             let faults = if leads { &self.sale.script.faults[..] } else { &[] };
+            let cold = self
+                .sale
+                .cluster
+                .as_deref()
+                .filter(|_| self.sale.script.conditions.cold)
+                .map(Cluster::keep_cold);
             let ((), measured) = tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
+            drop(cold);
             self.wind_up(record, others_are_done).await?;
             ensure!(
                 !self.logs.iter().any(|log| log.position().has_missed_some),

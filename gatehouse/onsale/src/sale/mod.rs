@@ -188,6 +188,8 @@ impl Sale<'_> {
         Ok(Run {
             version: Record::VERSION,
             world,
+            conditions: self.script.conditions.clone(),
+            live_rows: self.shop.live_rows,
             start_unix_us: clock.start_unix_us,
             end_us: self.script.end_us,
             events: self.script.events,

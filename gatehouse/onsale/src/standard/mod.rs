@@ -14,6 +14,8 @@ use crate::trace::{Line, Sender, Trace, World};
 
 const CALLS_PER_S: f64 = 60_000.0;
 const READS_PER_S: f64 = 120_000.0;
+/// So that a hundredth of them can be bots.
+const USERS_MIN: u32 = 100;
 /// The work that [`Lie::Clog`] causes piles up only while no client calls, so it gets this long before the sale opens.
 const CLOG_QUIET_US: u64 = 30_000_000;
 
@@ -31,6 +33,12 @@ pub struct Standard {
     /// The round trip, in milliseconds.
     #[arg(long = "rtt", value_name = "MS", default_value_t = World::LAUNCH.rtt_ms)]
     pub rtt_ms: u64,
+    /// The state of each cell before the sale, in KiB.
+    #[arg(long, value_name = "N", default_value_t = World::LAUNCH.cell_kib)]
+    pub cell_kib: u32,
+    /// How many users there are, whatever the scale [default: 2 million times the scale]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(i64::from(USERS_MIN)..))]
+    pub users: Option<u32>,
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -56,9 +64,22 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 
 impl Default for Standard {
     fn default() -> Self {
-        let World { subnets, nodes, rtt_ms, .. } = World::LAUNCH;
-        let (faults, strategy, bots, even) = Default::default();
-        Self { scale: 1.0, subnets, nodes, rtt_ms, seconds: 60, seed: 1, faults, strategy, bots, even }
+        let World { subnets, nodes, rtt_ms, cell_kib, .. } = World::LAUNCH;
+        let (users, faults, strategy, bots, even) = Default::default();
+        Self {
+            scale: 1.0,
+            subnets,
+            nodes,
+            rtt_ms,
+            cell_kib,
+            users,
+            seconds: 60,
+            seed: 1,
+            faults,
+            strategy,
+            bots,
+            even,
+        }
     }
 }
 
@@ -74,7 +95,8 @@ impl Standard {
             subnets: self.subnets,
             nodes: self.nodes,
             rtt_ms: self.rtt_ms,
-            users: scaled(World::LAUNCH.users).max(100),
+            cell_kib: self.cell_kib,
+            users: self.users.unwrap_or(scaled(World::LAUNCH.users).max(USERS_MIN)),
             wallets: scaled(World::LAUNCH.wallets).max(1),
             sections: scaled(World::LAUNCH.sections).max(1),
             ..World::LAUNCH

@@ -16,7 +16,16 @@ fn a_subnets_nodes_are_on_different_hosts_and_the_hosts_evenly_filled() {
     for (subnets, hosts) in [(8, 13), (5, 17)] {
         let (dir, machines) = (tempfile::tempdir().unwrap(), machines(hosts));
         let standard = Standard { scale: 0.001, subnets, seconds: 1, ..Standard::default() };
-        let plan = Plan::write(dir.path(), machines.clone(), standard, None, Pace::default(), None).unwrap();
+        let plan = Plan::write(
+            dir.path(),
+            machines.clone(),
+            standard,
+            None,
+            Default::default(),
+            Pace::default(),
+            None,
+        )
+        .unwrap();
 
         let (folder, (fewest, most)) = (Folder::open(dir.path()).unwrap(), plan.nodes_a_host());
         for nodes in machines.hosts.iter().map(|host| folder.nodes_on(host)) {

@@ -1,6 +1,7 @@
 mod apart;
 mod backlogs;
 mod buyers;
+mod conditions;
 mod reports;
 mod sales;
 mod standard;

@@ -17,6 +17,8 @@ fn report(entries: impl IntoIterator<Item = Entry>) -> Value {
     let run = Run {
         version: Record::VERSION,
         world: VILLAGE,
+        conditions: Default::default(),
+        live_rows: 0,
         start_unix_us: 0,
         end_us: 60_000_000,
         events: 0,

@@ -1,0 +1,42 @@
+//! The conditions of the second target, under which any trace can be played.
+
+use anyhow::{Result, ensure};
+use gatehouse_house::live::ROWS_A_KIB;
+use serde::{Deserialize, Serialize};
+
+use crate::trace::World;
+
+/// Each is off unless asked for, because the first target is measured without it. See journal/second-target.md.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct Conditions {
+    /// Stores each cell's ballast as rows of 64 to 256 bytes, one of which every call checks and rewrites.
+    #[arg(long)]
+    pub live: bool,
+    /// Drops the nodes' files from the page cache every second.
+    #[arg(long)]
+    pub cold: bool,
+    /// The budget of each node's cache of the state [default: the node's own]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub memory_mib: Option<u32>,
+}
+
+impl Conditions {
+    pub(crate) fn validate(&self, world: &World) -> Result<()> {
+        let (kib, most) = (world.cell_kib, u32::MAX / ROWS_A_KIB);
+        ensure!(
+            !self.live || (1..=most).contains(&kib),
+            "`--live` needs a `cell_kib` from 1 to {most}, not {kib}"
+        );
+        Ok(())
+    }
+
+    /// In each cell. It is 0 without live state.
+    pub(crate) fn live_rows(&self, world: &World) -> u32 {
+        if self.live { world.cell_kib * ROWS_A_KIB } else { 0 }
+    }
+
+    pub(crate) fn cache_budget_mib(&self) -> usize {
+        self.memory_mib.map_or_else(tess_cluster::default_memory_budget_mib, |mib| mib as usize)
+    }
+}
