@@ -57,6 +57,8 @@ can then try shorter leads. With that, the pause is 38 s, where a subnet that sl
 
 With 30% loss, 85 calls went unanswered before, and none after. Mean waits mostly fall, since no call waits for a notice.
 
+The final rules passed 600 new uneven seeds, 300 plain and 300 unscripted. An outside check of real nodes, with long delays, slow disks and wrong clocks, found no violation.
+
 ## Cost and limits
 
 - When the delay jumps to over a second, the longest pause doubles. In the traces that we read it comes once, at the jump: the first maker after it does not know the distance yet, and the next waits a long rank delay.

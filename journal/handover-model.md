@@ -25,7 +25,11 @@ One of those two has signed B's header. So the mend is `signer.last-header`: *ca
 At today's upgrade stop, rule F3 does this in consensus. For a handover it is a rule of safety, and belongs in the signer.
 
 **A replaced member counts among the old epoch's f until every other member has left that epoch.** If it stops counting at the certificate, it and one new liar make a quorum with a node that is
-behind, which then confirms a rival of B. So an operator should see every node in the new epoch before relying on the replacement, and each node should keep its epoch outside the data folder.
+behind, which then confirms a rival of B. So an operator should see every node in the new epoch before relying on the replacement.
+
+**After that, only the old epoch's certificate can be believed, and not its quorums.** We had not foreseen this, and the search over two heights does not show it. Over three, a lying leaver gets one honest node
+to confirm a rival of B. Once all have left, a new liar adds the third vote. Nobody is there to be misled, but a node that was rewound into the old epoch could be, in a larger subnet.
+So keeping the epoch outside the data folder is part of the handover's safety. The model now counts the old epoch's quorums only while a node that does not lie is in it, and the first form is a control.
 
 ## Counts
 
@@ -34,6 +38,7 @@ The model has five nodes and the shipped `VoteRules`. Disks are lost any number 
 | Two chains in | Taken out | States | Steps to a fork |
 |---|---|---|---|
 | the old epoch, over two heights | nothing | 3,869,574 | none |
+| the old epoch, over three, with B at the first | nothing | 200,260,020 | none |
 | the new epoch, over three | nothing | 419,007 | none |
 | the old | the epoch in a vote | | 13 |
 | the old | the refusal to confirm after B | | 13 |
@@ -42,7 +47,8 @@ The model has five nodes and the shipped `VoteRules`. Disks are lost any number 
 | the old | the leaver's place among the f | | 10 |
 | the new | S6 to S8 on entering | | 16 |
 
-All eight take 26 s on eight threads of a busy EPYC. With every history of a one-chain old epoch before the second row, the search did not end in 70 s. So that row begins with B certified by all four.
+The second row takes about ten minutes, and only `cargo xtask model` runs it. The others take 26 s in all, on eight threads of a busy EPYC.
+With every history of a one-chain old epoch before the third row, the search did not end in 70 s. So that row begins with B certified by all four.
 
 ## What it does not cover
 

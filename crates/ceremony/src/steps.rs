@@ -5,7 +5,7 @@ use std::iter::repeat;
 use anyhow::{Context, Result, ensure};
 use tess_crypto::Hash;
 use tess_crypto::threshold::{Group, SecretShare};
-use tess_protocol::{Identity, Network, NetworkId, NodeId, Subnet, encode};
+use tess_protocol::{Epoch, Identity, Network, NetworkId, NodeId, Subnet, encode};
 
 use crate::dealing::{Beacon, Certifying, Dealing, Dealt};
 use crate::roster::random_seed;
@@ -34,7 +34,10 @@ pub async fn generate(rounds: &mut Rounds<'_, impl Post>, keys: &Keys) -> Result
 
     let network = gather(rounds, groups).await?;
     let ([beacon, certifying], Keys { voting, link }) = (shares, keys.clone());
-    Ok((Identity { network: network.id, node, voting, link, beacon, certifying }, network))
+    Ok((
+        Identity { epoch: Epoch::FIRST, network: network.id, node, voting, link, beacon, certifying },
+        network,
+    ))
 }
 
 /// Succeeds only once every participant has signed the very same keys.
@@ -142,7 +145,7 @@ async fn gather(rounds: &mut Rounds<'_, impl Post>, ours: [Group; 2]) -> Result<
         })?;
         let members = claims.iter().filter_map(|(node, _)| Some(roster.entry(*node)?.member())).collect();
         let [beacon, certifying] = *usual.clone();
-        network.subnets.push(Subnet { beacon, certifying, members });
+        network.subnets.push(Subnet { epoch: Epoch::FIRST, beacon, certifying, members });
     }
     network.validate()?;
     network.id = charter::id_of(charter::fingerprint(&network));

@@ -21,9 +21,9 @@ impl Equivocation {
     /// Takes nothing but the network file.
     pub fn is_proven(&self, network: &Network, subnet: SubnetId) -> bool {
         let is_made = |proposal @ Proposal { block, .. }: &Proposal| {
-            // An upgrade discards the blocks above its stop, so an honest maker may sign a height once in each version.
-            (block.maker, block.height, block.version)
-                == (self.maker(), self.height(), self.0[0].block.version)
+            // An honest maker may sign a height once in each version and epoch.
+            (block.maker, block.height, block.version, block.epoch)
+                == (self.maker(), self.height(), self.0[0].block.version, self.0[0].block.epoch)
                 && proposal.is_genuine(network, subnet)
         };
         self.0[0].block != self.0[1].block && self.0.iter().all(is_made)
@@ -33,7 +33,7 @@ impl Equivocation {
 #[cfg(test)]
 mod tests {
     use tess_crypto::SecretKey;
-    use tess_protocol::{Addresses, Block, PROTOCOL_VERSION, Time, encode};
+    use tess_protocol::{Addresses, Block, Epoch, PROTOCOL_VERSION, Time, encode};
     use tess_signer::Ballot;
 
     use super::*;
@@ -43,17 +43,21 @@ mod tests {
     fn a_proof_outlasts_an_upgrade_but_one_block_of_each_version_is_none() {
         let operator = SecretKey::from_seed([1; 32]).public();
         let (network, identities) = Network::deal([7; 32], operator, 1, 1, |_| Addresses::default());
-        let made = |version: u16, time| {
-            let block = Block { version, time: Time(time), ..Block::default() };
-            let message =
-                encode(&(version, network.id, SubnetId(0), Ballot::notarize(block.height, block.hash())));
+        let made = |(version, epoch): (u16, Epoch), time| {
+            let block = Block { version, epoch, time: Time(time), ..Block::default() };
+            let ballot = Ballot::notarize(block.height, block.hash());
+            let message = match version {
+                9 => encode(&(version, network.id, SubnetId(0), ballot)),
+                _ => encode(&(version, network.id, SubnetId(0), epoch, ballot)),
+            };
             Proposal { block, signature: identities[0].voting.sign(b"tess/vote", &message) }
         };
         let is_proven =
             |first, second| Equivocation([made(first, 1), made(second, 2)]).is_proven(&network, SubnetId(0));
-        let (old, new) = (PROTOCOL_VERSION - 1, PROTOCOL_VERSION);
+        let (old, new) = ((9, Epoch::FIRST), (PROTOCOL_VERSION, Epoch::FIRST));
+        let next = (PROTOCOL_VERSION, Epoch(1));
 
-        assert!(is_proven(new, new) && is_proven(old, old));
-        assert!(!is_proven(old, new));
+        assert!(is_proven(new, new) && is_proven(old, old) && is_proven(next, next));
+        assert!(!is_proven(old, new) && !is_proven(new, next));
     }
 }

@@ -6,8 +6,8 @@ use tess_crypto::{Hash, SecretKey, Signature, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
-    BatchId, CertifiedSlice, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex, SignedCall,
-    Subnet, SubnetId, decode, encode,
+    BatchId, CertifiedSlice, Epoch, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex,
+    SignedCall, Subnet, SubnetId, decode, encode,
 };
 
 /// Randomness for the cells that asked for it at `height`, signed only after that height was finalized.
@@ -37,14 +37,22 @@ pub struct Batch {
     calls: Vec<SignedCall>,
     parcels: Vec<CertifiedSlice>,
     draws: Vec<Draw>,
-    /// The hash of all the bytes before `author`.
+    /// The hash of all the bytes before `origin`.
     contents: Hash,
-    /// With its signature on `contents`. A batch without one counts against the maker of the block that names it.
+    origin: Origin,
+}
+
+/// The last bytes of a batch.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Origin {
+    epoch: Epoch,
+    /// With its signature on the epoch and the contents. A batch without one counts against the maker of the block that names it.
     author: Option<(NodeIndex, Signature)>,
 }
 
 impl Batch {
     /// `salt` tells apart batches with the same contents: a call that was turned away may be sent again.
+    /// The batch is of the first epoch until it is signed.
     pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[CertifiedSlice], draws: &[Draw]) -> Self {
         let mut bytes = Vec::with_capacity(calls.iter().map(|call| 4 + call.size()).sum::<usize>() + 32);
         put_len(&mut bytes, calls.len());
@@ -54,22 +62,23 @@ impl Batch {
             bytes.extend(call.pass().map(encode).unwrap_or_default());
         }
         bytes.extend(encode(&(salt, parcels, draws)));
-        let (contents, author) = (Hash::of(&bytes), None);
-        bytes.extend(encode(&author));
+        let (contents, origin) = (Hash::of(&bytes), Origin { epoch: Epoch::FIRST, author: None });
+        bytes.extend(encode(&origin));
         let (calls, parcels, draws) = (calls.to_vec(), parcels.to_vec(), draws.to_vec());
-        Self { id: id_of(contents, author), bytes: bytes.into(), calls, parcels, draws, contents, author }
+        Self { id: id_of(contents, origin), bytes: bytes.into(), calls, parcels, draws, contents, origin }
     }
 
     /// The same batch, with this node as its author. The link key signs, since safety does not depend on authors.
     pub fn signed_by(self, node: &Identity) -> Self {
-        self.signed_with(node.node.index, &node.link)
+        self.signed_with(node.epoch, node.node.index, &node.link)
     }
 
     /// The same, for a caller that may hold no other key of the node's.
-    pub fn signed_with(self, node: NodeIndex, link_key: &SecretKey) -> Self {
-        let author = Some((node, link_key.sign(AUTHOR_NAMESPACE, &self.contents.0)));
-        let bytes = [without_author(&self.bytes, self.author), &encode(&author)].concat().into();
-        Self { id: id_of(self.contents, author), bytes, author, ..self }
+    pub fn signed_with(self, epoch: Epoch, node: NodeIndex, link_key: &SecretKey) -> Self {
+        let signature = link_key.sign(AUTHOR_NAMESPACE, &encode(&(epoch, self.contents)));
+        let origin = Origin { epoch, author: Some((node, signature)) };
+        let bytes = [without_origin(&self.bytes, self.origin), &encode(&origin)].concat().into();
+        Self { id: id_of(self.contents, origin), bytes, origin, ..self }
     }
 
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
@@ -86,23 +95,29 @@ impl Batch {
                 _ => call.with_pass(decode(&take(&mut rest, IssuedPass::BYTES)?)?),
             });
         }
-        let (_salt, parcels, draws, author): (u64, Vec<_>, Vec<_>, _) = decode(&rest)?;
+        let (_salt, parcels, draws, origin): (u64, Vec<_>, Vec<_>, _) = decode(&rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
         }
-        let contents = Hash::of(without_author(&bytes, author));
-        Ok(Self { id: id_of(contents, author), bytes, calls, parcels, draws, contents, author })
+        let contents = Hash::of(without_origin(&bytes, origin));
+        Ok(Self { id: id_of(contents, origin), bytes, calls, parcels, draws, contents, origin })
     }
 
     /// Who the batch says its author is. That is true of a valid batch.
     pub fn author(&self) -> Option<NodeIndex> {
-        self.author.map(|(author, _)| author)
+        self.origin.author.map(|(author, _)| author)
     }
 
-    /// The author, if it is a node of `subnet` and its signature is good.
+    /// The author, if it is a node of `subnet` in this epoch, and its signature is good.
     pub fn proven_author(&self, subnet: &Subnet) -> Option<NodeIndex> {
-        let (author, signature) = self.author?;
-        subnet.member(author)?.link.verify(AUTHOR_NAMESPACE, &self.contents.0, &signature).then_some(author)
+        let (author, signature) = self.origin.author.filter(|_| self.epoch() == subnet.epoch)?;
+        let message = encode(&(self.epoch(), self.contents));
+        subnet.member(author)?.link.verify(AUTHOR_NAMESPACE, &message, &signature).then_some(author)
+    }
+
+    /// Only a block of this epoch may name the batch.
+    pub fn epoch(&self) -> Epoch {
+        self.origin.epoch
     }
 
     pub fn id(&self) -> BatchId {
@@ -131,12 +146,12 @@ impl Batch {
     }
 }
 
-fn id_of(contents: Hash, author: Option<(NodeIndex, Signature)>) -> BatchId {
-    BatchId(Hash::of(&encode(&(AUTHOR_NAMESPACE, contents, author))))
+fn id_of(contents: Hash, origin: Origin) -> BatchId {
+    BatchId(Hash::of(&encode(&(AUTHOR_NAMESPACE, contents, origin))))
 }
 
-fn without_author(bytes: &[u8], author: Option<(NodeIndex, Signature)>) -> &[u8] {
-    &bytes[..bytes.len() - encode(&author).len()]
+fn without_origin(bytes: &[u8], origin: Origin) -> &[u8] {
+    &bytes[..bytes.len() - encode(&origin).len()]
 }
 
 fn take(rest: &mut Bytes, len: usize) -> Result<Bytes, Malformed> {

@@ -1,10 +1,11 @@
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
-use crate::{Batch, BatchId, BlockHash, Height, NodeIndex, NodeSet, PROTOCOL_VERSION, Time, encode};
+use crate::{Batch, BatchId, BlockHash, Epoch, Height, NodeIndex, NodeSet, PROTOCOL_VERSION, Time, encode};
 
 /// What a block asks the subnet to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,7 +33,7 @@ pub struct Opinion {
 }
 
 /// The default block is the genesis of every subnet.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub height: Height,
     pub parent: BlockHash,
@@ -43,12 +44,42 @@ pub struct Block {
     pub payload: Payload,
     /// The [`PROTOCOL_VERSION`] whose rules it is executed by.
     pub version: u16,
+    pub epoch: Epoch,
 }
 
 impl Default for Block {
     fn default() -> Self {
         let (height, parent, maker, time, opinions, payload) = Default::default();
-        Self { height, parent, maker, time, opinions, payload, version: PROTOCOL_VERSION }
+        Self {
+            height,
+            parent,
+            maker,
+            time,
+            opinions,
+            payload,
+            version: PROTOCOL_VERSION,
+            epoch: Epoch::FIRST,
+        }
+    }
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { height, parent, maker, time, opinions, payload, version, epoch } = self;
+        (height, parent, maker, time, opinions, payload, version).serialize(writer)?;
+        if self.names_epoch() { epoch.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (height, parent, maker, time, opinions, payload, version) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut block = Self { height, parent, maker, time, opinions, payload, version, epoch: Epoch::FIRST };
+        if block.names_epoch() {
+            block.epoch = Epoch::deserialize_reader(reader)?;
+        }
+        Ok(block)
     }
 }
 
@@ -66,8 +97,15 @@ impl Block {
             maker: Self::NO_MAKER,
             time: self.time + Self::TICK,
             opinions: self.opinions.clone(),
+            epoch: self.epoch,
             ..Self::default()
         }
+    }
+
+    /// Whether its encoding and its votes hold the epoch. Older blocks are in stored states and in proofs against liars, so
+    /// they must keep their bytes and their hashes.
+    pub fn names_epoch(&self) -> bool {
+        self.version >= 10
     }
 
     pub fn is_skip_block(&self) -> bool {

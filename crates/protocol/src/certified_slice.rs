@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tess_crypto::Signature;
 
-use crate::{Header, NodeSet};
+use crate::{Epoch, Header, NetworkId, NodeSet, encode};
 
 /// A part of another subnet's stream to this one, with proof: any number of consecutive slices, and that subnet's
 /// acknowledgement of the opposite stream.
@@ -22,13 +22,20 @@ pub struct CertifiedSlice {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endorsement {
     pub header: Header,
+    /// The epoch whose members have signed.
+    pub epoch: Epoch,
     pub signers: NodeSet,
-    /// On [`Header::message`], in the order of the signers.
+    /// On [`Self::message`], in the order of the signers.
     pub signatures: Vec<Signature>,
 }
 
 impl Endorsement {
     pub const NAMESPACE: &[u8] = b"tess/endorsement";
+
+    /// What each voting key signs. Members keep their keys across epochs, so without the epoch anyone could relabel it.
+    pub fn message(network: NetworkId, epoch: Epoch, header: &Header) -> Vec<u8> {
+        encode(&(network, epoch, header))
+    }
 }
 
 impl CertifiedSlice {

@@ -45,6 +45,10 @@ id!(
     Height(u64)
 );
 id!(
+    /// A stretch of one subnet's chain that has one committee. Nothing that is signed for one epoch counts in another.
+    Epoch(u32)
+);
+id!(
     /// A maker's place in one round; 0 goes first.
     Rank(u8)
 );
@@ -67,6 +71,11 @@ id!(
 
 impl TenantId {
     pub const OPERATOR: Self = Self(0);
+}
+
+impl Epoch {
+    /// The epoch of the keys in the network file, and of all that was written before protocol version 10.
+    pub const FIRST: Self = Self(0);
 }
 
 impl Height {

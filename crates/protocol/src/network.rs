@@ -3,7 +3,7 @@ use tess_crypto::threshold::{self, Group, SecretShare};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::limits::SUBNET_NODES_MAX;
-use crate::{Malformed, NetworkId, NodeId, NodeIndex, NodeSet, SubnetId, encode};
+use crate::{Epoch, Malformed, NetworkId, NodeId, NodeIndex, NodeSet, SubnetId, encode};
 
 /// The network file: all that a client or a node has to trust.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Network {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subnet {
+    /// The epoch that these keys are for. The network file holds those of the first.
+    #[serde(skip)]
+    pub epoch: Epoch,
     /// Signs the random beacon. Takes f + 1 shares.
     pub beacon: Group,
     /// Signs headers. Takes n - f shares.
@@ -48,6 +51,9 @@ pub struct Addresses {
 pub struct Identity {
     pub network: NetworkId,
     pub node: NodeId,
+    /// Like [`Subnet::epoch`].
+    #[serde(skip)]
+    pub epoch: Epoch,
     pub voting: SecretKey,
     pub link: SecretKey,
     pub beacon: SecretShare,
@@ -84,9 +90,17 @@ impl Network {
                     link: link.public(),
                     addresses: addresses(node),
                 });
-                identities.push(Identity { network: id, node, voting, link, beacon, certifying });
+                identities.push(Identity {
+                    epoch: Epoch::FIRST,
+                    network: id,
+                    node,
+                    voting,
+                    link,
+                    beacon,
+                    certifying,
+                });
             }
-            network.subnets.push(Subnet { beacon, certifying, members });
+            network.subnets.push(Subnet { epoch: Epoch::FIRST, beacon, certifying, members });
         }
         (network, identities)
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tess_crypto::threshold::Verifier;
 use tess_crypto::{Signature, SignatureBatch};
 use tess_failpoints::Failpoint;
-use tess_protocol::{Certificate, Header, Network, NetworkId, NodeId, NodeIndex, NodeSet, Subnet, SubnetId};
+use tess_protocol::{
+    Certificate, Epoch, Header, Network, NetworkId, NodeId, NodeIndex, NodeSet, Subnet, SubnetId,
+};
 
 use crate::vote::NAMESPACE;
 use crate::{Ballot, Finalized, Notarized, Proof, Quorum, Vote};
@@ -58,6 +60,10 @@ impl Committee {
         &self.network.subnets[usize::from(self.subnet_id.0)]
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.subnet().epoch
+    }
+
     pub fn quorum(&self) -> usize {
         self.quorum
     }
@@ -72,7 +78,7 @@ impl Committee {
 
     /// Checks the signatures as one batch, and returns those that are good.
     pub fn check_votes(&self, ballot: Ballot, signatures: &[(NodeIndex, Signature)]) -> Vec<CheckedVote> {
-        let message = ballot.message(self.network.id, self.subnet_id);
+        let message = ballot.message(self.network.id, self.subnet_id, self.epoch());
         let (mut batch, mut votes) = (SignatureBatch::new(), Vec::new());
         for &(voter, signature) in signatures {
             if let Some(member) = self.subnet().member(voter) {

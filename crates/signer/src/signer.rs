@@ -68,7 +68,7 @@ pub struct RoundReport {
 }
 
 impl Signer {
-    /// `on_disk` is the greatest mark in the log, if there is any. `nonce` must differ from that of every earlier start.
+    /// `on_disk` is the greatest mark of this epoch in the log, if there is any. `nonce` must differ from that of every earlier start.
     ///
     /// # Panics
     /// If `identity` is not of a subnet of `network`.
@@ -195,13 +195,15 @@ impl Signer {
         matches!(&self.stage, Stage::Started(votes, _) if votes.is_open(height))
     }
 
-    /// Rule S2. The block may be this node's own, another maker's, or a skip block.
+    /// Rules S2 and `signer.one-epoch`. The block may be this node's own, another maker's, or a skip block.
     pub fn vote_to_notarize(&mut self, block: &Block, parent: Notarized) -> Option<Permit> {
         let Stage::Started(votes, _) = &mut self.stage else { return None };
         let ballot = Ballot::notarize(block.height, block.hash());
         let is_child = (block.height, block.parent) == (parent.height.next(), parent.block);
-        (is_child && votes.vote_to_notarize(ballot.height, ballot.block))
-            .then(|| Permit { ballot, mark: votes.mark() })
+        (is_child
+            && block.epoch == self.committee.epoch()
+            && votes.vote_to_notarize(ballot.height, ballot.block))
+        .then(|| Permit { ballot, mark: votes.mark() })
     }
 
     /// Rule S3.
@@ -223,7 +225,8 @@ impl Signer {
     }
 
     fn vote_on(&self, ballot: Ballot) -> CheckedVote {
-        let message = ballot.message(self.committee.network(), self.committee.subnet_id);
+        let message =
+            ballot.message(self.committee.network(), self.committee.subnet_id, self.committee.epoch());
         let signature = self.voting.sign(vote::NAMESPACE, &message);
         CheckedVote { voter: self.committee.me, vote: Vote { ballot, signature } }
     }
@@ -305,7 +308,7 @@ impl Signer {
     }
 
     fn signatures_on(&self, header: &Header, shares: &Shares) -> (Share, Signature) {
-        let message = header.message(self.committee.network());
+        let message = Endorsement::message(self.committee.network(), self.committee.epoch(), header);
         (shares.sign(&self.certifying), self.voting.sign(Endorsement::NAMESPACE, &message))
     }
 
@@ -321,5 +324,13 @@ fn is_final(committee: &Committee, header: &Header, Finalized(proof): Finalized)
 }
 
 fn report_message(committee: &Committee, asker: NodeIndex, nonce: Time, round: Height) -> Vec<u8> {
-    encode(&(PROTOCOL_VERSION, committee.network(), committee.subnet_id, asker, nonce, round))
+    encode(&(
+        PROTOCOL_VERSION,
+        committee.network(),
+        committee.subnet_id,
+        committee.epoch(),
+        asker,
+        nonce,
+        round,
+    ))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tess_crypto::{Hash, PublicKey, threshold};
 use tess_execution::{Executed, Executor, Summary};
+use tess_protocol::Epoch;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::*;
 use tess_routing::StreamHead;
@@ -59,7 +60,8 @@ impl Subnet {
         let witness = packed.expect("the newest state is held").0.into();
         let root = self.state.root(height.0).expect("the newest state is held");
         let header = Header { subnet: self.id, height, time, block: self.summary.block.hash(), root };
-        let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
+        let endorsement =
+            Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
         CertifiedSlice { endorsement, witness }
     }
 

@@ -236,7 +236,7 @@ impl Bench {
         if to == VICTIM || from == VICTIM {
             let bytes = encode(&message);
             let inner = match &message {
-                PeerMessage::Consensus(_) | PeerMessage::Stream(_) => bytes[1],
+                PeerMessage::Consensus(..) | PeerMessage::Stream(_) => bytes[1],
                 PeerMessage::Batch(batch) => batch.has_only_calls().into(),
                 _ => 0,
             };

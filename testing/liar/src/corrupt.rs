@@ -43,7 +43,7 @@ impl Tamper for Corrupt {
 impl Corrupt {
     fn message(&mut self, subnet: SubnetId, message: &mut PeerMessage) {
         match message {
-            PeerMessage::Consensus(Message::BeaconShare(_, share)) | PeerMessage::DrawShare(_, share) => {
+            PeerMessage::Consensus(_, Message::BeaconShare(_, share)) | PeerMessage::DrawShare(_, share) => {
                 self.share(&mut share.0);
             }
             PeerMessage::HeaderShare(signed) if self.turn.is_multiple_of(3) => signed.header.root.0[0] ^= 1,

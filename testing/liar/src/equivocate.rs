@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal};
-use tess_protocol::{Block, BlockHash, Height, Identity, NodeSet};
+use tess_protocol::{Block, BlockHash, Epoch, Height, Identity, NodeSet};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use crate::Tamper;
@@ -24,7 +24,7 @@ impl Equivocate {
         effects.push(Effect::Send {
             subnet: self.identity.node.subnet,
             to,
-            message: PeerMessage::Consensus(message),
+            message: PeerMessage::Consensus(Epoch::FIRST, message),
         });
     }
 
@@ -49,8 +49,8 @@ impl Equivocate {
 impl Tamper for Equivocate {
     fn input(&mut self, input: Input, effects: &mut Vec<Effect>) -> Option<Input> {
         let ballot = match &input {
-            Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal))) => proposal.vote().ballot,
-            Input::Peer(_, PeerMessage::Consensus(Message::Vote(vote))) => vote.ballot,
+            Input::Peer(_, PeerMessage::Consensus(_, Message::Proposal(proposal))) => proposal.vote().ballot,
+            Input::Peer(_, PeerMessage::Consensus(_, Message::Vote(vote))) => vote.ballot,
             _ => return Some(input),
         };
         self.sign_everything(self.peers, (ballot.height, ballot.block), effects);
@@ -59,7 +59,7 @@ impl Tamper for Equivocate {
 
     fn effect(&mut self, effect: Effect, effects: &mut Vec<Effect>) {
         match effect {
-            Effect::Send { to, message: PeerMessage::Consensus(Message::Proposal(proposal)), .. }
+            Effect::Send { to, message: PeerMessage::Consensus(_, Message::Proposal(proposal)), .. }
                 if proposal.block.maker == self.identity.node.index =>
             {
                 // The line between the halves moves with the height, so every way of splitting gets its turn.

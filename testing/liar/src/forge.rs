@@ -39,7 +39,7 @@ impl Tamper for Forge {
                 self.broadcast(PeerMessage::Attest(vec![batch.id()]), effects)
             }
             // Shown its own altered block, the replica inside would denounce itself.
-            Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal)))
+            Input::Peer(_, PeerMessage::Consensus(_, Message::Proposal(proposal)))
                 if proposal.block.maker == self.identity.node.index =>
             {
                 return None;
@@ -59,7 +59,7 @@ impl Tamper for Forge {
                     self.broadcast(PeerMessage::Attest(vec![forgery.id()]), effects);
                 }
             }
-            Effect::Send { message: PeerMessage::Consensus(Message::Proposal(proposal)), .. }
+            Effect::Send { message: PeerMessage::Consensus(_, Message::Proposal(proposal)), .. }
                 if proposal.block.maker == self.identity.node.index =>
             {
                 let mut block = proposal.block.clone();

@@ -13,7 +13,7 @@ impl Tamper for Mute {
         match &mut input {
             Input::Requests(_, requests) => requests.retain(|request| request.call().is_none()),
             // Shown its own emptied block, the replica inside would denounce itself.
-            Input::Peer(_, PeerMessage::Consensus(Message::Proposal(proposal)))
+            Input::Peer(_, PeerMessage::Consensus(_, Message::Proposal(proposal)))
                 if proposal.block.maker == self.identity.node.index =>
             {
                 return None;
@@ -24,7 +24,8 @@ impl Tamper for Mute {
     }
 
     fn effect(&mut self, mut effect: Effect, effects: &mut Vec<Effect>) {
-        if let Effect::Send { message: PeerMessage::Consensus(Message::Proposal(proposal)), .. } = &mut effect
+        if let Effect::Send { message: PeerMessage::Consensus(_, Message::Proposal(proposal)), .. } =
+            &mut effect
             && proposal.block.maker == self.identity.node.index
         {
             let empty = Block { payload: Payload::default(), ..proposal.block.clone() };

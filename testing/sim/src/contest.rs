@@ -152,7 +152,7 @@ struct BatchTraffic {
 impl BatchTraffic {
     fn note(&mut self, Sending { from, to, message, .. }: &Sending) {
         match message {
-            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) => {
                 self.named.extend(&proposal.block.payload.batches)
             }
             PeerMessage::Batch(batch) => _ = self.sizes.insert(batch.id(), batch.size()),

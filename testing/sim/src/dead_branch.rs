@@ -86,16 +86,16 @@ impl Network {
             PeerMessage::HeaderShare(share) if Some(share.header.height) != first => {
                 return sending.to = NodeSet::EMPTY;
             }
-            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) => {
                 self.proposed.insert(proposal.block.hash());
                 proposal.vote().ballot
             }
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 let is_split = self.split.as_ref().is_some_and(|split| split.contains(&vote.ballot.height));
                 sending.held_for = if is_split { VOTE_DELAY } else { Duration::ZERO };
                 vote.ballot
             }
-            PeerMessage::Consensus(Message::Chain(chain)) => chain.quorum.ballot,
+            PeerMessage::Consensus(_, Message::Chain(chain)) => chain.quorum.ballot,
             _ => return,
         };
         let is_for_skip_block = ballot.step == Step::Notarize && !self.proposed.contains(&ballot.block);

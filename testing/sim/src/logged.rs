@@ -69,7 +69,7 @@ impl Contents {
         match entry {
             Entry::Batch(height, batch) => self.keep(batch.id(), *height),
             Entry::Base(block, _) => _ = self.blocks.insert(block.hash()),
-            Entry::Consensus(record) => match &**record {
+            Entry::Consensus(_, record) => match &**record {
                 Record::Mark(mark) => self.mark = mark.round.max(self.mark),
                 Record::Outage(mark, chain) => {
                     self.mark = mark.round.max(self.mark);

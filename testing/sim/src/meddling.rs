@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tess_consensus::{Message, Position, Report};
 use tess_protocol::api::{Alias, Request};
-use tess_protocol::{Endorsement, Header, Height, Identity, NodeSet, SignedCall, SubnetId, Time, encode};
+use tess_protocol::{
+    Endorsement, Epoch, Header, Height, Identity, NodeSet, SignedCall, SubnetId, Time, encode,
+};
 use tess_replica::{ConnectionId, HeaderShare, PeerMessage};
 use tess_signer::Signer;
 
@@ -67,9 +69,15 @@ impl Sim {
     /// Sends a liar's true share of any header.
     pub fn sign_header_as(&mut self, liar: usize, to: usize, header: Header) {
         let (key, message) = (self.take_over(liar), header.message(self.network.id));
-        let (share, signature) =
-            (key.certifying.sign(&message), key.voting.sign(Endorsement::NAMESPACE, &message));
-        self.inject(liar, to, &PeerMessage::HeaderShare(HeaderShare { header, share, signature }));
+        let (share, signature) = (
+            key.certifying.sign(&message),
+            key.voting.sign(Endorsement::NAMESPACE, &Endorsement::message(key.network, key.epoch, &header)),
+        );
+        self.inject(
+            liar,
+            to,
+            &PeerMessage::HeaderShare(HeaderShare { epoch: key.epoch, header, share, signature }),
+        );
     }
 
     /// Rule S6. Tells a node that has started at this very moment that a peer is in the first round.
@@ -77,7 +85,7 @@ impl Sim {
         let signer = Signer::new(self.network.clone(), &self.nodes[peer].identity, None, self.now);
         let round = Some(signer.report(self.nodes[asker].identity.node.index, self.now));
         let report = Report { position: Position::default(), round };
-        self.inject(peer, asker, &PeerMessage::Consensus(Message::Report(report)));
+        self.inject(peer, asker, &PeerMessage::Consensus(Epoch::FIRST, Message::Report(report)));
     }
 
     /// Hands a call to one node, which the client would not choose.

@@ -129,11 +129,11 @@ impl Observer {
         let chain = &mut self.chains[usize::from(from.subnet.0)];
         let (ballot, is_own_block) = match message {
             PeerMessage::HeaderShare(share) if conduct.computes_truly => return self.executed(share.header),
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 chain.learn_skip_block(vote.ballot);
                 (vote.ballot, false)
             }
-            PeerMessage::Consensus(Message::Proposal(proposal)) if proposal.block.maker == from.index => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) if proposal.block.maker == from.index => {
                 let ballot = proposal.vote().ballot;
                 chain.blocks.insert(ballot.block, proposal.block.clone());
                 (ballot, true)
@@ -164,10 +164,10 @@ impl Observer {
     ) -> Option<(Ballot, &'a Block)> {
         let chain = &self.chains[usize::from(from.subnet.0)];
         let (ballot, block) = match message {
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 (vote.ballot, chain.blocks.get(&vote.ballot.block)?)
             }
-            PeerMessage::Consensus(Message::Proposal(proposal)) if proposal.block.maker == from.index => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) if proposal.block.maker == from.index => {
                 (proposal.vote().ballot, &proposal.block)
             }
             _ => return None,

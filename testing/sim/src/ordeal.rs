@@ -461,7 +461,7 @@ impl Ordeal {
 impl Losses {
     fn apply(&self, sending: &mut Sending) {
         match &sending.message {
-            PeerMessage::Consensus(Message::Vote(vote)) if Some(vote.ballot.step) == self.votes => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) if Some(vote.ballot.step) == self.votes => {
                 sending.to = NodeSet::EMPTY
             }
             PeerMessage::HeaderShare(_) if self.header_shares => sending.to = NodeSet::EMPTY,

@@ -151,7 +151,7 @@ impl Sim {
                 read += bytes.len();
                 cost += costs::of_message(bytes.len());
                 let input = Input::Peer(*from, decode(&bytes).expect("a node decodes what another encodes"));
-                if let Input::Peer(_, PeerMessage::Consensus(Message::Heartbeat(heartbeat))) = &input
+                if let Input::Peer(_, PeerMessage::Consensus(_, Message::Heartbeat(heartbeat))) = &input
                     && from.subnet == me.subnet
                 {
                     heard.insert(from.index);

@@ -69,8 +69,10 @@ impl Sim {
         let stand_in = (!setup.real_signatures).then_some(Failpoint::ForgeableSignatures);
         tess_failpoints::set_only(stand_in.into_iter().chain(setup.failpoint));
         let operator = SecretKey::from_seed([1; 32]);
-        let (network, identities) =
+        let (mut network, mut identities) =
             Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
+        network.subnets.iter_mut().for_each(|subnet| subnet.epoch = setup.epoch);
+        identities.iter_mut().for_each(|identity| identity.epoch = setup.epoch);
         let network = Arc::new(network);
         let verifier = Arc::new(Verifier::new(network.clone()).expect("dealt keys are valid"));
         let dispatcher = |subnet| Dispatcher::new(verifier.clone(), subnet);
@@ -258,7 +260,7 @@ impl Sim {
                 let (is_bulk, is_sender_unlimited) = (message.is_bulk(), !self.nodes[number].pays());
                 for index in to.iter() {
                     let peer = self.number(NodeId { subnet, index });
-                    if self.nodes[peer].is_deaf && matches!(message, PeerMessage::Consensus(_)) {
+                    if self.nodes[peer].is_deaf && matches!(message, PeerMessage::Consensus(..)) {
                         continue;
                     }
                     for peer in [Some(peer), self.nodes[peer].twin].into_iter().flatten() {

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use tess_crypto::{Hash, Signature};
 use tess_protocol::{
-    Batch, BatchId, Block, BlockHash, CertifiedSlice, Draw, FinalizedBlock, Header, Height, Identity,
-    NodeIndex, SignedCall, encode,
+    Batch, BatchId, Block, BlockHash, CertifiedSlice, Draw, Endorsement, Epoch, FinalizedBlock, Header,
+    Height, Identity, NodeIndex, SignedCall, encode,
 };
 
 /// How the records begin that hold a chain of notarized blocks, and a batch.
@@ -32,6 +32,15 @@ pub(super) struct OldLog<'a> {
 
 fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> io::Result<T> {
     T::deserialize(bytes)
+}
+
+/// Its endorsement names no epoch.
+fn take_slice(bytes: &mut &[u8]) -> io::Result<CertifiedSlice> {
+    let (header, signers, signatures, witness) = take(bytes)?;
+    Ok(CertifiedSlice {
+        endorsement: Endorsement { header, epoch: Epoch::FIRST, signers, signatures },
+        witness,
+    })
 }
 
 impl<'a> OldLog<'a> {
@@ -72,7 +81,7 @@ impl<'a> OldLog<'a> {
             calls.push(if length & HAS_PASS == 0 { call } else { call.with_pass(take(rest)?) });
         }
         let salt = take(rest)?;
-        let slices: Vec<CertifiedSlice> = take(rest)?;
+        let slices: Vec<_> = (0..take::<u32>(rest)?).map(|_| take_slice(rest)).collect::<io::Result<_>>()?;
         let mut batch = Batch::seal(salt, &calls, &slices, &take::<Vec<Draw>>(rest)?);
         let mut id = Hash::of(&bytes[..bytes.len() - rest.len()]);
         if self.version >= FIRST_WITH_AUTHORS {

@@ -87,6 +87,11 @@ fn a_block_of_another_version_is_not_backed() {
 }
 
 #[test]
+fn a_block_of_another_epoch_is_not_backed() {
+    assert!(!backs_after(|block, _| block.epoch.0 += 1, Stage::new()));
+}
+
+#[test]
 fn a_block_must_follow_its_parent_in_time_and_opinions() {
     assert!(backs_after(|_, _| {}, Stage::new()));
     assert!(!backs_after(|block, parent| block.time = parent.time, Stage::new()));

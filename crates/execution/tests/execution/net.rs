@@ -12,6 +12,7 @@ use probe::{Message, Op, Record, script};
 use tess_crypto::{Hash, SecretKey};
 use tess_execution::{Executed, Executor, Summary};
 use tess_hostile::Attack;
+use tess_protocol::Epoch;
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::BLOCK_GAS_MAX;
@@ -308,7 +309,8 @@ impl Net {
         let (witness, end) = tess_routing::pack(&mut host.state, height, SubnetId(to), from_slice).unwrap();
         let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
         let header = Header { subnet: SubnetId(source), height, time, block, root };
-        let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
+        let endorsement =
+            Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
         let parcel = CertifiedSlice { endorsement, witness: witness.into() };
         let span = tess_routing::inspect(&parcel, SubnetId(to)).unwrap();
         assert!(end == from_slice || (span.slices.start <= from_slice && span.slices.end == end), "{span:?}");

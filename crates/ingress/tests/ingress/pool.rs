@@ -9,7 +9,7 @@ use tess_ingress::{Availability, Pool};
 use tess_peers::Peers;
 use tess_protocol::limits::BLOCK_BYTES_MAX;
 use tess_protocol::{
-    Addresses, Batch, BatchId, Block, CertifiedSlice, Draw, Endorsement, Height, Identity, Network,
+    Addresses, Batch, BatchId, Block, CertifiedSlice, Draw, Endorsement, Epoch, Height, Identity, Network,
     NodeIndex, NodeSet, Payload, SignedCall, Time, decode, encode,
 };
 
@@ -324,7 +324,8 @@ fn a_forgers_batches_are_not_named_for_a_while() {
 fn a_batch_of_many_parcels_or_draws_is_refused_before_any_is_checked() {
     let signature = tess_crypto::threshold::Signature([0; 48]);
     let header = decode(&[0; 82]).unwrap();
-    let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
+    let endorsement =
+        Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
     let parcel = CertifiedSlice { endorsement, witness: Default::default() };
     let is_read = |parcels, draws| {
         let draws = vec![Draw { height: Height(1), signature }; draws];
@@ -371,4 +372,23 @@ fn the_stream_batch_of_a_block_that_lost_does_not_hold_up_its_makers_calls() {
     pool.add_own(START, calls.clone());
 
     assert_eq!(pool.own_backlog(), calls.size());
+}
+
+#[test]
+fn a_batch_of_another_epoch_is_dropped_spoils_a_block_and_cannot_be_relabelled() {
+    let ((mut pool, peers), (network, keys)) = (node(), dealt());
+    let batch = Arc::new(Batch::clone(&batch_of(0)).signed_with(Epoch(3), LIAR, &keys[1].link));
+    let block = block_of(&[batch.id()]);
+
+    pool.add(START, LIAR, batch.clone());
+    assert_eq!(pool.check(START, &block, NodeSet::EMPTY), Availability::Pending);
+    pool.served(START, MAKER, vec![batch.clone()], &peers);
+    assert_eq!(pool.check(START, &block, NodeSet::EMPTY), Availability::Invalid);
+
+    // The signature ends a batch.
+    let (genuine, other) = (encode(&signed(LIAR, 0, batch.calls())), encode(&batch));
+    let relabelled: Batch =
+        decode(&[&genuine[..genuine.len() - 64], &other[other.len() - 64..]].concat()).unwrap();
+    assert_eq!((relabelled.epoch(), relabelled.author()), (Epoch::FIRST, Some(LIAR)));
+    assert_eq!([&relabelled, &*batch].map(|it| it.proven_author(&network.subnets[0])), [None; 2]);
 }

@@ -18,7 +18,7 @@ impl Replica {
             && match message {
                 PeerMessage::Stream(message) => matches!(message, StreamMessage::Slice(_)),
                 _ if from.subnet != self.me.subnet => false,
-                PeerMessage::Consensus(message) => self.consensus.is_routine(message),
+                PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
                 PeerMessage::Acknowledge(_) => true,
                 PeerMessage::Attest(_) => self.ledger.executed_height() == self.consensus.finalized(),
@@ -55,8 +55,11 @@ impl Replica {
         {
             return self.tallies.add("tess_peer_messages_over_budget_total", 1);
         }
+        if message.epoch().is_some_and(|epoch| epoch != self.consensus.epoch()) {
+            return;
+        }
         match message {
-            PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
+            PeerMessage::Consensus(_, message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tess_crypto::{Hash, SecretKey};
 use tess_disk::MemoryDisk;
 use tess_protocol::{
-    Addresses, BatchId, BlockHash, CertifiedSlice, Endorsement, Header, Height, Network, NodeId, NodeIndex,
-    NodeSet, SubnetId, Time,
+    Addresses, BatchId, BlockHash, CertifiedSlice, Endorsement, Epoch, Header, Height, Network, NodeId,
+    NodeIndex, NodeSet, SubnetId, Time,
 };
 use tess_replica::{Config, Core, Input, LinkWork, PeerMessage, Replica, StreamMessage, StreamRequest};
 
@@ -34,7 +34,8 @@ pub(crate) fn replica() -> Replica {
 fn large_slice() -> PeerMessage {
     let (block, root) = (BlockHash::default(), Hash::default());
     let header = Header { subnet: PARTNER.subnet, height: Height(1), time: START, block, root };
-    let endorsement = Endorsement { header, signers: NodeSet::EMPTY, signatures: Vec::new() };
+    let endorsement =
+        Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
     PeerMessage::Stream(StreamMessage::Slice(CertifiedSlice {
         endorsement,
         witness: vec![0; 250_000].into(),

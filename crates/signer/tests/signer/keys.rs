@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tess_crypto::threshold::Shares;
 use tess_crypto::{Hash, SecretKey};
-use tess_protocol::{Addresses, Block, Header, Height, Identity, Network, NodeIndex, SubnetId, Time};
+use tess_protocol::{Addresses, Block, Epoch, Header, Height, Identity, Network, NodeIndex, SubnetId, Time};
 use tess_signer::{Ballot, Finalized, Mark, Proof, Quorum, Signer};
 
 const NONCE: Time = Time(7);
@@ -18,8 +18,14 @@ struct Subnet {
 
 impl Subnet {
     fn starting() -> Self {
+        Self::starting_in(Epoch::FIRST)
+    }
+
+    fn starting_in(epoch: Epoch) -> Self {
         let operator = SecretKey::from_seed([1; 32]).public();
-        let (network, identities) = Network::deal([2; 32], operator, 1, 4, |_| Addresses::default());
+        let (mut network, mut identities) = Network::deal([2; 32], operator, 1, 4, |_| Addresses::default());
+        network.subnets[0].epoch = epoch;
+        identities.iter_mut().for_each(|identity| identity.epoch = epoch);
         let network = Arc::new(network);
         Self { signer: Signer::new(network.clone(), &identities[0], None, NONCE), network, identities }
     }
@@ -201,4 +207,25 @@ fn a_final_block_raises_the_round_of_the_start_only_if_it_was_known_before_the_r
         assert_eq!(subnet.signer.is_repaired(), !is_from_log);
         assert_eq!(subnet.signs_header(&second, 1, proof), !is_from_log);
     }
+}
+
+#[test]
+fn reports_votes_and_blocks_of_another_epoch_do_not_count_though_the_keys_are_the_same() {
+    let (old, mut new) = (Subnet::starting(), Subnet::starting_in(Epoch(3)));
+    for peer in &old.identities[1..] {
+        let report = Signer::new(old.network.clone(), peer, None, Time(0)).report(NodeIndex(0), NONCE);
+        new.signer.hear(peer.node.index, report);
+    }
+    assert!(!new.signer.try_start(Height(1)));
+    (1..=2).for_each(|peer| new.report(peer, peer, NodeIndex(0), NONCE));
+    assert!(new.signer.try_start(Height(1)));
+
+    let (block, genesis) = (Block { epoch: Epoch(3), ..first_block() }, Finalized::genesis().notarized());
+    assert!(new.signer.vote_to_notarize(&first_block(), genesis).is_none());
+    assert!(new.signer.vote_to_notarize(&block, genesis).is_some());
+
+    let ballot = Ballot::finalize(block.height, block.hash());
+    assert!(new.prove(ballot, &[1, 2, 3]).is_some());
+    new.identities[3].epoch = Epoch::FIRST;
+    assert!(new.prove(ballot, &[1, 2, 3]).is_none());
 }

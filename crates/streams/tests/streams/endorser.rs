@@ -1,6 +1,8 @@
 //! Rule E1.
 
-use tess_protocol::{CertifiedSlice, Endorsement, Header, NodeIndex};
+use std::sync::Arc;
+
+use tess_protocol::{CertifiedSlice, Endorsement, Epoch, Header, NodeIndex};
 use tess_streams::{Endorser, verify};
 
 use crate::fixture::*;
@@ -96,4 +98,17 @@ fn heights_count_as_lag_until_a_later_one_is_endorsed() {
 
     assert_eq!(endorser.poll().unwrap().endorsement.header, headers[6]);
     assert_eq!(endorser.unendorsed_heights(), 3);
+}
+
+#[test]
+fn an_endorsement_of_another_epoch_is_not_believed_under_either_label() {
+    let mut source = SourceSubnet::new();
+    source.append(1, 10);
+    let old = source.endorsement_by(0..9);
+    Arc::make_mut(&mut source.network).subnets[0].epoch = Epoch(3);
+    let new = source.endorsement_by(0..9);
+
+    assert!(!is_believed(&mut source, old.clone()));
+    assert!(!is_believed(&mut source, Endorsement { epoch: Epoch(3), ..old }));
+    assert!(is_believed(&mut source, new));
 }

@@ -58,14 +58,20 @@ impl SourceSubnet {
     }
 
     pub(crate) fn signature(&self, signer: u8, header: Header) -> Signature {
-        self.identities[usize::from(signer)]
-            .voting
-            .sign(Endorsement::NAMESPACE, &header.message(self.network.id))
+        self.identities[usize::from(signer)].voting.sign(
+            Endorsement::NAMESPACE,
+            &Endorsement::message(self.network.id, self.network.subnets[0].epoch, &header),
+        )
     }
 
     pub(crate) fn endorsement_by(&self, signers: impl Iterator<Item = u8> + Clone) -> Endorsement {
         let signatures = signers.clone().map(|signer| self.signature(signer, self.header)).collect();
-        Endorsement { header: self.header, signers: signers.map(NodeIndex).collect(), signatures }
+        Endorsement {
+            header: self.header,
+            epoch: self.network.subnets[0].epoch,
+            signers: signers.map(NodeIndex).collect(),
+            signatures,
+        }
     }
 
     pub(crate) fn endorsed(&self) -> EndorsedState {

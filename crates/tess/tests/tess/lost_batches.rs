@@ -11,7 +11,7 @@ use tess_disk::Disk;
 use tess_node::{Build, Config, Opened, Orders};
 use tess_protocol::api::Status;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, Block, Height, Identity, NodeId, Payload, Time};
+use tess_protocol::{Batch, Block, Epoch, Height, Identity, NodeId, Payload, Time};
 use tess_replica::{Core, Effect, Input, PeerMessage, Proofs, Replica};
 use tokio::time::timeout;
 
@@ -40,10 +40,10 @@ impl Liar {
     fn in_place_of(&mut self, message: PeerMessage) -> Vec<PeerMessage> {
         let propose = |block: Block, batches| {
             let block = Block { payload: Payload { batches, gas: BLOCK_GAS_MAX }, ..block };
-            PeerMessage::Consensus(Message::Proposal(Proposal::sign(block, &self.key)))
+            PeerMessage::Consensus(Epoch::FIRST, Message::Proposal(Proposal::sign(block, &self.key)))
         };
         match (message, self.bait.clone()) {
-            (PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })), bait)
+            (PeerMessage::Consensus(_, Message::Proposal(Proposal { block, .. })), bait)
                 if block.maker == self.key.node.index =>
             {
                 match bait {
@@ -53,7 +53,10 @@ impl Liar {
                         let vote = Ballot::confirm(height, block.parent).sign(&self.key);
                         self.attempts.fetch_add(1, Ordering::Relaxed);
                         self.bait = Some((block.height, Arc::new(Batch::seal(0, &[], &[], &[]))));
-                        vec![PeerMessage::Consensus(Message::Vote(vote)), propose(block, vec![served.id()])]
+                        vec![
+                            PeerMessage::Consensus(Epoch::FIRST, Message::Vote(vote)),
+                            propose(block, vec![served.id()]),
+                        ]
                     }
                     _ => {
                         let [served, withheld] =
@@ -65,11 +68,11 @@ impl Liar {
                 }
             }
             // Its replica has made a rival, and will not vote to finalize. That leaves only the vote to confirm missing.
-            (PeerMessage::Consensus(Message::Vote(vote)), Some((height, _)))
+            (PeerMessage::Consensus(_, Message::Vote(vote)), Some((height, _)))
                 if (vote.ballot.step, vote.ballot.height) == (Step::Notarize, height) =>
             {
                 let votes = [vote, Ballot::finalize(height, vote.ballot.block).sign(&self.key)];
-                votes.map(|vote| PeerMessage::Consensus(Message::Vote(vote))).into()
+                votes.map(|vote| PeerMessage::Consensus(Epoch::FIRST, Message::Vote(vote))).into()
             }
             (PeerMessage::LacksBatches(ids), Some((_, served))) if ids.contains(&served.id()) => {
                 vec![PeerMessage::Batches(vec![served])]

@@ -68,15 +68,17 @@ fn as_peer(bench: &mut Bench, input: &[u8]) -> Option<Input> {
     // The rest keep their bad signatures.
     if !input.iter().fold(0u8, |sum, byte| sum.wrapping_add(*byte)).is_multiple_of(8) {
         match &mut message {
-            PeerMessage::Consensus(Message::Vote(vote)) => *vote = vote.ballot.sign(liar),
-            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => *vote = vote.ballot.sign(liar),
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) => {
                 proposal.block.maker = liar.node.index;
                 *proposal = Proposal::sign(proposal.block.clone(), liar);
             }
             PeerMessage::HeaderShare(it) => {
                 let signed = it.header.message(liar.network);
                 it.share = liar.certifying.sign(&signed);
-                it.signature = liar.voting.sign(Endorsement::NAMESPACE, &signed);
+                it.signature = liar
+                    .voting
+                    .sign(Endorsement::NAMESPACE, &Endorsement::message(liar.network, it.epoch, &it.header));
             }
             PeerMessage::DrawShare(height, share) => {
                 *share = liar.certifying.sign(&Draw::message(liar.network, SubnetId(0), *height));

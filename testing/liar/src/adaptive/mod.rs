@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tess_consensus::{Heartbeat, Message};
 use tess_protocol::api::{Request, Status};
-use tess_protocol::{Height, Identity, NodeIndex, NodeSet, Time};
+use tess_protocol::{Epoch, Height, Identity, NodeIndex, NodeSet, Time};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use self::batches::Spreader;
@@ -69,10 +69,10 @@ impl Adaptive {
                 self.maker.serve(member, from, wanted);
                 return false;
             }
-            PeerMessage::Consensus(Message::Chain(chain)) => {
+            PeerMessage::Consensus(_, Message::Chain(chain)) => {
                 chain.blocks.iter().for_each(|block| _ = self.maker.note(block))
             }
-            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) => {
                 self.spreader.on_block(member, &proposal.block);
                 return self.maker.on_proposal(member, proposal);
             }
@@ -103,14 +103,14 @@ impl Tamper for Adaptive {
         let Some(effect) = self.streams.output(&self.member, effect) else { return };
         match effect {
             Effect::Send { subnet, mut to, mut message } if subnet == self.member.subnet() => {
-                if let PeerMessage::Consensus(message) = &mut message {
+                if let PeerMessage::Consensus(_, message) = &mut message {
                     let original = message.clone();
                     self.maker.rewrite(&mut self.member, message);
                     if let Message::Heartbeat(heartbeat) = message {
                         falsify(&mut self.member, heartbeat);
                     }
                     if *message != original && !matches!(original, Message::Heartbeat(_)) {
-                        self.member.disclose(PeerMessage::Consensus(original));
+                        self.member.disclose(PeerMessage::Consensus(Epoch::FIRST, original));
                     }
                     to = self.maker.equivocate(&mut self.member, to, message);
                 }

@@ -46,14 +46,14 @@ impl Member {
 
 fn kind_of(message: &PeerMessage) -> Kind {
     match message {
-        PeerMessage::Consensus(Message::Proposal(_)) => Kind::Proposal,
-        PeerMessage::Consensus(Message::Vote(vote)) => match vote.ballot.step {
+        PeerMessage::Consensus(_, Message::Proposal(_)) => Kind::Proposal,
+        PeerMessage::Consensus(_, Message::Vote(vote)) => match vote.ballot.step {
             Step::Notarize => Kind::NotarizeVote,
             Step::Finalize | Step::Confirm => Kind::FinalizeVote,
         },
-        PeerMessage::Consensus(Message::BeaconShare(..) | Message::Beacon(..)) => Kind::Beacon,
-        PeerMessage::Consensus(Message::Heartbeat(_)) => Kind::Heartbeat,
-        PeerMessage::Consensus(_) => Kind::Sync,
+        PeerMessage::Consensus(_, Message::BeaconShare(..) | Message::Beacon(..)) => Kind::Beacon,
+        PeerMessage::Consensus(_, Message::Heartbeat(_)) => Kind::Heartbeat,
+        PeerMessage::Consensus(..) => Kind::Sync,
         PeerMessage::Batch(_) | PeerMessage::Batches(_) | PeerMessage::LacksBatches(_) => Kind::Batch,
         PeerMessage::Acknowledge(_) => Kind::Acknowledgement,
         PeerMessage::Attest(_) => Kind::Attestation,

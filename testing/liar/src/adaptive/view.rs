@@ -32,7 +32,7 @@ pub(super) struct View {
 impl View {
     pub(super) fn learn(&mut self, from: NodeIndex, message: &PeerMessage) {
         match message {
-            PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.step == Step::Notarize => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Notarize => {
                 if vote.ballot.height > self.height {
                     (self.height, self.voters) = (vote.ballot.height, NodeSet::EMPTY);
                 }

@@ -9,7 +9,7 @@ use tess_consensus::{Ask, Ballot, Chain, Message, Position, Proposal, Quorum, St
 use tess_crypto::{Hash, Signature};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{
-    Batch, BatchId, Block, BlockHash, Certificate, Endorsement, Height, Identity, NodeIndex, NodeSet,
+    Batch, BatchId, Block, BlockHash, Certificate, Endorsement, Epoch, Height, Identity, NodeIndex, NodeSet,
     Opinion, SignedCall, Time, decode, encode,
 };
 use tess_replica::{HeaderShare, PeerMessage};
@@ -52,12 +52,12 @@ pub(super) struct Memory {
 impl Memory {
     pub(super) fn note(&mut self, from: NodeIndex, message: &PeerMessage) {
         match message {
-            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal)) => {
                 let vote = proposal.vote();
                 self.note_vote(proposal.block.maker, vote.ballot, vote.signature);
                 self.note_block(vote.ballot.block, &proposal.block);
             }
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 self.note_vote(from, vote.ballot, vote.signature);
                 if self.block(vote.ballot.block).is_none() {
                     let parents = self.blocks.iter().filter(|(_, it)| it.height.next() == vote.ballot.height);
@@ -139,7 +139,7 @@ impl Forger {
     ) -> Option<Vec<(usize, PeerMessage)>> {
         let key = self.keys[liar].clone();
         let from_all = |ballot: Ballot, keys: &[Identity]| {
-            let vote = |key| PeerMessage::Consensus(Message::Vote(ballot.sign(key)));
+            let vote = |key| PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(key)));
             Some(keys.iter().map(vote).enumerate().collect())
         };
         let message = match what {
@@ -156,11 +156,11 @@ impl Forger {
                     ..parent.skip_block()
                 };
                 self.mutate_block(rng, &key, &mut block);
-                PeerMessage::Consensus(Message::Proposal(Proposal::sign(block, &key)))
+                PeerMessage::Consensus(Epoch::FIRST, Message::Proposal(Proposal::sign(block, &key)))
             }
             Invention::Second => match seen {
-                PeerMessage::Consensus(Message::Vote(vote)) => return from_all(vote.ballot, &self.keys),
-                PeerMessage::Consensus(Message::Proposal(it)) => {
+                PeerMessage::Consensus(_, Message::Vote(vote)) => return from_all(vote.ballot, &self.keys),
+                PeerMessage::Consensus(_, Message::Proposal(it)) => {
                     return from_all(it.vote().ballot, &self.keys);
                 }
                 _ => return None,
@@ -176,7 +176,7 @@ impl Forger {
                 blocks.reverse();
                 let quorum =
                     Quorum { ballot, signatures: signatures.into_iter().take(self.quorum).collect() };
-                PeerMessage::Consensus(Message::Chain(Chain { blocks, quorum }))
+                PeerMessage::Consensus(Epoch::FIRST, Message::Chain(Chain { blocks, quorum }))
             }
             Invention::Batch => {
                 let old = recent(rng, &self.memory.batches).cloned().filter(|_| rng.bool());
@@ -216,12 +216,15 @@ impl Forger {
                             (Height::GENESIS, self.any_ballot(rng)?);
                         let position =
                             Position { forgotten, finalized: nudge(rng, height), notarized: height, tip };
-                        PeerMessage::Consensus(Message::Ask(Ask {
-                            position,
-                            wants_chain: true,
-                            received: Default::default(),
-                            nonce: None,
-                        }))
+                        PeerMessage::Consensus(
+                            Epoch::FIRST,
+                            Message::Ask(Ask {
+                                position,
+                                wants_chain: true,
+                                received: Default::default(),
+                                nonce: None,
+                            }),
+                        )
                     }
                 }
             }
@@ -232,19 +235,21 @@ impl Forger {
     pub(super) fn mutate(&mut self, rng: &mut Rng, liar: usize, message: &mut PeerMessage) {
         let key = self.keys[liar].clone();
         match message {
-            PeerMessage::Consensus(Message::Proposal(proposal)) if proposal.block.maker == key.node.index => {
+            PeerMessage::Consensus(_, Message::Proposal(proposal))
+                if proposal.block.maker == key.node.index =>
+            {
                 let mut block = proposal.block.clone();
                 self.mutate_block(rng, &key, &mut block);
                 *proposal = Proposal::sign(block, &key);
             }
-            PeerMessage::Consensus(Message::Proposal(_)) => {}
+            PeerMessage::Consensus(_, Message::Proposal(_)) => {}
             _ if rng.u8(0..8) == 0 => {
                 let mut bytes = encode(message);
                 let place = rng.usize(..bytes.len());
                 bytes[place] ^= 1 << rng.u8(0..8);
                 decode(&bytes).into_iter().for_each(|flipped| *message = flipped);
             }
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 let Ballot { height, block, .. } = vote.ballot;
                 let ballot = match rng.u8(0..4) {
                     0 => Ballot::finalize(height, block),
@@ -253,16 +258,16 @@ impl Forger {
                 };
                 *vote = ballot.sign(&key);
             }
-            PeerMessage::Consensus(Message::Chain(Chain { blocks, quorum })) => match rng.u8(0..5) {
+            PeerMessage::Consensus(_, Message::Chain(Chain { blocks, quorum })) => match rng.u8(0..5) {
                 0 => thin(rng, blocks),
                 1 => blocks.insert(0, self.any_block(rng).unwrap_or_default()),
                 2 => blocks.extend(self.any_block(rng)),
                 3 => quorum.ballot.step = pick(rng, &[Step::Notarize, Step::Finalize, Step::Confirm]),
                 _ => thin(rng, &mut quorum.signatures),
             },
-            PeerMessage::Consensus(Message::Ask(Ask { position, .. })) => nudge_position(rng, position),
-            PeerMessage::Consensus(Message::Report(report)) => nudge_position(rng, &mut report.position),
-            PeerMessage::Consensus(Message::Heartbeat(heartbeat)) => match rng.u8(0..5) {
+            PeerMessage::Consensus(_, Message::Ask(Ask { position, .. })) => nudge_position(rng, position),
+            PeerMessage::Consensus(_, Message::Report(report)) => nudge_position(rng, &mut report.position),
+            PeerMessage::Consensus(_, Message::Heartbeat(heartbeat)) => match rng.u8(0..5) {
                 0 => heartbeat.sent = shift(rng, heartbeat.sent),
                 1 => heartbeat.wall = shift(rng, heartbeat.wall),
                 2 => {
@@ -281,13 +286,15 @@ impl Forger {
                 thin(rng, ids);
                 ids.extend(self.any_batch(rng));
             }
-            PeerMessage::HeaderShare(HeaderShare { header, share, signature }) => {
+            PeerMessage::HeaderShare(HeaderShare { epoch, header, share, signature }) => {
                 match rng.u8(0..3) {
                     0 => header.root = Hash::default(),
                     _ => header.height = nudge(rng, header.height),
                 }
                 let signed = header.message(key.network);
-                *signature = key.voting.sign(Endorsement::NAMESPACE, &signed);
+                *signature = key
+                    .voting
+                    .sign(Endorsement::NAMESPACE, &Endorsement::message(key.network, *epoch, header));
                 if rng.bool() {
                     *share = key.certifying.sign(&signed);
                 }
@@ -356,7 +363,7 @@ impl Forger {
         };
         let batch = Arc::new(match rng.u8(0..8) {
             0..3 => batch,
-            3 => batch.signed_with(NodeIndex(rng.u8(..self.nodes as u8)), &key.link),
+            3 => batch.signed_with(Epoch::FIRST, NodeIndex(rng.u8(..self.nodes as u8)), &key.link),
             _ => batch.signed_by(key),
         });
         let share = pick(rng, &[0.0, 0.5, 1.0, 1.0]);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tess_consensus::Message;
 use tess_failpoints::probe;
-use tess_protocol::{Height, NodeIndex, NodeSet, SubnetId, Time, encode};
+use tess_protocol::{Epoch, Height, NodeIndex, NodeSet, SubnetId, Time, encode};
 use tess_replica::PeerMessage;
 
 use self::forgery::Forger;
@@ -155,10 +155,13 @@ impl Adversary {
         if self.liars.contains(&from) {
             // The observer must count every vote that a liar signs, wherever it is hidden.
             match &mut message {
-                PeerMessage::Consensus(Message::Proposal(proposal)) => self.forger.show(proposal),
-                PeerMessage::Consensus(Message::Chain(chain)) => {
+                PeerMessage::Consensus(_, Message::Proposal(proposal)) => self.forger.show(proposal),
+                PeerMessage::Consensus(_, Message::Chain(chain)) => {
                     for key in &self.forger.keys {
-                        let vote = PeerMessage::Consensus(Message::Vote(chain.quorum.ballot.sign(key)));
+                        let vote = PeerMessage::Consensus(
+                            Epoch::FIRST,
+                            Message::Vote(chain.quorum.ballot.sign(key)),
+                        );
                         sim.observer.sent(sim.now, key.node, conduct, &vote);
                     }
                 }
@@ -176,7 +179,7 @@ impl Adversary {
         }
         self.forger.memory.note(sender.index, &message);
         let (kind, bytes) = (Kind::of(&message), Arc::new(encode(&message)));
-        let hears = |to: &&usize| !(sim.nodes[**to].is_deaf && matches!(message, PeerMessage::Consensus(_)));
+        let hears = |to: &&usize| !(sim.nodes[**to].is_deaf && matches!(message, PeerMessage::Consensus(..)));
         machines.iter().filter(hears).for_each(|to| self.carry(sim.now, from, *to, kind, bytes.clone()));
     }
 

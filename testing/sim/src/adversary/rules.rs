@@ -37,7 +37,7 @@ const KINDS: [Kind; 20] = {
 impl Kind {
     pub(super) fn of(message: &PeerMessage) -> Self {
         match message {
-            PeerMessage::Consensus(message) => match message {
+            PeerMessage::Consensus(_, message) => match message {
                 Message::Proposal(_) => Self::Proposal,
                 Message::Vote(vote) if vote.ballot.step == Step::Notarize => Self::Notarize,
                 Message::Vote(_) => Self::Finalize,

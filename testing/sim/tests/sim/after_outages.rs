@@ -9,7 +9,7 @@ use std::time::Duration;
 use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_protocol::api::Phase;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, Block, BlockHash, Height, Identity, Payload, encode};
+use tess_protocol::{Batch, Block, BlockHash, Epoch, Height, Identity, Payload, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Sending, Setup, Sim};
 
@@ -36,10 +36,10 @@ fn skip_rounds(sim: &mut Sim, lies: bool, is_done: impl Fn(&Sim) -> bool) -> (Ve
     let heard = Rc::new(RefCell::new((BTreeMap::new(), BTreeMap::<Ballot, BTreeSet<usize>>::new())));
     let noted = heard.clone();
     sim.meddle(move |sending: &mut Sending| match &sending.message {
-        PeerMessage::Consensus(Message::Proposal(made)) => {
+        PeerMessage::Consensus(_, Message::Proposal(made)) => {
             noted.borrow_mut().0.insert(made.block.height, made.block.clone());
         }
-        PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.step == Step::Notarize => {
+        PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Notarize => {
             noted.borrow_mut().1.entry(vote.ballot).or_default().insert(sending.from);
         }
         _ => {}
@@ -67,7 +67,7 @@ fn tell_all(sim: &mut Sim, liar: &Identity, message: &PeerMessage) {
 }
 
 fn vote(sim: &mut Sim, liar: &Identity, ballot: Ballot) {
-    tell_all(sim, liar, &PeerMessage::Consensus(Message::Vote(ballot.sign(liar))));
+    tell_all(sim, liar, &PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(liar))));
 }
 
 /// When the ninth honest node is back, the liars say nothing more.
@@ -141,13 +141,20 @@ fn try_to_backdate_a_block(claims_for: Duration) {
     }
     let (maker, client, sent) = (&keys[usize::from(first_maker(&sim).0)], sim.new_client(), sim.now());
     let call = sim.sign(&client, cell, "add", &encode(&1u64));
-    let batch =
-        Batch::seal(0, std::slice::from_ref(&call), &[], &[]).signed_with(maker.node.index, &maker.link);
+    let batch = Batch::seal(0, std::slice::from_ref(&call), &[], &[]).signed_with(
+        Epoch::FIRST,
+        maker.node.index,
+        &maker.link,
+    );
     let payload = Payload { batches: vec![batch.id()], gas: BLOCK_GAS_MAX };
     let block = Block { maker: maker.node.index, time: sent - 7 * SECOND, payload, ..tip.skip_block() };
 
     tell_all(&mut sim, maker, &PeerMessage::Batch(batch.into()));
-    tell_all(&mut sim, maker, &PeerMessage::Consensus(Message::Proposal(Proposal::sign(block, maker))));
+    tell_all(
+        &mut sim,
+        maker,
+        &PeerMessage::Consensus(Epoch::FIRST, Message::Proposal(Proposal::sign(block, maker))),
+    );
     sim.start([12]);
 
     let ticket = sim.send(&client, call);
@@ -310,10 +317,10 @@ fn lie_about_lag(sim: &mut Sim, withholds: fn(&Message) -> bool) {
     sim.take_over(0);
     sim.meddle(move |sending| match &mut sending.message {
         _ if sending.from != 0 => {}
-        PeerMessage::Consensus(Message::Heartbeat(heartbeat)) => {
+        PeerMessage::Consensus(_, Message::Heartbeat(heartbeat)) => {
             (heartbeat.sync_ms, heartbeat.ready_at) = (60_000, Height::GENESIS)
         }
-        PeerMessage::Consensus(message) if withholds(message) => sending.to = Default::default(),
+        PeerMessage::Consensus(_, message) if withholds(message) => sending.to = Default::default(),
         _ => {}
     });
 }
@@ -345,7 +352,7 @@ fn longest_pause_beside_a_mute_liar(sim: &mut Sim) -> Duration {
     lie_about_lag(sim, |_| true);
     // A vote for a far height keeps a liar from ever counting as silent.
     let vote = Ballot::notarize(Height(1 << 40), BlockHash::default()).sign(&sim.take_over(0));
-    (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Consensus(Message::Vote(vote))));
+    (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Consensus(Epoch::FIRST, Message::Vote(vote))));
     (0..16).map(|_| time_to_finalize(sim, 1, 60 * SECOND).unwrap_or(60 * SECOND)).max().unwrap()
 }
 
@@ -367,8 +374,8 @@ fn lost_messages_leave_no_long_timers_beside_a_liar_that_claims_to_be_slow() {
     sim.run_for(3 * SECOND);
     sim.take_over(0);
     sim.meddle(|sending| match &mut sending.message {
-        PeerMessage::Consensus(Message::Heartbeat(it)) if sending.from == 0 => it.sync_ms = 60_000,
-        PeerMessage::Consensus(message) if tells_of_finality(message) => sending.to = Default::default(),
+        PeerMessage::Consensus(_, Message::Heartbeat(it)) if sending.from == 0 => it.sync_ms = 60_000,
+        PeerMessage::Consensus(_, message) if tells_of_finality(message) => sending.to = Default::default(),
         _ => {}
     });
     sim.run_for(30 * SECOND);

@@ -12,7 +12,7 @@ use tess_consensus::{Ballot, Message, Proposal};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, Height, NodeIndex, NodeSet, SignedCall, decode, encode};
+use tess_protocol::{Batch, Epoch, Height, NodeIndex, NodeSet, SignedCall, decode, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Sending, Setup, Sim};
 
@@ -130,12 +130,12 @@ fn a_liars_full_blocks_get_no_votes_while_execution_is_far_behind() {
     let (made, backed) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(false)));
     let (full, is_backed) = (made.clone(), backed.clone());
     sim.meddle(move |sending| match &mut sending.message {
-        PeerMessage::Consensus(Message::Proposal(proposal)) if proposal.block.maker == liar.node.index => {
+        PeerMessage::Consensus(_, Message::Proposal(proposal)) if proposal.block.maker == liar.node.index => {
             proposal.block.payload.gas = BLOCK_GAS_MAX;
             *proposal = Proposal::sign(proposal.block.clone(), &liar);
             full.borrow_mut().insert(proposal.block.hash());
         }
-        PeerMessage::Consensus(Message::Vote(vote)) if sending.from != 3 => {
+        PeerMessage::Consensus(_, Message::Vote(vote)) if sending.from != 3 => {
             is_backed.update(|so_far| so_far || full.borrow().contains(&vote.ballot.block));
         }
         _ => {}
@@ -166,7 +166,7 @@ fn a_liar_that_only_claims_to_keep_up_does_not_hide_that_execution_lags() {
     let seen = payloads.clone();
     sim.meddle(move |sending| {
         spoil(sending);
-        if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message
+        if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = &sending.message
             && [1, 2].contains(&proposal.block.maker.0)
         {
             seen.borrow_mut().push(proposal.block.payload.clone());
@@ -222,7 +222,7 @@ fn forged_call_runs_with(liars: usize) -> bool {
     let made = Rc::new(RefCell::new(Vec::new()));
     let seen = made.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = &sending.message {
             seen.borrow_mut().push(proposal.vote().ballot);
         }
     });
@@ -241,7 +241,11 @@ fn forged_call_runs_with(liars: usize) -> bool {
         });
         for ballot in ballots {
             for (liar, key) in keys.iter().enumerate() {
-                tell_everyone(&mut sim, liar, PeerMessage::Consensus(Message::Vote(ballot.sign(key))));
+                tell_everyone(
+                    &mut sim,
+                    liar,
+                    PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(key))),
+                );
             }
         }
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tess_consensus::{Heartbeat, Message};
-use tess_protocol::{Height, NodeIndex};
+use tess_protocol::{Epoch, Height, NodeIndex};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Setup, Sim, Weather};
 
@@ -48,7 +48,7 @@ fn pause_while_liars_mislead_makers(liars_vote: bool) -> Duration {
             sending.to = sending.to.without(NodeIndex(12));
             noted.0.borrow_mut().push_back((sending.at + 5 * SECOND, sending.from, sending.message.clone()));
         }
-        if let PeerMessage::Consensus(Message::Proposal(made)) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(made)) = &sending.message {
             noted.1.borrow_mut().extend(liars_vote.then(|| made.vote().ballot));
         }
     });
@@ -73,7 +73,7 @@ fn pause_while_liars_mislead_makers(liars_vote: bool) -> Duration {
             };
             let votes = ballots.iter().map(|ballot| Message::Vote(ballot.sign(&keys[liar])));
             for message in votes.chain([Message::Heartbeat(claim)]) {
-                sim.inject(liar, node, &PeerMessage::Consensus(message));
+                sim.inject(liar, node, &PeerMessage::Consensus(Epoch::FIRST, message));
             }
         }
         sim.run_for(200 * MS);

@@ -108,7 +108,7 @@ fn a_node_that_has_found_rot_casts_no_vote_until_it_is_mended() {
     let votes = Rc::new(Cell::new(0));
     let counted = votes.clone();
     sim.meddle(move |sending| match (sending.from, &sending.message) {
-        (0, PeerMessage::Consensus(Message::Vote(_))) => counted.update(|votes| votes + 1),
+        (0, PeerMessage::Consensus(_, Message::Vote(_))) => counted.update(|votes| votes + 1),
         (0, PeerMessage::FetchPiece(_)) => sending.to = NodeSet::EMPTY,
         _ => {}
     });
@@ -388,7 +388,7 @@ fn a_node_that_is_short_of_memory_offers_a_state_that_it_still_has() {
         add(&mut sim, cell, 1);
         sim.run_for(60 * SECOND);
         sim.meddle(|sending| {
-            if matches!(&sending.message, PeerMessage::Consensus(Message::Vote(it)) if it.ballot.step == Step::Finalize) {
+            if matches!(&sending.message, PeerMessage::Consensus(_, Message::Vote(it)) if it.ballot.step == Step::Finalize) {
                 sending.to = NodeSet::EMPTY;
             }
         });
@@ -412,7 +412,7 @@ fn a_node_that_is_short_of_memory_offers_a_state_that_it_still_has() {
 }
 
 fn lose_votes_to_finalize(sending: &mut Sending) {
-    if matches!(&sending.message, PeerMessage::Consensus(Message::Vote(it)) if it.ballot.step == Step::Finalize)
+    if matches!(&sending.message, PeerMessage::Consensus(_, Message::Vote(it)) if it.ballot.step == Step::Finalize)
     {
         sending.to = NodeSet::EMPTY;
     }

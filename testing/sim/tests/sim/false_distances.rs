@@ -15,7 +15,7 @@ use tess_crypto::{Hash, SecretKey, Signature};
 use tess_protocol::api::Status;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{
-    Addresses, Batch, Block, CellId, Height, Identity, Network, NodeIndex, Payload, Time, encode,
+    Addresses, Batch, Block, CellId, Epoch, Height, Identity, Network, NodeIndex, Payload, Time, encode,
 };
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Sending, Setup, Sim, Ticket};
@@ -38,7 +38,7 @@ struct Overheard {
 
 impl Overheard {
     fn note(&mut self, sending: &Sending) {
-        let (from, PeerMessage::Consensus(message)) = (sending.from, &sending.message) else { return };
+        let (from, PeerMessage::Consensus(_, message)) = (sending.from, &sending.message) else { return };
         let vote = match message {
             Message::Proposal(made) if usize::from(made.block.maker.0) == from => {
                 self.blocks.insert(made.vote().ballot, made.block.clone());
@@ -106,7 +106,7 @@ impl Attack {
     }
 
     fn tell(&mut self, liar: usize, node: usize, message: Message) {
-        self.sim.inject(liar, node, &PeerMessage::Consensus(message));
+        self.sim.inject(liar, node, &PeerMessage::Consensus(Epoch::FIRST, message));
     }
 
     /// Every liar tells these nodes that it is a round trip of `claimed` away. An estimate falls sooner than it rises.
@@ -445,7 +445,11 @@ fn liars_cannot_backdate_a_block_beside_a_node_that_is_five_seconds_away() {
     let (mut attack, maker, parent) = first_turn_beside_a_slow_node();
     let (key, client, sent) = (attack.keys[maker].clone(), attack.sim.new_client(), attack.sim.now());
     let call = attack.sim.sign(&client, attack.cell, "add", &encode(&1u64));
-    let batch = Batch::seal(0, std::slice::from_ref(&call), &[], &[]).signed_with(key.node.index, &key.link);
+    let batch = Batch::seal(0, std::slice::from_ref(&call), &[], &[]).signed_with(
+        Epoch::FIRST,
+        key.node.index,
+        &key.link,
+    );
     let payload = Payload { batches: vec![batch.id()], gas: BLOCK_GAS_MAX };
     let block = Block { maker: key.node.index, time: sent - 4 * SECOND, payload, ..parent.skip_block() };
     let (ballot, batch) = (Ballot::notarize(block.height, block.hash()), PeerMessage::Batch(batch.into()));
@@ -502,7 +506,11 @@ fn a_subnet_whose_blocks_all_come_late_answers_calls_beside_a_liar_that_hides_it
                 for node in 1..4 {
                     let stranger = sim.new_client();
                     let call = sim.sign(&stranger, cell, "add", &encode(&0u64));
-                    let batch = Batch::seal(0, &[call], &[], &[]).signed_with(key.node.index, &key.link);
+                    let batch = Batch::seal(0, &[call], &[], &[]).signed_with(
+                        Epoch::FIRST,
+                        key.node.index,
+                        &key.link,
+                    );
                     sim.inject(0, node, &PeerMessage::Batch(batch.into()));
                 }
                 sim.run_for(250 * MS);

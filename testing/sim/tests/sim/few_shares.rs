@@ -162,7 +162,7 @@ fn nor_does_it_vote_for_more() {
     let (mut sim, cell) = subnet(limited(4));
     let before = sim.metric(0, "tess_finalized_bytes_total");
     sim.meddle(|sending| match sending.message {
-        PeerMessage::Consensus(_) if sending.from == LIAR => sending.to = NodeSet::EMPTY,
+        PeerMessage::Consensus(..) if sending.from == LIAR => sending.to = NodeSet::EMPTY,
         _ => starve_wholly(sending),
     });
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Chain, Message, Proposal, Quorum};
 use tess_crypto::Signature;
-use tess_protocol::{Block, Height, Identity, NodeIndex, NodeSet, Verdict, encode};
+use tess_protocol::{Block, Epoch, Height, Identity, NodeIndex, NodeSet, Verdict, encode};
 use tess_replica::{HeaderShare, PeerMessage};
 use tess_sim::{Failpoint, Sending, Setup, Sim};
 
@@ -38,17 +38,17 @@ impl Network {
     fn meddle(&mut self, sending: &mut Sending) {
         let from = sending.from;
         match &sending.message {
-            PeerMessage::Consensus(Message::Proposal(made)) if usize::from(made.block.maker.0) == from => {
+            PeerMessage::Consensus(_, Message::Proposal(made)) if usize::from(made.block.maker.0) == from => {
                 self.votes.entry(made.vote().ballot).or_default().insert(from, made.signature);
                 self.proposals.push(made.clone());
             }
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 self.votes.entry(vote.ballot).or_default().insert(from, vote.signature);
                 sending.to = NodeSet::EMPTY;
             }
-            PeerMessage::Consensus(Message::Beacon(..) | Message::BeaconShare(..)) => return,
+            PeerMessage::Consensus(_, Message::Beacon(..) | Message::BeaconShare(..)) => return,
             PeerMessage::HeaderShare(share) => _ = self.shares.insert((from, share.header.height), *share),
-            PeerMessage::Consensus(_) | PeerMessage::Batch(_) | PeerMessage::Certificate(_) => {}
+            PeerMessage::Consensus(..) | PeerMessage::Batch(_) | PeerMessage::Certificate(_) => {}
             PeerMessage::FetchSnapshots if from != X => {}
             _ => return,
         }
@@ -73,7 +73,9 @@ impl Story {
     }
 
     fn tell(&mut self, from: usize, to: &[usize], message: Message) {
-        to.iter().for_each(|node| self.sim.inject(from, *node, &PeerMessage::Consensus(message.clone())));
+        to.iter().for_each(|node| {
+            self.sim.inject(from, *node, &PeerMessage::Consensus(Epoch::FIRST, message.clone()))
+        });
     }
 
     /// Waits for the block that these nodes make by themselves and all vote for.

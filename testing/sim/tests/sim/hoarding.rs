@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal, Step, UNFINALIZED_PAYLOADS_MAX};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
-use tess_protocol::{Batch, BatchId, Block, BlockHash, CellId, Payload};
+use tess_protocol::{Batch, BatchId, Block, BlockHash, CellId, Epoch, Payload};
 use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim};
 
@@ -41,10 +41,10 @@ fn most_held(are_two_down: bool, minutes: u32, restarts: bool) -> u64 {
     sim.meddle(move |sending| {
         let (mut heard, from) = (overheard.borrow_mut(), sending.from);
         match &sending.message {
-            PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) => {
+            PeerMessage::Consensus(_, Message::Proposal(Proposal { block, .. })) => {
                 heard.blocks.insert(block.hash(), block.clone());
             }
-            PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.step == Step::Notarize => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Notarize => {
                 heard.ballots.push(vote.ballot)
             }
             PeerMessage::FetchBatches(ids) if VICTIMS.contains(&from) => {
@@ -79,7 +79,8 @@ fn most_held(are_two_down: bool, minutes: u32, restarts: bool) -> u64 {
                 let mut block = Block { maker, time: sim.now(), payload, ..parent.skip_block() };
                 block.opinions.retain(|it| it.maker != maker && parent.height.above(it.height) < 4 * 13);
                 batches = full.into_iter().map(|batch| (batch.id(), batch)).collect();
-                let proposal = PeerMessage::Consensus(Message::Proposal(Proposal::sign(block, key)));
+                let proposal =
+                    PeerMessage::Consensus(Epoch::FIRST, Message::Proposal(Proposal::sign(block, key)));
                 VICTIMS.iter().for_each(|victim| sim.inject(maker.0.into(), *victim, &proposal));
             }
             for (liar, victim, ids) in std::mem::take(&mut heard.fetches) {
@@ -98,7 +99,7 @@ fn most_held(are_two_down: bool, minutes: u32, restarts: bool) -> u64 {
                 };
                 if block.payload.is_empty() {
                     for (liar, key) in keys.iter().enumerate() {
-                        let vote = PeerMessage::Consensus(Message::Vote(ballot.sign(key)));
+                        let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(key)));
                         (LIARS..13).for_each(|to| sim.inject(liar, to, &vote));
                     }
                 }

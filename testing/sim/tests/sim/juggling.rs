@@ -15,7 +15,8 @@ use probe::Op;
 use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{
-    Batch, BatchId, Block, BlockHash, CellId, Identity, NodeIndex, NodeSet, Payload, SignedCall, Time, encode,
+    Batch, BatchId, Block, BlockHash, CellId, Epoch, Identity, NodeIndex, NodeSet, Payload, SignedCall, Time,
+    encode,
 };
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Setup, Sim, Ticket};
@@ -93,7 +94,11 @@ impl Jugglers {
         let batch = Batch::seal(self.rng.u64(..), &calls, &[], &[]);
         let batch = Arc::new(match self.rng.u8(0..8) {
             0 | 1 => batch,
-            2 => batch.signed_with(NodeIndex(self.rng.u8(..self.nodes as u8 + 1)), &self.keys[liar].link),
+            2 => batch.signed_with(
+                Epoch::FIRST,
+                NodeIndex(self.rng.u8(..self.nodes as u8 + 1)),
+                &self.keys[liar].link,
+            ),
             _ => batch.signed_by(&self.keys[liar]),
         });
         let id = batch.id();
@@ -147,8 +152,10 @@ impl Jugglers {
                 self.blocks.insert(block.hash(), block.clone());
                 let ballot = Ballot::notarize(block.height, block.hash());
                 self.voters.entry(ballot).or_default();
-                let proposal =
-                    PeerMessage::Consensus(Message::Proposal(Proposal::sign(block, &self.keys[liar])));
+                let proposal = PeerMessage::Consensus(
+                    Epoch::FIRST,
+                    Message::Proposal(Proposal::sign(block, &self.keys[liar])),
+                );
                 let at = sim.now() + MILLISECOND * [0, 0, 10, 20, 40, 60][self.rng.usize(..6)];
                 let percent = [100, 100, 100, 60][self.rng.usize(..4)];
                 self.send(at, liar, percent, &proposal);
@@ -159,7 +166,7 @@ impl Jugglers {
     fn vote(&mut self, now: Time, ballot: Ballot) {
         for liar in 0..self.keys.len() {
             if self.chance(self.votes) {
-                let vote = PeerMessage::Consensus(Message::Vote(ballot.sign(&self.keys[liar])));
+                let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(&self.keys[liar])));
                 let at = now + MILLISECOND * [0, 0, 0, 10, 30, 60, 200][self.rng.usize(..7)];
                 let percent = [100, 100, 50][self.rng.usize(..3)];
                 self.send(at, liar, percent, &vote);
@@ -309,7 +316,7 @@ fn play(seed: u64) {
     sim.meddle(move |sending| {
         let (mut heard, from) = (overheard.borrow_mut(), sending.from);
         match &sending.message {
-            PeerMessage::Consensus(Message::Vote(_) | Message::Proposal(_))
+            PeerMessage::Consensus(_, Message::Vote(_) | Message::Proposal(_))
             | PeerMessage::Batches(_)
             | PeerMessage::LacksBatches(_)
                 if from < liars =>
@@ -317,8 +324,8 @@ fn play(seed: u64) {
                 sending.to = NodeSet::EMPTY
             }
             _ if from < liars || from >= nodes => {}
-            PeerMessage::Consensus(Message::Vote(vote)) => heard.votes.push((from, vote.ballot)),
-            PeerMessage::Consensus(Message::Proposal(made)) if usize::from(made.block.maker.0) == from => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => heard.votes.push((from, vote.ballot)),
+            PeerMessage::Consensus(_, Message::Proposal(made)) if usize::from(made.block.maker.0) == from => {
                 heard.blocks.push(made.block.clone());
                 heard.votes.push((from, made.vote().ballot));
             }

@@ -141,8 +141,8 @@ fn count_votes(sim: &mut Sim, node: usize) -> Rc<Cell<usize>> {
     let counted = votes.clone();
     sim.meddle(move |sending| {
         let is_vote = match &sending.message {
-            PeerMessage::Consensus(Message::Vote(_)) => true,
-            PeerMessage::Consensus(Message::Proposal(it)) => usize::from(it.block.maker.0) == node,
+            PeerMessage::Consensus(_, Message::Vote(_)) => true,
+            PeerMessage::Consensus(_, Message::Proposal(it)) => usize::from(it.block.maker.0) == node,
             _ => false,
         };
         counted.update(|votes| votes + usize::from(is_vote && sending.from == node));
@@ -162,7 +162,7 @@ fn the_batches_that_a_node_votes_for_during_a_download_are_bounded_too() {
     sim.let_client_give_up(false);
     sim.start([3]);
     sim.meddle(|sending| {
-        if let (0, PeerMessage::Consensus(Message::Vote(_) | Message::Proposal(_) | Message::Chain(_))) =
+        if let (0, PeerMessage::Consensus(_, Message::Vote(_) | Message::Proposal(_) | Message::Chain(_))) =
             (sending.from, &sending.message)
         {
             sending.to = NodeSet::EMPTY;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, Block, BlockHash, CellId, Height, NodeIndex, NodeSet, Payload};
+use tess_protocol::{Batch, Block, BlockHash, CellId, Epoch, Height, NodeIndex, NodeSet, Payload};
 use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim, Weather};
 
@@ -41,7 +41,7 @@ fn two_turns_of_liars() -> Vec<(Height, [usize; 2])> {
     run_busy(&mut sim, cell, SECOND, |_| false);
     let seen = makers.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = &sending.message {
             seen.borrow_mut().entry(proposal.block.height).or_insert(sending.from);
         }
     });
@@ -84,7 +84,9 @@ fn play_at(
     sim.meddle(move |sending| {
         let (mut seen, is_liar) = (noted.borrow_mut(), sending.from < LIARS);
         match &sending.message {
-            PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) if block.height == height => {
+            PeerMessage::Consensus(_, Message::Proposal(Proposal { block, .. }))
+                if block.height == height =>
+            {
                 seen.blocks.insert(block.hash(), block.clone());
                 if sending.from == first && seen.liars_block.is_none() {
                     (seen.liars_block, sending.to) = (Some(block.clone()), NodeSet::only(NodeIndex(4)));
@@ -93,24 +95,26 @@ fn play_at(
             PeerMessage::LacksBatches(_) if sending.from == first && seen.finalizing.is_empty() => {
                 sending.message = PeerMessage::Batches(vec![bait.clone()])
             }
-            PeerMessage::Consensus(Message::Vote(vote))
+            PeerMessage::Consensus(_, Message::Vote(vote))
                 if !is_liar && (vote.ballot.step, vote.ballot.height) == (Step::Finalize, height) =>
             {
                 seen.finalizing.push(vote.ballot.block)
             }
-            PeerMessage::Consensus(Message::Vote(vote))
+            PeerMessage::Consensus(_, Message::Vote(vote))
                 if !is_liar && (vote.ballot.step, vote.ballot.height) == (Step::Confirm, height) =>
             {
                 seen.confirming += 1
             }
-            PeerMessage::Consensus(Message::Heartbeat(_) | Message::BeaconShare(..)) => {}
+            PeerMessage::Consensus(_, Message::Heartbeat(_) | Message::BeaconShare(..)) => {}
             // From then on the liars say nothing of their own in consensus.
-            PeerMessage::Consensus(_) if is_liar && seen.liars_block.is_some() => sending.to = NodeSet::EMPTY,
+            PeerMessage::Consensus(..) if is_liar && seen.liars_block.is_some() => {
+                sending.to = NodeSet::EMPTY
+            }
             _ => {}
         }
     });
     let tell = |sim: &mut Sim, liar, nodes: std::ops::Range<usize>, message: Message| {
-        nodes.for_each(|node| sim.inject(liar, node, &PeerMessage::Consensus(message.clone())))
+        nodes.for_each(|node| sim.inject(liar, node, &PeerMessage::Consensus(Epoch::FIRST, message.clone())))
     };
 
     run_busy(&mut sim, cell, 10 * SECOND, |_| seen.borrow().liars_block.is_some());
@@ -184,7 +188,7 @@ fn seconds_until_calls_are_answered(trickle: bool) -> f64 {
         let (batches, blocks) = &mut *noted.borrow_mut();
         match &sending.message {
             PeerMessage::Batch(batch) => _ = batches.insert(batch.id(), batch.clone()),
-            PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) => {
+            PeerMessage::Consensus(_, Message::Proposal(Proposal { block, .. })) => {
                 blocks.entry(block.height).or_insert_with(BTreeSet::new).extend(block.payload.batches.clone())
             }
             _ => {}

@@ -10,6 +10,7 @@ mod cold_states;
 mod controls;
 mod deep_paths;
 mod durability;
+mod epochs;
 mod false_distances;
 mod few_shares;
 mod fixtures;

@@ -9,7 +9,7 @@ use tess_client::{Error, Receipt};
 use tess_consensus::{Ballot, Message, Step};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
-use tess_protocol::{BlockHash, CellId, Height, NodeIndex, NodeSet, decode, encode};
+use tess_protocol::{BlockHash, CellId, Epoch, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Lie, Setup, Sim, Ticket, Weather};
 
@@ -27,7 +27,7 @@ fn finalizes_in_time(sim: &mut Sim, node: usize) {
 }
 
 fn tell_everyone(sim: &mut Sim, liar: usize, nodes: usize, ballot: Ballot) {
-    let vote = PeerMessage::Consensus(Message::Vote(ballot.sign(&sim.take_over(liar))));
+    let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(&sim.take_over(liar))));
     (0..nodes).for_each(|node| sim.inject(liar, node, &vote));
 }
 
@@ -268,11 +268,11 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
     let votes = Rc::new(Cell::new(0));
     let counted = votes.clone();
     sim.meddle(move |sending| {
-        if matches!(sending.message, PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.height == round) {
+        if matches!(sending.message, PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.height == round) {
             counted.update(|votes| votes + 1);
         }
         // It would repeat them to a peer that asked for its round.
-        if matches!(sending.message, PeerMessage::Consensus(Message::Ask(_))) && sending.from != 0 {
+        if matches!(sending.message, PeerMessage::Consensus(_, Message::Ask(_))) && sending.from != 0 {
             sending.to = sending.to.without(NodeIndex(0));
         }
     });
@@ -430,7 +430,7 @@ fn a_lost_request_for_a_piece_is_repeated_within_a_second_however_long_round_tri
             sending.to = if heard.borrow().len() == 1 { NodeSet::EMPTY } else { sending.to };
         }
         // These would give the node new round trips.
-        PeerMessage::Consensus(Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
+        PeerMessage::Consensus(_, Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
         _ => {}
     });
 
@@ -456,11 +456,11 @@ fn a_lost_question_is_repeated_soon_after_round_trips_have_shortened() {
         // A snapshot would bring the node back by another way.
         PeerMessage::FetchSnapshots => sending.to = NodeSet::EMPTY,
         _ if lost.get() => {}
-        PeerMessage::Consensus(Message::Ask(ask)) if ask.wants_chain => {
+        PeerMessage::Consensus(_, Message::Ask(ask)) if ask.wants_chain => {
             lost.set(true);
             sending.to = NodeSet::EMPTY;
         }
-        PeerMessage::Consensus(Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
+        PeerMessage::Consensus(_, Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
         _ => {}
     });
     assert!(sim.run_until(30 * SECOND, |_| is_lost.get()));
@@ -478,7 +478,7 @@ fn rounds_that_only_lacked_votes_to_finalize_do_not_lengthen_the_wait_for_a_dead
         let lost_through = Rc::new(Cell::new(Height(u64::MAX)));
         let through = lost_through.clone();
         sim.meddle(move |sending| {
-            if let PeerMessage::Consensus(Message::Vote(vote)) = sending.message
+            if let PeerMessage::Consensus(_, Message::Vote(vote)) = sending.message
                 && vote.ballot.step == Step::Finalize
                 && vote.ballot.height <= through.get()
             {
@@ -571,7 +571,7 @@ fn a_maker_whose_messages_are_late_dates_its_blocks_ahead_by_no_more_than_half_o
     let dates = Rc::new(RefCell::new(Vec::new()));
     let noted = dates.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(Message::Proposal(made)) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(made)) = &sending.message {
             noted.borrow_mut().extend((made.block.maker == NodeIndex(0)).then_some(made.block.time));
         }
     });

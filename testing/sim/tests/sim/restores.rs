@@ -162,7 +162,7 @@ impl Traffic {
             2 => sim.isolate(first..first + 4),
             3 => sim.meddle(move |sending| {
                 let is_to_finalize =
-                    matches!(&sending.message, PeerMessage::Consensus(Vote(it)) if it.ballot.step == Step::Finalize);
+                    matches!(&sending.message, PeerMessage::Consensus(_, Vote(it)) if it.ballot.step == Step::Finalize);
                 if is_to_finalize && sending.from / 4 == first / 4 {
                     sending.to = NodeSet::EMPTY;
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tess_consensus::{Heartbeat, Message};
 use tess_protocol::api::{Phase, ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, Height, NodeIndex, encode};
+use tess_protocol::{CellId, Epoch, Height, NodeIndex, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Setup, Sim};
 
@@ -186,6 +186,6 @@ pub(crate) fn claim_to_be_slow(sim: &mut Sim, to: std::ops::Range<usize>) {
         stretch,
         ready_at,
     };
-    let message = PeerMessage::Consensus(Message::Heartbeat(heartbeat));
+    let message = PeerMessage::Consensus(Epoch::FIRST, Message::Heartbeat(heartbeat));
     (0..4).for_each(|liar| to.clone().for_each(|node| sim.inject(liar, node, &message)));
 }

@@ -45,7 +45,9 @@ fn forge(sim: &mut Sim, mut slice: CertifiedSlice, signers: &[u8], keys: &[usize
     let header = slice.endorsement.header;
     let sign = |liar: &usize| {
         let identity = sim.take_over(*liar);
-        identity.voting.sign(Endorsement::NAMESPACE, &header.message(identity.network))
+        identity
+            .voting
+            .sign(Endorsement::NAMESPACE, &Endorsement::message(identity.network, identity.epoch, &header))
     };
     slice.endorsement.signatures = keys.iter().map(sign).collect();
     slice.endorsement.signers = signers.iter().copied().map(NodeIndex).collect();
@@ -281,7 +283,7 @@ fn note_demoted(
     let demoted = Rc::new(RefCell::new(BTreeSet::new()));
     let noted = demoted.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(Message::Proposal(proposal)) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = &sending.message {
             let number = |node: NodeIndex| sending.from / 13 * 13 + usize::from(node.0);
             noted.borrow_mut().extend(tess_consensus::demoted(&proposal.block, 4).iter().map(number));
         }
@@ -297,7 +299,7 @@ fn liars_that_let_their_turns_pass_after_an_empty_block_are_demoted_while_a_stre
     sim.collude(&[17, 18, 19, 20], Strategy::STARVE);
     let mut with_batches = BTreeSet::new();
     let demoted = note_demoted(&mut sim, move |sending| {
-        if let PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(Proposal { block, .. })) = &sending.message {
             with_batches.extend((!block.payload.batches.is_empty()).then(|| block.hash()));
             if (17..21).contains(&sending.from) && !with_batches.contains(&block.parent) {
                 sending.to = NodeSet::EMPTY;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Chain, Message, Quorum, Step};
 use tess_disk::Disk;
-use tess_protocol::{Block, CellId, Height, Identity, NodeIndex, NodeSet, Time, encode};
+use tess_protocol::{Block, CellId, Epoch, Height, Identity, NodeIndex, NodeSet, Time, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Lane, Lie, Sending, Setup, Sim};
 
@@ -48,12 +48,12 @@ impl Outage {
         let made = outage.made.clone();
         outage.sim.meddle(move |sending: &mut Sending| match &sending.message {
             // The liar neither casts nor counts votes to finalize. Nothing between honest nodes is touched.
-            PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.step == Step::Finalize => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Finalize => {
                 let is_liars = sending.from == LIAR;
                 sending.to =
                     if is_liars { NodeSet::EMPTY } else { sending.to.without(NodeIndex(LIAR as u8)) };
             }
-            PeerMessage::Consensus(Message::Proposal(it)) => made.borrow_mut().push(it.block.clone()),
+            PeerMessage::Consensus(_, Message::Proposal(it)) => made.borrow_mut().push(it.block.clone()),
             _ => {}
         });
         let client = outage.sim.new_client();
@@ -128,7 +128,7 @@ impl Outage {
             let ballot = Ballot::notarize(last.height, last.hash());
             let signatures = keys.iter().map(|key| (key.node.index, ballot.sign(key).signature)).collect();
             let chain = Message::Chain(Chain { blocks, quorum: Quorum { ballot, signatures } });
-            let message = PeerMessage::Consensus(chain);
+            let message = PeerMessage::Consensus(Epoch::FIRST, chain);
             up.clone().for_each(|to| self.sim.inject(usize::from(to == LIAR), to, &message));
         }
         self.sim.run_for(2 * SECOND);
@@ -200,7 +200,7 @@ fn skip_forward(outage: &mut Outage, rounds: u64) {
     let ballot = Ballot::notarize(last.height, last.hash());
     let signatures = keys.iter().map(|key| (key.node.index, ballot.sign(key).signature)).collect();
     let chain = Chain { blocks: vec![first, last], quorum: Quorum { ballot, signatures } };
-    let message = PeerMessage::Consensus(Message::Chain(chain));
+    let message = PeerMessage::Consensus(Epoch::FIRST, Message::Chain(chain));
     (0..3).for_each(|to| outage.sim.inject(usize::from(to == LIAR), to, &message));
     outage.sim.run_for(60 * SECOND);
     assert!(outage.sim.status(WITNESS).unwrap().notarized > ballot.height, "{}", outage.sim.describe());
@@ -289,7 +289,10 @@ fn an_outage_with_two_long_branches_ends() {
             Vec::from_iter(std::iter::successors(Some(first), |it| Some(it.skip_block())).take(1000));
         let ballot = Ballot::notarize(blocks[999].height, blocks[999].hash());
         let signatures = keys.iter().map(|key| (key.node.index, ballot.sign(key).signature)).collect();
-        PeerMessage::Consensus(Message::Chain(Chain { blocks, quorum: Quorum { ballot, signatures } }))
+        PeerMessage::Consensus(
+            Epoch::FIRST,
+            Message::Chain(Chain { blocks, quorum: Quorum { ballot, signatures } }),
+        )
     });
 
     for (node, branch) in [(1, 0), (2, 1), (1, 1), (2, 0)] {
@@ -306,7 +309,10 @@ fn notarized_by(keys: &[Identity], blocks: Vec<Block>) -> PeerMessage {
     let last = blocks.last().unwrap();
     let ballot = Ballot::notarize(last.height, last.hash());
     let signatures = keys.iter().map(|key| (key.node.index, ballot.sign(key).signature)).collect();
-    PeerMessage::Consensus(Message::Chain(Chain { blocks, quorum: Quorum { ballot, signatures } }))
+    PeerMessage::Consensus(
+        Epoch::FIRST,
+        Message::Chain(Chain { blocks, quorum: Quorum { ballot, signatures } }),
+    )
 }
 
 /// The transient log names the block that its skip blocks descend from, and so can stand in for the lost record.
@@ -337,8 +343,8 @@ fn a_liar_cannot_keep_two_branches_of_an_outage_alive() {
             (Made::default(), Rc::new(RefCell::new(BTreeMap::<Ballot, BTreeMap<_, _>>::new())));
         let (noted, heard) = (made.clone(), votes.clone());
         sim.meddle(move |sending| match &sending.message {
-            PeerMessage::Consensus(Message::Proposal(it)) => noted.borrow_mut().push(it.block.clone()),
-            PeerMessage::Consensus(Message::Vote(it)) => {
+            PeerMessage::Consensus(_, Message::Proposal(it)) => noted.borrow_mut().push(it.block.clone()),
+            PeerMessage::Consensus(_, Message::Vote(it)) => {
                 heard.borrow_mut().entry(it.ballot).or_default().insert(sending.from, it.signature);
             }
             _ => {}
@@ -364,7 +370,11 @@ fn a_liar_cannot_keep_two_branches_of_an_outage_alive() {
             for node in (1..4).filter(|_| !is_backed) {
                 let far = Ballot::notarize(Height(1 << 40), Default::default());
                 for ballot in [far, ballots[(node + dice.usize(..2)) % ballots.len()]] {
-                    sim.inject(LIAR, node, &PeerMessage::Consensus(Message::Vote(ballot.sign(&keys[LIAR]))));
+                    sim.inject(
+                        LIAR,
+                        node,
+                        &PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(&keys[LIAR]))),
+                    );
                 }
             }
             sim.run_for(SECOND / 200);
@@ -383,7 +393,7 @@ fn a_liar_cannot_keep_two_branches_of_an_outage_alive() {
             if !is_backed && !chains.is_empty() {
                 for node in 1..4 {
                     let chain = Message::Chain(chains[node % chains.len()].clone());
-                    sim.inject(LIAR, node, &PeerMessage::Consensus(chain));
+                    sim.inject(LIAR, node, &PeerMessage::Consensus(Epoch::FIRST, chain));
                 }
                 next = chains.iter().map(|it| it.blocks[0].skip_block()).collect();
             }
@@ -403,7 +413,7 @@ fn a_slow_disk_does_not_fill_its_log_while_no_round_ends() {
     sim.run_for(3 * SECOND);
     sim.kill([3]);
     sim.meddle(|sending| match &sending.message {
-        PeerMessage::Consensus(Message::Heartbeat(_) | Message::Ask(_) | Message::Report(_)) => {}
+        PeerMessage::Consensus(_, Message::Heartbeat(_) | Message::Ask(_) | Message::Report(_)) => {}
         _ if sending.from == LIAR => sending.to = NodeSet::EMPTY,
         _ => {}
     });

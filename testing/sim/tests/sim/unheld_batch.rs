@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{Batch, BatchId, Block, CellId, Height, NodeIndex, NodeSet, Payload, encode};
+use tess_protocol::{Batch, BatchId, Block, CellId, Epoch, Height, NodeIndex, NodeSet, Payload, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim};
 
@@ -72,17 +72,17 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
                 heard.fetching.insert(from);
                 false
             }
-            PeerMessage::Consensus(Message::Vote(vote)) => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 heard.votes.entry(vote.ballot).or_default().extend((from >= liars).then_some(from));
                 vote.ballot.step != Step::Notarize && vote.ballot.height == round
             }
-            PeerMessage::Consensus(Message::Proposal(Proposal { block, .. })) => {
+            PeerMessage::Consensus(_, Message::Proposal(Proposal { block, .. })) => {
                 if block.height == round {
                     heard.made.entry(from).or_insert(block.clone());
                 }
                 [round, round.next()].contains(&block.height)
             }
-            PeerMessage::Consensus(Message::Chain(chain)) => chain.quorum.ballot.height == round,
+            PeerMessage::Consensus(_, Message::Chain(chain)) => chain.quorum.ballot.height == round,
             _ => false,
         };
         if is_kept_back && from < liars {
@@ -95,7 +95,10 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
     };
     let naming = |block: Block, batches: Vec<BatchId>, maker: usize| {
         let block = Block { payload: Payload { batches, gas: BLOCK_GAS_MAX }, ..block };
-        (block.hash(), PeerMessage::Consensus(Message::Proposal(Proposal::sign(block, &keys[maker]))))
+        (
+            block.hash(),
+            PeerMessage::Consensus(Epoch::FIRST, Message::Proposal(Proposal::sign(block, &keys[maker]))),
+        )
     };
 
     // Round 1. The first liar's block names two batches, and it serves only one. That is held for this block alone.
@@ -114,7 +117,7 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
         heard.borrow().votes.get(&ballot).is_some_and(|it| near.iter().all(|node| it.contains(node)))
     };
     assert!(sim.run_until(SECOND, |_| have_voted(finalize)));
-    let vote = PeerMessage::Consensus(Message::Vote(finalize.sign(&keys[second])));
+    let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(finalize.sign(&keys[second])));
     near.iter().for_each(|node| sim.inject(second, *node, &vote));
     let confirm = Ballot::confirm(round, winner.hash());
     assert!(sim.run_until(SECOND, |_| have_voted(confirm)));
@@ -125,7 +128,7 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
     let (height, parent, time) = (round.next(), winner.hash(), winner.time + MILLISECOND);
     let block = Block { height, parent, maker: NodeIndex(second as u8), time, ..winner };
     let (hash, proposal) = naming(block, vec![batch.id()], second);
-    let vote = PeerMessage::Consensus(Message::Vote(confirm.sign(&keys[second])));
+    let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(confirm.sign(&keys[second])));
     for node in &near {
         (0..100).for_each(|_| sim.inject(second, *node, &PeerMessage::LacksBatches(Vec::new())));
         sim.inject(second, *node, &vote);
@@ -136,7 +139,7 @@ fn goes_on(nodes: u8, gap: Duration) -> bool {
     let notarize = Ballot::notarize(height, hash);
     near.iter().for_each(|node| sim.inject(second, *node, &proposal));
     for (liar, key) in keys.iter().enumerate() {
-        let vote = PeerMessage::Consensus(Message::Vote(notarize.sign(key)));
+        let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(notarize.sign(key)));
         honest.clone().for_each(|node| sim.inject(liar, node, &vote));
     }
     sim.run_for(SECOND);

@@ -10,7 +10,7 @@ use probe::Op;
 use tess_consensus::{Message, Record, Report};
 use tess_disk::{Disk, Log};
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height, NodeSet, encode};
+use tess_protocol::{CellId, Epoch, Height, NodeSet, encode};
 use tess_replica::{Entry, PeerMessage};
 use tess_signer::Mark;
 use tess_sim::Sim;
@@ -71,6 +71,7 @@ fn count_signatures(sim: &mut Sim, nodes: Range<usize>) -> Rc<Cell<usize>> {
     sim.meddle(move |sending| match &sending.message {
         PeerMessage::HeaderShare(_)
         | PeerMessage::Consensus(
+            _,
             Message::Vote(_) | Message::Proposal(_) | Message::Report(Report { round: Some(_), .. }),
         ) if nodes.contains(&sending.from) => counted.update(|count| count + 1),
         _ => {}
@@ -175,7 +176,10 @@ fn a_bad_sector_in_the_transient_log_does_not_count_for_ever() {
     for node in 0..2 {
         // A spare mark, as a spell of slow syncs leaves behind.
         let (mut log, _) = Log::open_transient(Arc::new(sim.disk(node))).unwrap();
-        log.append(0, &encode(&Entry::Consensus(Box::new(Record::Mark(Mark::entering(Height(1)))))));
+        log.append(
+            0,
+            &encode(&Entry::Consensus(Epoch::FIRST, Box::new(Record::Mark(Mark::entering(Height(1)))))),
+        );
         log.sync().unwrap();
     }
     sim.start(0..2);
@@ -305,7 +309,7 @@ fn no_more_than_f_nodes_do_without_what_they_cannot_read() {
     make_unreadable(&mut sim, 0, Part::Manifests);
     sim.meddle(move |sending| match (sending.from, &sending.message) {
         (0, PeerMessage::FetchPiece(_)) => sending.to = NodeSet::EMPTY,
-        (1, PeerMessage::Consensus(Message::Vote(_))) => noted.set(true),
+        (1, PeerMessage::Consensus(_, Message::Vote(_))) => noted.set(true),
         _ => {}
     });
     sim.start([0]);

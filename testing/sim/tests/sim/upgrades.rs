@@ -99,7 +99,7 @@ fn no_height_is_finalized_that_the_next_release_will_use_again() {
 fn split_the_rounds_at_the_stop(sim: &mut Sim) -> Rc<Cell<Height>> {
     sim.run_for(10 * SECOND);
     sim.meddle(|sending| {
-        if matches!(&sending.message, PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.step == Step::Finalize) {
+        if matches!(&sending.message, PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Finalize) {
             sending.to = NodeSet::EMPTY;
         }
     });
@@ -108,7 +108,7 @@ fn split_the_rounds_at_the_stop(sim: &mut Sim) -> Rc<Cell<Height>> {
     let highest = Rc::new(Cell::new(Height::GENESIS));
     let noted = highest.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(Message::Vote(vote)) = &sending.message
+        if let PeerMessage::Consensus(_, Message::Vote(vote)) = &sending.message
             && vote.ballot.step == Step::Confirm
         {
             noted.set(noted.get().max(vote.ballot.height));
@@ -163,8 +163,8 @@ fn a_bare_quorum_reaches_a_stop_that_only_some_of_it_saw_confirmed() {
         sim.run_for(10 * SECOND);
         sim.meddle(move |sending| {
             let step = match &sending.message {
-                PeerMessage::Consensus(Message::Vote(vote)) => vote.ballot.step,
-                PeerMessage::Consensus(Message::Chain(chain)) => chain.quorum.ballot.step,
+                PeerMessage::Consensus(_, Message::Vote(vote)) => vote.ballot.step,
+                PeerMessage::Consensus(_, Message::Chain(chain)) => chain.quorum.ballot.step,
                 _ => return,
             };
             if step == Step::Confirm {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Chain, Message, Quorum, Step};
 use tess_protocol::api::Phase;
-use tess_protocol::{BlockHash, Height, NodeIndex, NodeSet};
+use tess_protocol::{BlockHash, Epoch, Height, NodeIndex, NodeSet};
 use tess_replica::{PeerMessage, Timing};
 use tess_sim::{Lane, Sending, Setup, Sim};
 
@@ -39,7 +39,7 @@ fn ballot_of(message: &Message) -> Option<Ballot> {
 
 /// Returns whether this is a vote to confirm `block`, and if so notes its voter.
 fn note_confirming(voters: &RefCell<NodeSet>, sending: &Sending, block: BlockHash) -> bool {
-    let PeerMessage::Consensus(Message::Vote(vote)) = &sending.message else { return false };
+    let PeerMessage::Consensus(_, Message::Vote(vote)) = &sending.message else { return false };
     let is_confirming = (vote.ballot.step, vote.ballot.block) == (Step::Confirm, block);
     if is_confirming {
         voters.borrow_mut().insert(NodeIndex(sending.from as u8));
@@ -49,7 +49,7 @@ fn note_confirming(voters: &RefCell<NodeSet>, sending: &Sending, block: BlockHas
 
 fn withhold_from(sim: &mut Sim, round: Height, kept: Rc<RefCell<Vec<(usize, Message)>>>) {
     sim.meddle(move |sending| {
-        let PeerMessage::Consensus(message) = &sending.message else { return };
+        let PeerMessage::Consensus(_, message) = &sending.message else { return };
         if ballot_of(message).is_some_and(|ballot| ballot.height >= round) {
             kept.borrow_mut().push((sending.from, message.clone()));
             sending.to = NodeSet::EMPTY;
@@ -92,7 +92,7 @@ impl Plot {
         let withheld = self.withheld.borrow().clone();
         for (from, message) in withheld.into_iter().filter(|(_, message)| ballot_of(message) == Some(ballot))
         {
-            let message = PeerMessage::Consensus(message);
+            let message = PeerMessage::Consensus(Epoch::FIRST, message);
             nodes.iter().filter(|to| **to != from).for_each(|to| self.sim.inject(from, *to, &message));
         }
         self.sim.run_for(MOMENT);
@@ -161,7 +161,7 @@ fn a_node_that_has_served_is_not_made_forgetful_again_by_a_power_cut() {
     // Rule S8 needs the next block too. The wiped node learns of both only when they are final, and so casts no vote.
     let (round, withheld) = (plot.round, plot.withheld.clone());
     plot.sim.meddle(move |sending| {
-        let PeerMessage::Consensus(message) = &sending.message else { return };
+        let PeerMessage::Consensus(_, message) = &sending.message else { return };
         let Some(ballot) = ballot_of(message) else { return };
         withheld.borrow_mut().push((sending.from, message.clone()));
         if !matches!(message, Message::Chain(_)) || ballot.step != Step::Confirm || ballot.height <= round {
@@ -212,7 +212,7 @@ fn a_later_liar_cannot_mislead_a_node_that_was_cut_off() {
     sim.heal([misled]);
     let key = sim.take_over(liar);
     for ballot in [Ballot::finalize(round, block), Ballot::confirm(round, block)] {
-        sim.inject(liar, misled, &PeerMessage::Consensus(Message::Vote(ballot.sign(&key))));
+        sim.inject(liar, misled, &PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(&key))));
     }
     sim.run_for(10 * SECOND);
 
@@ -239,7 +239,7 @@ fn nor_with_the_help_of_a_node_that_has_yet_to_see_the_rival_finalized() {
     plot.press_the_rival();
     let Plot { mut sim, round, block, withheld, .. } = plot;
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(message) = &sending.message
+        if let PeerMessage::Consensus(_, message) = &sending.message
             && ballot_of(message).is_some_and(|ballot| ballot.step == Step::Confirm)
         {
             sending.to = sending.to.without(NodeIndex(other as u8));
@@ -276,11 +276,11 @@ fn nor_with_the_help_of_a_node_that_has_yet_to_see_the_rival_finalized() {
     sim.heal([misled]);
     sim.slow([other], Lane::Log, 10 * SECOND);
     for node in [misled, other] {
-        sim.inject(liar, node, &PeerMessage::Consensus(finalization.clone()));
+        sim.inject(liar, node, &PeerMessage::Consensus(Epoch::FIRST, finalization.clone()));
     }
     sim.run_for(START);
     let vote = Ballot::confirm(round, block).sign(&sim.take_over(liar));
-    sim.inject(liar, misled, &PeerMessage::Consensus(Message::Vote(vote)));
+    sim.inject(liar, misled, &PeerMessage::Consensus(Epoch::FIRST, Message::Vote(vote)));
     sim.run_for(START);
     assert!(sim.status(misled).unwrap().finalized < round, "a second block is final");
     assert_eq!(*confirming.borrow(), NodeSet::only(NodeIndex(misled as u8)));
@@ -304,7 +304,7 @@ fn blocks_that_became_final_while_a_node_caught_up_count_for_its_repair() {
         sim.kill([0]);
         add(&mut sim, cell, 1);
         sim.meddle(|sending| {
-            if !matches!(sending.message, PeerMessage::Consensus(Message::Report(_))) {
+            if !matches!(sending.message, PeerMessage::Consensus(_, Message::Report(_))) {
                 sending.to = sending.to.without(NodeIndex(0));
             }
         });
