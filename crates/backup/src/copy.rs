@@ -52,7 +52,8 @@ pub(crate) fn copy(
         if !old_files.is_empty() {
             state.scan(&[], &[u8::MAX; KEY_BYTES_MAX + 1], |_, _| true);
         }
-        let first = state.checkpoint(certificate.header.height.0, encode(&certificate))?;
+        let version = state.version(certificate.header.height.0)?;
+        let first = state.checkpoint(&version, encode(&certificate))?;
         write(state, first)?;
         Ok(certificate)
     };

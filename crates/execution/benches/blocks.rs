@@ -45,7 +45,6 @@ fn timed_block(net: &mut Net, subnet: u16) -> (Duration, Executed) {
     let host = &mut net.subnets[usize::from(subnet)];
     let start = Instant::now();
     let executed = host.executor.execute(&mut host.state, &block).unwrap();
-    host.state.release(host.summary.block.height.0);
     let took = start.elapsed();
     host.summary = executed.summary.clone();
     (took, executed)

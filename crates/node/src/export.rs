@@ -101,7 +101,7 @@ mod tests {
         let (export, mut source, mut older) = (Export::new(me), State::in_memory(), State::in_memory());
         (0..100).for_each(|key| source.put(&[key], &[key; 500]));
         older.put(b"old", b"row");
-        let (root, _) = (source.commit(1).unwrap(), older.commit(0));
+        let (root, _) = (source.commit(1).unwrap().root(), older.commit(0));
         let requests =
             [older, State::in_memory()].map(|mut it| Download::new(1, root).requests(&mut it, 1).remove(0));
         assert!(requests[0].id() == requests[1].id() && requests[0] != requests[1]);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, TimeGaps, decode};
-use tess_state::{State, Witness};
+use tess_state::{Version, Witness};
 
 use crate::PeerMessage;
 use crate::ledger::Ledger;
@@ -93,9 +93,8 @@ impl AncestryCheck {
     }
 }
 
-/// Returns `None` if the state of that height is no longer held.
-pub(crate) fn prove_time_gaps(state: &mut State, height: Height) -> Option<Vec<u8>> {
-    state.witness(height.0, &[KeyRange::only(keys::time_gaps()).bounds()], usize::MAX).ok()
+pub(crate) fn prove_time_gaps(version: &Version) -> Result<Vec<u8>, tess_state::Error> {
+    version.witness(&[KeyRange::only(keys::time_gaps()).bounds()], usize::MAX)
 }
 
 fn verify_time_gaps(header: &Header, witness: &[u8]) -> Option<TimeGaps> {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use tess_protocol::limits::{PARCEL_BYTES_MAX, SLICE_BYTES_MAX};
-use tess_protocol::{CertifiedSlice, Height, SubnetId, decode, keys::KeyRange};
-use tess_state::{Pruner, State, Witness};
+use tess_protocol::{CertifiedSlice, SubnetId, decode, keys::KeyRange};
+use tess_state::{Pruner, Version, Witness};
 
 use crate::StreamHead;
 use crate::layout::{self, decode_row, number_of, numbered};
@@ -36,23 +36,18 @@ pub enum BadSlice {
     NotForUs,
 }
 
-/// Proves, as of `height`, the head of the stream to `to` and as many slices from `from_slice` on as fit.
+/// Proves the head of the stream to `to` and as many slices from `from_slice` on as fit.
 ///
 /// Returns the witness, and the slice that the next certified slice should start from.
-pub fn pack(
-    state: &mut State,
-    height: Height,
-    to: SubnetId,
-    from_slice: u64,
-) -> Result<(Vec<u8>, u64), tess_state::Error> {
+pub fn pack(version: &Version, to: SubnetId, from_slice: u64) -> Result<(Vec<u8>, u64), tess_state::Error> {
     let head_key = KeyRange::only(layout::stream_head(to));
-    let head: StreamHead = state.get_at(height.0, &head_key.start).map(decode_row).unwrap_or_default();
+    let head: StreamHead = version.get(&head_key.start)?.as_deref().map(decode_row).unwrap_or_default();
     let from_slice = from_slice.max(head.acknowledged);
     let slices = [from_slice, head.sent].map(|number| numbered(layout::slices(to), number));
     let mut ranges = vec![head_key.bounds()];
     ranges.extend((from_slice < head.sent).then_some((&slices[0][..], &slices[1][..])));
 
-    let bytes = state.witness(height.0, &ranges, WITNESS_BYTES_MAX)?;
+    let bytes = version.witness(&ranges, WITNESS_BYTES_MAX)?;
     let contents = Witness::parse(&bytes).ok().and_then(|witness| Contents::of(&witness, to));
     let end = contents.map_or(0, |contents| contents.last_run().end);
     Ok((bytes, end.max(from_slice)))

@@ -331,7 +331,7 @@ mod tests {
         let (mut state, mut version) = (State::in_memory(), 0);
         let mut root = |state: &mut State| {
             version += 1;
-            state.commit(version).unwrap()
+            state.commit(version).unwrap().root()
         };
         // Its key begins with the other's.
         state.write_long(b"row\0", &row_of(MAX + 9));

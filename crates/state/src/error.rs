@@ -1,11 +1,11 @@
-use crate::{KEY_BYTES_MAX, VALUE_BYTES_MAX, Version};
+use crate::{KEY_BYTES_MAX, VALUE_BYTES_MAX, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("the state at version {0} is not held")]
-    NotHeld(Version),
+    NotHeld(VersionNumber),
     #[error("version {version} cannot come after version {newest}")]
-    OutOfOrder { version: Version, newest: Version },
+    OutOfOrder { version: VersionNumber, newest: VersionNumber },
     #[error(
         "a key of {key} bytes with a value of {value} was not stored: \
          the limits are {KEY_BYTES_MAX} and {VALUE_BYTES_MAX}"
@@ -24,7 +24,7 @@ pub enum Error {
     #[error("a checkpoint is under way already")]
     Checkpointing,
     #[error("the snapshot of version {0} has not all been fetched")]
-    Incomplete(Version),
+    Incomplete(VersionNumber),
 }
 
 impl From<std::io::Error> for Error {

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tess_protocol::{CertifiedSlice, Endorsement, NodeId};
-use tess_state::State;
+use tess_protocol::{CertifiedSlice, Endorsement, Height, NodeId};
+use tess_state::Version;
 
-/// Work for whoever owns the state. Its result goes to [`StreamSender::proven`](crate::StreamSender::proven).
+/// Work for whoever can read the state. Its result goes to [`StreamSender::proven`](crate::StreamSender::proven).
 pub struct ProofJob {
     pub(crate) to: NodeId,
     /// Empty if only an acknowledgement is owed.
@@ -26,12 +26,17 @@ pub struct Proven {
 }
 
 impl ProofJob {
-    /// Proves as many of the slices as the credit allows.
-    pub fn run(self, state: &mut State) -> Proven {
-        let header = self.endorsement.header;
+    /// The height of the version that it needs.
+    pub fn height(&self) -> Height {
+        self.endorsement.header.height
+    }
+
+    /// Proves as many of the slices as the credit allows, or none without the endorsed version.
+    pub fn run(self, version: Option<&Version>) -> Proven {
+        let version = version.filter(|version| version.root() == self.endorsement.header.root);
         let (mut certified, mut end) = (Vec::new(), self.slices.start);
-        while state.root(header.height.0) == Some(header.root)
-            && let Ok((witness, next)) = tess_routing::pack(state, header.height, self.to.subnet, end)
+        while let Some(version) = version
+            && let Ok((witness, next)) = tess_routing::pack(version, self.to.subnet, end)
         {
             certified
                 .push(CertifiedSlice { endorsement: (*self.endorsement).clone(), witness: witness.into() });

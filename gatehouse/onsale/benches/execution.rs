@@ -5,7 +5,7 @@
 //! All cells are on one subnet, whose state stays in memory. There are no reads or checkpoints. Each copy of the subnet
 //! runs on a thread of its own. With more copies than cores, every block finds the caches cold, as on a full machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::Duration;
@@ -22,20 +22,21 @@ use tess_execution::{Executed, Executor};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{ADMIT, Admit, CREATE, DEPLOY, Tenant};
 use tess_protocol::*;
-use tess_state::State;
+use tess_state::{State, Version};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HERE: SubnetId = SubnetId(0);
 /// About how many versions a node holds at a time.
-const VERSIONS_HELD: u64 = 4;
+const VERSIONS_HELD: usize = 4;
 const CALLS_A_BATCH: usize = 200;
 
 /// An executor and its state.
 struct Subnet {
     executor: Executor,
     state: State,
+    held: VecDeque<Version>,
     last: Block,
 }
 
@@ -61,7 +62,8 @@ fn main() -> Result<()> {
     let start = Barrier::new(copies as usize);
     let play = || {
         let executor = Executor::new(shop.network().clone(), HERE, None);
-        let mut subnet = Subnet { executor, state: State::in_memory(), last: Block::default() };
+        let mut subnet =
+            Subnet { executor, state: State::in_memory(), held: VecDeque::new(), last: Block::default() };
         first_blocks.iter().for_each(|calls| subnet.settle(calls));
         start.wait();
         let block = |calls: &Vec<_>| {
@@ -130,7 +132,8 @@ impl Subnet {
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it starts at zero");
         let began = cpu();
         let executed = self.executor.execute(&mut self.state, &finalized).expect("the state is in memory");
-        self.state.release(height.minus(VERSIONS_HELD).0);
+        self.held.push_front(self.state.version(height.0).expect("it is the newest"));
+        self.held.truncate(VERSIONS_HELD);
         self.last = finalized.block;
         (cpu() - began, executed)
     }

@@ -56,9 +56,10 @@ impl Subnet {
     /// Unsigned, since signatures are checked before a block reaches the executor.
     pub(crate) fn parcel(&mut self, to: SubnetId, from_slice: u64) -> CertifiedSlice {
         let Block { height, time, .. } = self.summary.block;
-        let packed = tess_routing::pack(&mut self.state, height, to, from_slice);
-        let witness = packed.expect("the newest state is held").0.into();
-        let root = self.state.root(height.0).expect("the newest state is held");
+        let version = self.state.version(height.0).expect("the newest state is held");
+        let packed = tess_routing::pack(&version, to, from_slice);
+        let witness = packed.expect("there is no disk to fail").0.into();
+        let root = version.root();
         let header = Header { subnet: self.id, height, time, block: self.summary.block.hash(), root };
         let endorsement =
             Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
@@ -78,7 +79,6 @@ impl Subnet {
             Block { height: parent.height.next(), parent: parent.hash(), time, payload, ..Block::default() };
         let finalized = FinalizedBlock { block, batches: vec![Arc::new(batch)] };
         let executed = self.executor.execute(&mut self.state, &finalized).expect("there is no disk to fail");
-        self.state.release(parent.height.0);
         self.summary = executed.summary.clone();
         executed
     }

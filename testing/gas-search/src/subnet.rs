@@ -108,7 +108,6 @@ impl Subnet {
         let began = now(clock);
         let executor = self.executor.as_mut().expect("it has started");
         let executed = executor.execute(&mut self.state, &finalized).expect("the state is sound");
-        self.state.release(self.last.height.0);
         let time = now(clock) - began;
         (self.last, self.has_backlog) = (finalized.block, executed.summary.has_backlog);
         Cost { time, gas: executed.gas_used }
@@ -118,8 +117,8 @@ impl Subnet {
     pub(crate) fn restart(&mut self) -> Duration {
         self.executor = None;
         if let Some((_, disk)) = &self.files {
-            let mut part =
-                self.state.checkpoint(self.last.height.0, Vec::new()).expect("the version is held");
+            let version = self.state.version(self.last.height.0).expect("it is the newest");
+            let mut part = self.state.checkpoint(&version, Vec::new()).expect("the version is held");
             while let Ok(Progress::More(next)) =
                 self.state.checkpointed(part.write().expect("room on the disk"))
             {

@@ -216,14 +216,14 @@ fn witnesses() -> Vec<Value> {
     for (i, key) in stored.iter().enumerate() {
         state.put(key, &vec![i as u8; if i % 3 == 1 { 1020 } else { i }]);
     }
-    let root = state.commit(1).unwrap();
+    let root = state.commit(1).unwrap().root();
     let starts: [&[u8]; 9] = [b"", b"\0\x01", b"a", b"aa", b"ac", b"c", b"p", b"\x80", b"\xff\0"];
     let ends: [&[u8]; 3] = [b"a\0", b"q", b"\xff\xff\xff"];
     let asked: [(&[u8], &[u8]); 5] =
         [(b"", b"\0"), (b"\0\0", b"a\0"), (b"aa", b"b"), (b"c", b"q"), (b"\xff\0", b"\xff\xff\0")];
 
     let vector = |range| {
-        let bytes = state.witness(1, &[range], usize::MAX).unwrap();
+        let bytes = state.version(1).unwrap().witness(&[range], usize::MAX).unwrap();
         let witness = Witness::parse(&bytes).unwrap();
         let ranges =
             starts.iter().flat_map(|start| ends.map(|end| (*start, end))).filter(|(start, end)| start < end);

@@ -61,7 +61,8 @@ pub(super) fn subnet(folder: &Folder, subnet: SubnetId, version: u16, draft: &Pa
         format!("the last blocks of subnet {subnet} might run differently under this release")
     })?;
     let header = Header { subnet, height: block.height, time: block.time, block: block.hash(), root };
-    let mut part = state.checkpoint(block.height.0, encode(&certify(folder.network(), &members, header)?))?;
+    let version = state.version(block.height.0)?;
+    let mut part = state.checkpoint(&version, encode(&certify(folder.network(), &members, header)?))?;
     while let Progress::More(next) = state.checkpointed(part.write()?)? {
         part = next;
     }

@@ -58,16 +58,17 @@ fn replace_twin_by_snapshot_and_roll_it_back(net: &mut Net) {
     let host = &mut net.subnets[0];
     let (height, (executor, state)) = (host.summary.block.height.0, host.twin.as_mut().unwrap());
     *state = State::in_memory();
-    let mut download = Download::new(height, host.state.root(height).unwrap());
+    let mut download = Download::new(height, host.state.version(height).unwrap().root());
     while !download.is_complete() {
         for request in download.requests(state, 4) {
             download.receive(state, host.state.serve(&request));
         }
     }
     download.finish(state).unwrap();
+    let fetched = state.version(height).unwrap();
     assert_eq!(executor.summary(state), host.summary);
     executor.execute(state, &stray).unwrap();
-    state.roll_back(height).unwrap();
+    state.roll_back(&fetched).unwrap();
 }
 
 /// One block of routing alone, on subnet 0 of two, by a router that knows only what the state holds.

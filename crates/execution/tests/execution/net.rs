@@ -248,11 +248,9 @@ impl Net {
     pub(crate) fn execute(&mut self, subnet: u16, block: FinalizedBlock) -> Executed {
         let host = &mut self.subnets[usize::from(subnet)];
         let executed = host.executor.execute(&mut host.state, &block).unwrap();
-        host.state.release(host.summary.block.height.0);
         if let Some((executor, state)) = &mut host.twin {
             assert_eq!(executor.summary(state), host.summary);
             assert_eq!(executor.execute(state, &block).unwrap(), executed);
-            state.release(host.summary.block.height.0);
         }
         host.summary = executed.summary.clone();
         self.note_outcomes(subnet, &executed);
@@ -306,8 +304,9 @@ impl Net {
     pub(crate) fn parcel(&mut self, source: u16, to: u16, from_slice: u64) -> CertifiedSlice {
         let host = &mut self.subnets[usize::from(source)];
         let Block { height, time, .. } = host.summary.block;
-        let (witness, end) = tess_routing::pack(&mut host.state, height, SubnetId(to), from_slice).unwrap();
-        let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
+        let version = host.state.version(height.0).unwrap();
+        let (witness, end) = tess_routing::pack(&version, SubnetId(to), from_slice).unwrap();
+        let (block, root) = (host.summary.block.hash(), version.root());
         let header = Header { subnet: SubnetId(source), height, time, block, root };
         let endorsement =
             Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };

@@ -40,9 +40,15 @@ fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
 fn prove(net: &mut Net, subnet: u16, key: Vec<u8>) -> Proof {
     let host = &mut net.subnets[usize::from(subnet)];
     let Block { height, time, .. } = host.summary.block;
-    let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
+    let (block, root) = (host.summary.block.hash(), host.state.version(height.0).unwrap().root());
     let header = Header { subnet: SubnetId(subnet), height, time, block, root };
-    let witness = host.state.witness(height.0, &[KeyRange::only(key).bounds()], usize::MAX).unwrap().into();
+    let witness = host
+        .state
+        .version(height.0)
+        .unwrap()
+        .witness(&[KeyRange::only(key).bounds()], usize::MAX)
+        .unwrap()
+        .into();
     let mut shares = Shares::new(&header.message(net.network.id));
     for identity in net.identities.iter().filter(|it| it.node.subnet == header.subnet) {
         shares.add(identity.node.index.0.into(), shares.sign(&identity.certifying));

@@ -44,7 +44,7 @@ fn outcome(call: CallId, verdict: Verdict) -> Response {
     let mut state = State::in_memory();
     state.put(&keys::outcome_chunk(Height(1), 0), &encode(&chunk));
     state.commit(1).unwrap();
-    Response::Outcomes(proof(state.witness(1, &[(&[0], &[255])], 1 << 20).unwrap()))
+    Response::Outcomes(proof(state.version(1).unwrap().witness(&[(&[0], &[255])], 1 << 20).unwrap()))
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Makes proofs during one turn with the state.
 
 use tess_crypto::Hash;
+use tess_protocol::Proof;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::PAGE_BYTES_MIN;
-use tess_protocol::{Certificate, Proof};
 use tess_state::FORESEEN_KEYS;
 
-use crate::workers::StateTurn;
+use crate::workers::{CertifiedVersion, StateTurn};
 
 /// A walk from the root to one key counts as this many bytes of proof, besides what it shows.
 const WALK_COST_BYTES: usize = 256;
@@ -15,7 +15,7 @@ const WALK_COST_BYTES: usize = 256;
 pub(super) struct Prover<'a> {
     pub(super) turn: StateTurn<'a>,
     /// `None` while no certified state is held.
-    pub(super) newest: Option<Certificate>,
+    pub(super) newest: Option<CertifiedVersion>,
     pub(super) cost_bytes: usize,
 }
 
@@ -27,28 +27,26 @@ impl Prover<'_> {
     /// `None` if the state is not held or has failed. The state worker finds a failure at its next job.
     pub(super) fn prove(
         &mut self,
-        certificate: Certificate,
+        at: &CertifiedVersion,
         ranges: &[KeyRange],
         bytes_max: usize,
     ) -> Option<Proof> {
         let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
         let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
-        let version = certificate.header.height.0;
-        let witness = self.turn.state().page(version, &bounds, bytes_max, PAGE_BYTES_MIN, &is_enough).ok()?;
+        let witness = at.version.page(&bounds, bytes_max, PAGE_BYTES_MIN, &is_enough).ok()?;
         self.cost_bytes += witness.len() + WALK_COST_BYTES * ranges.len().max(1);
-        Some(Proof { certificate, witness: witness.into() })
+        Some(Proof { certificate: at.certificate, witness: witness.into() })
     }
 
     /// For each range, a hash that stays the same only while the range does.
     pub(super) fn covering_hashes(
         &mut self,
-        certificate: Certificate,
+        at: &CertifiedVersion,
         ranges: &[KeyRange],
     ) -> Option<Vec<Hash>> {
         self.cost_bytes += WALK_COST_BYTES;
         let cover = |range: &KeyRange| {
-            let (hash, depth) =
-                self.turn.state().covering_hash(certificate.header.height.0, range.bounds()).ok()?;
+            let (hash, depth) = at.version.covering_hash(range.bounds()).ok()?;
             self.cost_bytes += 8 * depth;
             Some(hash)
         };
@@ -57,8 +55,8 @@ impl Prover<'_> {
 
     /// Fetches the ways to the first few ranges into the processor's cache, all at once.
     pub(super) fn prefetch<'r>(&mut self, ranges: impl Iterator<Item = &'r KeyRange>) {
-        let Some(certificate) = self.newest else { return };
-        self.turn.state().foresee_at(certificate.header.height.0, |foresight| {
+        let Some(newest) = &self.newest else { return };
+        newest.version.prefetch(|foresight| {
             ranges.take(FORESEEN_KEYS).for_each(|range| foresight.expect([&range.start]));
         });
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tess_fair::Origin;
 use tess_protocol::limits::RETAINED_HEIGHT_LIFETIME;
-use tess_protocol::{Certificate, Height, Time};
+use tess_protocol::{Height, Time};
 
-use crate::workers::StateTurn;
+use crate::workers::CertifiedVersion;
 
 /// Readers share the height that was retained last for this long. That bounds how many are kept, however many ask.
 const SHARING_TIME: Duration = Duration::from_millis(250);
@@ -61,7 +61,7 @@ impl Reader {
 pub(super) struct RetainedHeights(VecDeque<Retained>);
 
 struct Retained {
-    certificate: Certificate,
+    certified: CertifiedVersion,
     since: Time,
     until: Time,
     /// Who has renewed it, and until when.
@@ -75,37 +75,35 @@ impl Retained {
 }
 
 impl RetainedHeights {
-    /// A retained certificate of at least `min`, or the time at which `newest` or a later one can be retained.
+    /// A retained version of at least `min`, or the time at which `newest` or a later one can be retained.
     pub(super) fn at_least(
         &mut self,
         now: Time,
         min: Height,
-        newest: Certificate,
-        turn: &mut StateTurn,
-    ) -> Result<Certificate, Time> {
+        newest: CertifiedVersion,
+    ) -> Result<CertifiedVersion, Time> {
         match self.0.back() {
-            Some(Retained { since, certificate: last, .. }) if now < *since + SHARING_TIME => {
-                let is_usable = last.header.height >= min && turn.holds(last);
-                if is_usable { Ok(*last) } else { Err(*since + SHARING_TIME) }
+            Some(Retained { since, certified: last, .. }) if now < *since + SHARING_TIME => {
+                let is_usable = last.height() >= min && last.version.is_held();
+                if is_usable { Ok(last.clone()) } else { Err(*since + SHARING_TIME) }
             }
             _ => {
-                self.0.pop_back_if(|last| last.certificate == newest);
+                self.0.pop_back_if(|last| last.certified.certificate == newest.certificate);
                 let until = now + SHARING_TIME + RETAINED_HEIGHT_LIFETIME;
                 self.0.push_back(Retained {
-                    certificate: newest,
+                    certified: newest.clone(),
                     since: now,
                     until,
                     readers: BTreeMap::new(),
                 });
-                turn.retain(newest.header.height);
                 Ok(newest)
             }
         }
     }
 
-    /// The certificate of a retained height, which is then kept for another lifetime.
-    pub(super) fn renew(&mut self, now: Time, height: Height, reader: Reader) -> Option<Certificate> {
-        let retained = self.0.iter_mut().find(|it| it.certificate.header.height == height)?;
+    /// The version of a retained height, which is then kept for another lifetime.
+    pub(super) fn renew(&mut self, now: Time, height: Height, reader: Reader) -> Option<CertifiedVersion> {
+        let retained = self.0.iter_mut().find(|it| it.certified.height() == height)?;
         retained.until =
             (now + RETAINED_HEIGHT_LIFETIME).clamp(retained.until, retained.since + LIFETIME_MAX);
         retained.readers.retain(|_, until| now < *until);
@@ -126,7 +124,7 @@ impl RetainedHeights {
             retained.readers.remove(&displaced);
         }
         retained.readers.insert(reader, retained.until);
-        Some(retained.certificate)
+        Some(retained.certified.clone())
     }
 
     /// When a height is next no longer needed.
@@ -134,15 +132,10 @@ impl RetainedHeights {
         self.0.iter().map(|retained| retained.until).min().unwrap_or(Time::NEVER)
     }
 
-    pub(super) fn expire(&mut self, now: Time, turn: &mut StateTurn) {
-        self.0.retain(|retained| {
-            if now >= retained.until {
-                turn.release(retained.certificate.header.height);
-            }
-            now < retained.until
-        });
-        while let Some(surplus) = self.surplus(now).and_then(|place| self.0.remove(place)) {
-            turn.release(surplus.certificate.header.height);
+    pub(super) fn expire(&mut self, now: Time) {
+        self.0.retain(|retained| now < retained.until);
+        while let Some(place) = self.surplus(now) {
+            self.0.remove(place);
         }
     }
 

@@ -9,7 +9,7 @@ use tess_fair::{Cost, FairQueue};
 use tess_protocol::api::{self, Query, ReadAt, Rejection, Request, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
-use tess_protocol::{CellId, Certificate, Height, Proof, SubnetId, TenantId, Time};
+use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
 use super::metrics::{Counts, ProofMetrics};
@@ -18,7 +18,7 @@ use super::retained::{Reader, RetainedHeights};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
-use crate::workers::SharedState;
+use crate::workers::{CertifiedVersion, SharedState};
 
 /// Replicas certify a height within moments of each other, so a read that is just ahead waits this long for it.
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(120);
@@ -101,7 +101,7 @@ impl Proofs for ProofServer {
         if !self.queue.is_empty() || self.retained.next_expiry() <= now {
             match self.state.clone().try_turn(waker) {
                 Some(turn) => {
-                    let newest = turn.newest_certificate(self.progress.certificate);
+                    let newest = turn.newest_certified(self.progress.certificate);
                     self.take_turn(now, Prover { turn, newest, cost_bytes: 0 }, clients);
                 }
                 None => self.waits_for_state = true,
@@ -304,7 +304,7 @@ impl ProofServer {
     }
 
     fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
-        self.retained.expire(now, &mut prover.turn);
+        self.retained.expire(now);
         while !prover.is_turn_over()
             && let Some(connection) = self.queue.pop()
         {
@@ -346,16 +346,17 @@ impl ProofServer {
             let prefers_sweep = backlog.last_served_read && backlog.subscriptions.is_sweeping();
             let read = if prefers_sweep { None } else { backlog.pop_read() };
             backlog.last_served_read = read.is_some();
-            let update = if read.is_some() { None } else { backlog.subscriptions.step(now, serving, prover) };
+            let update =
+                if read.is_some() { None } else { backlog.subscriptions.step(now, serving.as_ref(), prover) };
             (read, update.map(|(tag, update)| Response::Update(tag, update)))
         });
         update.or_else(|| self.answer(now, connection, read?, prover))
     }
 
-    /// The certificate that reads are answered under. If the newest one's state has been freed (rule H7), an older one is held,
+    /// The version that reads are answered from. If the newest certificate's has been freed (rule H7), an older one is held,
     /// of whose age the [`Progress`] says nothing.
-    fn current(&self, prover: &Prover) -> Option<Certificate> {
-        prover.newest.filter(|it| it.header.height >= self.certified())
+    fn current(&self, prover: &Prover) -> Option<CertifiedVersion> {
+        prover.newest.clone().filter(|it| it.height() >= self.certified())
     }
 
     /// Rule H3. A read is never answered from below the height that its client has seen.
@@ -367,34 +368,31 @@ impl ProofServer {
         prover: &mut Prover,
     ) -> Option<Response> {
         let current = self.current(prover).filter(|_| self.serves(now, read.at, &read.ranges));
-        let certificate = match (current, read.at) {
+        let certified = match (current, read.at) {
             (None, _) => Err(Rejection::Unavailable),
-            (Some(newest), at) if newest.header.height < height_min(at) => {
-                Err(Rejection::Stale { at: newest.header.height, seen: height_min(at) })
+            (Some(newest), at) if newest.height() < height_min(at) => {
+                Err(Rejection::Stale { at: newest.height(), seen: height_min(at) })
             }
             (Some(newest), ReadAt::Newest { .. } | ReadAt::AnyAge { .. }) => Ok(newest),
             (Some(newest), ReadAt::Exactly(height)) => {
-                let found = Some(newest).filter(|it| it.header.height == height).or(self.retained.renew(
+                let found = Some(newest).filter(|it| it.height() == height).or(self.retained.renew(
                     now,
                     height,
                     Reader { origin: connection.origin, digest: read.reader },
                 ));
-                found.filter(|it| prover.turn.holds(it)).ok_or(Rejection::HeightNotRetained(height))
+                found.filter(|it| it.version.is_held()).ok_or(Rejection::HeightNotRetained(height))
             }
-            (Some(newest), ReadAt::Retained { min }) => {
-                match self.retained.at_least(now, min, newest, &mut prover.turn) {
-                    Ok(retained) => Ok(retained),
-                    Err(until) => {
-                        self.update(connection, |backlog| backlog.push_read(read, Some(until)));
-                        return None;
-                    }
+            (Some(newest), ReadAt::Retained { min }) => match self.retained.at_least(now, min, newest) {
+                Ok(retained) => Ok(retained),
+                Err(until) => {
+                    self.update(connection, |backlog| backlog.push_read(read, Some(until)));
+                    return None;
                 }
-            }
+            },
         };
-        let prove = |certificate| {
-            prover.prove(certificate, &read.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable)
-        };
-        Some(Response::Read(read.tag, certificate.and_then(prove)))
+        let prove =
+            |certified| prover.prove(&certified, &read.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable);
+        Some(Response::Read(read.tag, certified.and_then(prove)))
     }
 }
 
@@ -402,10 +400,10 @@ impl ProofServer {
 /// outcome (rule H7), since that would prove it absent.
 fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let chunks = Vec::from_iter(std::iter::from_fn(|| backlog.outcomes.pop_first()).take(PROOF_CHUNKS_MAX));
-    let certificate =
-        prover.newest.filter(|newest| chunks.iter().all(|it| it.height <= newest.header.height))?;
+    let certified =
+        prover.newest.clone().filter(|newest| chunks.iter().all(|it| it.height <= newest.height()))?;
     let ranges =
         Vec::from_iter(chunks.iter().map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))));
     prover.prefetch(ranges.iter());
-    prover.prove(certificate, &ranges, FRAME_BYTES_MAX * 3 / 4)
+    prover.prove(&certified, &ranges, FRAME_BYTES_MAX * 3 / 4)
 }

@@ -10,11 +10,12 @@ use tess_crypto::Hash;
 use tess_protocol::api::{self, Rejection, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::{READ_BYTES_MAX, SUBSCRIPTION_HEARTBEAT};
-use tess_protocol::{Certificate, Height, Proof, Time, encode};
+use tess_protocol::{Height, Proof, Time, encode};
 use tess_state::Witness;
 
 use super::backlog::request_memory_bytes;
 use super::prover::Prover;
+use crate::workers::CertifiedVersion;
 
 /// Timers are rounded up to this, so that a connection's subscriptions share their sweeps.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(10);
@@ -118,19 +119,19 @@ impl Subscriptions {
     pub(super) fn step(
         &mut self,
         now: Time,
-        serving: Option<Certificate>,
+        serving: Option<&CertifiedVersion>,
         prover: &mut Prover,
     ) -> Option<(Tag, Result<Proof, Rejection>)> {
         let mut visited = None;
         for (tag, subscription) in self.by_tag.range_mut(self.cursor?..) {
             prover.cost_bytes += 16;
-            let is_due = serving.is_none_or(|it| subscription.next_visit(it.header.height) <= now);
+            let is_due = serving.is_none_or(|it| subscription.next_visit(it.height()) <= now);
             if is_due {
                 let update =
                     serving.map_or(Err(Rejection::Unavailable), |it| subscription.visit(now, it, prover));
                 visited = Some((*tag, update));
             }
-            let next_visit = serving.map(|it| subscription.next_visit(it.header.height));
+            let next_visit = serving.map(|it| subscription.next_visit(it.height()));
             self.next_visit = self.next_visit.into_iter().chain(next_visit).min();
             if is_due {
                 break;
@@ -156,21 +157,21 @@ impl Subscription {
     fn visit(
         &mut self,
         now: Time,
-        certificate: Certificate,
+        at: &CertifiedVersion,
         prover: &mut Prover,
     ) -> Result<Option<Proof>, Rejection> {
-        let height = certificate.header.height;
+        let height = at.height();
         let seen = if self.sent.is_some() { self.wanted.minus(1) } else { self.wanted };
         if height < seen {
             return Err(Rejection::Stale { at: height, seen });
         }
         self.wanted = height.next();
-        let covering = prover.covering_hashes(certificate, &self.ranges).ok_or(Rejection::Unavailable)?;
+        let covering = prover.covering_hashes(at, &self.ranges).ok_or(Rejection::Unavailable)?;
         let recent = self.sent.as_ref().filter(|_| now < self.due);
         if recent.is_some_and(|sent| sent.covering == covering) {
             return Ok(None);
         }
-        let proof = prover.prove(certificate, &self.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable)?;
+        let proof = prover.prove(at, &self.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable)?;
         // Hashing the witness costs several times what making it did.
         prover.cost_bytes += 2 * proof.witness.len();
         let entries = hash_entries(&proof, &self.ranges).ok_or(Rejection::Unavailable)?;

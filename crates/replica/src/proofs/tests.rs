@@ -16,7 +16,7 @@ use tess_state::{State, Witness};
 
 use super::*;
 use crate::job::{StateTask, Task};
-use crate::workers::{SharedState, StateWorker};
+use crate::workers::StateWorker;
 use crate::{Config, Job, Worker};
 
 const SUBNET: SubnetId = SubnetId(0);
@@ -25,7 +25,7 @@ const B: ConnectionId = ConnectionId::local(1);
 
 struct Fixture {
     server: ProofServer,
-    state: SharedState,
+    state: StateWorker,
     clients: Recorder,
     now: Time,
     height: Height,
@@ -68,10 +68,8 @@ impl Fixture {
             timing: Default::default(),
             rigging: Default::default(),
         };
-        let state = SharedState::new(
-            StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0,
-        );
-        let server = ProofServer::new(SUBNET, state.clone(), ProofMetrics::default());
+        let state = StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0;
+        let server = ProofServer::new(SUBNET, state.shared(), ProofMetrics::default());
         let mut fixture =
             Self { server, state, clients: Recorder::default(), now: Time(1), height: Height(0) };
         fixture.block(|state| {
@@ -88,7 +86,7 @@ impl Fixture {
         let (height, mut root) = (self.height, Default::default());
         self.state.with_state(&mut |state| {
             write(state);
-            root = state.commit(height.0).unwrap();
+            root = state.commit(height.0).unwrap().root();
         });
         let header = Header { subnet: SUBNET, height, time: self.now, block: Default::default(), root };
         let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
@@ -796,7 +794,7 @@ fn while_the_worker_has_the_state_a_read_waits_to_be_woken() {
     let (mut it, woken) = (Fixture::new(), Arc::new(Flag(AtomicBool::new(false))));
     it.ask(A, read(0, x()));
 
-    it.state.clone().with_state(&mut |_| {
+    it.state.with_state(&mut |_| {
         it.server.poll(it.now, &woken.clone().into(), &mut it.clients);
         assert!(it.server.deadline() == Time::NEVER && !woken.0.load(Ordering::Relaxed));
     });

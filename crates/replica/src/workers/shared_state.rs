@@ -1,4 +1,7 @@
-//! The lock by which the state worker shares the state with whoever makes proofs.
+//! Rule K5. How the state worker and whoever makes proofs take turns.
+//!
+//! A read of a version is right at any time, but waits while a block runs, and the prover's thread has sockets to serve.
+//! Turns keep either thread from waiting long for the other.
 //!
 //! The worker has priority: it waits for at most the one proof that is being made. The prover never blocks. It is
 //! woken when the state is free, and is given one turn between two blocks if a worker that is behind leaves it none.
@@ -8,11 +11,10 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 use std::time::Duration;
 
-use tess_protocol::{Certificate, Height};
-use tess_state::State;
+use tess_protocol::Certificate;
+use tess_state::VersionTable;
 
-use super::StateWorker;
-use crate::{Done, Job, Worker};
+use super::CertifiedVersion;
 
 /// What may be proved in one turn, before the prover's thread sees to its sockets.
 const TURN_BYTES: usize = 256 << 10;
@@ -23,12 +25,14 @@ const OVERDUE_TURN_BYTES: usize = 4 << 20;
 /// The worker goes on if the prover does not come for an overdue turn within this time.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(5);
 
-/// A handle on the state worker, which is itself that lane's [`Worker`].
+/// What the state worker shares with the prover.
 #[derive(Clone)]
 pub(crate) struct SharedState(Arc<Shared>);
 
 struct Shared {
-    worker: Mutex<StateWorker>,
+    versions: VersionTable,
+    /// Locked for the length of a turn. It has the worker's newest certificate.
+    turn: Mutex<Option<Certificate>>,
     worker_waits: AtomicBool,
     prover: Mutex<Prover>,
     turn_taken: Condvar,
@@ -46,24 +50,31 @@ struct Prover {
 
 /// The prover's turn with the state.
 pub(crate) struct StateTurn<'a> {
-    worker: MutexGuard<'a, StateWorker>,
+    state: &'a SharedState,
+    certificate: MutexGuard<'a, Option<Certificate>>,
     /// Ends the turn early, unless the turn is overdue.
     worker_waits: Option<&'a AtomicBool>,
 }
 
 impl SharedState {
-    pub(crate) fn new(worker: StateWorker) -> Self {
-        let (worker_waits, prover, turn_taken) = Default::default();
-        Self(Arc::new(Shared { worker: Mutex::new(worker), worker_waits, prover, turn_taken }))
+    pub(super) fn new(versions: VersionTable) -> Self {
+        let (turn, worker_waits, prover, turn_taken) = Default::default();
+        Self(Arc::new(Shared { versions, turn, worker_waits, prover, turn_taken }))
+    }
+
+    /// The version that a certificate is of, if it is held.
+    pub(super) fn find(&self, certificate: Certificate) -> Option<CertifiedVersion> {
+        let version = self.0.versions.get(certificate.header.height.0).ok()?;
+        (version.root() == certificate.header.root).then_some(CertifiedVersion { certificate, version })
     }
 
     /// Returns `None` while the worker needs the state, and wakes `waker` when it has finished a job.
     pub(crate) fn try_turn(&self, waker: &Waker) -> Option<StateTurn<'_>> {
-        let Shared { worker, worker_waits, prover, turn_taken } = &*self.0;
+        let Shared { turn, worker_waits, prover, turn_taken, .. } = &*self.0;
         // The worker takes this lock after it has released the state, so it cannot miss the waker.
         let mut prover = lock(prover);
-        let worker = (!worker_waits.load(Ordering::Relaxed)).then(|| worker.try_lock().ok()).flatten();
-        let Some(worker) = worker else {
+        let turn = (!worker_waits.load(Ordering::Relaxed)).then(|| turn.try_lock().ok()).flatten();
+        let Some(certificate) = turn else {
             prover.waker = Some(waker.clone());
             return None;
         };
@@ -71,7 +82,7 @@ impl SharedState {
         if is_awaited {
             turn_taken.notify_one();
         }
-        Some(StateTurn { worker, worker_waits: (!is_awaited).then_some(worker_waits) })
+        Some(StateTurn { state: self, certificate, worker_waits: (!is_awaited).then_some(worker_waits) })
     }
 
     fn offer_overdue_turn(&self) {
@@ -83,12 +94,16 @@ impl SharedState {
         }
     }
 
-    fn with_worker<T>(&self, is_block: bool, work: impl FnOnce(&mut StateWorker) -> T) -> T {
+    /// `work` returns the worker's newest certificate.
+    pub(super) fn worker_turn(&self, is_block: bool, work: impl FnOnce() -> Option<Certificate>) {
+        if is_block {
+            self.offer_overdue_turn();
+        }
         self.0.worker_waits.store(true, Ordering::Relaxed);
-        let mut worker = lock(&self.0.worker);
+        let mut turn = lock(&self.0.turn);
         self.0.worker_waits.store(false, Ordering::Relaxed);
-        let result = work(&mut worker);
-        drop(worker);
+        *turn = work();
+        drop(turn);
 
         let mut prover = lock(&self.0.prover);
         prover.is_overdue |= is_block && prover.waker.is_some();
@@ -96,38 +111,10 @@ impl SharedState {
         let waker = prover.waker.clone();
         drop(prover);
         waker.into_iter().for_each(Waker::wake);
-        result
-    }
-}
-
-impl Worker for SharedState {
-    fn run(&mut self, jobs: Vec<Job>) -> Vec<Done> {
-        let (mut done, mut jobs) = (Vec::new(), jobs.into_iter().peekable());
-        // The state is released after each block, and not after the small jobs around it.
-        while jobs.peek().is_some() {
-            let mut group: Vec<_> =
-                std::iter::from_fn(|| jobs.next_if(|job| job.executes().is_none())).collect();
-            let block = jobs.next();
-            let is_block = block.is_some();
-            if is_block {
-                self.offer_overdue_turn();
-            }
-            group.extend(block);
-            done.extend(self.with_worker(is_block, |worker| worker.run(group)));
-        }
-        done
-    }
-
-    fn with_state(&mut self, visit: &mut dyn FnMut(&mut State)) {
-        self.with_worker(false, |worker| visit(&mut worker.state));
     }
 }
 
 impl StateTurn<'_> {
-    pub(crate) fn state(&mut self) -> &mut State {
-        &mut self.worker.state
-    }
-
     /// Whether the turn must end, now that proofs of `bytes` have been made in it.
     pub(crate) fn is_over(&self, bytes: usize) -> bool {
         match self.worker_waits {
@@ -136,23 +123,10 @@ impl StateTurn<'_> {
         }
     }
 
-    pub(crate) fn holds(&self, certificate: &Certificate) -> bool {
-        self.worker.state.root(certificate.header.height.0) == Some(certificate.header.root)
-    }
-
     /// The newer of `known` and the worker's own certificate, of those whose state is held. Either may hear of one first.
-    pub(crate) fn newest_certificate(&self, known: Option<Certificate>) -> Option<Certificate> {
-        let held = known.into_iter().chain(self.worker.certificate).filter(|it| self.holds(it));
-        held.max_by_key(|certificate| certificate.header.height)
-    }
-
-    /// Keeps the worker from freeing this version.
-    pub(crate) fn retain(&mut self, height: Height) {
-        self.worker.retained.insert(height);
-    }
-
-    pub(crate) fn release(&mut self, height: Height) {
-        self.worker.retained.remove(&height);
+    pub(crate) fn newest_certified(&self, known: Option<Certificate>) -> Option<CertifiedVersion> {
+        let held = known.into_iter().chain(*self.certificate).filter_map(|it| self.state.find(it));
+        held.max_by_key(CertifiedVersion::height)
     }
 }
 

@@ -61,11 +61,11 @@ fn run_blocks(world: &mut World, blocks: usize, even: bool) {
                 }
             });
         }
-        timed(&mut commits, || world.commit());
+        let version = timed(&mut commits, || world.commit());
         for _ in 0..WITNESSES {
             let key = world.draw(rng, even);
             let range = [(&key[..], &[&key[..], &[0]].concat()[..])];
-            let bytes = timed(&mut proving, || world.state.witness(world.version, &range, 1 << 16).unwrap());
+            let bytes = timed(&mut proving, || version.witness(&range, 1 << 16).unwrap());
             timed(&mut checking, || {
                 let witness = Witness::parse(&bytes).unwrap();
                 black_box((witness.root(), witness.get(&key).unwrap()));
@@ -146,7 +146,7 @@ fn snapshot() {
 
 /// Twelve peers, in lockstep: all requests go out, then all responses come back.
 fn fetch(name: &str, server: &mut World, client: &mut State) {
-    let root = server.state.root(server.version).unwrap();
+    let root = server.state.version(server.version).unwrap().root();
     let mut download = Download::new(server.version, root);
     let [mut serving, mut receiving, mut spilling] = [Duration::ZERO; 3];
     let (mut round_trips, mut bytes) = (0, 0);

@@ -1,15 +1,17 @@
 //! A state shaped like a subnet's, and the owner's side of checkpoints.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use tess_state::{Checkpoint, Progress, State, Version};
+use tess_state::{Checkpoint, Progress, State, Version, VersionNumber};
 
 pub(crate) const CELLS: u64 = 5000;
 
 pub(crate) struct World {
     pub(crate) state: State,
-    pub(crate) version: Version,
+    pub(crate) version: VersionNumber,
+    held: VecDeque<Version>,
     pub(crate) rows_per_cell: u64,
     pub(crate) value_bytes: usize,
     /// How long each part of a checkpoint held the state's thread.
@@ -26,7 +28,8 @@ pub(crate) fn key(cell: u64, row: u64) -> [u8; 26] {
 impl World {
     /// `CELLS` cells of `rows_per_cell` rows, laid out 20 cells to a version.
     pub(crate) fn lay_out(state: State, rows_per_cell: u64, value_bytes: usize) -> Self {
-        let mut world = Self { state, version: 0, rows_per_cell, value_bytes, pauses: Vec::new() };
+        let mut world =
+            Self { state, version: 0, held: VecDeque::new(), rows_per_cell, value_bytes, pauses: Vec::new() };
         for cell in 0..CELLS {
             (0..rows_per_cell).for_each(|row| world.write(&key(cell, row)));
             if cell % 20 == 19 {
@@ -53,18 +56,21 @@ impl World {
     }
 
     /// Keeps the last three versions.
-    pub(crate) fn commit(&mut self) {
+    pub(crate) fn commit(&mut self) -> Version {
         self.version += 1;
-        self.state.commit(self.version).unwrap();
-        self.state.release(self.version.saturating_sub(3));
+        let version = self.state.commit(self.version).unwrap();
+        self.held.push_front(version.clone());
+        self.held.truncate(3);
         if self.state.wants_checkpoint() {
             self.save();
         }
+        version
     }
 
     pub(crate) fn save(&mut self) {
         let start = Instant::now();
-        let part = self.state.checkpoint(self.version, Vec::new()).unwrap();
+        let newest = self.state.version(self.version).unwrap();
+        let part = self.state.checkpoint(&newest, Vec::new()).unwrap();
         self.pauses.push(start.elapsed());
         self.pauses.extend(write_all(&mut self.state, part));
     }

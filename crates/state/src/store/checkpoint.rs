@@ -9,10 +9,11 @@ use super::record::{Place, Record};
 use super::runs::OpenRuns;
 use super::{Store, segments};
 use crate::arena::{NodeId, Status};
+use crate::forest::Forest;
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
 use crate::wire::Tip;
-use crate::{Error, State, Version};
+use crate::{Error, Version, VersionNumber};
 
 /// Within these, a part is a 64th of the memory budget.
 const PART_BYTES_MIN: usize = 16 << 10;
@@ -29,7 +30,7 @@ pub enum Progress {
     /// Write this next.
     More(Checkpoint),
     /// A restart will now find this version.
-    Durable(Version),
+    Durable(VersionNumber),
     /// It is over and saved no version: it was for drafts or old versions, or the state was reset meanwhile.
     Done,
 }
@@ -48,7 +49,7 @@ pub(super) struct Job {
 enum Goal {
     /// It `is_alone` if no draft has to be kept, and no later version can be using what a draft has saved.
     Version {
-        version: Version,
+        version: VersionNumber,
         note: Vec<u8>,
         root: Root,
         is_alone: bool,
@@ -81,11 +82,9 @@ enum Visit {
     CloseRuns,
 }
 
-impl State {
-    /// Begins to save a frozen version, which may be released at once. `note` comes back from
-    /// [`State::open`]. Each part takes about a millisecond here, and the rest in its `write`.
-    pub fn checkpoint(&mut self, version: Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
-        let root = self.frozen_root(version)?;
+impl Forest {
+    pub(crate) fn checkpoint(&mut self, version: &Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
+        let (root, version) = (self.frozen_root(version)?, version.height());
         let store = self.idle_store()?;
         if version < store.floor {
             return Err(Error::OutOfOrder { version, newest: store.floor });
@@ -110,16 +109,11 @@ impl State {
         self.begin(Goal::Drafts(self.drafts.tries.clone()))
     }
 
-    /// Begins to write what only these old versions hold, so that it can be evicted, if memory is getting short.
-    /// They must be older than the last checkpoint. Write it like any checkpoint.
-    pub fn spill(
-        &mut self,
-        versions: impl IntoIterator<Item = Version>,
-    ) -> Result<Option<Checkpoint>, Error> {
+    pub(crate) fn spill(&mut self, versions: &[Version]) -> Result<Option<Checkpoint>, Error> {
         let floor = self.idle_store()?.floor;
         let nodes = &self.trie.nodes;
-        let old = versions.into_iter().filter(|version| *version < floor);
-        let roots = old.filter_map(|version| *self.frozen.get(&version)?);
+        let old = versions.iter().filter(|version| version.height() < floor);
+        let roots = old.filter_map(|version| self.frozen_root(version).ok()?);
         let roots = Vec::from_iter(roots.filter(|root| nodes[*root].status != Status::Saved));
         if roots.is_empty() || nodes.unsaved_bytes <= nodes.budget_bytes / 4 {
             return Ok(None);
@@ -128,37 +122,32 @@ impl State {
         self.begin(Goal::Spill(roots)).map(Some)
     }
 
-    /// Whether the version is held, and has nodes that cannot be evicted.
-    pub fn is_unsaved(&self, version: Version) -> bool {
+    pub(crate) fn is_unsaved(&self, version: &Version) -> bool {
         self.frozen_root(version)
             .ok()
             .flatten()
             .is_some_and(|root| self.trie.nodes[root].status != Status::Saved)
     }
 
-    /// Whether old versions keep too much of the disk from being freed.
-    pub fn is_short_of_disk(&self) -> bool {
+    pub(crate) fn is_short_of_disk(&self) -> bool {
         let segments = &self.trie.segments;
         let retired_bytes: u64 = segments.retired().map(|segment| segment.bytes).sum();
         retired_bytes > 2 * segments.bytes() + RETIRED_BYTES_SPARE
             || segments.slots.iter().filter(|slot| slot.is_none()).count() < FREE_SLOTS_MIN
     }
 
-    /// Whether old versions keep a new file from being begun, so that the last one grows and cannot be cleaned.
-    pub fn is_out_of_slots(&self) -> bool {
+    pub(crate) fn is_out_of_slots(&self) -> bool {
         let segments = &self.trie.segments;
         segments.slots.iter().all(Option::is_some) && segments.retired().next().is_some()
     }
 
-    /// Closes the removed files that no version reads, where their ages alone would keep them. It looks at every node in memory.
-    pub fn close_unused_segments(&mut self) {
+    pub(crate) fn close_unused_segments(&mut self) {
         if self.trie.segments.retired().next().is_some() {
             self.trie.segments.close_unused(self.trie.nodes.segments_in_use());
         }
     }
 
-    /// Carries on once a part is written.
-    pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
+    pub(crate) fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.writing = false;
         if let Some(segment) = &mut self.trie.segments.slots[written.slot] {
@@ -181,32 +170,27 @@ impl State {
         })
     }
 
-    /// Only one checkpoint can be under way.
-    pub fn is_checkpointing(&self) -> bool {
+    pub(crate) fn is_checkpointing(&self) -> bool {
         self.store.as_ref().is_some_and(|store| store.writing)
     }
 
-    /// How much has changed since the last checkpoint.
-    pub fn changed_bytes(&self) -> usize {
+    pub(crate) fn changed_bytes(&self) -> usize {
         let before = self.store.as_ref().map_or(usize::MAX, |store| store.unsaved_bytes_before);
         self.trie.nodes.unsaved_bytes.saturating_sub(before)
     }
 
-    /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget.
-    pub fn wants_checkpoint(&self) -> bool {
+    pub(crate) fn wants_checkpoint(&self) -> bool {
         let nodes = &self.trie.nodes;
         // Old versions can hold unsaved nodes that no checkpoint will take, so ask for growth too.
         let grown = |store: &Store| nodes.unsaved_bytes > store.unsaved_bytes_before + nodes.budget_bytes / 8;
         self.store.as_ref().is_some_and(|store| !store.writing && grown(store)) && nodes.is_pressed()
     }
 
-    /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
-    pub fn is_outrun(&self) -> bool {
+    pub(crate) fn is_outrun(&self) -> bool {
         self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
     }
 
-    /// While this is set, checkpoints are written in the largest parts.
-    pub fn hurry_checkpoints(&mut self, is_hurried: bool) {
+    pub(crate) fn hurry_checkpoints(&mut self, is_hurried: bool) {
         self.store.iter_mut().for_each(|store| store.is_hurried = is_hurried);
     }
 
@@ -391,17 +375,20 @@ mod tests {
     use super::super::record::{OFFSET_END, SLOTS};
     use super::super::segments::Segment;
     use super::*;
+    use crate::State;
 
     /// Begins a checkpoint when so many slots are taken, each by a segment that has no room left.
     fn checkpoint_beside(full_segments: usize) -> Result<Checkpoint, Error> {
         let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), usize::MAX)?;
         for slot in 0..full_segments {
             let segment = Segment { number: slot as u64, bytes: OFFSET_END, file: None, retired_by: None };
-            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), Some(slot));
+            state.with(|it| {
+                (it.trie.segments.slots[slot], it.trie.segments.active) = (Some(segment), Some(slot))
+            });
         }
         state.put(b"one", b"row");
-        state.commit(1)?;
-        state.checkpoint(1, Vec::new())
+        let version = state.commit(1)?;
+        state.checkpoint(&version, Vec::new())
     }
 
     #[test]

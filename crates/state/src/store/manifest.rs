@@ -10,7 +10,7 @@ use tess_disk::{Disk, Unread};
 
 use super::record::Place;
 use super::segments;
-use crate::{Error, Version};
+use crate::{Error, VersionNumber};
 
 const FORMAT: u32 = 1;
 pub(super) const FILE_NAMES: [&str; 2] = ["state-manifest-0", "state-manifest-1"];
@@ -34,7 +34,7 @@ pub(super) struct SegmentEntry {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct SavedVersion {
-    pub(super) version: Version,
+    pub(super) version: VersionNumber,
     pub(super) note: Vec<u8>,
     pub(super) root: Option<(Hash, Place)>,
 }

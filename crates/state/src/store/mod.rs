@@ -28,7 +28,7 @@ pub use recovery::Restored;
 pub use scrub::Scrub;
 pub(crate) use segments::{LastRun, Segments};
 
-use crate::Version;
+use crate::VersionNumber;
 use checkpoint::Job;
 use manifest::Manifest;
 use repair::Repair;
@@ -39,9 +39,9 @@ pub(crate) struct Store {
     /// The newest manifest written, or being written.
     manifest: Manifest,
     /// Versions before this may use segments that are gone, and so cannot be saved.
-    pub(crate) floor: Version,
+    pub(crate) floor: VersionNumber,
     /// The newest version when drafts were last saved. It may share nodes with them that no older version has.
-    newest_at_spill: Version,
+    newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,
     /// What the last checkpoint left unsaved.

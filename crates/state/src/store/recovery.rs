@@ -10,22 +10,22 @@ use super::manifest::{self, Manifest};
 use super::repair::{self, Repair, RepairRecord};
 use super::segments::{self, Segment};
 use super::{Store, cleaning};
+use crate::forest::Forest;
 use crate::snapshot::Draft;
-use crate::{Error, State, Version};
+use crate::{Error, VersionNumber};
 
 /// The checkpoint that a state was opened at. It is the working copy and the only frozen version.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restored {
-    pub version: Version,
+    pub version: VersionNumber,
     pub note: Vec<u8>,
 }
 
-impl State {
-    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root, and a sample of
-    /// the branches if there is much garbage: the rest comes in, and is checked, as it is needed.
-    ///
-    /// The files whose names begin `state-` are the state's own.
-    pub fn open(disk: Arc<dyn Disk>, memory_budget_bytes: usize) -> Result<(Self, Option<Restored>), Error> {
+impl Forest {
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        memory_budget_bytes: usize,
+    ) -> Result<(Self, Option<Restored>), Error> {
         let names = disk.list()?;
         let mut store = Store::new(disk.clone());
         let mut manifests = Vec::new();
@@ -40,7 +40,7 @@ impl State {
 
         store.manifest.sequence = manifests.first().map_or(0, |newest| newest.sequence);
 
-        let (mut state, mut base) = (Self::in_memory(), None);
+        let (mut state, mut base) = (Self::default(), None);
         for manifest in &manifests {
             match Self::restore(&*disk, &names, manifest, &mut store.unread_at_open) {
                 Ok(restored) => {
@@ -123,7 +123,7 @@ impl State {
         manifest: &Manifest,
         unread: &mut Vec<Unread>,
     ) -> Result<Self, Error> {
-        let mut state = Self::in_memory();
+        let mut state = Self::default();
         for entry in &manifest.segments {
             let name = segments::file_name(entry.number);
             let file = names.contains(&name).then(|| disk.open(&name)).transpose()?;
@@ -152,20 +152,17 @@ impl State {
         Ok(state)
     }
 
-    /// Why [`State::open`] passed over any checkpoint that it found.
-    pub fn damage_at_open(&self) -> &[String] {
-        self.store.as_ref().map_or(&[], |store| &store.damage_at_open)
+    pub(crate) fn damage_at_open(&self) -> Vec<String> {
+        self.store.as_ref().map_or_else(Vec::new, |store| store.damage_at_open.clone())
     }
 
-    /// The manifests and roots that it passed over because they could not be read. They may be sound, and of a newer checkpoint.
-    pub fn unread_at_open(&self) -> &[Unread] {
-        self.store.as_ref().map_or(&[], |store| &store.unread_at_open)
+    pub(crate) fn unread_at_open(&self) -> Vec<Unread> {
+        self.store.as_ref().map_or_else(Vec::new, |store| store.unread_at_open.clone())
     }
 
-    /// Forgets everything in memory, and with it any failure. The last checkpoint stays on disk until the next
-    /// replaces it, and nothing that is saved from now on refers to it, unless it is [salvaged](State::salvage).
-    pub fn reset(&mut self) {
-        let old = std::mem::replace(self, Self::in_memory());
+    pub(crate) fn reset(&mut self) {
+        let old = std::mem::take(self);
+        self.handles = old.handles;
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;

@@ -5,8 +5,9 @@ use tess_failpoints::probe;
 
 use super::record::{Place, Record};
 use super::segments::Segments;
+use crate::forest::Forest;
 use crate::position::Position;
-use crate::{Error, State, Version};
+use crate::{Error, VersionNumber};
 
 /// One call of [`Scrub::read`] stops after this many records or bytes.
 const STEP_RECORDS: usize = 2048;
@@ -19,7 +20,7 @@ const DAMAGED_MAX: usize = 1 << 14;
 #[derive(Clone)]
 pub struct Scrub {
     segments: Segments,
-    version: Version,
+    version: VersionNumber,
     note: Vec<u8>,
     root: (Hash, Place),
     /// The walk has yet to skip the keys before this.
@@ -34,9 +35,8 @@ pub struct Scrub {
     bytes_read: u64,
 }
 
-impl State {
-    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while the next takes its place.
-    pub fn scrub(&self, start: &[u8]) -> Option<Scrub> {
+impl Forest {
+    pub(crate) fn scrub(&self, start: &[u8]) -> Option<Scrub> {
         let saved = self.store.as_ref().filter(|store| !store.is_ending())?.manifest.saved.as_ref()?;
         let (hash, place) = saved.root?;
         Some(Scrub {
@@ -53,16 +53,12 @@ impl State {
         })
     }
 
-    /// Whether `scrub` is of the last checkpoint.
-    pub fn is_of_last_checkpoint(&self, scrub: &Scrub) -> bool {
+    pub(crate) fn is_of_last_checkpoint(&self, scrub: &Scrub) -> bool {
         let saved = self.store.as_ref().and_then(|store| store.manifest.saved.as_ref());
         saved.is_some_and(|saved| (saved.version, saved.root) == (scrub.version, Some(scrub.root)))
     }
 
-    /// Takes back all that a scrub from the first key to the last has found sound, after a [`State::reset`]. Downloads
-    /// use it, and it is served to peers, until the next version is saved. Returns the checkpoint's note, unless
-    /// nothing is kept.
-    pub fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
+    pub(crate) fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
         let is_replaced = self.store.as_ref().is_none_or(|store| store.is_saving_a_version());
         let is_ruined = scrub.damaged.len() > DAMAGED_MAX || scrub.is_first_record_damaged();
         if is_replaced || is_ruined || !scrub.is_done() || !self.is_of_last_checkpoint(&scrub) {

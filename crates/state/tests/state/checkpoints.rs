@@ -4,13 +4,13 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Error, Progress, State, Witness};
+use tess_state::{Error, Progress, Witness};
 
 use crate::model::*;
 
 const ROOMY: usize = 1 << 30;
 
-fn saved_world(disk: &MemoryDisk, budget: usize, model: &Model) -> State {
+fn saved_world(disk: &MemoryDisk, budget: usize, model: &Model) -> Keeper {
     let (mut state, _) = open(disk, budget);
     model.iter().for_each(|(key, value)| state.put(key, value));
     state.commit(0).unwrap();
@@ -130,7 +130,8 @@ fn a_state_says_when_its_writes_have_outrun_a_checkpoint() {
     state.commit(1).unwrap();
     assert!(!state.is_outrun(), "there is no checkpoint to wait for");
 
-    let mut part = state.checkpoint(1, Vec::new()).unwrap();
+    let first = state.at(1);
+    let mut part = state.checkpoint(&first, Vec::new()).unwrap();
     assert!(state.is_outrun());
     while state.is_outrun() {
         assert!(state.resident_bytes() > BUDGET, "execution is held for no reason");
@@ -212,7 +213,7 @@ fn a_damaged_byte_is_noticed_or_harmless() {
             fell_back += 1;
         }
         let version = restored.unwrap();
-        match state.witness(version, &[(&[], END)], usize::MAX) {
+        match state.version(version).and_then(|it| it.witness(&[(&[], END)], usize::MAX)) {
             Ok(bytes) => assert!(Witness::parse(&bytes).unwrap().entries().eq(slice(
                 &models[version as usize],
                 &[],
@@ -247,7 +248,7 @@ fn a_checkpoint_that_lost_a_segment_opens_as_an_empty_state_and_stays_until_it_i
     save(&mut state, 7);
     assert_eq!(disk.list().unwrap(), ["someone-elses", "state-manifest-0", "state-segment-00000000"]);
     let (state, restored) = open(&disk, ROOMY);
-    assert_eq!((restored, state.damage_at_open()), (Some(7), &[][..]));
+    assert_eq!((restored, state.damage_at_open()), (Some(7), vec![]));
 }
 
 #[test]
@@ -257,7 +258,7 @@ fn a_format_from_the_future_is_refused_and_left_alone() {
     let manifest = [&content[..], &Hash::of(&content).0].concat();
     disk.open("state-manifest-0").unwrap().write_at(0, &manifest).unwrap();
 
-    let opened = State::open(Arc::new(disk.clone()), ROOMY);
+    let opened = Keeper::open(Arc::new(disk.clone()), ROOMY);
     assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 2, known: 1 }));
     assert_eq!(disk.list().unwrap(), ["state-manifest-0"]);
 }
@@ -321,7 +322,8 @@ fn a_state_rolled_back_is_as_if_the_later_versions_had_never_been() {
         state.commit(version).unwrap();
     }
 
-    state.roll_back(0).unwrap();
+    let first = state.at(0);
+    state.roll_back(&first).unwrap();
 
     assert_eq!((state.resident_bytes(), state.commit(1).ok()), (before, state.root(0)));
     assert_holds(&mut state, 1, &model);
@@ -334,7 +336,7 @@ fn a_crash_in_a_checkpoint_and_a_power_cut_later_lose_no_version_that_was_opened
         let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(seed));
         let mut model = rows(50, rng);
         let mut state = saved_world(&disk, ROOMY, &model);
-        let mut advance = |state: &mut State, version| {
+        let mut advance = |state: &mut Keeper, version| {
             change(state, &mut model, rng, 5);
             state.commit(version).unwrap();
         };

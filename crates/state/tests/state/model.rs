@@ -7,7 +7,9 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::MemoryDisk;
-use tess_state::{Checkpoint, Progress, State, Version, Witness};
+use tess_state::{Checkpoint, Progress, State, VersionNumber, Witness};
+
+pub(crate) use crate::keeper::Keeper;
 
 pub(crate) type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -53,8 +55,8 @@ pub(crate) fn change(state: &mut State, model: &mut Model, rng: &mut Rng, change
     }
 }
 
-pub(crate) fn state_of(model: &Model, version: Version) -> (State, Hash) {
-    let mut state = State::in_memory();
+pub(crate) fn state_of(model: &Model, version: VersionNumber) -> (Keeper, Hash) {
+    let mut state = Keeper::in_memory();
     model.iter().for_each(|(key, value)| state.put(key, value));
     let root = state.commit(version).unwrap();
     (state, root)
@@ -68,7 +70,7 @@ pub(crate) fn rows(count: u32, rng: &mut Rng) -> Model {
 }
 
 /// Gives about one row in `every` a new value.
-pub(crate) fn rewrite(state: &mut State, model: &mut Model, rng: &mut Rng, every: u32) {
+pub(crate) fn rewrite(state: &mut Keeper, model: &mut Model, rng: &mut Rng, every: u32) {
     for (key, value) in model {
         if rng.u32(0..every) == 0 {
             rng.fill(value);
@@ -77,8 +79,8 @@ pub(crate) fn rewrite(state: &mut State, model: &mut Model, rng: &mut Rng, every
     }
 }
 
-pub(crate) fn open(disk: &MemoryDisk, budget: usize) -> (State, Option<Version>) {
-    let (state, restored) = State::open(Arc::new(disk.clone()), budget).unwrap();
+pub(crate) fn open(disk: &MemoryDisk, budget: usize) -> (Keeper, Option<VersionNumber>) {
+    let (state, restored) = Keeper::open(Arc::new(disk.clone()), budget).unwrap();
     let version = restored.map(|restored| {
         assert_eq!(restored.note, restored.version.to_le_bytes());
         restored.version
@@ -86,18 +88,19 @@ pub(crate) fn open(disk: &MemoryDisk, budget: usize) -> (State, Option<Version>)
     (state, version)
 }
 
-pub(crate) fn begin_saving(state: &mut State, version: Version) -> Checkpoint {
-    state.checkpoint(version, version.to_le_bytes().into()).unwrap()
+pub(crate) fn begin_saving(state: &mut Keeper, version: VersionNumber) -> Checkpoint {
+    let handle = state.at(version);
+    state.checkpoint(&handle, version.to_le_bytes().into()).unwrap()
 }
 
-pub(crate) fn write_part(state: &mut State, part: Checkpoint) -> Option<Checkpoint> {
+pub(crate) fn write_part(state: &mut Keeper, part: Checkpoint) -> Option<Checkpoint> {
     match state.checkpointed(part.write().unwrap()).unwrap() {
         Progress::More(next) => Some(next),
         Progress::Durable(_) | Progress::Done => None,
     }
 }
 
-pub(crate) fn save(state: &mut State, version: Version) {
+pub(crate) fn save(state: &mut Keeper, version: VersionNumber) {
     let mut next = Some(begin_saving(state, version));
     while let Some(part) = next {
         next = write_part(state, part);
@@ -110,8 +113,8 @@ pub(crate) fn slice<'a>(model: &'a Model, start: &[u8], end: &[u8]) -> Vec<(&'a 
 }
 
 #[track_caller]
-pub(crate) fn assert_holds(state: &mut State, version: Version, model: &Model) {
-    let bytes = state.witness(version, &[(&[], END)], usize::MAX).unwrap();
+pub(crate) fn assert_holds(state: &mut Keeper, version: VersionNumber, model: &Model) {
+    let bytes = state.at(version).witness(&[(&[], END)], usize::MAX).unwrap();
     let witness = Witness::parse(&bytes).unwrap();
     assert!(witness.entries().eq(slice(model, &[], END)), "version {version} has other entries");
     assert_eq!(witness.root(), state_of(model, 0).1);

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use tess_disk::{Disk, File, MemoryDisk};
-use tess_state::{Checkpoint, Download, Progress, Received, State};
+use tess_state::{Checkpoint, Download, Progress, Received};
 
 use crate::model::*;
 
@@ -58,7 +58,7 @@ impl File for Counting<Arc<dyn File>> {
 /// The depth of `key` in the last checkpoint, and the reads that it takes with nothing in memory.
 fn cost_of(disk: &MemoryDisk, key: &[u8]) -> (u64, u64) {
     let reads = Arc::new(AtomicU64::new(0));
-    let (mut state, _) = State::open(Arc::new(Counting(disk.fork(), reads.clone())), ROOMY).unwrap();
+    let (mut state, _) = Keeper::open(Arc::new(Counting(disk.fork(), reads.clone())), ROOMY).unwrap();
     let before = reads.load(Relaxed);
     state.get(key);
     state.health().unwrap();
@@ -113,7 +113,7 @@ fn so_does_one_that_is_written_from_the_top_down_or_in_any_order() {
 }
 
 /// Keys on and around four spines, so that paths are deep and lopsided, and their weights keep changing sides.
-fn change_combs(state: &mut State, model: &mut Model, rng: &mut Rng) {
+fn change_combs(state: &mut Keeper, model: &mut Model, rng: &mut Rng) {
     for _ in 0..[1, 3, 60][rng.usize(..3)] {
         let mut key = tooth([0, 0xff, 0x5a, 0xa5][rng.usize(..4)], rng.usize(..96));
         if rng.bool() {
@@ -159,7 +159,8 @@ fn runs_move_between_commits_evictions_spills_and_power_cuts_and_every_version_s
                     held.remove(&old);
                 }
                 if next.is_none() && rng.u8(..4) == 0 {
-                    next = state.spill(held.keys().copied()).unwrap();
+                    let old = state.all_at(held.keys().copied());
+                    next = state.spill(&old).unwrap();
                 }
                 let part = next.take().unwrap_or_else(|| {
                     let (older, contents) = held.range(floor + 1..).next().unwrap();
@@ -222,14 +223,14 @@ struct Rough {
     rng: Rng,
     disk: MemoryDisk,
     budget: usize,
-    state: State,
+    state: Keeper,
     version: u64,
     floor: u64,
     held: BTreeMap<u64, Model>,
     /// The version that is durable, and the one that is being saved.
     saved: BTreeMap<u64, Model>,
     part: Option<Checkpoint>,
-    download: Option<(Download, State, Model)>,
+    download: Option<(Download, Keeper, Model)>,
 }
 
 impl Rough {
@@ -260,12 +261,14 @@ impl Rough {
                 self.part = Some(begin_saving(&mut self.state, any));
             }
             130..134 if self.part.is_none() => {
-                self.part = self.state.spill(self.held.keys().copied()).unwrap();
+                let old = self.state.all_at(self.held.keys().copied());
+                self.part = self.state.spill(&old).unwrap();
             }
             134..138 => self.state.close_unused_segments(),
             138..140 => assert_holds(&mut self.state, any, &self.held[&any]),
             140 if any >= self.floor => {
-                self.state.roll_back(any).unwrap();
+                let version = self.state.at(any);
+                self.state.roll_back(&version).unwrap();
                 self.held.split_off(&(any + 1));
             }
             141 if self.rng.bool() => self.aim_download(newest),
@@ -296,7 +299,7 @@ impl Rough {
 
     fn aim_download(&mut self, newest: u64) {
         let (mut model, version) = (self.held[&newest].clone(), self.version + 200);
-        (0..4).for_each(|_| change_combs(&mut State::in_memory(), &mut model, &mut self.rng));
+        (0..4).for_each(|_| change_combs(&mut Keeper::in_memory(), &mut model, &mut self.rng));
         let (server, root) = state_of(&model, version);
         let mut download = self.download.take().map_or(Download::new(version, root), |(it, ..)| it);
         download.retarget(version, root);
@@ -310,7 +313,7 @@ impl Rough {
         }
         if let Some((download, _, model)) = self.download.take_if(|(download, ..)| download.is_complete()) {
             (self.version, self.floor) = (download.version(), download.version());
-            download.finish_keeping(&mut self.state, |old| old % 2 == 0).unwrap();
+            self.state.adopt(download, |old| old % 2 == 0);
             self.held.retain(|old, _| old % 2 == 0);
             self.held.insert(self.version, model);
         } else if let Some((download, ..)) = self.download.as_mut().filter(|_| self.part.is_none()) {

@@ -2,11 +2,11 @@
 
 use fastrand::Rng;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Download, Scrub, State, Version};
+use tess_state::{Download, Scrub, VersionNumber};
 
 use crate::model::*;
 
-fn saved(model: &Model, budget: usize) -> (State, MemoryDisk) {
+fn saved(model: &Model, budget: usize) -> (Keeper, MemoryDisk) {
     let disk = MemoryDisk::new();
     let (mut state, _) = open(&disk, budget);
     model.iter().for_each(|(key, value)| state.put(key, value));
@@ -25,7 +25,7 @@ fn rot(disk: &MemoryDisk, rng: &mut Rng) {
     file.write_at(offset, &[byte[0] ^ 1 << rng.u8(..8)]).unwrap();
 }
 
-fn read_through(state: &State) -> Scrub {
+fn read_through(state: &Keeper) -> Scrub {
     let mut scrub = state.scrub(&[]).unwrap();
     while !scrub.is_done() {
         scrub.read();
@@ -34,7 +34,7 @@ fn read_through(state: &State) -> Scrub {
 }
 
 /// Returns how many bytes it took.
-fn fetch(client: &mut State, sources: &mut [&mut State], version: Version, model: &Model) -> usize {
+fn fetch(client: &mut Keeper, sources: &mut [&mut Keeper], version: VersionNumber, model: &Model) -> usize {
     let (mut download, mut bytes) = (Download::new(version, state_of(model, 0).1), 0);
     for turn in 0..10_000 {
         for request in download.requests(client, 1) {
@@ -43,7 +43,7 @@ fn fetch(client: &mut State, sources: &mut [&mut State], version: Version, model
             download.receive(client, response);
         }
     }
-    download.finish(client).unwrap();
+    client.adopt(download, |_| false);
     bytes
 }
 
@@ -132,7 +132,8 @@ fn an_old_version_that_is_spilled_takes_no_memory_and_little_disk() {
         state.release(if version > 3 { version - 1 } else { 0 });
         save(&mut state, version);
         state.close_unused_segments();
-        let mut part = state.spill([2]).unwrap();
+        let old = state.all_at([2]);
+        let mut part = state.spill(&old).unwrap();
         while let Some(next) = part {
             part = write_part(&mut state, next);
         }
@@ -172,7 +173,7 @@ fn a_manifest_with_a_bad_sector_is_passed_over() {
     names.for_each(|name| disk.make_unreadable(&name, 0));
 
     let (state, _) =
-        State::open(std::sync::Arc::new(disk), 1 << 20).expect("a bad sector keeps the state from opening");
+        Keeper::open(std::sync::Arc::new(disk), 1 << 20).expect("a bad sector keeps the state from opening");
 
     assert!(!state.damage_at_open().is_empty());
 }
@@ -186,7 +187,7 @@ fn a_checkpoint_that_could_not_be_read_is_there_when_it_can() {
         let name = disk.list().unwrap().into_iter().find(|name| name.starts_with(prefix)).unwrap();
         disk.make_unreadable(&name, disk.open(&name).unwrap().size().unwrap() - 1);
 
-        let (state, restored) = State::open(std::sync::Arc::new(disk.clone()), 1 << 20).unwrap();
+        let (state, restored) = Keeper::open(std::sync::Arc::new(disk.clone()), 1 << 20).unwrap();
         assert!(restored.is_none() && !state.unread_at_open()[0].retry());
         disk.make_readable();
 

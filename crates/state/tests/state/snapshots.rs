@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use tess_disk::{Disk, MemoryDisk};
 use tess_state::{
-    Checkpoint, Download, Error, Progress, Received, SnapshotResponse, State, VALUE_BYTES_MAX, Version,
+    Checkpoint, Download, Error, Progress, Received, SnapshotResponse, VALUE_BYTES_MAX, VersionNumber,
 };
 
 use crate::model::*;
@@ -16,9 +16,9 @@ const ROUND_TRIP_MS: u64 = 30;
 
 /// A client, and one state that answers for all its peers.
 struct Scene {
-    server: State,
+    server: Keeper,
     model: Model,
-    client: State,
+    client: Keeper,
     download: Download,
     spilling: Option<Checkpoint>,
     now_ms: u64,
@@ -29,7 +29,7 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(model: Model, client: State) -> Self {
+    fn new(model: Model, client: Keeper) -> Self {
         let (server, root) = state_of(&model, 1);
         let download = Download::new(1, root);
         Self {
@@ -80,7 +80,7 @@ impl Scene {
         }
     }
 
-    fn move_on(&mut self, version: Version, rng: &mut Rng, every: u32) {
+    fn move_on(&mut self, version: VersionNumber, rng: &mut Rng, every: u32) {
         rewrite(&mut self.server, &mut self.model, rng, every);
         change(&mut self.server, &mut self.model, rng, 20);
         self.download.retarget(version, self.server.commit(version).unwrap());
@@ -88,10 +88,10 @@ impl Scene {
     }
 
     /// Returns the client, which now equals the server, and the bytes that it took.
-    fn finish(mut self) -> (State, usize) {
+    fn finish(mut self) -> (Keeper, usize) {
         self.run_until(|scene| scene.download.is_complete() && scene.spilling.is_none());
         let version = self.download.version();
-        self.download.finish(&mut self.client).unwrap();
+        self.client.adopt(self.download, |_| false);
         assert_holds(&mut self.client, version, &self.model);
         assert!(self.client.versions().eq([version]));
         assert_eq!(self.client.commit(version + 1).ok(), self.server.root(version));
@@ -107,7 +107,7 @@ fn size(model: &Model) -> usize {
 fn any_state_can_become_any_other_and_leaves_nothing_of_the_old() {
     for seed in 0..60 {
         let rng = &mut Rng::with_seed(seed);
-        let (mut scratch, mut model) = (State::in_memory(), Model::new());
+        let (mut scratch, mut model) = (Keeper::in_memory(), Model::new());
         change(&mut scratch, &mut model, rng, [0, 1, 30, 3000][seed as usize % 4]);
         let (client, _) = state_of(&model, 0);
         if seed % 7 == 0 {
@@ -123,7 +123,7 @@ fn any_state_can_become_any_other_and_leaves_nothing_of_the_old() {
 #[test]
 fn an_empty_node_fetches_everything_once_in_a_few_round_trips() {
     let model = rows(60_000, &mut Rng::with_seed(1));
-    let mut scene = Scene::new(model.clone(), State::in_memory());
+    let mut scene = Scene::new(model.clone(), Keeper::in_memory());
     scene.run_until(|scene| scene.download.is_complete());
     assert!(scene.now_ms <= 12 * ROUND_TRIP_MS, "{} ms", scene.now_ms);
     assert!(scene.finish().1 < size(&model) * 105 / 100);
@@ -142,7 +142,7 @@ fn a_node_a_little_behind_fetches_little() {
 fn a_download_keeps_what_it_has_while_its_target_moves() {
     let rng = &mut Rng::with_seed(3);
     let model = rows(100_000, rng);
-    let mut scene = Scene::new(model.clone(), State::in_memory());
+    let mut scene = Scene::new(model.clone(), Keeper::in_memory());
     for version in 2..9 {
         let before = scene.bytes;
         scene.run_until(|scene| scene.download.is_complete() || scene.bytes > before + 3_000_000);
@@ -157,7 +157,7 @@ fn false_pieces_are_named_and_lost_ones_asked_for_again() {
         let rng = &mut Rng::with_seed(seed);
         let mut model = rows(8000, rng);
         let (client, _) = state_of(&if seed % 2 == 0 { Model::new() } else { model.clone() }, 0);
-        rewrite(&mut State::in_memory(), &mut model, rng, 3);
+        rewrite(&mut Keeper::in_memory(), &mut model, rng, 3);
         let mut scene = Scene::new(model, client);
         while !scene.download.is_complete() {
             scene.round(|peer, bytes| match peer {
@@ -178,8 +178,9 @@ fn false_pieces_are_named_and_lost_ones_asked_for_again() {
 
 #[test]
 fn a_version_that_nobody_holds_is_gone_and_cannot_be_finished() {
-    let mut scene = Scene::new(rows(8000, &mut Rng::with_seed(4)), State::in_memory());
+    let mut scene = Scene::new(rows(8000, &mut Rng::with_seed(4)), Keeper::in_memory());
     scene.round(|_, _| {});
+    scene.server.commit(2).unwrap();
     scene.server.release(1);
     scene.run_until(|scene| scene.is_gone);
 
@@ -478,7 +479,7 @@ fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {
 #[test]
 fn a_download_outlasts_more_targets_than_it_keeps_drafts_for() {
     let rng = &mut Rng::with_seed(9);
-    let mut scene = Scene::new(rows(20_000, rng), State::in_memory());
+    let mut scene = Scene::new(rows(20_000, rng), Keeper::in_memory());
 
     for version in 2..22 {
         scene.round(|_, _| {});
@@ -519,7 +520,7 @@ fn versions_that_are_kept_outlast_downloads_and_later_checkpoints() {
     for seed in 0..9 {
         let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(seed));
         let (mut client, _) = open(&disk, [1 << 18, 1 << 20, 8 << 20][seed as usize % 3]);
-        let (mut model, mut kept, mut version) = (rows(6_000, rng), Vec::<(Version, Model)>::new(), 1);
+        let (mut model, mut kept, mut version) = (rows(6_000, rng), Vec::<(VersionNumber, Model)>::new(), 1);
         rewrite(&mut client, &mut model, rng, 1);
         for _ in 0..3 {
             for _ in 0..5 {
@@ -532,7 +533,8 @@ fn versions_that_are_kept_outlast_downloads_and_later_checkpoints() {
                     if rng.bool() {
                         client.close_unused_segments();
                     }
-                    let mut part = client.spill(kept.iter().map(|it| it.0)).unwrap();
+                    let old = client.all_at(kept.iter().map(|it| it.0));
+                    let mut part = client.spill(&old).unwrap();
                     while let Some(next) = part {
                         part = write_part(&mut client, next);
                     }
@@ -549,7 +551,7 @@ fn versions_that_are_kept_outlast_downloads_and_later_checkpoints() {
             scene.move_on(version, rng, every);
             scene.run_until(|scene| scene.download.is_complete() && scene.spilling.is_none());
             (client, model) = (scene.client, scene.model);
-            scene.download.finish_keeping(&mut client, |old| kept.iter().any(|it| it.0 == old)).unwrap();
+            client.adopt(scene.download, |old| kept.iter().any(|it| it.0 == old));
             kept.iter().for_each(|(old, model)| assert_holds(&mut client, *old, model));
             save(&mut client, version);
             kept.iter().for_each(|(old, model)| assert_holds(&mut client, *old, model));

@@ -1,11 +1,12 @@
 use fastrand::Rng;
 use tess_crypto::Hash;
-use tess_state::{State, Unproven, Witness};
+use tess_state::{Unproven, Witness};
 
+use crate::keeper::Keeper;
 use crate::model::{END, Model, change, key, slice};
 
-fn world(rng: &mut Rng, changes: usize) -> (State, Model, Hash) {
-    let (mut state, mut model) = (State::in_memory(), Model::new());
+fn world(rng: &mut Rng, changes: usize) -> (Keeper, Model, Hash) {
+    let (mut state, mut model) = (Keeper::in_memory(), Model::new());
     change(&mut state, &mut model, rng, changes);
     let root = state.commit(1).unwrap();
     (state, model, root)
@@ -36,13 +37,13 @@ fn a_witness_proves_what_was_asked_and_nothing_false() {
             let (single, start, end) = (key(rng), key(rng), key(rng));
             let after = [&single[..], &[0]].concat();
             let ranges = [(&single[..], &after[..]), (&start, &end)];
-            let bytes = state.witness(1, &ranges[..rng.usize(1..=2)], usize::MAX).unwrap();
+            let bytes = state.at(1).witness(&ranges[..rng.usize(1..=2)], usize::MAX).unwrap();
             let witness = Witness::parse(&bytes).unwrap();
             assert_eq!(witness.root(), root);
             assert_eq!(witness.get(&single), Ok(model.get(&single).map(Vec::as_slice)));
             assert_truthful(&witness, &model, rng);
 
-            let bytes = state.witness(1, &ranges, usize::MAX).unwrap();
+            let bytes = state.at(1).witness(&ranges, usize::MAX).unwrap();
             for (start, end) in ranges {
                 let page = Witness::parse(&bytes).unwrap().range(start, end);
                 assert_eq!((page.entries, page.resume), (slice(&model, start, end), None));
@@ -59,7 +60,7 @@ fn a_long_range_comes_in_pages_that_each_make_progress() {
         let start = key(rng);
         let (mut from, mut seen) = (Some(start.clone()), 0);
         while let Some(resume) = from {
-            let bytes = state.witness(1, &[(&resume, END)], bytes_max).unwrap();
+            let bytes = state.at(1).witness(&[(&resume, END)], bytes_max).unwrap();
             let witness = Witness::parse(&bytes).unwrap();
             let page = witness.range(&resume, END);
             assert_eq!(witness.root(), root);
@@ -89,7 +90,7 @@ fn no_byte_of_an_honest_page_is_taken_for_padding() {
                 |range: usize, entries, bytes| entries >= limits[range].0 || bytes >= limits[range].1;
             let bytes_max = 1 << rng.u8(8..18);
 
-            let page = state.page(1, &ranges, bytes_max, bytes_max / 8, &is_enough).unwrap();
+            let page = state.at(1).page(&ranges, bytes_max, bytes_max / 8, &is_enough).unwrap();
 
             let useful = Witness::parse(&page).unwrap().useful_bytes(&ranges, bytes_max, &is_enough);
             assert!(useful >= page.len(), "{useful} of {} bytes for {ranges:?}, {limits:?}", page.len());
@@ -99,11 +100,11 @@ fn no_byte_of_an_honest_page_is_taken_for_padding() {
 
 #[test]
 fn a_large_neighbour_stays_out_of_a_proof_of_absence() {
-    let mut state = State::in_memory();
+    let mut state = Keeper::in_memory();
     state.put(b"ballast", &[9; 50_000]);
     state.commit(1).unwrap();
 
-    let bytes = state.witness(1, &[(b"row", b"row\0")], usize::MAX).unwrap();
+    let bytes = state.at(1).witness(&[(b"row", b"row\0")], usize::MAX).unwrap();
     let witness = Witness::parse(&bytes).unwrap();
     assert_eq!((witness.get(b"row"), witness.get(b"ballast")), (Ok(None), Err(Unproven)));
     assert!(bytes.len() < 50);
@@ -114,7 +115,7 @@ fn no_changed_or_shortened_witness_keeps_its_root() {
     let rng = &mut Rng::with_seed(3);
     let (mut state, _, root) = world(rng, 500);
     for _ in 0..10 {
-        let bytes = state.witness(1, &[(&key(rng), END)], 1500).unwrap();
+        let bytes = state.at(1).witness(&[(&key(rng), END)], 1500).unwrap();
         for index in 0..bytes.len() {
             assert!(Witness::parse(&bytes[..index]).is_err());
             let mut changed = bytes.clone();
@@ -142,13 +143,13 @@ fn endless_branches_are_refused() {
 /// The example in docs/proofs.md. If this changes, so does every root and every client.
 #[test]
 fn the_format_is_the_documented_one() {
-    let mut state = State::in_memory();
+    let mut state = Keeper::in_memory();
     let empty = state.commit(0).unwrap();
     for (key, value) in [("a", &b"1"[..]), ("ab", b"2"), ("b", &[0; 2000]), ("p", &[0; 2000])] {
         state.put(key.as_bytes(), value);
     }
     let root = state.commit(1).unwrap();
-    let bytes = state.witness(1, &[(b"a", b"b"), (b"c", b"d")], usize::MAX).unwrap();
+    let bytes = state.at(1).witness(&[(b"a", b"b"), (b"c", b"d")], usize::MAX).unwrap();
 
     let document: String = include_str!("../../../../docs/proofs.md").split_whitespace().collect();
     for expected in [empty.to_string(), root.to_string(), hex::encode(bytes)] {
@@ -160,7 +161,7 @@ fn the_format_is_the_documented_one() {
 fn a_witness_cut_down_to_some_keys_shows_them_under_the_same_root_and_is_no_larger_than_the_states_own() {
     let rng = &mut Rng::with_seed(9);
     let (mut state, model, root) = world(rng, 3000);
-    let whole = state.witness(1, &[(&[], END)], usize::MAX).unwrap();
+    let whole = state.at(1).witness(&[(&[], END)], usize::MAX).unwrap();
     let pruner = tess_state::Pruner::new(&whole).unwrap();
     for _ in 0..100 {
         let first = model.keys().nth(rng.usize(..model.len()));
@@ -173,6 +174,6 @@ fn a_witness_cut_down_to_some_keys_shows_them_under_the_same_root_and_is_no_larg
         assert!(keys.iter().all(|key| witness.get(key) == Ok(Some(&model[*key]))));
         let ends: Vec<_> = keys.iter().map(|key| [key, &[0][..]].concat()).collect();
         let ranges: Vec<_> = keys.iter().zip(&ends).map(|(key, end)| (*key, &end[..])).collect();
-        assert!(bytes.len() <= state.witness(1, &ranges, usize::MAX).unwrap().len());
+        assert!(bytes.len() <= state.at(1).witness(&ranges, usize::MAX).unwrap().len());
     }
 }

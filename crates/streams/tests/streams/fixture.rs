@@ -1,5 +1,6 @@
 //! A source subnet without replicas: its state, its stream to one other subnet, and all its keys.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tess_protocol::{
     SubnetId, Time, encode, keys,
 };
 use tess_routing::{StreamHead, layout};
-use tess_state::State;
+use tess_state::{State, Version};
 use tess_streams::EndorsedState;
 
 pub(crate) const SOURCE: SubnetId = SubnetId(0);
@@ -26,6 +27,7 @@ pub(crate) struct SourceSubnet {
     pub(crate) network: Arc<Network>,
     pub(crate) identities: Vec<Identity>,
     pub(crate) state: State,
+    pub(crate) versions: BTreeMap<Height, Version>,
     pub(crate) head: StreamHead,
     pub(crate) header: Header,
 }
@@ -40,6 +42,7 @@ impl SourceSubnet {
             network: Arc::new(network),
             identities,
             state: State::in_memory(),
+            versions: BTreeMap::new(),
             head: StreamHead::default(),
             header,
         }
@@ -53,7 +56,8 @@ impl SourceSubnet {
         }
         self.state.put(&[keys::stream(DESTINATION), vec![0]].concat(), &encode(&self.head));
         let height = self.header.height.next();
-        self.header = Header { height, root: self.state.commit(height.0).unwrap(), ..self.header };
+        self.versions.insert(height, self.state.commit(height.0).unwrap());
+        self.header = Header { height, root: self.versions[&height].root(), ..self.header };
         self.header
     }
 
@@ -84,7 +88,7 @@ impl SourceSubnet {
     /// What an honest node would send now for a request from slice `from`.
     pub(crate) fn certified(&mut self, from: u64) -> CertifiedSlice {
         let (witness, _) =
-            tess_routing::pack(&mut self.state, self.header.height, DESTINATION, from).unwrap();
+            tess_routing::pack(&self.versions[&self.header.height], DESTINATION, from).unwrap();
         CertifiedSlice { endorsement: self.endorsement_by(0..9), witness: witness.into() }
     }
 

@@ -111,7 +111,7 @@ fn a_partner_cannot_pad_the_makers_block_with_other_rows() {
     let mut maker = Maker::new(&source);
     source.state.put(b"padding", &vec![0; 200_000]);
     let height = source.append(1, 100).height;
-    let witness = source.state.witness(height.0, &[(&[], &[0xff])], usize::MAX).unwrap();
+    let witness = source.state.version(height.0).unwrap().witness(&[(&[], &[0xff])], usize::MAX).unwrap();
     maker.turn();
 
     maker.receive(PARTNER, CertifiedSlice { witness: witness.into(), ..source.certified(0) });

@@ -44,7 +44,8 @@ impl Server {
     fn sent(&mut self) -> Vec<Range<u64>> {
         let mut sent = Vec::new();
         while let Some(job) = self.sender.poll(self.now).pop() {
-            for (_, message) in self.sender.proven(self.now, job.run(&mut self.source.state)) {
+            let version = self.source.versions.get(&job.height());
+            for (_, message) in self.sender.proven(self.now, job.run(version)) {
                 let StreamMessage::Slice(slice) = message else { panic!("{message:?}") };
                 self.bytes_sent += slice.size();
                 sent.push(
@@ -147,7 +148,7 @@ fn a_flood_of_requests_draws_few_bytes_and_few_proofs() {
 fn a_version_that_is_gone_is_not_tried_again_and_costs_no_credit() {
     let mut server = Server::new();
     server.block(1, 5_000);
-    server.source.state.release(1);
+    server.source.versions.clear();
 
     assert!(server.request(Some(0), 0).is_empty());
 

@@ -57,8 +57,8 @@ pub(super) fn checkpoint() -> Box<dyn Target> {
     let (mut models, mut samples) = (Vec::new(), Vec::new());
     for version in 2..4 {
         state.put(b"version", &encode(&version));
-        state.commit(version).expect("the state is healthy");
-        let mut progress = state.checkpoint(version, Vec::new()).map(Progress::More);
+        let version = state.commit(version).expect("the state is healthy");
+        let mut progress = state.checkpoint(&version, Vec::new()).map(Progress::More);
         while let Progress::More(part) = progress.expect("the state is healthy") {
             progress = state.checkpointed(part.write().expect("the disk is healthy"));
         }

@@ -28,7 +28,7 @@ pub(super) fn fill(state: &mut State, entries: usize) -> (Model, Hash) {
     };
     let model: Model = (0..entries).map(entry).collect();
     model.iter().for_each(|(key, value)| state.put(key, value));
-    (model, state.commit(1).expect("the state is healthy"))
+    (model, state.commit(1).expect("the state is healthy").root())
 }
 
 pub(super) fn contents(state: &mut State) -> Model {
@@ -43,7 +43,7 @@ pub(super) fn witness() -> Box<dyn Target> {
     let prove = |_| {
         let (start, bytes_max) = (some_key(&mut rng), rng.usize(..1500));
         let end = if rng.bool() { [&start[..], &[0]].concat() } else { END.into() };
-        state.witness(1, &[(&start, &end)], bytes_max).expect("the version is held")
+        state.version(1).and_then(|it| it.witness(&[(&start, &end)], bytes_max)).expect("the version is held")
     };
     fixed((0..64).map(prove).collect(), move |input| {
         let Ok(witness) = Witness::parse(input) else { return false };

@@ -8,7 +8,7 @@ use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::*;
-use tess_state::State;
+use tess_state::{State, Version};
 
 use super::*;
 use crate::buyers::request::Read;
@@ -33,8 +33,7 @@ enum Lie {
 /// A subnet in whose state a call has been accepted at height 1, and answered at height 2.
 struct Scene {
     verifier: Verifier,
-    state: State,
-    certificates: Vec<Certificate>,
+    certificates: Vec<(Certificate, Version)>,
     client: Client,
     call: SignedCall,
 }
@@ -52,24 +51,26 @@ impl Scene {
             let (height, time) = (Height(height), Time(0));
             let outcomes = vec![Outcome { call: call.id(), seq: 1, verdict }];
             state.put(&keys::outcome_chunk(height, 0), &encode(&OutcomeChunk { time, outcomes }));
-            let root = state.commit(height.0).unwrap();
+            let version = state.commit(height.0).unwrap();
+            let root = version.root();
             let header = Header { subnet: CELL.subnet, height, time, block: BlockHash::default(), root };
             let mut shares = threshold::Shares::new(&header.message(network.id));
             shares.add(0, shares.sign(&secrets[0]));
             let signature =
                 threshold::Combiner::new(&group).unwrap().combine(&mut shares, |_| false).unwrap();
-            Certificate { header, signature }
+            (Certificate { header, signature }, version)
         };
         let certificates = [(1, Verdict::Accepted), (2, Verdict::Replied(Vec::new()))].map(certify).to_vec();
-        Self { verifier: Verifier::new(network.into()).unwrap(), state, certificates, client, call }
+        Self { verifier: Verifier::new(network.into()).unwrap(), certificates, client, call }
     }
 
     fn prove(&mut self, height: u64, ranges: &[KeyRange], bytes: usize) -> Proof {
         let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
         let is_enough =
             |range: usize, entries, shown| shown >= bytes || ranges[range].limit.is_reached(entries, shown);
-        let witness = self.state.page(height, &bounds, READ_BYTES_MAX, PAGE_BYTES_MIN, &is_enough).unwrap();
-        Proof { certificate: self.certificates[height as usize - 1], witness: witness.into() }
+        let (certificate, version) = &self.certificates[height as usize - 1];
+        let witness = version.page(&bounds, READ_BYTES_MAX, PAGE_BYTES_MIN, &is_enough).unwrap();
+        Proof { certificate: *certificate, witness: witness.into() }
     }
 
     /// Returns the responses, and how long they take.
