@@ -32,7 +32,7 @@ fn assert_truthful(witness: &Witness, model: &Model, rng: &mut Rng) {
 fn a_witness_proves_what_was_asked_and_nothing_false() {
     let rng = &mut Rng::with_seed(1);
     for changes in [0, 1, 10, 100, 3000] {
-        let (mut state, model, root) = world(rng, changes);
+        let (state, model, root) = world(rng, changes);
         for _ in 0..300 {
             let (single, start, end) = (key(rng), key(rng), key(rng));
             let after = [&single[..], &[0]].concat();
@@ -55,7 +55,7 @@ fn a_witness_proves_what_was_asked_and_nothing_false() {
 #[test]
 fn a_long_range_comes_in_pages_that_each_make_progress() {
     let rng = &mut Rng::with_seed(2);
-    let (mut state, model, root) = world(rng, 2000);
+    let (state, model, root) = world(rng, 2000);
     for bytes_max in [0, 3000, 20_000] {
         let start = key(rng);
         let (mut from, mut seen) = (Some(start.clone()), 0);
@@ -77,7 +77,7 @@ fn a_long_range_comes_in_pages_that_each_make_progress() {
 fn no_byte_of_an_honest_page_is_taken_for_padding() {
     let rng = &mut Rng::with_seed(62);
     for changes in [0, 1, 2, 10, 100, 3000] {
-        let (mut state, ..) = world(rng, changes);
+        let (state, ..) = world(rng, changes);
         for _ in 0..2000 {
             let bounds = Vec::from_iter((0..rng.usize(0..=8)).map(|_| match (key(rng), rng.u8(0..3)) {
                 (start, 0) => (start.clone(), [&start[..], &[0]].concat()),
@@ -113,7 +113,7 @@ fn a_large_neighbour_stays_out_of_a_proof_of_absence() {
 #[test]
 fn no_changed_or_shortened_witness_keeps_its_root() {
     let rng = &mut Rng::with_seed(3);
-    let (mut state, _, root) = world(rng, 500);
+    let (state, _, root) = world(rng, 500);
     for _ in 0..10 {
         let bytes = state.at(1).witness(&[(&key(rng), END)], 1500).unwrap();
         for index in 0..bytes.len() {
@@ -160,7 +160,7 @@ fn the_format_is_the_documented_one() {
 #[test]
 fn a_witness_cut_down_to_some_keys_shows_them_under_the_same_root_and_is_no_larger_than_the_states_own() {
     let rng = &mut Rng::with_seed(9);
-    let (mut state, model, root) = world(rng, 3000);
+    let (state, model, root) = world(rng, 3000);
     let whole = state.at(1).witness(&[(&[], END)], usize::MAX).unwrap();
     let pruner = tess_state::Pruner::new(&whole).unwrap();
     for _ in 0..100 {

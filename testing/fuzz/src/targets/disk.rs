@@ -62,7 +62,7 @@ pub(super) fn checkpoint() -> Box<dyn Target> {
         while let Progress::More(part) = progress.expect("the state is healthy") {
             progress = state.checkpointed(part.write().expect("the disk is healthy"));
         }
-        models.push((version, contents(&mut state)));
+        models.push((version.height(), contents(&mut state)));
         samples.push(pack(&disk));
     }
     fixed(samples, move |input| {
