@@ -1,6 +1,7 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
 mod commands;
+mod conversions_lock;
 mod home;
 mod names;
 mod output;

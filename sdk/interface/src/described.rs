@@ -17,7 +17,7 @@ pub struct Described {
 }
 
 /// The types of one handler.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Signature {
     /// For an answer handler, its context.
     pub args: Described,
@@ -74,6 +74,13 @@ impl Described {
 }
 
 impl Signature {
+    /// Whether it has the types of `old` with fewer variants at the ends of enums, as after a rollback.
+    pub fn only_drops_variants_of(&self, old: &Self) -> bool {
+        let has_same_forms =
+            self.args.plain.is_some() && self.args.named.is_some() == old.args.named.is_some();
+        has_same_forms && old.change_from(self, "").is_none() && self.change_from(old, "").is_some()
+    }
+
     /// Says which of the types of the handler `name` has changed, if any.
     pub fn change_from(&self, old: &Self, name: &str) -> Option<String> {
         let parts = [

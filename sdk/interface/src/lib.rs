@@ -5,6 +5,7 @@
 
 mod described;
 mod from_json;
+mod history;
 mod plan;
 mod schema;
 mod shape;
@@ -13,6 +14,7 @@ mod to_json;
 use std::collections::BTreeSet;
 
 pub use described::{Described, Signature};
+pub use history::SourceDigests;
 pub use plan::{Obstacle, Plan};
 pub use schema::{Conversion, RowConversion, Schema, is_in_item};
 use serde::de::DeserializeOwned;

@@ -42,14 +42,7 @@ impl<'a> Plan<'a> {
                  tess_cell::replaces!(\"{old_module}\");"
             ));
         }
-        let mut kept = new.conversions.iter().map(|it| &it.name);
-        if let Some(Conversion { name, .. }) = old.conversions.iter().find(|it| kept.next() != Some(&it.name))
-        {
-            return Err(format!(
-                "its store has had the conversion `{name}`, which the new module lacks, or has in another place.\n\
-                 Keep every conversion in the source, in the same order. To undo one, add another after it"
-            ));
-        }
+        new.check_continues(old.history()).map_err(|why| format!("its store has had {why}"))?;
         let conversions = &new.conversions[declared.unwrap_or(old.conversions.len())..];
         let has_had =
             |name| old.upgrades.contains_key(name) || old.conversions.iter().any(|it| it.name == *name);

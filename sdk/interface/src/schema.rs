@@ -9,7 +9,7 @@ use serde::Deserialize;
 use wasmparser::{Parser, Payload};
 
 use crate::described::{Described, Signature, Stored};
-use crate::{Handler, Item, Type, lines_of};
+use crate::{Handler, Item, SourceDigests, Type, lines_of};
 
 const SECTIONS: [&str; 3] = ["tess.interface", "tess.named", "tess.schema"];
 /// So that a map's prefix is a valid key.
@@ -41,6 +41,7 @@ pub struct Schema {
 #[derive(Debug)]
 pub struct Conversion {
     pub name: String,
+    pub(crate) digests: SourceDigests,
     /// Without this it is an `upgrade` handler, which may do anything but change a type.
     pub rows: Option<RowConversion>,
 }
@@ -76,6 +77,8 @@ enum Line {
         name: String,
         #[serde(default)]
         after: String,
+        #[serde(default)]
+        digests: SourceDigests,
         value: Option<String>,
         map: Option<String>,
         #[serde(default)]
@@ -85,6 +88,7 @@ enum Line {
     },
     Requires {
         name: String,
+        digests: SourceDigests,
     },
     Replaces {
         name: String,
@@ -143,12 +147,12 @@ impl Schema {
                 Line::Value { name, value } => clashes.extend(self.add_item(name, None, value)),
                 Line::Map { name, key, value } => clashes.extend(self.add_item(name, Some(key), value)),
                 Line::Callee { id, args, reply } => _ = self.callees.insert(id, [args, reply]),
-                Line::Conversion { name, after, value, map, from, to } => {
+                Line::Conversion { name, after, digests, value, map, from, to } => {
                     let rows =
                         value.or(map.map(|name| name + "/")).map(|item| RowConversion { item, from, to });
-                    unordered.push((after, Conversion { name, rows }));
+                    unordered.push((after, Conversion { name, digests, rows }));
                 }
-                Line::Requires { name } => required.push(name),
+                Line::Requires { name, digests } => required.push((name, digests)),
                 Line::Replaces { name, after, before } => replaced.push((name, after, before)),
             }
         }
@@ -161,9 +165,14 @@ impl Schema {
             });
         }
         self.order(unordered)?;
-        if let Some(name) = required.iter().find(|name| self.position(name).is_err()) {
+        let present = BTreeSet::from_iter(self.conversions.iter().flat_map(|it| it.digests.all()));
+        if let Some((name, digests)) =
+            required.iter().find(|(_, it)| !it.all().any(|it| present.contains(it)))
+        {
             return Err(format!(
-                "a library has the conversion `{name}` for an item that this module uses. Add a #[convert] of that name which calls it"
+                "a library has the conversion `{name}`, and this module uses its items. Add a conversion that calls it, \
+                 unless one does, and add `same_as = \"{}\"` to that one's attribute",
+                digests.own()
             ));
         }
         replaced.into_iter().try_for_each(|(module, after, before)| self.add_replaced(module, after, before))
@@ -268,7 +277,7 @@ impl Schema {
 
     /// Each conversion of an item must give what the next one takes, and the last what the item has.
     fn check_conversions(&self) -> Result<(), String> {
-        for (index, Conversion { name, rows }) in self.conversions.iter().enumerate() {
+        for (index, Conversion { name, rows, .. }) in self.conversions.iter().enumerate() {
             let Some(RowConversion { item, to, .. }) = rows else { continue };
             let stored =
                 self.items.get(item).ok_or_else(|| format!("`{name}` converts no #[stored] item"))?;

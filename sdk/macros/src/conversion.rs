@@ -6,36 +6,88 @@ use syn::ext::IdentExt;
 use syn::parse::{Parse, ParseStream};
 use syn::{Error, FnArg, Ident, ItemFn, LitStr, Path, ReturnType, Token};
 
+use crate::digest::digest;
 use crate::lines::{export, in_the_schema, is_a_library, is_the_module, item, type_of};
 
-/// The conversion before this one, as `after = name`. It is empty for the first.
+/// What a conversion's attribute says of its place among the others.
 #[derive(Default)]
-pub(crate) struct After(pub(crate) String);
+pub(crate) struct Place {
+    /// The conversion before this one. It is empty for the first.
+    after: String,
+    /// The digests of other sources that do the same: its own in earlier releases, or a library's that it calls.
+    same_as: Vec<String>,
+}
 
-impl Parse for After {
+impl Parse for Place {
     fn parse(input: ParseStream) -> syn::Result<Self> {
-        Ok(Self(option(input, &["after"])?.1))
+        let mut place = Self::default();
+        while let Some(word) = option(input, &["after", "same_as"])? {
+            match word.as_str() {
+                "after" if place.after.is_empty() => place.after = conversion_name(input)?,
+                "after" => return Err(input.error("`after` is given twice")),
+                _ => place.same_as.push(hex_literal(input, "a conversion's digest", 8)?),
+            }
+        }
+        Ok(place)
     }
 }
 
-/// Parses nothing, or one of the words, `=` and a conversion's name.
-fn option(input: ParseStream, words: &[&str]) -> syn::Result<(String, String)> {
+impl Place {
+    pub(crate) fn is_given(&self) -> bool {
+        !self.after.is_empty() || !self.same_as.is_empty()
+    }
+
+    /// The conversion's line in the schema. `fields` and `types` are those that only a `#[convert]` has.
+    ///
+    /// A library's handlers are not exported. Its line requires the conversion of each module in which `marker` is found.
+    pub(crate) fn line(
+        &self,
+        name: &str,
+        source: Tokens,
+        marker: Tokens,
+        fields: Tokens,
+        types: Tokens,
+    ) -> Tokens {
+        let Self { after, same_as } = self;
+        let digests = [&[digest(quote!(#name #source))], &same_as[..]].concat().join(" ");
+        let own = item("conversion", name, quote!(("after", #after), ("digests", #digests), #fields), types);
+        let required =
+            item("requires", name, quote!(("digests", #digests), ("used_if", #marker)), quote!(&[]));
+        let (own, required) =
+            (in_the_schema(is_the_module(), &own), in_the_schema(is_a_library(), &required));
+        quote!(#own #required)
+    }
+}
+
+/// Parses one of the words and its `=`, unless the list has ended.
+fn option(input: ParseStream, words: &[&str]) -> syn::Result<Option<String>> {
     input.parse::<Option<Token![,]>>()?;
     if input.is_empty() {
-        return Ok(Default::default());
+        return Ok(None);
     }
     let word: Ident = input.parse()?;
     if !words.iter().any(|it| word == it) {
         return Err(Error::new_spanned(word, format!("expected `{}`", words.join("` or `"))));
     }
     input.parse::<Token![=]>()?;
-    let name: Ident = input.parse()?;
-    input.parse::<Option<Token![,]>>()?;
-    Ok((word.to_string(), name.unraw().to_string()))
+    Ok(Some(word.to_string()))
+}
+
+fn conversion_name(input: ParseStream) -> syn::Result<String> {
+    Ok(input.parse::<Ident>()?.unraw().to_string())
+}
+
+fn hex_literal(input: ParseStream, what: &str, digits: usize) -> syn::Result<String> {
+    let literal: LitStr = input.parse()?;
+    let text = literal.value().to_ascii_lowercase();
+    if text.len() != digits || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+        return Err(Error::new_spanned(literal, format!("{what} has {digits} hex digits")));
+    }
+    Ok(text)
 }
 
 /// What `#[convert(..)]` is given: the stored item, and the conversion before.
-pub(crate) struct Options(Path, After);
+pub(crate) struct Options(Path, Place);
 
 impl Parse for Options {
     fn parse(input: ParseStream) -> syn::Result<Self> {
@@ -43,7 +95,7 @@ impl Parse for Options {
     }
 }
 
-pub(crate) fn expand(Options(stored, After(after)): Options, function: ItemFn) -> syn::Result<Tokens> {
+pub(crate) fn expand(Options(stored, place): Options, function: ItemFn) -> syn::Result<Tokens> {
     let signature = &function.sig;
     let (ident, name) = (&signature.ident, signature.ident.unraw().to_string());
     let (key, from, to) = match (&Vec::from_iter(&signature.inputs)[..], &signature.output) {
@@ -57,13 +109,11 @@ pub(crate) fn expand(Options(stored, After(after)): Options, function: ItemFn) -
         }
     };
     let entry = export(&format!("convert:{name}"), quote!(run_convert(|__key, __old| #ident(#key __old))));
-    let (from, to, place) = (type_of(from), type_of(to), quote!((#stored.kind(), #stored.name())));
-    let own =
-        item("conversion", &name, quote!(("after", #after), #place), quote!(&[("from", #from), ("to", #to)]));
-    // A library's handlers are not exported, so a module that uses the item must have this conversion itself.
-    let required = item("requires", &name, quote!(("used_if", #stored.marker())), quote!(&[]));
-    let (own, required) = (in_the_schema(is_the_module(), &own), in_the_schema(is_a_library(), &required));
-    Ok(quote!(#function #entry #own #required))
+    let (from, to, constant) = (type_of(from), type_of(to), stored.segments.last());
+    let (fields, types) = (quote!((#stored.kind(), #stored.name())), quote!(&[("from", #from), ("to", #to)]));
+    let body = &function.block;
+    let line = place.line(&name, quote!(#constant #body), quote!(#stored.marker()), fields, types);
+    Ok(quote!(#function #entry #line))
 }
 
 /// What `replaces!` is given: a module's hash, and which conversions its cells have had.
@@ -71,12 +121,13 @@ pub(crate) struct Replaces(String, (String, String));
 
 impl Parse for Replaces {
     fn parse(input: ParseStream) -> syn::Result<Self> {
-        let literal: LitStr = input.parse()?;
-        let hash = literal.value().to_ascii_lowercase();
-        if hash.len() != 64 || !hash.bytes().all(|digit| digit.is_ascii_hexdigit()) {
-            return Err(Error::new_spanned(literal, "a module's hash has 64 hex digits"));
-        }
-        Ok(Self(hash, option(input, &["after", "before"])?))
+        let hash = hex_literal(input, "a module's hash", 64)?;
+        let Some(word) = option(input, &["after", "before"])? else {
+            return Ok(Self(hash, Default::default()));
+        };
+        let conversion = conversion_name(input)?;
+        input.parse::<Option<Token![,]>>()?;
+        Ok(Self(hash, (word, conversion)))
     }
 }
 

@@ -1,10 +1,10 @@
 //! `#[data]`.
 
-use proc_macro2::TokenStream as Tokens;
+use proc_macro2::{TokenStream as Tokens, TokenTree};
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
-use syn::{Attribute, Data, DeriveInput, Error, Fields, Meta, Token, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Error, Fields, Ident, Meta, Token, parse_quote};
 
 use crate::lines::type_of;
 
@@ -19,6 +19,11 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
         }
         Data::Union(_) => return Err(Error::new_spanned(item, "a union has no encoding")),
     };
+    if let Some(parameter) = item.generics.const_params().find(|it| !mentions(shape.clone(), &it.ident)) {
+        let why = "`#[data]` cannot describe a const parameter that no field uses, so an upgrade could change it unseen: \
+                   give each of its values a type of its own";
+        return Err(Error::new_spanned(parameter, why));
+    }
     let mut generics = item.generics.clone();
     for parameter in generics.type_params_mut() {
         parameter.bounds.push(parse_quote!(::tess_cell::Describe));
@@ -67,6 +72,14 @@ fn changes_the_encoding(attribute: &Meta) -> bool {
     }
 }
 
+fn mentions(tokens: Tokens, name: &Ident) -> bool {
+    tokens.into_iter().any(|token| match token {
+        TokenTree::Group(group) => mentions(group.stream(), name),
+        TokenTree::Ident(word) => word == *name,
+        _ => false,
+    })
+}
+
 fn shape_of(fields: &Fields) -> Tokens {
     let types = fields.iter().map(|field| type_of(&field.ty));
     match fields {
@@ -83,6 +96,23 @@ fn shape_of(fields: &Fields) -> Tokens {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 260.
+    #[test]
+    fn a_const_parameter_that_the_description_would_lack_is_refused() {
+        assert!(
+            expand(parse_quote!(
+                struct Fixed<const DECIMALS: u32>(u64);
+            ))
+            .is_err()
+        );
+        assert!(
+            expand(parse_quote!(
+                struct Row<const SEATS: usize>(Vec<[u8; SEATS]>);
+            ))
+            .is_ok()
+        );
+    }
 
     /// Bug 145.
     #[test]

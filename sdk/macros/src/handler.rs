@@ -5,10 +5,9 @@ use quote::{format_ident, quote};
 use syn::ext::IdentExt;
 use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
 
-use crate::conversion::After;
-use crate::lines::{
-    export, in_the_interface, in_the_schema, is_a_library, is_for_a_module, is_the_module, item, type_of,
-};
+use crate::conversion::Place;
+use crate::lines::{export, in_the_interface, in_the_schema, is_a_library, is_for_a_module, item, type_of};
+use crate::stored::crate_marker;
 
 /// The name of the `#[upgrade]` handler that runs at every upgrade. Any other is a conversion.
 const RECURRING: &str = "on_every_upgrade";
@@ -45,17 +44,15 @@ struct Handler<'a> {
     output: Type,
 }
 
-pub(crate) fn expand(kind: Kind, After(after): After, function: ItemFn) -> syn::Result<Tokens> {
+pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<Tokens> {
     let handler = Handler::parse(kind, &function)?;
     let schema = if handler.is_conversion() {
-        in_the_schema(
-            is_the_module(),
-            &item("conversion", &handler.name, quote!(("after", #after)), quote!(&[])),
-        )
-    } else if !after.is_empty() {
+        let body = &function.block;
+        place.line(&handler.name, quote!(#body), crate_marker(), quote!(), quote!(&[]))
+    } else if place.is_given() {
         return Err(Error::new_spanned(
             &function.sig,
-            "this handler runs after every conversion, so it takes no `after`",
+            "this handler runs after every conversion, so it takes no `after` or `same_as`",
         ));
     } else if kind == Kind::Call {
         in_the_schema(is_for_a_module(), &handler.callee())

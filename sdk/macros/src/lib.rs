@@ -2,11 +2,12 @@
 
 mod conversion;
 mod data;
+mod digest;
 mod handler;
 mod lines;
 mod stored;
 
-use conversion::{After, Replaces};
+use conversion::{Place, Replaces};
 use handler::Kind;
 use proc_macro::TokenStream;
 use proc_macro2::TokenStream as Tokens;
@@ -15,35 +16,36 @@ use syn::parse::{Nothing, Parse};
 /// A handler that clients and other cells can call by its name. Also makes `name::call(to, &args..)`.
 #[proc_macro_attribute]
 pub fn call(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, function| handler::expand(Kind::Call, After::default(), function))
+    expand(options, item, |_: Nothing, function| handler::expand(Kind::Call, Place::default(), function))
 }
 
 /// A handler for the answer to a call. It takes the context saved with the call, then an `Answer`. Only the
 /// platform can run it. Also makes `name::with(&context..)`.
 #[proc_macro_attribute]
 pub fn answer(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, function| handler::expand(Kind::Answer, After::default(), function))
+    expand(options, item, |_: Nothing, function| handler::expand(Kind::Answer, Place::default(), function))
 }
 
 /// A handler that runs at a block time which this cell chose. Also makes `name::at(time_us, &args..)`.
 #[proc_macro_attribute]
 pub fn timer(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, function| handler::expand(Kind::Timer, After::default(), function))
+    expand(options, item, |_: Nothing, function| handler::expand(Kind::Timer, Place::default(), function))
 }
 
 /// The handler that runs once, when the cell is created.
 #[proc_macro_attribute]
 pub fn init(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, function| handler::expand(Kind::Init, After::default(), function))
+    expand(options, item, |_: Nothing, function| handler::expand(Kind::Init, Place::default(), function))
 }
 
 /// A conversion that changes no type, but may read and write any item. It runs once in each cell that is upgraded from a
 /// release without it, and stays in the source for good. Every conversion but the first names the one before: `#[upgrade(after = name)]`.
+/// One whose code has been reworded, or that calls a library's, also needs the `same_as = "digest"` that `tess` prints.
 ///
 /// A handler named `on_every_upgrade` is no conversion. It runs at the end of each upgrade.
 #[proc_macro_attribute]
 pub fn upgrade(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |after, function| handler::expand(Kind::Upgrade, after, function))
+    expand(options, item, |place, function| handler::expand(Kind::Upgrade, place, function))
 }
 
 /// A conversion of each row of one stored item, and the only way to change its type: `#[convert(ITEM)] fn name(old: Old) -> New`.

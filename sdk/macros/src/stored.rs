@@ -6,10 +6,16 @@ use syn::{Expr, Ident, ItemConst, parse_quote};
 
 use crate::lines::{in_the_interface, in_the_schema, is_a_library, item};
 
+/// What the markers of all this crate's items start with.
+pub(crate) fn crate_marker() -> Tokens {
+    quote!(concat!("tess.uses ", env!("CARGO_CRATE_NAME"), " "))
+}
+
 pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
     // A library's item belongs to the schema only if the module's code uses it, which keeps this text in the module's data.
+    let prefix = crate_marker();
     let marker = match is_a_library() {
-        true => quote!(concat!("tess.uses ", module_path!(), " ", line!(), " ", column!(), ";")),
+        true => quote!(concat!(#prefix, module_path!(), " ", line!(), " ", column!(), ";")),
         false => quote!(""),
     };
     if let Expr::Call(call) = &mut *constant.expr

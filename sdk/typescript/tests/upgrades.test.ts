@@ -1,7 +1,7 @@
 // Bug 144. Real cells that are upgraded under a running client.
 
 import assert from "node:assert/strict";
-import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
@@ -29,6 +29,7 @@ function releaseWith(type: string, definition: string, wrap: string, unwrap: str
     #[call] fn add(n: ${type}) -> ${type} { let sum = ${wrap}(COUNT.get().unwrap()${unwrap} + n${unwrap}); COUNT.set(&sum); sum }
     #[convert(COUNT)] fn retype(old: u64) -> ${type} { ${wrap}(old as _) }`;
   writeFileSync(join(folder, "src/lib.rs"), source);
+  rmSync(join(folder, "conversions.lock"), { force: true });
   tess("build", folder);
   const text = readFileSync(join(folder, "release.wasm"), "latin1");
   return (_: string) => text;

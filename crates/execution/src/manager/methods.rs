@@ -22,13 +22,25 @@ impl MethodChanges {
     pub(super) fn find(traffic: &mut Traffic, slot: Slot, old: &Schema, new: &Schema) -> Self {
         let (cell, history) = (traffic.id(slot), &traffic.row(slot).methods);
         let (is_complete, mut changes, mut kept) = (history.is_complete, Self::default(), Vec::new());
+        let typed_only = history.typed_only.clone();
         for ((name, types), number) in old.methods().zip(0..=u8::MAX) {
-            if history.typed_only.contains(&number) {
+            if typed_only.contains(&number) {
                 continue;
             }
-            match new.method(name).is_some_and(|new| new.change_from(types, name).is_none()) {
-                true => kept.push(name),
-                false => changes.retired.push((layout::former_method(cell, name), digest(types))),
+            let (key, next) = (layout::former_method(cell, name), new.method(name));
+            if next.is_some_and(|next| next == types) {
+                kept.push(name);
+                continue;
+            }
+            // A method that takes untyped calls has a row only if it has dropped variants. Callers may still send those, so its
+            // enums must not grow in any other way.
+            let has_row = charge_for_row(traffic, cell.tenant, &key, |state| state.get(&key).is_some());
+            let has_grown = next.is_some_and(|next| next.change_from(types, name).is_none());
+            if !has_grown && !has_row {
+                changes.retired.push((key, digest(types)));
+            }
+            if (has_grown && !has_row) || next.is_some_and(|next| next.only_drops_variants_of(types)) {
+                kept.push(name);
             }
         }
         for ((name, types), number) in new.methods().zip(0..=u8::MAX) {

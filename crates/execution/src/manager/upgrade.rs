@@ -100,7 +100,7 @@ impl Upgrading<'_, '_> {
         self.require_none(plan.obstacles())?;
         let (mut answer, taker) = (Answer::Replied(Vec::new()), plan.handlers_with_arguments().next());
         let mut args = self.task.args;
-        for (index, Conversion { name, rows }) in plan.conversions.iter().enumerate() {
+        for (index, Conversion { name, rows, .. }) in plan.conversions.iter().enumerate() {
             answer = if let Some(rows) = rows {
                 self.convert_rows(name, &rows.item)?
             } else {

@@ -7,8 +7,8 @@ use tess_crypto::Hash;
 use tess_interface::Schema;
 use tess_protocol::limits::MODULE_BYTES_MAX;
 
-use crate::Globals;
 use crate::output::{Exit, Output};
+use crate::{Globals, conversions_lock};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -23,6 +23,7 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit> {
     let module = module(&source, globals.output())?;
     let out = out.unwrap_or(source.join(format!("{}.wasm", name_of(&source)?)));
+    conversions_lock::record(&source, &module)?;
     fs::write(&out, &module).with_context(|| format!("cannot write {}", out.display()))?;
     let (bytes, hash) = (module.len(), Hash::of(&module));
     globals.output().result(
@@ -42,8 +43,11 @@ pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
     };
     let bytes = module.len();
     ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
-    if let Some(flaw) = Schema::of(&module).flaw {
+    let schema = Schema::of(&module);
+    if let Some(flaw) = &schema.flaw {
         bail!("the module is not valid: {flaw}");
+    } else if source.is_dir() {
+        conversions_lock::check(source, &schema)?;
     }
     Ok(module)
 }

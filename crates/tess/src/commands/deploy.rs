@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
@@ -13,7 +13,7 @@ use crate::Globals;
 use crate::commands::build;
 use crate::output::{Exit, count};
 use crate::session::{NOT_ADMITTED, Session};
-use crate::values;
+use crate::{conversions_lock, values};
 
 #[derive(clap::Args)]
 #[group(id = "deploy")]
@@ -55,7 +55,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     } else {
         session.find(&name).await?
     };
-    let deployment = Deployment { session: &session, name: &name, module: &module };
+    let deployment = Deployment { session: &session, name: &name, source: &args.source, module: &module };
     match existing {
         Some(cell) => {
             ensure!(
@@ -78,6 +78,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
 struct Deployment<'a> {
     session: &'a Session,
     name: &'a str,
+    source: &'a Path,
     module: &'a [u8],
 }
 
@@ -204,6 +205,10 @@ impl Deployment<'_> {
         text: String,
     ) -> Result<()> {
         let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "warnings": warnings });
+        // Only now, so that a conversion which the replicas have refused is still a draft.
+        if let Err(error) = conversions_lock::record(self.source, self.module) {
+            self.session.output.remark(format!("warning: {error:#}"));
+        }
         self.session.output.result(json, text);
         Ok(())
     }
@@ -211,8 +216,15 @@ impl Deployment<'_> {
 
 /// No call to such a method is misread, but its callers fail until they have the new types too.
 fn changed_methods(old: &Schema, new: &Schema) -> Vec<String> {
-    let changes = old.methods().filter_map(|(name, types)| new.method(name)?.change_from(types, name));
-    changes.map(|change| format!("{change}. Calls that name the old types, or none, now fail")).collect()
+    let warning = |(name, old)| {
+        let new = new.method(name)?;
+        let calls = match new.only_drops_variants_of(old) {
+            true => "use a dropped variant",
+            false => "name the old types, or none,",
+        };
+        Some(format!("{}. Calls that {calls} now fail", new.change_from(old, name)?))
+    };
+    old.methods().filter_map(warning).collect()
 }
 
 /// Strides double, so a tenant with thousands of unnamed cells costs a few reads.

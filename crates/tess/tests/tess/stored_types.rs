@@ -75,6 +75,38 @@ async fn fields_change_places_only_by_a_conversion_whichever_client_asks_and_for
     assert_eq!(desk.json("read used account")["value"], json!({ "balance": 490, "debt": 7 }));
 }
 
+/// Bugs 257 and 258. The network never sees the second release, so only the crate can know what the third has lost.
+#[tokio::test]
+async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_yet_to_get_it() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let price = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }"#;
+    let pence = format!("{price} #[upgrade] fn migrate() {{ P.set(&(P.get().unwrap() * 100)) }}");
+    let deploy = |source: &str, code, words| {
+        write_crate(&desk, source);
+        desk.expect("deploy cell", code, words);
+    };
+    deploy(price, 0, "Created");
+    assert!(!desk.path("cell/conversions.lock").exists());
+    build(&desk, "second", &pence);
+
+    deploy(&format!("{price} #[call] fn later() {{}}"), 1, "`migrate`, which the new module lacks");
+    deploy(&pence.replace("* 100", "+ 7"), 1, "`migrate`, whose code is different");
+    desk.expect("build cell", 1, "conversions.lock");
+
+    let with_fee =
+        |body| format!("{pence} #[convert(P, after = migrate)] fn fee(old: u64) -> u64 {{ {body} }}");
+    deploy(&with_fee("old - 1_000"), 3, "overflow");
+    deploy(&with_fee("old + 7"), 0, "Ran `migrate`, `fee`.");
+    assert_eq!(desk.json("read cell price")["value"], 507);
+
+    deploy(&pence, 1, "an earlier release of this crate had the conversion `fee`");
+    let lock = fs::read_to_string(desk.path("cell/conversions.lock")).unwrap();
+    let edited = format!("\u{feff}{}", lock[..lock.find("fee").unwrap()].replace('\n', "\r\n"));
+    fs::write(desk.path("cell/conversions.lock"), edited).unwrap();
+    desk.json("build cell");
+}
+
 /// Offers the counter a probe that describes the reply of `run` and of its answer handler as of this type.
 fn redescribe(desk: &Desk, kind: &str, code: i32) {
     let mut wasm = PROBE.clone();
@@ -169,6 +201,12 @@ async fn a_step_that_names_a_librarys_handler_commits_nothing() {
 
 /// Builds `NAME.wasm` from this source with the SDK.
 fn build(desk: &Desk, name: &str, source: &str) {
+    write_crate(desk, source);
+    desk.json(&format!("build cell -o {name}.wasm"));
+}
+
+/// Makes this the source of the crate in the folder `cell`.
+fn write_crate(desk: &Desk, source: &str) {
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     fs::create_dir_all(desk.path("cell/src")).unwrap();
     let manifest = format!(
@@ -178,7 +216,6 @@ fn build(desk: &Desk, name: &str, source: &str) {
     fs::copy(format!("{root}/Cargo.lock"), desk.path("cell/Cargo.lock")).unwrap();
     let head = "#![no_std] extern crate alloc; use alloc::collections::*; use tess_cell::prelude::*;";
     fs::write(desk.path("cell/src/lib.rs"), format!("{head}\n{source}")).unwrap();
-    desk.json(&format!("build cell -o {name}.wasm"));
 }
 
 /// Makes a module look as if the SDK of version 8 had built it, by hiding the sections that are newer.

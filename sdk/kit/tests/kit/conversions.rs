@@ -55,6 +55,61 @@ fn a_list_of_conversions_may_only_grow_at_its_end() {
     }
 }
 
+/// Bug 258.
+#[test]
+fn a_conversions_name_is_not_given_to_other_code_unless_that_says_it_does_the_same() {
+    let first = shop(&[TO_PENCE, ADD_FEE]);
+    let (mut net, cell) = start(&first);
+    call(&mut net, cell, "set", 507u64);
+    assert_refused(
+        &mut net,
+        cell,
+        &shop(&[TO_PENCE, &ADD_FEE.replace('7', "9")]),
+        "`add_fee`, whose code is different",
+    );
+
+    let reworded = TO_PENCE.replace("unwrap_or(0)", "unwrap_or_default()");
+    let same_as = advised_same_as(&mut net, cell, &shop(&[&reworded, ADD_FEE]));
+    let reworded = reworded.replace("upgrade", &format!("upgrade({same_as})"));
+    net.upgrade(cell, &shop(&[&reworded, ADD_FEE]), &()).unwrap();
+
+    assert_refused(
+        &mut net,
+        cell,
+        &shop(&[&reworded.replace("* 100", "+ 1"), ADD_FEE]),
+        "whose code is different",
+    );
+    net.upgrade(cell, &first, &()).unwrap();
+    assert_eq!(price(&mut net, cell), 507);
+}
+
+/// Bug 259. The cell has a conversion of its own with the name of the library's.
+#[test]
+fn no_conversion_of_a_library_is_skipped_by_a_cell_that_uses_its_items() {
+    let library = PRICE.replace("] ", "] pub ");
+    let user = "#[init] fn open() { library::set(5) } #[upgrade] fn migrate() {}";
+    for (theirs, ours) in [
+        (
+            "#[upgrade] pub fn migrate() { set(P.get().unwrap() * 100) }",
+            "#[upgrade(PLACE)] fn pence() { library::migrate() }",
+        ),
+        (
+            "#[convert(P)] pub fn migrate(old: u64) -> u64 { old * 100 }",
+            "#[convert(library::P, PLACE)] fn pence(old: u64) -> u64 { library::migrate(old) }",
+        ),
+    ] {
+        let ((mut net, cell), library) =
+            (start(&with_library(&library, user)), format!("{library} {theirs}"));
+        let same_as = advised_same_as(&mut net, cell, &with_library(&library, user));
+        let ours = ours.replace("PLACE", &format!("after = migrate, {same_as}"));
+        net.upgrade(cell, &with_library(&library, &format!("{user} {ours}")), &()).unwrap();
+        assert_eq!(price(&mut net, cell), 500);
+
+        let caller = "#[call] fn open(to: CellId) { library::set::call(to, &5).send().unwrap() }";
+        net.create(&with_library(&library, caller), &());
+    }
+}
+
 /// Bug 187.
 #[test]
 fn a_cell_of_an_older_sdk_is_converted_only_from_where_its_replacement_says() {

@@ -134,6 +134,21 @@ fn cells_whose_enums_differ_at_the_end_exchange_exactly_the_variants_that_both_h
 }
 
 /// If it ran, the callee would commit a deal that the caller could only take for failed.
+/// Bug 261.
+#[test]
+fn untyped_calls_outlive_the_rollback_of_a_new_variant_but_not_the_reuse_of_its_number() {
+    let [first, gold, banned] =
+        ["", "Gold", "Banned"].map(|last| release(&DEALER.replace("Paid", &format!("Paid, {last}"))));
+    let (mut net, cell) = start(&first);
+    let series =
+        [(&gold, true), (&first, true), (&first, true), (&banned, false), (&gold, true), (&first, true)];
+    for (step, (module, runs)) in series.into_iter().enumerate() {
+        net.upgrade(cell, module, &()).unwrap();
+        let expected = if runs { Ok(1u8) } else { Err(No::Failed(Failure::needs_types())) };
+        assert_eq!(try_call(&mut net, cell, "swap", (0u8, 1u8)), expected, "step {step}");
+    }
+}
+
 #[test]
 fn a_call_does_not_run_if_its_sender_awaits_another_type_of_reply() {
     let (mut net, cell) = start_pair(&release(&DEALER.replace("-> Tier", "-> u8")), &trader(DEALER));

@@ -81,3 +81,11 @@ pub(crate) fn assert_refused(net: &mut Net, cell: CellId, module: &Module, words
     let outcome = net.upgrade(cell, module, &());
     assert!(matches!(&outcome, Err(No::Failed(Failure::Invalid(why))) if why.contains(words)), "{outcome:?}");
 }
+
+/// The `same_as` that the refusal of this upgrade asks for.
+#[track_caller]
+pub(crate) fn advised_same_as(net: &mut Net, cell: CellId, module: &Module) -> String {
+    let outcome = net.upgrade(cell, module, &());
+    let Err(No::Failed(Failure::Invalid(why))) = outcome else { panic!("{outcome:?}") };
+    why.split('`').find(|it| it.starts_with("same_as")).expect(&why).into()
+}

@@ -124,8 +124,9 @@ fn a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are() {
     let doubling = bank(FIELDS)
         + "#[convert(A)] pub fn double(old: Account) -> Account { Account { balance: 2 * old.balance, ..old } }";
     assert_refused(&mut net, cell, &with_library(&doubling, user), "a library has the conversion `double`");
+    let same_as = advised_same_as(&mut net, cell, &with_library(&doubling, user));
     let user = format!(
-        "{user} use library::Account; #[convert(library::A)] fn double(old: Account) -> Account {{ library::double(old) }}"
+        "{user} use library::Account; #[convert(library::A, {same_as})] fn double(old: Account) -> Account {{ library::double(old) }}"
     );
     net.upgrade(cell, &with_library(&doubling, &user), &()).unwrap();
     assert_eq!(net.get(cell, &Value::new("account")), Some((980u64, 0u64)));
