@@ -174,8 +174,11 @@ async fn a_call_that_is_under_way_is_ended_in_the_type_that_it_began_with() {
     let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
     redescribe(&site, "u64", 0);
 
-    let resend = site.interrupted_call_and(|| {
-        while site.json("read 0.1.1 --hex ff")["seq"] == 1 {}
+    let resend = site.interrupted_call_and(|resend| {
+        // It may have been interrupted before it was sent.
+        while site.json("read 0.1.1 --hex ff")["seq"] == 1 {
+            site.run(&format!("{resend} --timeout 1"));
+        }
         redescribe(&site, "f64", 3);
     });
 
@@ -392,6 +395,7 @@ async fn a_deploy_refuses_arguments_whose_set_would_drop_a_member() {
 
     for line in ["deploy hall.wasm --init", "deploy wider.wasm --name hall --upgrade"] {
         desk.expect(&format!("{line} [7,7]"), 1, "nothing was sent");
+        desk.expect(&format!("govern propose {line} [7,7]"), 1, "is given twice");
         desk.json(&format!("{line} [7,8]"));
     }
 }

@@ -203,3 +203,32 @@ fn a_timer_keeps_its_handler_and_types_until_the_last_that_was_set_has_run() {
     assert_eq!(net.get(cell, &Value::new("sum")), Some(490u64));
     net.upgrade(cell, &signed, &()).unwrap();
 }
+
+/// The cell's neighbour takes all of the tenant's room towards the far subnet, so the cell itself has no call in flight.
+#[test]
+fn a_timer_and_a_handler_for_randomness_keep_their_types_while_they_wait_for_room() {
+    let old = r#"#[stored] const SUM: Value<u64> = Value::new("sum");
+        fn send(to: CellId) -> Result<(), Busy> { Call::<()>::new(to, "absent", &()).send() }
+        fn pay(to: CellId, sum: u64) { send(to).unwrap(); SUM.set(&(SUM.get().unwrap_or(0) + sum)) }
+        #[call] fn flood(to: CellId) { while send(to).is_ok() {} }
+        #[call] fn go(to: CellId) { due::at(0, &to, &400); tess_cell::random().send_then(drew::with(&to, &90)).unwrap() }
+        #[timer] fn due(to: CellId, sum: u16) { pay(to, sum as u64) }
+        #[answer] fn drew(to: CellId, sum: u32, _bytes: Answer<[u8; 32]>) { pay(to, sum as u64) }"#;
+    let first = release(old);
+    let (mut net, cell) = start(&first);
+    let neighbour = net.create(&first, &());
+    net.set_quotas(1, Quotas { calls_in_flight: 8, ..Quotas::default() });
+    net.cut_off(FAR.subnet);
+    call(&mut net, neighbour, "flood", FAR);
+    call(&mut net, cell, "go", FAR);
+    net.advance(Duration::from_secs(5));
+    assert_eq!(net.logs(cell).iter().filter(|line| line.contains("waits for room")).count(), 2);
+
+    assert_refused(&mut net, cell, &release(&old.replace("u16", "i16")), "the timer `due` was");
+    assert_refused(&mut net, cell, &release(&old.replace("u32", "i32")), "the argument list of `drew` was");
+    net.upgrade(cell, &release(&format!("{old} #[call] fn more() {{}}")), &()).unwrap();
+
+    net.heal(FAR.subnet);
+    net.advance(Duration::from_secs(5));
+    assert_eq!(net.get(cell, &Value::new("sum")), Some(490u64));
+}
