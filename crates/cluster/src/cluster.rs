@@ -37,8 +37,8 @@ pub struct Cluster {
 /// As of the last fault applied, which the keepers may not have reached yet.
 #[derive(Default)]
 struct Faults {
-    /// The links of a node without any.
-    healthy: Conditions,
+    /// The links of each node while it has none.
+    healthy: BTreeMap<NodeId, Conditions>,
     ailments: Ailments,
     stopped: BTreeSet<NodeId>,
     saved: BTreeSet<NodeId>,
@@ -69,11 +69,12 @@ impl Cluster {
         limits::check_room(here.len(), subnets.len(), largest)?;
         here.iter().try_for_each(|&node| limits::check_ports(&folder, node, options.admin))?;
 
-        let mut faults = Faults { healthy: options.conditions()?, ..Faults::default() };
+        let mut faults = Faults::default();
         let mut nodes = BTreeMap::new();
         for node in here {
             folder.configure(node, &options)?;
-            let orders = faults.ailments.orders(folder.network(), node, &faults.healthy);
+            faults.healthy.insert(node, options.conditions(node)?);
+            let orders = faults.ailments.orders(folder.network(), node, &faults.healthy[&node]);
             nodes.insert(node, Kept::new(node, folder.clone(), options.binary.clone(), orders)?);
             faults.saved.extend(folder.saved_data(node).exists().then_some(node));
         }
@@ -93,10 +94,10 @@ impl Cluster {
     /// Changes the links, the pace and the memory budget. Running nodes are restarted, and stopped ones stay so.
     pub fn retune(&self, options: &Options) -> Result<()> {
         let mut faults = self.faults();
-        faults.healthy = options.conditions()?;
         for (&node, kept) in &self.nodes {
             self.folder.configure(node, options)?;
-            let orders = faults.ailments.orders(self.network(), node, &faults.healthy);
+            faults.healthy.insert(node, options.conditions(node)?);
+            let orders = faults.ailments.orders(self.network(), node, &faults.healthy[&node]);
             kept.order(Step::Stop);
             kept.order(Step::Impose { orders, cpu_percent: faults.ailments.cpu_percent(node) });
             if !faults.stopped.contains(&node) {
@@ -192,7 +193,7 @@ impl Cluster {
         // A partition changes whom the rest of the subnet can reach as well.
         let told = if matches!(fault, Fault::Partition | Fault::Heal) { everyone } else { nodes };
         for (&node, kept) in here(told) {
-            let orders = faults.ailments.orders(self.network(), node, &faults.healthy);
+            let orders = faults.ailments.orders(self.network(), node, &faults.healthy[&node]);
             kept.order(Step::Impose { orders, cpu_percent: faults.ailments.cpu_percent(node) });
         }
         for (&node, kept) in here(nodes) {

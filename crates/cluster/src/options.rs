@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tess_node::{Conditions, Pace};
+use tess_protocol::NodeId;
 use tess_protocol::limits::SUBNET_NODES_MAX;
 
 #[derive(Clone, Debug)]
@@ -30,6 +31,8 @@ pub struct Options {
 
     /// Between any two nodes, and between a client and a node. The nodes add all of it.
     pub rtt: Duration,
+    /// Further round trips between nodes, by the index of each in its subnet. It is empty if all are equally far apart.
+    pub rtt_by_index: Vec<Vec<Duration>>,
     /// A cap on what each node sends.
     pub bandwidth_mbit_s: Option<u32>,
     pub memory_budget_mib: Option<usize>,
@@ -63,6 +66,7 @@ impl Options {
             gateways: 0,
             ceremony: false,
             rtt: Duration::ZERO,
+            rtt_by_index: Vec::new(),
             bandwidth_mbit_s: None,
             memory_budget_mib: None,
             pace: Pace::default(),
@@ -85,9 +89,16 @@ impl Options {
         Ok((self.subnets.into(), nodes))
     }
 
-    pub(crate) fn conditions(&self) -> Result<Conditions> {
-        let rtt_us = self.rtt.as_micros().try_into().context("the round trip is too long")?;
-        Ok(Conditions { rtt_us, bandwidth_mbit_s: self.bandwidth_mbit_s, ..Conditions::default() })
+    /// The links of this node while it has no fault.
+    pub(crate) fn conditions(&self, node: NodeId) -> Result<Conditions> {
+        let micros = |rtt: &Duration| rtt.as_micros().try_into().context("the round trip is too long");
+        let to_peers = self.rtt_by_index.get(usize::from(node.index.0)).into_iter().flatten();
+        Ok(Conditions {
+            rtt_us: micros(&self.rtt)?,
+            peer_rtt_us: to_peers.map(micros).collect::<Result<_>>()?,
+            bandwidth_mbit_s: self.bandwidth_mbit_s,
+            ..Conditions::default()
+        })
     }
 }
 

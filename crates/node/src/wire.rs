@@ -46,6 +46,12 @@ impl Wire {
         self.after(u64::from(conditions.rtt_us) / 2 + u64::from(conditions.delay_ms) * 1_000)
     }
 
+    /// How much later than its departure something for this peer may be written.
+    pub(crate) fn delay_to(&self, peer: NodeId) -> Duration {
+        let rtt_us = lock(&self.conditions).peer_rtt_us.get(usize::from(peer.index.0)).copied();
+        Duration::from_micros(rtt_us.map_or(0, u64::from) / 2)
+    }
+
     /// When a client's request that was read now may reach the core.
     pub(crate) fn arrival(&self) -> Instant {
         self.after(u64::from(lock(&self.conditions).rtt_us) / 2)

@@ -4,12 +4,16 @@ use anyhow::{Result, ensure};
 use gatehouse_house::live::ROWS_A_KIB;
 use serde::{Deserialize, Serialize};
 
+use crate::Sites;
 use crate::trace::World;
 
 /// Each is off unless asked for, because the first target is measured without it. See journal/second-target.md.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
 #[serde(default)]
 pub struct Conditions {
+    /// Puts node i of every subnet at site i, and each user 50 ms beyond one site. It replaces the world's round trip.
+    #[arg(long, value_name = "europe|world|FILE", value_parser = read_sites, conflicts_with_all = ["rtt_ms", "buyers"])]
+    pub sites: Option<Sites>,
     /// Stores each cell's ballast as rows of 64 to 256 bytes, one of which every call checks and rewrites.
     #[arg(long)]
     pub live: bool,
@@ -21,6 +25,10 @@ pub struct Conditions {
     pub memory_mib: Option<u32>,
 }
 
+fn read_sites(name: &str) -> Result<Sites, String> {
+    Sites::named(name).map_err(|error| format!("{error:#}"))
+}
+
 impl Conditions {
     pub(crate) fn validate(&self, world: &World) -> Result<()> {
         let (kib, most) = (world.cell_kib, u32::MAX / ROWS_A_KIB);
@@ -28,12 +36,23 @@ impl Conditions {
             !self.live || (1..=most).contains(&kib),
             "`--live` needs a `cell_kib` from 1 to {most}, not {kib}"
         );
+        if let Some(Sites { name, names, .. }) = &self.sites {
+            let (sites, nodes) = (names.len(), usize::from(world.nodes));
+            ensure!(
+                sites >= nodes,
+                "{name} has {sites} sites, but each of a subnet's {nodes} nodes needs one"
+            );
+        }
         Ok(())
     }
 
     /// In each cell. It is 0 without live state.
     pub(crate) fn live_rows(&self, world: &World) -> u32 {
         if self.live { world.cell_kib * ROWS_A_KIB } else { 0 }
+    }
+
+    pub(crate) fn site_of(&self, user: u32) -> Option<usize> {
+        self.sites.as_ref().map(|sites| sites.of_user(user))
     }
 
     pub(crate) fn cache_budget_mib(&self) -> usize {

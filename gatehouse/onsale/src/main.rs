@@ -43,7 +43,7 @@ enum Task {
         #[command(flatten)]
         machines: Machines,
         #[command(flatten)]
-        load: Load,
+        load: Box<Load>,
     },
     /// Run this machine's nodes of a plan until the sale is over; after a power cut, resume them
     Host {

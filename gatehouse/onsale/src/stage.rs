@@ -60,6 +60,10 @@ impl Stage {
         (options.subnets, options.nodes, options.rtt) =
             (world.subnets, world.nodes, Duration::from_millis(world.rtt_ms));
         options.memory_budget_mib = conditions.memory_mib.map(|mib| mib as usize);
+        if let Some(sites) = &conditions.sites {
+            // The nodes cannot tell where a client is, so the driver adds its users' round trips.
+            (options.rtt, options.rtt_by_index) = (Duration::ZERO, sites.table());
+        }
         Ok(options)
     }
 

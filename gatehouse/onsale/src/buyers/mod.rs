@@ -10,7 +10,6 @@
 mod buyer;
 mod connection;
 mod crowd;
-mod delay;
 mod dials;
 mod fleet;
 mod freshness;
@@ -28,7 +27,6 @@ use std::time::{Instant, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail};
-pub use delay::connect_as;
 pub use fleet::Fleet;
 use parking_lot::{Mutex, MutexGuard};
 pub(crate) use player::Player;
@@ -37,6 +35,7 @@ use player::{Assignment, Update};
 use serde::{Deserialize, Serialize};
 use tess_cluster::{Binary, Folder};
 
+pub use crate::delay::connect_as;
 use crate::record::{BuyersUsage, Measured};
 use crate::sale::{Clock, Ledger, Part};
 use crate::{Record, Script};

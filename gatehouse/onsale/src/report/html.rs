@@ -17,7 +17,7 @@ pub(super) fn page(report: &Report) -> Markup {
             main {
                 h1 { "Gatehouse on-sale" }
                 p.note {
-                    (world.subnets) " × " (world.nodes) " nodes at a " (world.rtt_ms) " ms round trip · "
+                    (world.subnets) " × " (world.nodes) " nodes at " (report.world) " · "
                     (grouped(world.users.into())) " users · "
                     (grouped(u64::from(world.sections) + u64::from(world.wallets))) " cells · "
                     (seconds) " s on " (measured.cores) " cores"
@@ -26,6 +26,7 @@ pub(super) fn page(report: &Report) -> Markup {
                 (problems(report))
                 h2 { "Waits" }
                 (ops(report))
+                (sites(report))
                 h2 { "Waits over time" }
                 p.note { "Milliseconds, by the second in which events were due: p99, and the median in a thin line." }
                 (waits_chart(report))
@@ -97,6 +98,27 @@ fn ops(report: &Report) -> Markup {
                     @for wait in [op.waits.p50_ms, op.waits.p99_ms, op.waits.max_ms] { td { (wait) " ms" } }
                     td.good[met].bad[!met] { b { (op.waits.worst_window_p99_ms) " ms" } }
                     td { (report.target_ms(*kind)) " ms" }
+                }
+            }
+        }
+    }
+}
+
+fn sites(report: &Report) -> Markup {
+    html! {
+        @if !report.sites.is_empty() {
+            h2 { "Waits by site" }
+            p.note { "The p99 of each site's users in their worst 10 s. Each must meet the target." }
+            table {
+                tr { th { "site" } @for kind in report.ops.keys() { th { (kind.name()) } } }
+                @for site in &report.sites {
+                    tr {
+                        td { (site.site) }
+                        @for (kind, waits) in &site.ops {
+                            @let met = waits.meets(report.target_ms(*kind));
+                            td.good[met].bad[!met] { (waits.worst_window_p99_ms) " ms" }
+                        }
+                    }
                 }
             }
         }

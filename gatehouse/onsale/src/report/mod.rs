@@ -4,6 +4,7 @@ mod chart;
 mod html;
 pub mod plot;
 mod tally;
+mod target;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use std::{fmt, fs};
 use anyhow::Result;
 use serde::Serialize;
 use tally::{OpTally, Tally};
+pub use target::{Line, Target, first_row_ms};
 use tess_cluster::Fault;
 pub use waits::{Spread, Wait, Waits};
 
@@ -25,6 +27,8 @@ pub struct Report {
     pub world: Setting,
     pub seconds: u64,
     pub ops: BTreeMap<Kind, OpReport>,
+    /// The waits of each site's users, in the order of the sites.
+    pub sites: Vec<SiteReport>,
     pub answered_calls_per_s: f64,
     pub answered_reads_per_s: f64,
     pub fresh_reads_percent: f64,
@@ -72,15 +76,10 @@ pub struct OpReport {
     pub p99_ms_each_second: Vec<Option<Wait>>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Target {
-    /// Whether the run had faults or bots, and so is held to the second row.
-    pub second_row_applies: bool,
-    pub first_row_met: bool,
-    pub second_row_met: bool,
-    pub freshness_allowance_ms: u32,
-    pub freshness_met: bool,
-    pub catch_up_met: bool,
+#[derive(Clone, Debug, Serialize)]
+pub struct SiteReport {
+    pub site: String,
+    pub ops: BTreeMap<Kind, Spread>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -99,16 +98,6 @@ pub struct CatchUp {
 pub struct Violation {
     pub promise: String,
     pub evidence: String,
-}
-
-/// The first row of the target. The second allows twice as long.
-pub fn first_row_ms(kind: Kind) -> u64 {
-    match kind {
-        Kind::Look | Kind::Tickets => 250,
-        Kind::Hold | Kind::Release | Kind::Topup => 500,
-        Kind::Buy => 1_000,
-        Kind::Give => 2_000,
-    }
 }
 
 impl Report {
@@ -133,7 +122,18 @@ impl Report {
         let fresh_reads_percent = 100.0 - 100.0 * stale_reads / reads.max(1.0);
         let mut catch_ups: Vec<_> = tally.catch_ups.iter().map(|entry| CatchUp::of(entry, &run)).collect();
         catch_ups.sort_by_key(|catch_up| (catch_up.at_us, catch_up.subnet, catch_up.node));
-        let meets = |factor| ops.iter().all(|(kind, op)| op.meets(factor * first_row_ms(*kind)));
+        let names = run.conditions.sites.iter().flat_map(|sites| &sites.names);
+        let site_report = |(index, site): (usize, &String)| {
+            let spreads = slot(&mut tally.sites, index).iter().map(Waits::spread);
+            SiteReport { site: site.clone(), ops: Kind::ALL.into_iter().zip(spreads).collect() }
+        };
+        let (sites, line): (Vec<_>, _) =
+            (names.enumerate().map(site_report).collect(), Line::of(&run.conditions));
+        let [first_row_met, second_row_met] = [1, 2].map(|factor| {
+            let mut judged =
+                ops.iter().map(|(kind, op)| (kind, &op.waits)).chain(sites.iter().flat_map(|site| &site.ops));
+            judged.all(|(kind, waits)| waits.meets(factor * line.first_row_ms(*kind)))
+        });
 
         let Run { world, conditions, measured, faults, .. } = run;
         let replica_us_per_call = measured.replica_cpu_s * 1e6 / calls / f64::from(world.nodes);
@@ -151,14 +151,16 @@ impl Report {
             measured,
             driver_lateness: tally.lateness.spread(),
             target: Target {
+                line,
                 second_row_applies: has_faults || tally.bot_events > 0,
-                first_row_met: meets(1),
-                second_row_met: meets(2),
+                first_row_met,
+                second_row_met,
                 freshness_allowance_ms,
                 freshness_met: fresh_reads_percent >= 99.0,
                 catch_up_met: catch_ups.iter().all(|catch_up| !catch_up.late),
             },
             ops,
+            sites,
             bot_events: tally.bot_events,
             bot_calls_run: tally.bot_calls_run,
             forged_calls: tally.forged_calls,
@@ -180,7 +182,7 @@ impl Report {
 
     /// The p99 that this run is held to.
     pub fn target_ms(&self, kind: Kind) -> u64 {
-        first_row_ms(kind) * if self.target.second_row_applies { 2 } else { 1 }
+        self.target.line.first_row_ms(kind) * if self.target.second_row_applies { 2 } else { 1 }
     }
 
     fn memory_and_disks(&self) -> String {
@@ -225,7 +227,7 @@ impl OpReport {
     }
 
     pub fn meets(&self, target_ms: u64) -> bool {
-        self.waits.worst_window_p99_ms <= Wait::from_us(target_ms * 1_000)
+        self.waits.meets(target_ms)
     }
 }
 
@@ -248,13 +250,18 @@ impl CatchUp {
     }
 }
 
-impl Target {
-    pub fn waits_met(&self) -> bool {
-        if self.second_row_applies { self.second_row_met } else { self.first_row_met }
-    }
-
-    fn row(&self) -> &'static str {
-        if self.second_row_applies { "second" } else { "first" }
+/// The distances, and any condition that the launch does not have.
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Conditions { sites, live, cold, .. } = &self.conditions;
+        match sites {
+            Some(sites) => write!(f, "the sites of {}", sites.name)?,
+            None => write!(f, "rtt {} ms", self.trace.rtt_ms)?,
+        }
+        [(live, "live"), (cold, "cold")]
+            .iter()
+            .filter(|(is_on, _)| **is_on)
+            .try_for_each(|(_, name)| write!(f, ", {name}"))
     }
 }
 
@@ -269,6 +276,13 @@ impl fmt::Display for Report {
             let Spread { p50_ms, p99_ms, worst_window_p99_ms: worst, max_ms } = waits;
             write!(f, "{:7} {count:10} {succeeded:10} {refused:10} {unanswered:10}", kind.name())?;
             writeln!(f, " {p50_ms:>6} {p99_ms:>6} {worst:>6} {max_ms:>6} {:6}", self.target_ms(*kind))?;
+        }
+        for SiteReport { site, ops } in &self.sites {
+            write!(f, "{site:14} worst:")?;
+            ops.iter().try_for_each(|(kind, waits)| {
+                write!(f, " {} {:>5}", kind.name(), waits.worst_window_p99_ms)
+            })?;
+            writeln!(f)?;
         }
         let Measured { replica_cpu_s, driver_cpu_s, node_peak_rss_mib, crashes, .. } = &self.measured;
         let [replica_cores, driver_cores] = [replica_cpu_s, driver_cpu_s].map(|s| s / self.seconds as f64);
@@ -311,7 +325,7 @@ impl fmt::Display for Report {
             .iter()
             .try_for_each(|(kind, op)| write!(f, " {} {}", kind.name(), op.waits.worst_window_p99_ms))?;
         let verdict = if self.target.waits_met() { "met" } else { "missed" };
-        write!(f, "; {} row {verdict} at rtt {} ms", self.target.row(), self.world.trace.rtt_ms)?;
+        write!(f, "; {} row {verdict} at {}", self.target.row(), self.world)?;
         write!(f, "; {:.0} calls/s; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
         write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
         write!(f, "; {} crashes", crashes.len())?;

@@ -12,6 +12,7 @@ use crate::trace::{Kind, Sender};
 #[derive(Default)]
 pub(super) struct Tally {
     pub(super) ops: [OpTally; Kind::ALL.len()],
+    pub(super) sites: Vec<[Waits; Kind::ALL.len()]>,
     /// From due to sent.
     pub(super) lateness: Waits,
     pub(super) bot_events: u64,
@@ -52,10 +53,10 @@ impl Tally {
     fn add(&mut self, run: &Run, entry: Entry) {
         match entry {
             Entry::Call(call) if call.sender == Sender::Person => {
-                self.add_call(run, call.op.kind(), call.due_us, call.sent_us, call.outcome);
+                self.add_call(run, call.user, call.op.kind(), call.due_us, call.sent_us, call.outcome);
             }
             Entry::Resend(resend) if resend.sender == Sender::Person => {
-                self.add_call(run, resend.kind, resend.due_us, resend.sent_us, resend.outcome);
+                self.add_call(run, resend.user, resend.kind, resend.due_us, resend.sent_us, resend.outcome);
             }
             Entry::Read(read) if read.sender == Sender::Person => self.add_read(run, read),
             Entry::Call(call) if call.sender == Sender::Forger => self.forged_calls += 1,
@@ -76,11 +77,18 @@ impl Tally {
         }
     }
 
-    fn add_call(&mut self, run: &Run, kind: Kind, due_us: u64, sent_us: u64, outcome: Option<Outcome>) {
+    fn add_call(
+        &mut self,
+        run: &Run,
+        user: u32,
+        kind: Kind,
+        due_us: u64,
+        sent_us: u64,
+        outcome: Option<Outcome>,
+    ) {
         let outcome = outcome.filter(|outcome| outcome.verified_us <= run.end_us + GRACE_US);
         self.lateness.add(due_us, Some(sent_us));
-        let op = &mut self.ops[kind as usize];
-        op.waits.add(due_us, outcome.as_ref().map(|outcome| outcome.verified_us));
+        let op = self.add_wait(run, user, kind, due_us, outcome.as_ref().map(|outcome| outcome.verified_us));
         let Some(Outcome { verified_us, verdict, steps, .. }) = outcome else { return };
         *if verdict.is_success() { &mut op.succeeded } else { &mut op.refused } += 1;
         op.busy += u64::from(verdict == Verdict::Busy);
@@ -92,12 +100,33 @@ impl Tally {
     fn add_read(&mut self, run: &Run, read: Read) {
         let answer = read.answer.filter(|answer| answer.verified_us <= run.end_us + GRACE_US);
         self.lateness.add(read.due_us, Some(read.sent_us));
-        let op = &mut self.ops[if read.section.is_some() { Kind::Look } else { Kind::Tickets } as usize];
-        op.waits.add(read.due_us, answer.as_ref().map(|answer| answer.verified_us));
+        let kind = if read.section.is_some() { Kind::Look } else { Kind::Tickets };
+        let op = self.add_wait(
+            run,
+            read.user,
+            kind,
+            read.due_us,
+            answer.as_ref().map(|answer| answer.verified_us),
+        );
         if let Some(answer) = answer {
             op.succeeded += 1;
             self.reads.push((answer.at.subnet, answer.at.height, (read.due_us / 1_000) as u32));
         }
+    }
+
+    fn add_wait(
+        &mut self,
+        run: &Run,
+        user: u32,
+        kind: Kind,
+        due_us: u64,
+        ended_us: Option<u64>,
+    ) -> &mut OpTally {
+        if let Some(site) = run.conditions.site_of(user) {
+            super::slot(&mut self.sites, site)[kind as usize].add(due_us, ended_us);
+        }
+        self.ops[kind as usize].waits.add(due_us, ended_us);
+        &mut self.ops[kind as usize]
     }
 
     fn raise(&mut self, subnet: usize, at_ms: usize, height: u64) {
@@ -116,6 +145,12 @@ impl Tally {
             op.succeeded += other.succeeded;
             op.refused += other.refused;
             op.busy += other.busy;
+        }
+        for (site, ops) in other.sites.into_iter().enumerate() {
+            super::slot(&mut self.sites, site)
+                .iter_mut()
+                .zip(ops)
+                .for_each(|(ours, theirs)| ours.merge(theirs));
         }
         self.lateness.merge(other.lateness);
         self.bot_events += other.bot_events;

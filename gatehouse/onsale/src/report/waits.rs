@@ -43,6 +43,12 @@ pub struct Spread {
     pub max_ms: Wait,
 }
 
+impl Spread {
+    pub fn meets(&self, target_ms: u64) -> bool {
+        self.worst_window_p99_ms <= Wait::from_us(target_ms * 1_000)
+    }
+}
+
 #[derive(Default)]
 pub struct Waits(Vec<Vec<Wait>>);
 

@@ -43,7 +43,7 @@ impl<'a> Director<'a> {
         lanes: &'a [Arc<Ledger>],
         unheard: &'a [Unheard],
     ) -> Self {
-        let pool = sale.pool(&Upstream::AllReplicas);
+        let pool = sale.pool(sale.shop.verifier.clone(), &Upstream::AllReplicas);
         let watch = Watch::new(&pool, notes.clone(), sale.cluster.clone());
         let sends_calls = !matches!(role, Role::Supervisor(_));
         let logs = if sale.script.has_unheard_calls && sends_calls { unheard } else { &[] };

@@ -24,10 +24,18 @@ const TICK_US: u64 = 1_000;
 /// A lane that has fallen behind stops this often to let its transport send and receive.
 const EVENTS_A_TURN: usize = 128;
 
+/// Whose events a lane plays.
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub(crate) subnet: SubnetId,
+    pub(crate) users: Part,
+    /// With sites, a lane has the users of only one.
+    pub(crate) site: Option<usize>,
+}
+
 pub(crate) struct Lane<'a> {
     sale: &'a Sale<'a>,
-    subnet: SubnetId,
-    users: Part,
+    share: Share,
     transport: &'a dyn Transport,
     ledger: Arc<Ledger>,
     unheard: &'a Unheard,
@@ -39,22 +47,24 @@ pub(crate) struct Lane<'a> {
 impl<'a> Lane<'a> {
     pub(crate) fn new(
         sale: &'a Sale<'a>,
-        (subnet, users): (SubnetId, Part),
+        share: Share,
         transport: &'a dyn Transport,
         ledger: Arc<Ledger>,
         unheard: &'a Unheard,
     ) -> Self {
         let forger = SecretKey::from_seed([0xf0; 32]);
-        Self { sale, subnet, users, transport, ledger, unheard, kept: FxHashMap::default(), forger }
+        Self { sale, share, transport, ledger, unheard, kept: FxHashMap::default(), forger }
     }
 
     /// Returns when the last event has been sent. The transport works on while its runtime does.
     pub(crate) async fn play(&mut self) -> Result<()> {
         let (clock, mut in_turn) = (self.ledger.clock, 0);
         clock.until(0).await;
-        for cue in self.sale.script.cues(self.subnet)? {
+        for cue in self.sale.script.cues(self.share.subnet)? {
             let cue = cue?;
-            if !self.users.has(cue.user) {
+            if !self.share.users.has(cue.user)
+                || self.sale.script.conditions.site_of(cue.user) != self.share.site
+            {
                 continue;
             }
             if cue.at_us > clock.now_us() {
@@ -77,7 +87,7 @@ impl<'a> Lane<'a> {
     fn read(&self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, section: Option<u32>) {
         let (client, shelf) = (self.transport.client(user), self.sale.shop.shelf(user, section));
         // In this order, so that all it had seen had been verified by the time it was sent.
-        let (seen_height, sent_us) = (client.seen(self.subnet).0, self.ledger.clock.now_us());
+        let (seen_height, sent_us) = (client.seen(self.share.subnet).0, self.ledger.clock.now_us());
         let read = Read { event, user, sender, section, due_us, sent_us, seen_height, answer: None };
         let open = self.ledger.open(sender, due_us, read);
         let done = Box::new(|reading| note_reading(open, reading));

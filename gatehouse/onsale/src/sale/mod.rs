@@ -6,6 +6,7 @@ mod director;
 mod lane;
 mod ledger;
 mod part;
+mod relay;
 mod transport;
 mod unheard;
 mod watch;
@@ -17,12 +18,11 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 pub use clock::Clock;
 use director::Director;
-pub(crate) use lane::Lane;
+pub(crate) use lane::{Lane, Share};
 pub(crate) use ledger::{Counts, Ledger};
 pub use part::Part;
-use tess_client::{ConnectionPool, Upstream};
+use tess_client::{ConnectionPool, Upstream, Verifier};
 use tess_cluster::Cluster;
-use tess_protocol::SubnetId;
 use tokio::runtime::{self, LocalOptions};
 use tokio::sync::{oneshot, watch as signal};
 use transport::Pooled;
@@ -200,36 +200,52 @@ impl Sale<'_> {
         })
     }
 
-    fn lanes(&self) -> Vec<(SubnetId, Part)> {
-        let part = self.options.part;
-        let lanes =
-            |peak_per_s: &u64| (peak_per_s / u64::from(part.count)).div_ceil(EVENTS_PER_S_A_LANE) as u32;
-        let subnets = self.shop.network().subnet_ids().zip(&self.script.peak_per_s);
-        subnets
-            .flat_map(|(subnet, peak)| part.split(lanes(peak).clamp(1, 16)).map(move |users| (subnet, users)))
-            .collect()
+    fn lanes(&self) -> Vec<Share> {
+        let sites = self.script.conditions.sites.as_ref();
+        let sites = sites.map_or(vec![None], |sites| (0..sites.names.len()).map(Some).collect());
+        let (part, mut lanes) = (self.options.part, Vec::new());
+        for (subnet, peak_per_s) in self.shop.network().subnet_ids().zip(&self.script.peak_per_s) {
+            let ways =
+                (peak_per_s / u64::from(part.count) / sites.len() as u64).div_ceil(EVENTS_PER_S_A_LANE);
+            for users in part.split(ways.clamp(1, 16) as u32) {
+                lanes.extend(sites.iter().map(|&site| Share { subnet, users, site }));
+            }
+        }
+        lanes
+    }
+
+    /// The network as a lane's users know it. Sites share no verifier, or each would learn of a height as soon as any had.
+    async fn verifier_for(&self, share: Share) -> Result<Arc<Verifier>> {
+        let Some((sites, site)) = self.script.conditions.sites.as_ref().zip(share.site) else {
+            return Ok(self.shop.verifier.clone());
+        };
+        let network = relay::start(self.shop.network(), share.subnet, sites, site).await?;
+        Ok(Arc::new(Verifier::new(Arc::new(network))?))
     }
 
     /// Calls `sent` when its last event has gone, and returns only if something fails.
     async fn play_pooled(
         &self,
-        share: (SubnetId, Part),
+        share: Share,
         ledger: Arc<Ledger>,
         unheard: &[Unheard],
         sent: impl FnOnce(),
     ) -> Result<()> {
-        let transport = Pooled { shop: self.shop, pool: self.pool(&self.options.upstream) };
-        transport.connect(share.0, WARM_UP / 2).await;
-        Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.0.0)]).play().await?;
+        let transport = Pooled {
+            shop: self.shop,
+            pool: self.pool(self.verifier_for(share).await?, &self.options.upstream),
+        };
+        transport.connect(share.subnet, WARM_UP / 2).await;
+        Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.subnet.0)]).play().await?;
         sent();
         std::future::pending().await
     }
 
     /// It never gives up on a request: the director decides when the sale is over.
-    fn pool(&self, upstream: &Upstream) -> ConnectionPool {
+    fn pool(&self, verifier: Arc<Verifier>, upstream: &Upstream) -> ConnectionPool {
         let timeout = Duration::from_micros(self.script.end_us) + Duration::from_secs(3_600);
         ConnectionPool::with_upstream(
-            self.shop.verifier.clone(),
+            verifier,
             upstream,
             tess_client::Options { linger: self.options.linger, timeout },
         )

@@ -4,6 +4,7 @@ mod buyers;
 mod conditions;
 mod reports;
 mod sales;
+mod sites;
 mod standard;
 mod traces;
 

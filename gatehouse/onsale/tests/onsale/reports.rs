@@ -2,13 +2,17 @@
 
 use gatehouse_onsale::record::{Answer, At, Call, Entry, Measured, Outcome, Read, Run, Step, Verdict, View};
 use gatehouse_onsale::trace::{Cell, Op, Sender};
-use gatehouse_onsale::{Record, Report};
+use gatehouse_onsale::{Conditions, Record, Report, Sites};
 use serde_json::{Value, json};
 
 use crate::VILLAGE;
 
 /// The JSON of a 60 s run.
 fn report(entries: impl IntoIterator<Item = Entry>) -> Value {
+    report_under(Conditions::default(), entries)
+}
+
+fn report_under(conditions: Conditions, entries: impl IntoIterator<Item = Entry>) -> Value {
     let out = tempfile::tempdir().unwrap();
     let record = Record::within(out.path());
     let mut tapes = ["even", "odd"].map(|name| record.writer(name).unwrap());
@@ -17,7 +21,7 @@ fn report(entries: impl IntoIterator<Item = Entry>) -> Value {
     let run = Run {
         version: Record::VERSION,
         world: VILLAGE,
-        conditions: Default::default(),
+        conditions,
         live_rows: 0,
         start_unix_us: 0,
         end_us: 60_000_000,
@@ -102,4 +106,31 @@ fn a_read_is_stale_if_it_misses_what_was_verified_a_second_before_it_was_due() {
         report([verified_at_5100_ms, look(6_050, 4), look(6_150, 4), look(6_150, 5), look(50_000, 5)]);
 
     assert_eq!(report["fresh_reads_percent"], 75.0);
+}
+
+#[test]
+fn one_site_that_misses_its_line_of_the_target_fails_the_run_however_few_its_users() {
+    for (name, wait_ms, rows_met) in [
+        ("europe", 500, [true, true]),
+        ("europe", 501, [false, true]),
+        ("world", 1_250, [true, true]),
+        ("world", 1_251, [false, true]),
+        ("world", 2_501, [false, false]),
+    ] {
+        let sites = Sites::named(name).unwrap();
+        let user = (1..).find(|user| sites.of_user(*user) != sites.of_user(0)).unwrap();
+        let (site, Entry::Call(slow)) = (sites.of_user(user), hold(Sender::Person, 0, Some(wait_ms))) else {
+            unreachable!()
+        };
+        let holds =
+            (0..1_000)
+                .map(|due_ms| hold(Sender::Person, due_ms, Some(100)))
+                .chain([Call { user, ..slow }.into()]);
+        let report = report_under(Conditions { sites: Some(sites), ..Conditions::default() }, holds);
+
+        assert_eq!(report["ops"]["hold"]["worst_window_p99_ms"], 100.0);
+        assert_eq!(report["sites"][site]["ops"]["hold"]["worst_window_p99_ms"], wait_ms as f64);
+        assert_eq!(report["target"]["line"], name);
+        assert_eq!([&report["target"]["first_row_met"], &report["target"]["second_row_met"]], rows_met);
+    }
 }

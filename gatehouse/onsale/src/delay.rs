@@ -34,7 +34,7 @@ pub async fn connect_as(user: u32, server: SocketAddr) -> io::Result<TcpStream> 
 /// Holds every byte for half a round trip in each direction, so each handshake above it pays its own round trips.
 ///
 /// Only reading makes held bytes move, in either direction. That suits a client, which always waits for an answer.
-pub(super) struct Delayed {
+pub(crate) struct Delayed {
     socket: TcpStream,
     one_way: Duration,
     outgoing: VecDeque<(Instant, Vec<u8>)>,
@@ -46,7 +46,7 @@ pub(super) struct Delayed {
 
 impl Delayed {
     /// It takes a round trip to be accepted or refused.
-    pub(super) async fn connect(user: u32, address: SocketAddr, round_trip: Duration) -> io::Result<Self> {
+    pub(crate) async fn connect(user: u32, address: SocketAddr, round_trip: Duration) -> io::Result<Self> {
         sleep(round_trip).await;
         let socket = connect_as(user, address).await?;
         let (outgoing, incoming, timer) =
