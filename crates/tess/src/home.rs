@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! user.key        the seed of the user's key, in hex
-//! client/NETWORK/ seen.json, the newest heights seen; calls/, those without a last verdict;
+//! client/NETWORK/ signed-*.json, the orders that each key has signed;
+//!                 seen.json, the newest heights seen; calls/, those without a last verdict;
 //!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
@@ -126,6 +127,10 @@ impl Home {
         fs::create_dir_all(path.join("calls"))
             .with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Self(path))
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.0
     }
 
     /// Two runs that signed with one key at once would pick the same nonce.
