@@ -112,3 +112,41 @@ test("a shop that has no room for a new buyer still takes a code", async () => {
 
   await becomes({ page }, user);
 });
+
+test("tabs that each restore another account lose none of the three", async () => {
+  const [first, second] = await Promise.all([buyerWithCode("4A"), buyerWithCode("4B")]);
+  const { buyer } = await festival.buyerOn("tabs", 0);
+  const user = await buyer.page.innerText("#buyer");
+  const tabs = [await festival.tabBeside(buyer, 0), await festival.tabBeside(buyer, 0)];
+  await Promise.all(tabs.map((tab) => becomes(tab, user)));
+
+  await Promise.all([enter(tabs[0], first.code), enter(tabs[1], second.code)]);
+
+  for (const { page } of tabs) await page.getByText(`Switch to buyer ${user}`, { exact: true }).waitFor();
+  await purchase(buyer, "4C", "£950");
+  await buyer.page.reload();
+  await buyer.page.locator("#restore .actions button", { hasText: /\d/ }).nth(1).waitFor();
+  const shown = await buyer.page.locator("#buyer, #restore .actions button").allInnerTexts();
+  assert.deepEqual(
+    shown.map((text) => text.replace(/\D/g, "")).sort(),
+    [user, first.user, second.user].sort(),
+  );
+});
+
+test("two browsers whose orders take one nonce are told the truth, and both go on", async () => {
+  const { buyer, user, code } = await buyerWithCode("5A");
+  const other = await festival.buyer(0);
+  await enter(other, code);
+  await becomes(other, user);
+  let open!: () => void;
+  const { caught } = other.stopCallsUntil(new Promise<void>((resolve) => (open = resolve)));
+  await other.page.getByText("Add £100").click();
+  await caught;
+
+  await purchase(buyer, "5B", "£900");
+  open();
+
+  assert.match(await other.receipt(), /^Unknown/);
+  await purchase(other, "5C", "£850");
+  await purchase(buyer, "5D", "£800");
+});
