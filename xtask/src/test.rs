@@ -20,6 +20,10 @@ pub(crate) fn run() -> Result<()> {
     }
     cargo::run(&mut cargo::command("fmt --all --check"))?;
     web::install_tools()?;
+    // The tests of `onsale --link-mbit` need it.
+    if Command::new("ip").arg("-V").output().is_err() {
+        web::install(&["iproute2"])?;
+    }
 
     let runner = StepRunner::new();
     runner.run(builds()?);

@@ -91,7 +91,7 @@ fn works(program: &str) -> bool {
 }
 
 /// From Debian, which takes root. Anyone else is told what to install.
-fn install(packages: &[&str]) -> Result<()> {
+pub(crate) fn install(packages: &[&str]) -> Result<()> {
     let apt = |words| {
         let mut command = cargo::program("apt-get", words);
         command.env("DEBIAN_FRONTEND", "noninteractive");

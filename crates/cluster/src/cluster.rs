@@ -75,7 +75,7 @@ impl Cluster {
             folder.configure(node, &options)?;
             faults.healthy.insert(node, options.conditions(node)?);
             let orders = faults.ailments.orders(folder.network(), node, &faults.healthy[&node]);
-            nodes.insert(node, Kept::new(node, folder.clone(), options.binary.clone(), orders)?);
+            nodes.insert(node, Kept::new(node, folder.clone(), &options, orders)?);
             faults.saved.extend(folder.saved_data(node).exists().then_some(node));
         }
         let is_rogue = options.binary.ends_with(Binary::Rogue.name());

@@ -3,6 +3,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, Command, Stdio};
@@ -13,10 +14,11 @@ use std::{fmt, thread};
 
 use anyhow::{Context, Result};
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tess_node::Orders;
 use tess_protocol::NodeId;
 
-use crate::{Folder, Usage};
+use crate::{Folder, Options, Usage};
 
 const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 
@@ -79,12 +81,13 @@ struct Life {
 }
 
 impl Kept {
-    pub(crate) fn new(node: NodeId, folder: Folder, binary: PathBuf, orders: Orders) -> io::Result<Self> {
+    pub(crate) fn new(node: NodeId, folder: Folder, options: &Options, orders: Orders) -> io::Result<Self> {
         let life = Mutex::new(Life { pid: None, excused: false, past: Usage::none(node), exits: Vec::new() });
         let (record, (steps, inbox)) = (Arc::new(Record { node, folder, life }), mpsc::channel());
         let keeper = Keeper {
             record: record.clone(),
-            binary,
+            binary: options.binary.clone(),
+            namespace: options.namespaces.get(&node).cloned(),
             process: None,
             orders,
             paused: false,
@@ -139,6 +142,7 @@ impl Record {
 struct Keeper {
     record: Arc<Record>,
     binary: PathBuf,
+    namespace: Option<Arc<OwnedFd>>,
     process: Option<Process>,
     orders: Orders,
     paused: bool,
@@ -223,6 +227,10 @@ impl Keeper {
         self.end(Duration::ZERO);
 
         let Record { node, folder, .. } = &*self.record;
+        if let Some(namespace) = &self.namespace {
+            // A process starts in the namespace of the thread that spawns it.
+            move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+        }
         let log = OpenOptions::new().create(true).append(true).open(folder.log(*node))?;
         let mut command = Command::new(&self.binary);
         command.args(["node", "--supervised", "--config"]).arg(folder.config_file(*node));

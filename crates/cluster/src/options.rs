@@ -1,4 +1,7 @@
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -52,6 +55,8 @@ pub struct Options {
     pub kills_politely: bool,
     /// Starts only this host's nodes. Faults on the others are left to their own launchers.
     pub only_host: Option<String>,
+    /// The network namespace of each node that does not run in the launcher's.
+    pub namespaces: BTreeMap<NodeId, Arc<OwnedFd>>,
 }
 
 impl Options {
@@ -75,6 +80,7 @@ impl Options {
             admin: false,
             kills_politely: false,
             only_host: None,
+            namespaces: BTreeMap::new(),
         }
     }
 

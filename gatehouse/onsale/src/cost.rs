@@ -16,6 +16,10 @@ pub(crate) fn process_cpu() -> Duration {
     cpu(ClockId::ProcessCPUTime)
 }
 
+pub(crate) fn thread_cpu() -> Duration {
+    cpu(ClockId::ThreadCPUTime)
+}
+
 /// The profile of this program, what overrode it, and the protocol version. The nodes are built beside it.
 pub(crate) fn build() -> String {
     format!("{}, protocol {PROTOCOL_VERSION}", env!("BUILD"))
@@ -49,9 +53,9 @@ pub(crate) fn batched_check() -> Duration {
 fn least_cpu(work: impl Fn()) -> Duration {
     let samples = [(); 60].map(|()| {
         std::thread::sleep(Duration::from_millis(2));
-        let before = cpu(ClockId::ThreadCPUTime);
+        let before = thread_cpu();
         work();
-        cpu(ClockId::ThreadCPUTime) - before
+        thread_cpu() - before
     });
     samples.into_iter().min().unwrap_or_default()
 }

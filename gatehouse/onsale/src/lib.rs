@@ -21,6 +21,7 @@ pub mod buyers;
 mod conditions;
 mod cost;
 mod delay;
+pub mod links;
 mod open;
 mod progress;
 pub mod record;

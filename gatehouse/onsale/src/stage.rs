@@ -10,6 +10,7 @@ use tess_cluster::{Binary, Cluster, PageCacheEvictor, Scheduled};
 
 use crate::Conditions;
 use crate::buyers::Buyers;
+use crate::links::Links;
 use crate::progress::Progress;
 use crate::record::{Measured, Record, Run};
 use crate::sale::{Clock, Options, Sale};
@@ -32,6 +33,7 @@ pub struct Stage {
     layout: Duration,
     cache_budget_mib: usize,
     nodes: Nodes,
+    links: Option<Arc<Links>>,
 }
 
 /// Dropping it stops them, moves their logs to `out/logs` and deletes the rest.
@@ -83,20 +85,32 @@ impl Stage {
         let _ = fs::remove_dir_all(out.join(NODES_FOLDER));
         let _ = ["report.json", "report.html"].map(|stale| fs::remove_file(out.join(stale)));
         progress.show("starting the nodes");
-        let cluster = Arc::new(Cluster::create(out.join(NODES_FOLDER), options)?);
+        let (dir, Conditions { link_mbit, sites, .. }) = (out.join(NODES_FOLDER), &script.conditions);
+        let (cluster, links) = match link_mbit {
+            Some(mbit) => {
+                let (cluster, links) = Links::create_cluster(*mbit, sites.as_ref(), &dir, options)?;
+                (Arc::new(cluster), Some(Arc::new(links)))
+            }
+            None => (Arc::new(Cluster::create(dir, options)?), None),
+        };
         let nodes = Nodes { cluster: cluster.clone(), out: out.to_owned() };
-        cluster.wait_ready(READY_WITHIN, |ready, of| {
+        let show = |ready, of| {
             if progress == Progress::Terminal {
                 progress.show(&format!("starting the nodes: {ready} of {of}"));
             }
-        })?;
+        };
+        Links::as_driver(links.as_deref(), || cluster.wait_ready(READY_WITHIN, show))?;
 
         let started = Instant::now();
         let shop = Shop::new(cluster.folder(), script.world)?.under(&script.conditions);
-        let laid_out = shop.lay_out(progress).and_then(|()| shop.add_costly_cells(&script.faults));
+        // Cargo may have to download something, which it cannot do from the driver's host.
+        shop.build_modules(progress)?;
+        let laid_out = Links::as_driver(links.as_deref(), || {
+            shop.lay_out(progress).and_then(|()| shop.add_costly_cells(&script.faults))
+        });
         let crashes: Vec<_> = cluster.unexpected_exits().iter().map(ToString::to_string).collect();
         ensure!(crashes.is_empty(), "nodes stopped while the world was laid out:\n{}", crashes.join("\n"));
-        laid_out.map(|()| Self { cluster, shop, layout: started.elapsed(), cache_budget_mib, nodes })
+        laid_out.map(|()| Self { cluster, shop, layout: started.elapsed(), cache_budget_mib, nodes, links })
     }
 
     /// Plays the script and finishes its record. See [`Sale::play`] for `beside`.
@@ -120,8 +134,14 @@ impl Stage {
         options.progress.show("waiting for the nodes to go quiet");
         self.wait_for_quiet();
         let record = Record::within(&self.nodes.out);
-        let sale = Sale { shop: &self.shop, script, cluster: Some(self.cluster.clone()), options };
-        let run = sale.play_with(buyers, &record, beside)?;
+        let sale = Sale {
+            shop: &self.shop,
+            script,
+            cluster: Some(self.cluster.clone()),
+            links: self.links.clone(),
+            options,
+        };
+        let run = Links::as_driver(self.links.as_deref(), || sale.play_with(buyers, &record, beside))?;
         record.finish(&Run {
             measured: Measured {
                 layout_s: self.layout.as_secs_f64(),

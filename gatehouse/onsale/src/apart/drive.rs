@@ -45,7 +45,7 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
     eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
 
     let options = Options { part, start: Some(start), ..options };
-    let sale = Sale { shop: &shop, script: &script, cluster: None, options: &options };
+    let sale = Sale { shop: &shop, script: &script, cluster: None, links: None, options: &options };
     if !part.leads() {
         let bill = sale.play_with(buyers.as_ref(), &record, |_| Ok(()))?.measured;
         handover.send((Sender::Driver, name), || bill.clone(), &record.tapes()?, deadline)?;

@@ -74,6 +74,10 @@ impl Plan {
         buyers: Option<Setup>,
     ) -> Result<Self> {
         machines.validate()?;
+        ensure!(
+            conditions.link_mbit.is_none(),
+            "`--link-mbit` works on one machine only; limit separate machines' links on those machines"
+        );
         let Trace { world, lines } = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
         conditions.validate(&world)?;
         let (mut faults, mut end_us) = (Vec::new(), 0);

@@ -10,6 +10,7 @@ pub use entry::*;
 use serde::{Deserialize, Serialize};
 use tess_cluster::{Scheduled, Sent, Usage};
 
+use crate::links::LinksUsage;
 use crate::trace::World;
 use crate::{Conditions, tape};
 
@@ -73,6 +74,20 @@ pub struct Measured {
     /// Present if each user had a connection of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buyers: Option<BuyersUsage>,
+    /// This and the next are present if the nodes' links were limited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub links: Option<LinksUsage>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub downloads: Vec<Download>,
+}
+
+/// All that a node's link brought it while it caught up after a fault.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Download {
+    /// An index into the run's faults.
+    pub fault: u32,
+    pub node: u8,
+    pub bytes: u64,
 }
 
 /// What separate buyers and their gateways used.

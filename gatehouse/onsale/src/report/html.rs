@@ -178,7 +178,8 @@ fn cost(report: &Report) -> Markup {
         ("Bots' events", bots),
         ("Forged calls", grouped(report.forged_calls)),
     ];
-    html! { table { @for (name, value) in rows { tr { td { (name) } td { (value) } } } } }
+    let links = measured.links.as_ref().map(|links| ("Links", links.describe(report.seconds as f64)));
+    html! { table { @for (name, value) in rows.into_iter().chain(links) { tr { td { (name) } td { (value) } } } } }
 }
 
 fn faults(report: &Report) -> Markup {

@@ -14,12 +14,13 @@ use std::{fmt, fs};
 use anyhow::Result;
 use serde::Serialize;
 use tally::{OpTally, Tally};
+use target::WIPED_LINK_PERCENT_MIN;
 pub use target::{Line, Target, first_row_ms};
 use tess_cluster::Fault;
 pub use waits::{Spread, Wait, Waits};
 
 use crate::Conditions;
-use crate::record::{self, Applied, Entry, Measured, Record, Run};
+use crate::record::{self, Applied, Download, Entry, Measured, Record, Run};
 use crate::trace::{Kind, World};
 
 #[derive(Clone, Debug, Serialize)]
@@ -91,6 +92,8 @@ pub struct CatchUp {
     pub after: Fault,
     /// `None` if it had not served a current read when it was struck again, or the run ended.
     pub seconds: Option<f64>,
+    /// How much of a limited link it used meanwhile. A wiped node is held to this, and not to a time.
+    pub link_percent: Option<f64>,
     pub late: bool,
 }
 
@@ -239,13 +242,29 @@ impl CatchUp {
     fn of(entry: &record::CatchUp, run: &Run) -> Self {
         let Applied { scheduled, began_us, .. } = &run.faults[entry.fault as usize];
         let since = |us: u64| us.saturating_sub(*began_us) as f64 / 1e6;
+        let took_s = since(entry.served_us.unwrap_or(entry.until_us));
+        let download =
+            run.measured.downloads.iter().find(|it| (it.fault, it.node) == (entry.fault, entry.node));
+        let percent = |(download, mbit): (&Download, u32)| {
+            100.0 * download.bytes as f64 * 8e-6 / took_s / f64::from(mbit)
+        };
+        let link_percent = download.zip(run.conditions.link_mbit).map(percent);
+        let late = match link_percent.filter(|_| scheduled.fault == Fault::Wipe) {
+            // A busy link does not excuse a node that never arrives.
+            Some(percent) => {
+                percent < WIPED_LINK_PERCENT_MIN
+                    || (entry.served_us.is_none() && entry.until_us >= run.end_us)
+            }
+            None => took_s > Self::allowed_s(scheduled.fault),
+        };
         Self {
             subnet: entry.subnet,
             node: entry.node,
             at_us: scheduled.at_us,
             after: scheduled.fault,
             seconds: entry.served_us.map(since),
-            late: since(entry.served_us.unwrap_or(entry.until_us)) > Self::allowed_s(scheduled.fault),
+            link_percent,
+            late,
         }
     }
 }
@@ -253,11 +272,12 @@ impl CatchUp {
 /// The distances, and any condition that the launch does not have.
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Conditions { sites, live, cold, .. } = &self.conditions;
+        let Conditions { sites, link_mbit, live, cold, .. } = &self.conditions;
         match sites {
             Some(sites) => write!(f, "the sites of {}", sites.name)?,
             None => write!(f, "rtt {} ms", self.trace.rtt_ms)?,
         }
+        link_mbit.iter().try_for_each(|mbit| write!(f, ", {mbit} Mbit/s"))?;
         [(live, "live"), (cold, "cold")]
             .iter()
             .filter(|(is_on, _)| **is_on)
@@ -290,6 +310,9 @@ impl fmt::Display for Report {
         let late = self.driver_lateness.worst_window_p99_ms;
         writeln!(f, "the driver used {driver_cores:.1} cores and ran {late} ms late (worst p99)")?;
         writeln!(f, "{}", self.memory_and_disks())?;
+        if let Some(links) = &self.measured.links {
+            writeln!(f, "links: {}", links.describe(self.seconds as f64))?;
+        }
         let Measured { build, yardstick_us, batched_check_us, .. } = &self.measured;
         writeln!(
             f,

@@ -9,6 +9,8 @@ use crate::trace::Kind;
 
 /// The longest round trip between the sites of `europe`.
 const EUROPE_RTT_MAX: Duration = Duration::from_millis(46);
+/// How much of a limited link a wiped node must use until it has caught up.
+pub(super) const WIPED_LINK_PERCENT_MIN: f64 = 70.0;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Target {

@@ -16,6 +16,7 @@ use super::unheard::{Position, Unheard};
 use super::watch::Watch;
 use super::{Clock, Role, Sale};
 use crate::cost;
+use crate::links::Links;
 use crate::record::{Applied, GRACE_US, Measured, Record};
 
 /// While the sale winds up, the network counts as stuck once nothing has been answered for this long.
@@ -44,7 +45,7 @@ impl<'a> Director<'a> {
         unheard: &'a [Unheard],
     ) -> Self {
         let pool = sale.pool(sale.shop.verifier.clone(), &Upstream::AllReplicas);
-        let watch = Watch::new(&pool, notes.clone(), sale.cluster.clone());
+        let watch = Watch::new(&pool, notes.clone(), sale);
         let sends_calls = !matches!(role, Role::Supervisor(_));
         let logs = if sale.script.has_unheard_calls && sends_calls { unheard } else { &[] };
         let leads = sale.options.part.leads() && !matches!(role, Role::Player(_));
@@ -82,7 +83,10 @@ impl<'a> Director<'a> {
                 !self.logs.iter().any(|log| log.position().has_missed_some),
                 "the record cannot be checked: the driver fell so far behind that bots' outcomes were pruned before it read them"
             );
-            Ok((self.watch.applied(), Measured { crashes: self.crashes(), ..measured }))
+            Ok((
+                self.watch.applied(),
+                Measured { crashes: self.crashes(), downloads: self.watch.downloads(), ..measured },
+            ))
         };
         let mut earlier = (0, Counts::default());
         tokio::select! {
@@ -94,12 +98,12 @@ impl<'a> Director<'a> {
     /// The trace itself, and the wait for its last answers.
     async fn trade(&self, sent: Vec<oneshot::Receiver<()>>) -> Result<Measured> {
         let lanes = try_join_all(sent.into_iter().map(async |sent| sent.await.context("a lane has died")));
-        let (_, measured) = tokio::try_join!(lanes, async { Ok(self.measure().await) })?;
+        let (_, measured) = tokio::try_join!(lanes, self.measure())?;
         self.wait(self.sale.script.end_us + GRACE_US, || self.counts().waiting == 0).await;
         Ok(measured)
     }
 
-    async fn measure(&self) -> Measured {
+    async fn measure(&self) -> Result<Measured> {
         let usage = || self.sale.cluster.as_ref().map(|cluster| cluster.usage()).unwrap_or_default();
         let count_sent = || {
             let cluster = self.sale.cluster.clone();
@@ -107,11 +111,21 @@ impl<'a> Director<'a> {
         };
         self.clock.until(0).await;
         let (sent_before, before, driver_before) = (count_sent(), usage(), cost::process_cpu());
+        let links = self.sale.links.as_deref();
+        let links_before = links.map(Links::totals).transpose()?;
         self.clock.until(self.sale.script.end_us).await;
         let (sent_after, after, driver_after) = (count_sent(), usage(), cost::process_cpu());
-        let driver_cpu_s = (driver_after - driver_before).as_secs_f64();
+        let links = links.zip(links_before).map(|(links, before)| links.usage_since(&before)).transpose()?;
+        let delay_line_cpu_s = links.as_ref().map_or(0.0, |links| links.delay_line_cpu_s);
+        let driver_cpu_s = ((driver_after - driver_before).as_secs_f64() - delay_line_cpu_s).max(0.0);
         let sent = sent_after.await.unwrap_or_default().since(sent_before.await.unwrap_or_default());
-        Measured { cores: cost::cores(), driver_cpu_s, sent, ..Measured::of_nodes(&before, &after) }
+        Ok(Measured {
+            cores: cost::cores(),
+            driver_cpu_s,
+            sent,
+            links,
+            ..Measured::of_nodes(&before, &after)
+        })
     }
 
     /// Brings the network to rest and reads its final state, so that the record accounts for that state. The final

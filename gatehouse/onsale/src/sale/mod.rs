@@ -31,6 +31,7 @@ pub(crate) use unheard::Unheard;
 
 use crate::buyers::{Buyers, Player};
 use crate::cost;
+use crate::links::Links;
 use crate::progress::Progress;
 use crate::record::{Measured, Record, Run};
 use crate::script::Script;
@@ -53,6 +54,7 @@ pub struct Sale<'a> {
     pub script: &'a Script,
     /// `None` if the nodes are someone else's to start, strike and measure.
     pub cluster: Option<Arc<Cluster>>,
+    pub links: Option<Arc<Links>>,
     pub options: &'a Options,
 }
 
@@ -214,13 +216,17 @@ impl Sale<'_> {
         lanes
     }
 
-    /// The network as a lane's users know it. Sites share no verifier, or each would learn of a height as soon as any had.
-    async fn verifier_for(&self, share: Share) -> Result<Arc<Verifier>> {
+    /// Puts this thread at its users' site, and returns the network as they know it. Sites share no verifier, or each would learn of a
+    /// height as soon as any had.
+    async fn move_to_site(&self, share: Share) -> Result<Arc<Verifier>> {
         let Some((sites, site)) = self.script.conditions.sites.as_ref().zip(share.site) else {
             return Ok(self.shop.verifier.clone());
         };
-        let network = relay::start(self.shop.network(), share.subnet, sites, site).await?;
-        Ok(Arc::new(Verifier::new(Arc::new(network))?))
+        let network = match &self.links {
+            Some(links) => links.enter_site(site).map(|()| self.shop.network().clone())?,
+            None => Arc::new(relay::start(self.shop.network(), share.subnet, sites, site).await?),
+        };
+        Ok(Arc::new(Verifier::new(network)?))
     }
 
     /// Calls `sent` when its last event has gone, and returns only if something fails.
@@ -233,7 +239,7 @@ impl Sale<'_> {
     ) -> Result<()> {
         let transport = Pooled {
             shop: self.shop,
-            pool: self.pool(self.verifier_for(share).await?, &self.options.upstream),
+            pool: self.pool(self.move_to_site(share).await?, &self.options.upstream),
         };
         transport.connect(share.subnet, WARM_UP / 2).await;
         Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.subnet.0)]).play().await?;

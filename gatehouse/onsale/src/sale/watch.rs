@@ -12,14 +12,16 @@ use tess_cluster::{Cluster, Fault, Scheduled};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, NodeId, NodeIndex, SubnetId};
 
+use super::Sale;
 use super::ledger::Ledger;
-use crate::record::{Applied, Asked, CatchUp, Entry, Reply, WrongRoot};
+use crate::links::Links;
+use crate::record::{Applied, Asked, CatchUp, Download, Entry, Reply, WrongRoot};
 
 const SECOND_US: u64 = 1_000_000;
 /// Within the second, so that one round of questions is over before the next.
 const PATIENCE: Duration = Duration::from_millis(950);
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
-/// Twice the longest that a catch-up is allowed.
+/// Twice the longest that a catch-up of the launch's state is allowed. A longer one is followed until the trace ends.
 const PROBE_US_MAX: u64 = 60 * SECOND_US;
 const WRONG_ROOTS: &str = "tess_wrong_roots_total";
 
@@ -28,6 +30,9 @@ pub(super) struct Watch {
     ledger: Arc<Ledger>,
     /// Without one, the nodes' own launchers follow the schedule, and the record takes their word for it.
     cluster: Option<Arc<Cluster>>,
+    links: Option<Arc<Links>>,
+    end_us: u64,
+    downloads: Mutex<Vec<Download>>,
     conditions: Mutex<BTreeMap<NodeId, Condition>>,
     applied: Mutex<Vec<Applied>>,
 }
@@ -66,14 +71,27 @@ impl Condition {
 }
 
 impl Watch {
-    pub(super) fn new(pool: &ConnectionPool, ledger: Arc<Ledger>, cluster: Option<Arc<Cluster>>) -> Self {
+    pub(super) fn new(pool: &ConnectionPool, ledger: Arc<Ledger>, sale: &Sale) -> Self {
         let conditions =
             Mutex::new(pool.network().nodes().map(|node| (node, Condition::default())).collect());
-        Self { pool: pool.with_timeout(PATIENCE), ledger, cluster, conditions, applied: Mutex::default() }
+        Self {
+            pool: pool.with_timeout(PATIENCE),
+            ledger,
+            cluster: sale.cluster.clone(),
+            links: sale.links.clone(),
+            end_us: sale.script.end_us,
+            downloads: Mutex::default(),
+            conditions,
+            applied: Mutex::default(),
+        }
     }
 
     pub(super) fn applied(&self) -> Vec<Applied> {
         self.applied.lock().clone()
+    }
+
+    pub(super) fn downloads(&self) -> Vec<Download> {
+        self.downloads.lock().clone()
     }
 
     /// Returns when the last fault has been applied, and every node that came back has caught up.
@@ -149,21 +167,23 @@ impl Watch {
         };
         if matches!(scheduled.fault, Fault::Start | Fault::Resume | Fault::Heal | Fault::Wipe | Fault::Rewind)
         {
-            join_all(victims(&scheduled).map(|node| self.time_catch_up(node, index))).await;
+            try_join_all(victims(&scheduled).map(|node| self.time_catch_up(node, index))).await?;
         }
         Ok(())
     }
 
-    async fn time_catch_up(&self, node: NodeId, fault: usize) {
+    async fn time_catch_up(&self, node: NodeId, fault: usize) -> Result<()> {
         let is_well = || {
             let condition = self.conditions.lock()[&node];
             condition.latest_fault == fault && condition.is_running() && !condition.is_hindered
         };
         if !is_well() {
-            return;
+            return Ok(());
         }
         let (clock, mut served_us) = (self.ledger.clock, None);
-        let give_up_us = clock.now_us() + PROBE_US_MAX;
+        let give_up_us = self.end_us.max(clock.now_us() + PROBE_US_MAX);
+        let received_bytes = || self.links.as_ref().map(|links| links.received_bytes(node)).transpose();
+        let received_before = received_bytes()?;
         while served_us.is_none() && is_well() && clock.now_us() < give_up_us {
             let newest = self.pool.verifier().newest(node.subnet);
             match self.pool.read_from(node, newest, vec![KeyRange::only(keys::last_block())]).await {
@@ -179,6 +199,9 @@ impl Watch {
             served_us,
             until_us,
         }));
+        let download = |(before, after)| Download { fault: fault as u32, node, bytes: after - before };
+        self.downloads.lock().extend(received_before.zip(received_bytes()?).map(download));
+        Ok(())
     }
 
     /// Once a second, for ever, asks each running node for its newest certificate. Those seldom share a height, so

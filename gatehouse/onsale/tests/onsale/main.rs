@@ -2,6 +2,7 @@ mod apart;
 mod backlogs;
 mod buyers;
 mod conditions;
+mod links;
 mod reports;
 mod sales;
 mod sites;
