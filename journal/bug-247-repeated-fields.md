@@ -9,6 +9,8 @@ read, so the call used its nonce and failed.
 from lists, and refuse a repeat there. Comparing the given values would have missed `7` beside `"7"`, hex in two cases, and a set that is a key twice in two orders. NaN, a trailing comma, an unknown field and a large number
 without quotes are refused with their cause. A parameter that is a string still takes any text.
 
+`tess govern propose deploy` at first encoded its arguments without the check of sets and maps. It now shares the code of `tess deploy`.
+
 **Rejected.** Borsh's `de_strict_order` would refuse repeats in the cell, but only after signing, and it refuses unsorted input too.
 
 **Limit.** A module without `tess.named` describes its sets and maps as lists, so no client can tell. In TypeScript an object cannot have a field twice.

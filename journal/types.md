@@ -79,3 +79,11 @@ It is checked as far as the old module describes itself, but two wrappers that c
 The number by which a module's code names a callee was at first the same for all of them, since the hash was never fed. Every new test passed, because each caller had one callee. Gatehouse's gifts failed at once.
 
 With the checks switched off, 18 of the kit's 26 tests of upgrades fail. The others are of upgrades that must succeed, or of checks that were left on.
+
+## An independent test
+
+It found wrong values in bugs [257](bug-257-conversions-were-lost.md), [258](bug-258-a-conversions-name-used-again.md), [259](bug-259-a-librarys-conversion-skipped.md) and [260](bug-260-const-parameters.md), and a needless refusal in
+[261](bug-261-a-rollback-locked-out-callers.md). A false `replaces!` still gives a wrong value: a library's fields changed places in the step from a module of version 5, and 490 read as 0. From version 9 that was refused.
+
+Four cells on two subnets of four nodes took 542 calls, each of which set a timer and asked for randomness, whose handlers called the other subnet. Meanwhile `--all` ran three conversions, storage was cut to nothing and room to four calls,
+the tenant was suspended twice, and all nodes were killed twice. Every timer, callback, call and conversion ran once, and the first two in order.
