@@ -4,14 +4,19 @@
 //! the other chain.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, TimeGaps, decode};
+use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, Time, TimeGaps, decode};
 use tess_state::{State, Witness};
 
 use crate::PeerMessage;
+use crate::certifier::Certifier;
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
+
+/// Peers are asked for their offers several times within this.
+const FORKED_OFFER_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Decides which offers are of this replica's chain, and stops the replica once an honest peer is on another.
 #[derive(Default)]
@@ -20,8 +25,8 @@ pub(crate) struct AncestryCheck {
     proven: Option<Header>,
     /// For each peer, the last state that it has proven to be of another.
     refuted: BTreeMap<NodeIndex, Header>,
-    /// The peers whose last offers were of another chain.
-    forked: NodeSet,
+    /// For each peer whose last offers were of another chain, when they came, and one of them.
+    forked: BTreeMap<NodeIndex, (Time, Certificate)>,
     /// The peers that may send a proof. Each may answer once.
     asked: NodeSet,
 }
@@ -33,11 +38,13 @@ impl AncestryCheck {
     }
 
     /// Removes the peers that offer any state of another chain. A liar may have kept such a state, so it takes over
-    /// `faults` of them to stop this replica.
-    pub(crate) fn remove_forked<T>(
+    /// `faults` of them at one time, each with a genuine certificate, to stop this replica.
+    pub(crate) fn remove_forked(
         &mut self,
-        offers: &mut BTreeMap<NodeIndex, (T, Vec<Certificate>)>,
+        now: Time,
+        offers: &mut BTreeMap<NodeIndex, (Time, Vec<Certificate>)>,
         ledger: &Ledger,
+        certifier: &mut Certifier,
         faults: usize,
         out: &mut Outbox,
     ) {
@@ -47,20 +54,26 @@ impl AncestryCheck {
             header.height.cmp(&own.height) != header.time.cmp(&own.time)
                 || self.refuted.values().any(|it| it == header)
         };
-        offers.retain(|peer, (_, offers)| {
-            let is_forked = offers.iter().any(contradicts);
-            if !is_forked {
-                self.forked = self.forked.without(*peer);
-            } else if self.forked.insert(*peer) {
+        offers.retain(|peer, (heard, offers)| {
+            let Some(offer) = offers.iter().copied().find(contradicts) else {
+                self.forked.remove(peer);
+                return true;
+            };
+            if self.forked.insert(*peer, (*heard, offer)).is_none() {
                 tracing::warn!(%peer, "a peer offers states of another chain than this node's; taking none of them");
             }
-            !is_forked
+            false
         });
+        self.forked.retain(|_, (heard, _)| now.since(*heard) < FORKED_OFFER_LIFETIME);
+        if self.forked.len() > faults {
+            self.forked.retain(|peer, (_, offer)| certifier.verify(now, NodeSet::only(*peer), offer));
+        }
         if self.forked.len() > faults {
             out.halt(format!(
                 "its peers {:?} are on another chain, which lacks this node's final block at height {}. The subnet has been restored \
                  or founded again. This data folder is intact, and may be the last copy of saved calls. See \"Two chains\" in docs/operations.md",
-                self.forked, tip.height
+                NodeSet::from_iter(self.forked.keys().copied()),
+                tip.height
             ));
         }
     }

@@ -85,3 +85,28 @@ fn one_peer_with_a_lost_chain_neither_stops_a_restored_node_nor_leads_it_away() 
     sim.start(0..3);
     (0..3).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
 }
+
+/// Bug 269. Each group of f forges its offers while the last node is behind, and is sound again before the next begins.
+#[test]
+fn liars_of_different_times_do_not_add_up_to_stop_a_node() {
+    for nodes in [4, 7] {
+        let mut sim = Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() });
+        let last = usize::from(nodes - 1);
+        sim.run_for(20 * SECOND);
+        for liars in [0..last / 3, last / 3..2 * last / 3] {
+            let forgers = liars.clone();
+            sim.meddle(move |sending| match &mut sending.message {
+                PeerMessage::Snapshots(offers) if forgers.contains(&sending.from) => {
+                    offers.iter_mut().for_each(|offer| offer.header.time = sending.at + 1000 * SECOND)
+                }
+                _ => {}
+            });
+            sim.partition(liars.chain([last]));
+            sim.run_for(10 * SECOND);
+            sim.heal(0..=last);
+        }
+        sim.meddle(|_| {});
+
+        comes_back(&mut sim, last, 10 * SECOND);
+    }
+}
