@@ -397,6 +397,7 @@ fn the_batches_of_a_long_download_wait_on_the_disk() {
     assert!(serves, "{}", churn.sim.describe());
     assert!(churn.sim.now().since(start) > 30 * SECOND, "the story needs a longer download");
     assert_eq!(churn.sim.metric(3, "tess_snapshots_fetched_total"), 1);
+    assert_reached(&["catch-up: a block's batches are read back from the disk"]);
 }
 
 /// The peers have let go of the batches whose copies are damaged, so the node needs a second snapshot.
