@@ -64,6 +64,11 @@ impl DiskVersion {
         self.stop_at.is_some()
     }
 
+    /// Makes older releases refuse a disk, which must hold no log of theirs.
+    pub fn mark(disk: &dyn Disk) -> io::Result<()> {
+        disk.open(&format!("{VERSION_PREFIX}{PROTOCOL_VERSION}")).map(drop)
+    }
+
     /// To be called before anything else on the disk is read.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Self, UpgradeError> {
         let found = Self::find(disk)?;
@@ -112,7 +117,7 @@ impl DiskVersion {
         if let Some(Time(old)) = self.stop_at.filter(|_| !keeps_stop) {
             disk.remove(&format!("{STOP_PREFIX}{old}"))?;
         }
-        disk.open(&format!("{VERSION_PREFIX}{PROTOCOL_VERSION}"))?;
+        Self::mark(disk)?;
         if let Some(Time(new)) = stop_at {
             disk.open(&format!("{STOP_PREFIX}{new}"))?;
         }

@@ -39,6 +39,7 @@ impl Folder {
     pub fn upgrade(&self) -> Result<Option<Upgraded>> {
         let turn = File::open(self.path())?;
         turn.lock()?;
+        self.discard_if_unmoved()?;
         self.move_into_place()?;
         let Some(from) = self.unstopped_older_version()? else { return Ok(None) };
         let draft = self.path().join(DRAFT);
@@ -72,6 +73,17 @@ impl Folder {
         Ok(is_due.then_some(version as u16))
     }
 
+    /// Until one new folder is in place, the older release can still run, so the new ones may lack its last calls.
+    fn discard_if_unmoved(&self) -> Result<()> {
+        let (ready, draft) = (self.path().join(READY), self.path().join(DRAFT));
+        let is_unmoved = |node: NodeId| ready.join(node.to_string()).exists() && self.data(node).exists();
+        if self.network().nodes().all(is_unmoved) {
+            rename_durably(&ready, &draft)?;
+            fs::remove_dir_all(draft)?;
+        }
+        Ok(())
+    }
+
     fn move_into_place(&self) -> Result<()> {
         let ready = self.path().join(READY);
         if !ready.exists() {
@@ -81,7 +93,7 @@ impl Folder {
             let (new, data) = (ready.join(node.to_string()), self.data(node));
             if new.exists() {
                 if data.exists() {
-                    rename_durably(&data, &data.with_extension(format!("before-{PROTOCOL_VERSION}")))?;
+                    move_aside(&data)?;
                 }
                 rename_durably(&new, &data)?;
             }
@@ -109,6 +121,17 @@ impl NodeDisk {
         }
         Ok(())
     }
+}
+
+/// What an earlier attempt at this upgrade has put aside is kept too, under a number.
+fn move_aside(data: &Path) -> Result<()> {
+    let aside = data.with_extension(format!("before-{PROTOCOL_VERSION}"));
+    if aside.exists() {
+        let mut names =
+            (1..).map(|number| data.with_extension(format!("before-{PROTOCOL_VERSION}.{number}")));
+        rename_durably(&aside, &names.find(|name| !name.exists()).context("no name is free")?)?;
+    }
+    rename_durably(data, &aside)
 }
 
 fn rename_durably(from: &Path, to: &Path) -> Result<()> {

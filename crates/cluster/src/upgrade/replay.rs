@@ -17,6 +17,7 @@ use tess_protocol::{
     Block, Certificate, Failure, FinalizedBlock, Header, Identity, Network, NodeId, OutcomeChunk, SubnetId,
     Verdict, decode, encode, keys,
 };
+use tess_replica::DiskVersion;
 use tess_state::{Progress, State};
 
 use super::NodeDisk;
@@ -75,6 +76,7 @@ pub(super) fn subnet(folder: &Folder, subnet: SubnetId, version: u16, draft: &Pa
         if !is_source {
             source.copy_to(new, STATE_FILES)?;
         }
+        DiskVersion::mark(&*new.disk)?;
     }
     Ok(calls)
 }

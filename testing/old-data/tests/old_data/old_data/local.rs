@@ -101,6 +101,42 @@ async fn an_upgrade_that_was_cut_off_between_two_renames_is_finished() {
     resume(&files).await;
 }
 
+/// Bug 270.
+#[tokio::test]
+async fn a_folder_that_went_back_to_copies_of_its_old_data_is_upgraded_again() {
+    let files = Unpacked::new("local-9");
+    files.folder.upgrade().unwrap();
+    for data in files.folder.network().nodes().map(|node| files.folder.data(node)) {
+        fs::remove_dir_all(&data).unwrap();
+        let old = data.with_extension(format!("before-{PROTOCOL_VERSION}"));
+        run(Command::new("cp").arg("-a").arg(old).arg(data)).unwrap();
+    }
+    resume(&files).await;
+}
+
+/// Bug 270. The upgrade was cut off before it moved a folder, and the older release has saved the calls in the logs since.
+#[tokio::test]
+async fn an_upgrade_that_moved_no_folder_is_made_anew() {
+    let (files, earlier) = (Unpacked::new("local-9"), Unpacked::new("local-9"));
+    remove_from_every_node(&earlier, "log-");
+    earlier.folder.upgrade().unwrap();
+    let ready = files.path("network/upgrade.ready");
+    fs::create_dir(&ready).unwrap();
+    for node in files.folder.network().nodes() {
+        fs::rename(earlier.folder.data(node), ready.join(node.to_string())).unwrap();
+    }
+    resume(&files).await;
+}
+
+/// Bug 270. An older release would take a folder without that mark for a restored one, and run on it.
+#[test]
+fn upgraded_folders_bear_the_new_version_before_any_node_starts() {
+    let files = Unpacked::new("local-9");
+    files.folder.upgrade().unwrap();
+    let mark = format!("protocol-{PROTOCOL_VERSION}");
+    assert!(files.folder.network().nodes().all(|node| files.folder.data(node).join(&mark).exists()));
+}
+
 #[test]
 fn tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently() {
     for (archive, why) in [("network-9", "more work than gas"), ("local-5", "messages to another subnet")] {
