@@ -362,8 +362,19 @@ fn but_it_does_once_it_falls_further_behind_however_far_ahead_the_first_was() {
 #[test]
 fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     let rigging = Rigging { kept_batch_bytes: Some(4 << 10), ..Rigging::default() };
-    Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() })
-        .returns(false, |_| {});
+    for withheld_for in [Duration::ZERO, 10 * SECOND] {
+        let mut churn = Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() });
+        // Batches stay in memory for 20 s, which is about as long as the download takes by itself.
+        let mut first_piece_at = None;
+        churn.sim.meddle(move |sending| {
+            if matches!(sending.message, PeerMessage::Piece(_))
+                && sending.at.since(*first_piece_at.get_or_insert(sending.at)) < withheld_for
+            {
+                sending.to = NodeSet::EMPTY;
+            }
+        });
+        churn.returns(false, |_| {});
+    }
     assert_reached(&["catch-up: a block's batches are read back from the disk"]);
 }
 
