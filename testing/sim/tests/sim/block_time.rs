@@ -34,6 +34,31 @@ fn wrong_clocks_that_follow_each_other_closely_do_not_move_block_time() {
     }
 }
 
+/// Four nodes, each this far from the others, have the one fast clock in turn. Returns how far block time got ahead.
+fn lead_after_turns(latency: Duration, turn: Duration) -> Duration {
+    let latency_us = latency.as_micros() as u64;
+    let weather = Weather { latency_us: latency_us..=latency_us, ..Weather::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
+    sim.run_for(30 * SECOND);
+    let mut lead = Duration::ZERO;
+    for node in (0..4).cycle().take(200) {
+        sim.jump_clock([node], 86_400);
+        sim.run_for(turn);
+        sim.jump_clock([node], 0);
+        lead = lead.max(sim.status(0).unwrap().certificate.unwrap().header.time.since(sim.now()));
+    }
+    lead
+}
+
+/// Bug 271. Heartbeats of the last turns are still on their way when a node's own clock jumps.
+#[test]
+fn one_fast_clock_that_goes_round_a_distant_subnet_does_not_move_block_time() {
+    for (latency_ms, turn_ms) in [(150, 50), (600, 200), (600, 1000), (1500, 500), (1500, 2000)] {
+        let lead = lead_after_turns(latency_ms * MS, turn_ms * MS);
+        assert!(lead < 2 * SECOND, "P14: block time was {lead:?} ahead, with turns of {turn_ms} ms");
+    }
+}
+
 /// Messages to node 12 take five seconds. Four liars claim to be as far, so makers date their blocks ahead, but they tell
 /// node 4 that they are near, so it does not wait for those dates. Returns the longest pause in ten minutes.
 fn pause_while_liars_mislead_makers(liars_vote: bool) -> Duration {

@@ -287,21 +287,25 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
 }
 
 /// Seeds 807036, 1007863 and 900571. The round could once end only with one of those blocks, so it lasted as long as the step.
+/// Makers follow a step only once their peers have borne it out, so it comes at each point of an idle round.
 #[test]
 fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back() {
-    let mut sim = subnet_of(4);
-    let cell = sim.install_probe(0, 1);
-    sim.skew(0..4, 600 * SECOND);
-    sim.slow(0..4, Lane::Log, 3 * SECOND);
-    sim.run_for(2 * SECOND + SECOND / 2);
+    for tenths in 0..20 {
+        let mut sim = subnet_of(4);
+        let cell = sim.install_probe(0, 1);
+        sim.run_for(tenths * SECOND / 10);
+        sim.skew(0..4, 600 * SECOND);
+        sim.slow(0..4, Lane::Log, 3 * SECOND);
+        sim.run_for(2 * SECOND + SECOND / 2);
 
-    sim.unskew(0..4);
-    sim.heal(0..4);
-    sim.run_for(3 * SECOND);
+        sim.unskew(0..4);
+        sim.heal(0..4);
+        sim.run_for(3 * SECOND);
 
-    finalizes_in_time(&mut sim, 0);
+        finalizes_in_time(&mut sim, 0);
+        assert_eq!(add(&mut sim, cell, 1), 1);
+    }
     assert!(tess_sim::take_probe_counts().contains_key("consensus: a skip block ends a round"));
-    assert_eq!(add(&mut sim, cell, 1), 1);
 }
 
 /// Seed 4107780. Each node took its own clock for the odd one out, and the next block was dated a minute ahead.
