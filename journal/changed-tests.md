@@ -672,7 +672,7 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
   `an_item_gets_its_name_back_with_another_type_only_once_its_bytes_are_gone`. A cell that is created after a conversion was deleted had lost its test, and was still converted twice ([bug 257](bug-257-conversions-were-lost.md)).
   A changed method is no longer refused, by design, and its calls are shown to fail instead.
 - **`a_call_that_is_under_way_is_ended_in_the_type_that_it_began_with` was wrong.** It waited for ever if its call was interrupted between being kept and being sent. It now sends the same bytes again until they have run, and demands what it did.
-- **`tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently`** was weakened in 9acede10, which left the check of gas untested. It has its first form again.
+- **`tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently`** was weakened in 89d28551, which left the check of gas untested. It has its first form again.
 - **As strict or stricter:** execution's tests of bugs 42, 227 and 229, its `typed_calls::` and `managers::`; `zip215`; the gateway's; the simulator's `staleness::`, which now measures real reads; and both clients' long reads.
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.

@@ -14,7 +14,7 @@ A message from another subnet could run at a block time 4 s before it was sent.
 | Date it by the votes for the block itself | Not built. Nodes hold different quorums, so only the child can fix the date, and every call would wait a round more |
 | Leave out slices that are dated after the block | Not built. It is a third rule beside N9 and A9, and a subnet whose clocks had once been a day ahead would be cut off for a day |
 | Accept old blocks only at voters with few near peers | Not built. The slow node is such a voter, and with f liars it draws in the rest (N5) |
-| Makers date ahead by their delay *and their sync* | Built, at 91044051. A sync takes once or twice its time, as it may wait behind another, and that is wider than the window. With syncs of 2 s, calls waited 15.3 s for 7.5, and the longest pause was 26 s for 4 |
+| Makers date ahead by their delay *and their sync* | Built, at e557191f. A sync takes once or twice its time, as it may wait behind another, and that is wider than the window. With syncs of 2 s, calls waited 15.3 s for 7.5, and the longest pause was 26 s for 4 |
 | **Makers date ahead by their delay, and announce the hash while they sync** | Chosen |
 
 The window is now the same at every voter, whatever anybody claims (`time.window`). A maker that misjudges its delay, or is misled, loses a round (`time.lead`). So a false claim costs time, and no longer a right date.
