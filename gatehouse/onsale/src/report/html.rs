@@ -17,7 +17,7 @@ pub(super) fn page(report: &Report) -> Markup {
             main {
                 h1 { "Gatehouse on-sale" }
                 p.note {
-                    (world.subnets) " × " (world.nodes) " nodes at a " (world.rtt_ms) " ms round trip · "
+                    (world.subnets) " × " (world.nodes) " nodes at " (report.world) " · "
                     (grouped(world.users.into())) " users · "
                     (grouped(u64::from(world.sections) + u64::from(world.wallets))) " cells · "
                     (seconds) " s on " (measured.cores) " cores"
@@ -26,6 +26,7 @@ pub(super) fn page(report: &Report) -> Markup {
                 (problems(report))
                 h2 { "Waits" }
                 (ops(report))
+                (sites(report))
                 h2 { "Waits over time" }
                 p.note { "Milliseconds, by the second in which events were due: p99, and the median in a thin line." }
                 (waits_chart(report))
@@ -103,6 +104,27 @@ fn ops(report: &Report) -> Markup {
     }
 }
 
+fn sites(report: &Report) -> Markup {
+    html! {
+        @if !report.sites.is_empty() {
+            h2 { "Waits by site" }
+            p.note { "The p99 of each site's users in their worst 10 s. Each must meet the target." }
+            table {
+                tr { th { "site" } @for kind in report.ops.keys() { th { (kind.name()) } } }
+                @for site in &report.sites {
+                    tr {
+                        td { (site.site) }
+                        @for (kind, waits) in &site.ops {
+                            @let met = waits.meets(report.target_ms(*kind));
+                            td.good[met].bad[!met] { (waits.worst_window_p99_ms) " ms" }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
 fn waits_chart(report: &Report) -> Markup {
     let points = |waits: &[Option<Wait>]| {
         let point = |(second, wait): (usize, &Option<Wait>)| {
@@ -156,7 +178,8 @@ fn cost(report: &Report) -> Markup {
         ("Bots' events", bots),
         ("Forged calls", grouped(report.forged_calls)),
     ];
-    html! { table { @for (name, value) in rows { tr { td { (name) } td { (value) } } } } }
+    let links = measured.links.as_ref().map(|links| ("Links", links.describe(report.seconds as f64)));
+    html! { table { @for (name, value) in rows.into_iter().chain(links) { tr { td { (name) } td { (value) } } } } }
 }
 
 fn faults(report: &Report) -> Markup {

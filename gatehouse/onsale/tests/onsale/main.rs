@@ -2,8 +2,10 @@ mod apart;
 mod backlogs;
 mod buyers;
 mod conditions;
+mod links;
 mod reports;
 mod sales;
+mod sites;
 mod standard;
 mod traces;
 

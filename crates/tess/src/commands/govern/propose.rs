@@ -6,18 +6,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::{Hash, PublicKey};
-use tess_interface::{Interface, Plan, Schema};
+use tess_interface::{Plan, Schema};
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
 use tess_protocol::manager::{Admit, Create, LimitModules, Suspend, Upgrade};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, file, sign};
-use crate::Globals;
 use crate::commands::{admit, build, deploy, passes, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
-use crate::values::{self, public_key};
+use crate::values::public_key;
+use crate::{Globals, conversions_lock};
 
 #[derive(clap::Args)]
 #[group(id = "propose")]
@@ -175,15 +175,16 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             let (before, after) = (Schema::of(&old), Schema::of(&wasm));
             let plan = Plan::new(&before, &from.to_string(), &after)
                 .map_err(|why| anyhow!("cell {cell} cannot take the new module: {why}"))?;
-            let args = values::handler_args(plan.handlers_with_arguments().next(), &args.upgrade)?;
+            let args = deploy::upgrade_args(&wasm, &plan, &args.upgrade)?;
             (subnet, Task::UpgradeFrom(from, Upgrade { number, module, args }))
         }
         None => {
             let subnet = SubnetId(args.subnet.unwrap_or(0));
             let number = deploy::free_number(&session.manager(subnet)).await?;
-            let args = values::handler_args(Interface::of(&wasm)?.init(), &args.init)?;
+            let args = deploy::init_args(&wasm, &args.init)?;
             (subnet, Task::Create(Create { number, name: Some(name), module, args }))
         }
     };
+    conversions_lock::record(&args.source, &wasm)?;
     Ok(manage(Some(subnet.0), [Task::Deploy(wasm), task]))
 }
