@@ -676,3 +676,9 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 - **As strict or stricter:** execution's tests of bugs 42, 227 and 229, its `typed_calls::` and `managers::`; `zip215`; the gateway's; the simulator's `staleness::`, which now measures real reads; and both clients' long reads.
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
+
+## Counted versions
+
+Tests that released versions by height now drop handles; the state's own do so through `Keeper`. They demand what they did. The state keeps its
+newest version for itself, so three tests commit once more before they expect one to be gone: `a_version_that_nobody_holds_is_gone_and_cannot_be_finished`,
+`the_deepest_path_that_keys_can_make_fits_a_small_stack` and `each_version_keeps_its_contents_and_a_root_that_owes_nothing_to_history`.
