@@ -4,7 +4,7 @@
 
 Every read of the state took `&mut State` and a height, so blocks, proofs, stream slices and snapshot pieces took turns on one
 lock. Who kept a version was spread over four lists in the state worker (recent, pinned, leased, and retained for readers), and
-each release had to consult all four. Bugs 15, 27, 91 and 94 were all a version freed while something still needed it.
+each release had to consult all four.
 
 ## The choice
 
@@ -20,4 +20,4 @@ A height alone does not name a version, because a roll-back or a reset lets anot
 its root, and never gives an answer from under another.
 
 This step kept the lock behind the handles, so that 70 files of callers could change apart from the trie. It gains no speed by
-itself. It removed the worker's list of retained heights, and `State::release` with its 20 callers.
+itself. It removed the worker's list of retained heights, and `State::release`.
