@@ -57,6 +57,8 @@ pub struct CellRow {
     /// Rule I8.
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) overtaking: Option<Overtaking>,
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) warm: Option<Box<crate::warm::contenders::InRow>>,
 }
 
 impl CellRow {
@@ -136,6 +138,7 @@ impl Traffic {
             own_message_gas: None,
             taken: 0,
             overtaking: None,
+            warm: None,
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -185,6 +188,9 @@ impl Traffic {
                 let cell = &mut self.cells[slot.0];
                 if !std::mem::replace(&mut cell.is_foreseen, true) {
                     self.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
+                    if *crate::warm::contenders::DESIGN == crate::warm::contenders::Design::Prefetched {
+                        self.router.prefetch_warm(cell.id);
+                    }
                     guess(foresight, cell.id, &cell.row.summary.module);
                 }
             }

@@ -1,29 +1,44 @@
 //! Which nodes of the state's trie are taken to be in memory (rule G10).
 //!
 //! What a replica really has in memory is its own affair, so no price can follow that. Instead each tenant has a share of
-//! memory. For one that stores more, the state lists the nodes that it has fetched last, up to that share.
+//! memory. For one that stores more, the state lists the nodes that it has fetched last, up to that share. The list is
+//! first in, first out, so using a node that is listed writes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod cell;
+pub(crate) mod contenders;
+
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use tess_protocol::TenantId;
+use foldhash::fast::RandomState;
+use hashbrown::HashMap;
+use tess_protocol::{CellId, TenantId};
 use tess_state::{NodeName, State};
 
-use crate::bounds::{TENANT_WARM_BYTES_MAX, WARM_BYTES};
+use self::cell::WarmCell;
 use crate::layout::{self, Rows, numbered};
-use crate::{Account, Traffic};
+use crate::{Account, Router, Traffic};
 
 /// A row lists so many nodes, and they leave the list together.
 const ROW_NODES: usize = 120;
+/// How many bytes all the keys of one cell share.
+const CELL_PREFIX_BYTES: usize = 7;
+/// Stands for a cell's row, the top of its subtree and the branch above that, and so for three reads.
+const CELL_TOP: NodeName = NodeName::reserved(2_048);
+const CELL_TOP_NODES: u64 = 3;
 
-/// An index of one tenant's list. It is first in, first out, so using a node that is listed writes nothing.
+/// The numbers of cells, with the names of their nodes.
+type Row = Vec<(u32, u128)>;
+
+/// An index of one tenant's list. It holds exactly what the list's rows do, and what this block has added.
 #[derive(Default)]
 pub(crate) struct WarmNodes {
-    names: BTreeSet<NodeName>,
-    /// The memory that they stand for.
+    /// By number. Only ever looked up, so the order cannot matter, and a tenant cannot know the seed to make its cells collide.
+    cells: HashMap<u32, WarmCell, RandomState>,
+    /// The cells that have names without a row.
+    changed: Vec<u32>,
+    /// The memory that the rows stand for.
     bytes: u64,
-    /// Those of this block, which have no row yet.
-    added: Vec<u64>,
 }
 
 /// What it took to reach a key.
@@ -37,33 +52,70 @@ pub struct Fetch {
 impl WarmNodes {
     pub(crate) fn load(state: &mut State, tenant: TenantId) -> Self {
         let mut nodes = Self::default();
-        state.read_all(layout::warm_nodes(tenant), |_, names: Vec<u64>| {
-            names.into_iter().for_each(|name| _ = nodes.insert(NodeName(name)));
+        state.read_all(layout::warm_nodes(tenant), |_, row: Row| {
+            for (number, name) in row {
+                nodes.cells.entry(number).or_default().push(NodeName(name));
+                nodes.bytes += NodeName(name).bytes();
+            }
         });
         nodes
     }
 
-    fn insert(&mut self, name: NodeName) -> bool {
-        let is_new = self.names.insert(name);
-        self.bytes += if is_new { name.bytes() } else { 0 };
-        is_new
+    /// Lets `add` list nodes of one cell, and returns how many were new.
+    fn add_to(&mut self, number: u32, add: impl FnOnce(&mut WarmCell)) -> u64 {
+        let cell = self.cells.entry(number).or_default();
+        let before = cell.unsaved();
+        add(cell);
+        if before == 0 && cell.unsaved() > 0 {
+            self.changed.push(number);
+        }
+        (cell.unsaved() - before) as u64
+    }
+
+    /// What this block has added, in the order of the cells' numbers. So the rows do not depend on the order in which cells ran.
+    fn take_unsaved(&mut self) -> Row {
+        self.changed.sort_unstable();
+        let mut added = Row::new();
+        for number in self.changed.drain(..) {
+            for name in self.cells.get_mut(&number).into_iter().flat_map(WarmCell::take_unsaved) {
+                added.push((number, name.0));
+                self.bytes += name.bytes();
+            }
+        }
+        added
+    }
+
+    /// The row must be the oldest.
+    fn remove(&mut self, row: Row) {
+        for (number, name) in row {
+            self.bytes -= NodeName(name).bytes();
+            if self.cells.get_mut(&number).is_some_and(|cell| cell.pop() == 0) {
+                self.cells.remove(&number);
+            }
+        }
     }
 }
 
-/// Each tenant's share of memory. What small tenants leave of an equal share goes to the others.
-pub(crate) fn warm_share(accounts: &BTreeMap<TenantId, Account>) -> u64 {
-    let mut sizes =
-        Vec::from_iter(accounts.values().map(|it| it.usage.storage_bytes.min(TENANT_WARM_BYTES_MAX)));
+/// Each tenant's share of that much memory. What small tenants leave of an equal share goes to the others.
+pub(crate) fn warm_share(accounts: &BTreeMap<TenantId, Account>, warm_bytes: u64) -> u64 {
+    let mut sizes = Vec::from_iter(accounts.values().map(|it| it.usage.storage_bytes));
     sizes.sort_unstable();
-    let mut left = WARM_BYTES;
+    let (mut left, mut share) = (warm_bytes, warm_bytes);
     for (index, size) in sizes.iter().enumerate() {
-        let share = left / (sizes.len() - index) as u64;
+        share = left / (sizes.len() - index) as u64;
         if *size > share {
-            return share;
+            break;
         }
         left -= size;
     }
-    TENANT_WARM_BYTES_MAX
+    share
+}
+
+impl Router {
+    /// Asks the processor for the cell's part of the list, since the cell is about to run.
+    pub(crate) fn prefetch_warm(&self, cell: CellId) {
+        self.warm.get(&cell.tenant).and_then(|it| it.cells.get(&cell.number)).inspect(|it| it.prefetch());
+    }
 }
 
 impl Traffic {
@@ -72,36 +124,39 @@ impl Traffic {
         self.router.account(tenant).is_some_and(|account| account.usage.storage_bytes > self.warm_share)
     }
 
-    /// Lists the nodes on the way to the key. A node in memory keeps all above it there, so it stops at the first that is listed.
-    pub fn fetch(&mut self, tenant: TenantId, key: &[u8]) -> Fetch {
-        let nodes = self.router.warm.entry(tenant).or_default();
-        let added_before = nodes.added.len();
-        let levels = self.state.visit_path(key, |name| {
-            if !nodes.insert(name) {
-                return ControlFlow::Break(());
-            }
-            nodes.added.push(name.0);
-            ControlFlow::Continue(())
+    /// Lists what had to be read to open the cell.
+    pub fn fetch_cell(&mut self, cell: CellId) -> Fetch {
+        let nodes = self.router.warm.entry(cell.tenant).or_default();
+        let added = nodes.add_to(cell.number, |warm| _ = warm.insert(CELL_TOP));
+        Fetch { cold_nodes: added * CELL_TOP_NODES, levels: 0 }
+    }
+
+    /// Lists the nodes on the way to one of the cell's keys. A node in memory keeps all above it there, so it stops at the
+    /// first that is listed.
+    pub fn fetch_key(&mut self, cell: CellId, key: &[u8]) -> Fetch {
+        let (nodes, mut levels) = (self.router.warm.entry(cell.tenant).or_default(), 0);
+        let cold_nodes = nodes.add_to(cell.number, |warm| {
+            levels = self.state.visit_path(key, CELL_PREFIX_BYTES, |name| {
+                if warm.insert(name) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
         });
-        Fetch { cold_nodes: (nodes.added.len() - added_before) as u64, levels }
+        Fetch { cold_nodes, levels }
     }
 
     /// Writes the nodes that this block has listed, and drops the oldest of each tenant that has more than its share.
     pub(crate) fn close_warm_nodes(&mut self) {
+        self.close_contenders();
         for (tenant, mut nodes) in std::mem::take(&mut self.router.warm) {
-            for names in std::mem::take(&mut nodes.added).chunks(ROW_NODES) {
+            for row in nodes.take_unsaved().chunks(ROW_NODES) {
                 let key = numbered(layout::warm_nodes(tenant), self.ticket());
-                self.state.write(&key, &names);
+                self.state.write(&key, &row);
             }
             let bytes_max = if self.pays_for_disk(tenant) { self.warm_share } else { 0 };
             while nodes.bytes > bytes_max
-                && let Some((key, names)) = self.state.first::<Vec<u64>>(layout::warm_nodes(tenant))
+                && let Some((key, row)) = self.state.first(layout::warm_nodes(tenant))
             {
                 self.state.delete(&key);
-                for name in names.into_iter().map(NodeName) {
-                    nodes.names.remove(&name);
-                    nodes.bytes -= name.bytes();
-                }
+                nodes.remove(row);
             }
             if nodes.bytes > 0 {
                 self.router.warm.insert(tenant, nodes);

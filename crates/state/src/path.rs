@@ -10,21 +10,38 @@ use crate::position::Span;
 
 /// About what a branch takes in memory, with the stubs of its children.
 const BRANCH_BYTES: usize = 256;
-/// So many low bits of a name give the node's size.
+/// A name spells out so many bytes of a key.
+const SPELLED_BYTES: usize = 14;
+/// Below those bytes come a flag, eight bits of the position, the side and the logarithm of the size.
+const IS_HASHED: u128 = 1 << 15;
+const POSITION_SHIFT: u32 = SIZE_BITS + 1;
 const SIZE_BITS: u32 = 5;
 
-/// Stands for a node's place in the trie and its rough size. Rewriting a value leaves it as it was.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct NodeName(pub u64);
+/// Stands for a node's place in a subtree and its rough size. Rewriting a value leaves it as it was.
+///
+/// A cell chooses its keys, and would gain from nodes that share a name. So a name is the bits that all keys under the node
+/// share, or a cryptographic hash if those are too many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct NodeName(pub u128);
 
 impl NodeName {
-    /// The hash is a cryptographic one, since a cell chooses its keys and would gain from nodes that share a name.
-    fn new(span: Span, bytes: usize) -> Self {
-        let mut place = span.first_key();
-        place.extend(span.position.number().to_le_bytes());
-        let Hash(hash) = Hash::of(&place);
-        let number = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
-        Self(number << SIZE_BITS | u64::from(bytes.next_power_of_two().ilog2()))
+    #[inline]
+    fn new(span: Span, prefix_len: usize, bytes: usize) -> Self {
+        let position = usize::from(span.position.number()) - 16 * prefix_len;
+        let (byte, bit) = (position / 16, position % 16);
+        let place = if byte < SPELLED_BYTES {
+            let shared_bits = 8 * byte + bit.saturating_sub(1);
+            first_bytes(&span.anchor[prefix_len..]) & !(u128::MAX >> shared_bits)
+                | (position << POSITION_SHIFT | span.side << SIZE_BITS) as u128
+        } else {
+            hashed(span) << 16 | IS_HASHED
+        };
+        Self(place | u128::from(bytes.next_power_of_two().ilog2()))
+    }
+
+    /// A name that no node has, for something else of that size.
+    pub const fn reserved(bytes: u64) -> Self {
+        Self(IS_HASHED | 1 << SIZE_BITS | bytes.ilog2() as u128)
     }
 
     /// About how much memory the node takes.
@@ -33,11 +50,33 @@ impl NodeName {
     }
 }
 
+/// The first 16 bytes, highest first, with zeros for those that are missing.
+#[inline]
+fn first_bytes(key: &[u8]) -> u128 {
+    let (mut bytes, len) = ([0; 16], key.len().min(16));
+    bytes[..len].copy_from_slice(&key[..len]);
+    u128::from_be_bytes(bytes)
+}
+
+#[cold]
+fn hashed(span: Span) -> u128 {
+    let (stem, last) = span.first_key_parts();
+    let Hash(hash) = Hash::of(&[stem, last.as_slice(), &span.position.number().to_le_bytes()].concat());
+    first_bytes(&hash)
+}
+
 impl State {
-    /// Shows `visit` the nodes that a read of `key` needs, from its leaf upwards, until that breaks. Returns the leaf's depth.
+    /// Shows `visit` the nodes that a read of `key` needs, from its leaf upwards, until that breaks. It leaves out the top of
+    /// the subtree whose keys share `prefix_len` bytes, and all above that. Returns the leaf's depth in the whole trie.
     ///
     /// Both depend only on the key and the state's contents. This adds nothing to [`State::levels_descended`].
-    pub fn visit_path(&mut self, key: &[u8], mut visit: impl FnMut(NodeName) -> ControlFlow<()>) -> u64 {
+    #[inline]
+    pub fn visit_path(
+        &mut self,
+        key: &[u8],
+        prefix_len: usize,
+        mut visit: impl FnMut(NodeName) -> ControlFlow<()>,
+    ) -> u64 {
         let depth = self.attempt(|trie, root| {
             let Some(root) = *root else { return Ok(0) };
             let leaf = trie.descend(root, key)?;
@@ -45,9 +84,11 @@ impl State {
             trie.levels_descended -= depth;
             let (anchor, mut bytes) =
                 (leaf.first_key(), leaf.bytes().len().max(HEADER_BYTES + BUCKET_BYTES_MAX));
-            _ = trie.path.iter().rev().try_for_each(|step| {
+            let mut steps =
+                trie.path.iter().rev().take_while(|step| step.branch.position.byte() >= prefix_len);
+            _ = steps.try_for_each(|step| {
                 let span = Span { anchor, position: step.branch.position, side: step.side };
-                visit(NodeName::new(span, std::mem::replace(&mut bytes, BRANCH_BYTES)))
+                visit(NodeName::new(span, prefix_len, std::mem::replace(&mut bytes, BRANCH_BYTES)))
             });
             Ok(depth)
         });

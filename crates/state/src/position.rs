@@ -99,7 +99,7 @@ impl<'a> Span<'a> {
         [stem, last.as_slice()].concat()
     }
 
-    fn first_key_parts(&self) -> (&'a [u8], Option<u8>) {
+    pub(crate) fn first_key_parts(&self) -> (&'a [u8], Option<u8>) {
         let (byte, mask) = (self.position.byte(), self.position.mask());
         let shared = nine_bits(self.anchor, byte) & !(2 * mask - 1);
         let bits = shared | (mask * self.side as u16);
