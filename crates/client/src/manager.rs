@@ -1,6 +1,6 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tess_crypto::Hash;
@@ -8,10 +8,10 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules, REALIGN, RESUME,
-    Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
+    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules,
+    REALIGN, RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{CellId, Height, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
@@ -94,17 +94,16 @@ impl Manager {
     /// For the operator's manager of a subnet that has been restored. Returns `None` if `peer` has never dealt with it.
     pub async fn realign(&self, peer: SubnetId) -> Result<Option<Receipt>, Error> {
         let realign = async |head| self.call(REALIGN, &encode(&Realign { peer, head })).await;
-        // If the peer was restored too, a head from its lost time would make messages run twice. The head of streams that have
-        // carried nothing changes nothing, and that call's certificate tells a time that is later than any that was lost.
-        let since = realign(encode(&[0u64; 5])).await?.certificate.header.time;
+        // If the peer was restored too, an older head may be from its lost time, so replicas would refuse it.
+        let since = realign(None).await?.certificate.header.time;
         let (began, head) = (Instant::now(), KeyRange::only(keys::stream_head(self.cell.subnet)));
         loop {
             self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
-            let Reading { certificate, mut pages, .. } =
+            let Reading { certificate, pages, witness, .. } =
                 self.pool.read(Some(&self.client), peer, vec![head.clone()]).await?;
             if certificate.header.time >= since {
-                let Some((_, head)) = pages[0].entries.pop() else { return Ok(None) };
-                return realign(head.into()).await.map(Some);
+                let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
+                return Ok((!pages[0].entries.is_empty()).then_some(receipt));
             } else if began.elapsed() >= self.pool.timeout() {
                 return Err(Error::ReadTimedOut {
                     waited: began.elapsed(),
@@ -156,6 +155,12 @@ impl Manager {
     ) -> Result<(), Error> {
         let calls = upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it)));
         self.pipeline(UPGRADE_FROM, calls, upgraded).await
+    }
+
+    /// Fails as the first of these upgrades would that cannot be made now. It changes no cell.
+    pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
+        self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop)
+            .await
     }
 
     /// With `None`, any key may call the tenant's cells on this subnet.
@@ -241,26 +246,6 @@ impl Manager {
     /// The WebAssembly that was deployed under this hash.
     pub async fn module(&self, module: &Hash) -> Result<Option<Bytes>, Error> {
         self.get(keys::module(self.cell.tenant, module)).await
-    }
-
-    /// By their numbers, the modules that cells have been upgraded from since protocol version 9, each with the height at which
-    /// it first was. It reads those of one cell, or of all.
-    pub async fn former_modules(
-        &self,
-        only: Option<u32>,
-    ) -> Result<BTreeMap<u32, BTreeMap<Hash, Height>>, Error> {
-        let of_all = keys::former_modules_of(self.cell.tenant);
-        let prefix = only.map_or(of_all.clone(), |number| keys::former_modules(self.cell(number)));
-        let (mut modules, mut unread) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Some(KeyRange::under(prefix)));
-        while let Some(range) = unread {
-            let page = self.page(range).await?;
-            for (key, left_at) in page.entries {
-                let (number, module) = decode(&key[of_all.len()..])?;
-                modules.entry(u32::from_be_bytes(number)).or_default().insert(module, decode(&left_at)?);
-            }
-            unread = page.rest;
-        }
-        Ok(modules)
     }
 
     pub fn cell(&self, number: u32) -> CellId {

@@ -110,7 +110,11 @@ pub fn trickles() -> Vec<u8> {
 
 /// A module's WebAssembly.
 pub fn module(tenant: TenantId, module: &Hash) -> Vec<u8> {
-    [&[TENANTS, 1][..], &tenant.0.to_be_bytes(), &module.0].concat()
+    [&modules_of(tenant)[..], &module.0].concat()
+}
+
+pub fn modules_of(tenant: TenantId) -> Vec<u8> {
+    [&[TENANTS, 1][..], &tenant.0.to_be_bytes()].concat()
 }
 
 /// The number (a Borsh `u32`) of the tenant's cell with this name.
@@ -206,16 +210,6 @@ pub fn outcomes() -> Vec<u8> {
 /// The subnet's clock and counters. Clients may rely only on what [`parse_outcomes_from`] reads.
 pub fn ledger() -> Vec<u8> {
     vec![PRIVATE, 0]
-}
-
-/// Under this prefix, followed by its hash, is each module that the cell has been upgraded from. The value is the [`Height`]
-/// at which it first left that module.
-pub fn former_modules(cell: CellId) -> Vec<u8> {
-    [&former_modules_of(cell.tenant)[..], &cell.number.to_be_bytes()].concat()
-}
-
-pub fn former_modules_of(tenant: TenantId) -> Vec<u8> {
-    [&[PRIVATE, 19][..], &tenant.0.to_be_bytes()].concat()
 }
 
 /// From the value under [`ledger`], the height after the last one whose outcomes have been pruned.

@@ -19,7 +19,7 @@ use crate::overtaking::Overtaking;
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::waiting::Source;
-use crate::{Account, Body, Message, Traffic, deferred};
+use crate::{Account, Body, Message, MethodHistory, Traffic, deferred};
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -57,6 +57,8 @@ pub struct CellRow {
     /// Rule I8.
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) overtaking: Option<Overtaking>,
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub methods: MethodHistory,
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) warm: Option<Box<crate::warm::contenders::InRow>>,
 }
@@ -139,6 +141,7 @@ impl Traffic {
             taken: 0,
             overtaking: None,
             warm: None,
+            methods: MethodHistory::default(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -188,9 +191,7 @@ impl Traffic {
                 let cell = &mut self.cells[slot.0];
                 if !std::mem::replace(&mut cell.is_foreseen, true) {
                     self.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
-                    if *crate::warm::contenders::DESIGN == crate::warm::contenders::Design::Prefetched {
-                        self.router.prefetch_warm(cell.id);
-                    }
+                    self.router.prefetch_warm(cell.id);
                     guess(foresight, cell.id, &cell.row.summary.module);
                 }
             }

@@ -6,6 +6,7 @@ use core::marker::PhantomData;
 use borsh::BorshSerialize;
 use tess_macros::data;
 
+use crate::describe::Fields;
 use crate::ending::tag;
 use crate::{CellId, Ends, Forward, Never, Step, Stop, cell, encode, host};
 
@@ -17,13 +18,45 @@ pub struct Call<'a, R, E = Never> {
     to: CellId,
     method: &'a str,
     args: Vec<u8>,
+    /// The line of the module's schema that has the types for which it was written.
+    callee: Option<u64>,
+    #[cfg(not(target_arch = "wasm32"))]
+    types: Option<Fields>,
     answer: PhantomData<(R, E)>,
 }
 
 impl<'a, R, E> Call<'a, R, E> {
     /// For a handler whose source is not at hand. Several arguments make a tuple.
+    ///
+    /// Such a call names no types, so it runs only while the method has the types that it first had in that cell.
     pub fn new(to: CellId, method: &'a str, args: &impl BorshSerialize) -> Self {
-        Self { to, method, args: encode(args), answer: PhantomData }
+        Self {
+            to,
+            method,
+            args: encode(args),
+            callee: None,
+            #[cfg(not(target_arch = "wasm32"))]
+            types: None,
+            answer: PhantomData,
+        }
+    }
+
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn typed(self, callee: u64, _types: Fields) -> Self {
+        Self {
+            callee: Some(callee),
+            #[cfg(not(target_arch = "wasm32"))]
+            types: Some(_types),
+            ..self
+        }
+    }
+
+    /// The JSON of its arguments', reply's and refusal's types, each without and with names. A client makes the digests of a
+    /// typed call from these. A call from [`Call::new`] has none.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn types(&self) -> Option<[[alloc::string::String; 2]; 3]> {
+        Some(self.types?.first_chunk()?.map(|(_, kind)| kind.json()))
     }
 
     /// Sends it when this handler commits, and ignores the answer.
@@ -39,7 +72,7 @@ impl<'a, R, E> Call<'a, R, E> {
     /// Ends this handler, committing it. However `then` ends is the answer that our own caller gets, which
     /// is why the two must have the same reply and refusal.
     pub fn forward<O: Ends>(self, then: Then<Answer<R, E>, O>) -> Step<O::Reply, O::Refusal> {
-        let call = (self.to, self.method, self.args, then.handler, then.context);
+        let call = (self.to, self.method, self.args, then.handler, then.context, Trailing(self.callee));
         Err(Stop::Forward(Forward(encode(&(tag::FORWARD, call)))))
     }
 
@@ -49,8 +82,17 @@ impl<'a, R, E> Call<'a, R, E> {
     }
 
     fn send_encoded(self, handler: &str, context: &[u8]) -> Result<(), Busy> {
-        let call = encode(&(self.to, self.method, self.args, handler, context));
+        let call = encode(&(self.to, self.method, self.args, handler, context, Trailing(self.callee)));
         if host::send(&call) { Ok(()) } else { Err(Busy) }
+    }
+}
+
+/// A last field that is simply left out if it is absent.
+struct Trailing(Option<u64>);
+
+impl BorshSerialize for Trailing {
+    fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
+        self.0.map_or(Ok(()), |number| number.serialize(writer))
     }
 }
 
