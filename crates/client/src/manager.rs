@@ -9,7 +9,8 @@ use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules,
-    REALIGN, RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
+    Memory, REALIGN, RESUME, Realign, SET_MEMORY, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM,
+    UpgradeFrom,
 };
 use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
@@ -117,6 +118,16 @@ impl Manager {
     /// For the operator's manager alone.
     pub async fn limit_modules(&self, id: TenantId, modules: u32) -> Result<Receipt, Error> {
         self.call(LIMIT_MODULES, &encode(&LimitModules { id, modules })).await
+    }
+
+    /// For the operator's manager alone.
+    pub async fn set_memory(&self, memory: Memory) -> Result<Receipt, Error> {
+        self.call(SET_MEMORY, &encode(&memory)).await
+    }
+
+    /// The subnet's stated memory.
+    pub async fn memory(&self) -> Result<Memory, Error> {
+        Ok(self.get(keys::memory()).await?.map(|row| decode(&row)).transpose()?.unwrap_or_default())
     }
 
     /// Returns the hash by which cells name the module.

@@ -3,7 +3,7 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, Network, SignedCall, TenantId, keys};
+use tess_protocol::{Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
 use tess_routing::{Answer, Body, Message, Shortage, Slot, Traffic, WayBack, timer_bytes};
 
@@ -72,7 +72,7 @@ impl<'a> Runner<'a> {
         self.traffic().charge(to.tenant, LOOKUP_GAS);
         // The cell's own row had to be read.
         if self.traffic().pays_for_disk(to.tenant) {
-            pay_for_disk(self.traffic(), to.tenant, &keys::cell(to));
+            pay_for_disk(self.traffic(), to.tenant, |it| it.fetch_cell(to));
         }
         let refusal = suspension::refusal(self.traffic(), slot, &body);
         let is_refused = refusal.is_some();

@@ -25,7 +25,7 @@ pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }
 /// Rule `types.upgrade`. Counts a timer that has been set (1) or has run (-1).
 pub(crate) fn count(traffic: &mut Traffic, cell: CellId, handler: &str, change: i64) {
     let key = layout::timer_count(cell, handler);
-    charge_for_row(traffic, cell.tenant, &key, |state| count_timers(state, &key, change));
+    charge_for_row(traffic, cell, &key, |state| count_timers(state, &key, change));
 }
 
 /// A congested tenant's timers stay where they are from the first whose cell is loaded.

@@ -90,6 +90,11 @@ pub fn last_block() -> Vec<u8> {
     vec![CHAIN, 0]
 }
 
+/// The subnet's [`crate::manager::Memory`], unless that is the default.
+pub fn memory() -> Vec<u8> {
+    vec![CHAIN, 16]
+}
+
 /// A [`crate::manager::Tenant`].
 pub fn tenant(tenant: TenantId) -> Vec<u8> {
     [&tenants()[..], &tenant.0.to_be_bytes()].concat()

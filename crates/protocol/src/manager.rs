@@ -18,6 +18,8 @@ pub const SUSPEND: &str = "suspend";
 pub const RESUME: &str = "resume";
 /// Takes a [`LimitModules`].
 pub const LIMIT_MODULES: &str = "limit_modules";
+/// Takes a [`Memory`].
+pub const SET_MEMORY: &str = "set_memory";
 /// Takes a [`Realign`], and replies whether the streams had to move.
 pub const REALIGN: &str = "realign";
 /// Takes a module's bytes as they are, and replies with their hash.
@@ -89,6 +91,25 @@ pub struct Controls {
 impl Default for Controls {
     fn default() -> Self {
         Self { modules: 4_096, is_suspended: false }
+    }
+}
+
+/// How much memory each of a subnet's nodes is taken to have for the state. The price of the disk follows this, and never a
+/// node's own budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Memory {
+    pub mib: u32,
+}
+
+impl Memory {
+    pub const MIB_MIN: u32 = 16;
+    pub const MIB_MAX: u32 = 65_536;
+}
+
+impl Default for Memory {
+    /// A node's default budget.
+    fn default() -> Self {
+        Self { mib: 512 }
     }
 }
 

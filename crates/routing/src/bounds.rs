@@ -103,10 +103,8 @@ pub const FORCED_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// What a timer counts for in its tenant's storage, beyond its handler's name and its arguments.
 pub const TIMER_ROW_BYTES: u64 = 64;
 
-/// So much of all tenants' storage is taken to be in memory, which is half of a node's default budget.
-pub const WARM_BYTES: u64 = 256 * MIB;
-/// The most of that for one tenant.
-pub const TENANT_WARM_BYTES_MAX: u64 = 64 * MIB;
+/// Tenants' storage is taken to fill this part of the subnet's stated memory. Outcomes, queues and old versions need the rest.
+pub const WARM_MEMORY_DIVISOR: u64 = 2;
 
 /// What a row is taken to weigh beyond its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;

@@ -59,8 +59,6 @@ pub struct CellRow {
     pub(crate) overtaking: Option<Overtaking>,
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub methods: MethodHistory,
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) warm: Option<Box<crate::warm::contenders::InRow>>,
 }
 
 impl CellRow {
@@ -140,7 +138,6 @@ impl Traffic {
             own_message_gas: None,
             taken: 0,
             overtaking: None,
-            warm: None,
             methods: MethodHistory::default(),
         };
         let slot = self.add_slot(id, row);

@@ -144,7 +144,11 @@ pub(crate) fn cell_pace(tenant: TenantId, subnet: SubnetId, first: CellId) -> Ve
     key
 }
 
-/// Under it, [`numbered`] by tickets, are lists of the names of nodes.
+pub(crate) fn all_warm_nodes() -> Vec<u8> {
+    vec![PRIVATE, WARM_NODES]
+}
+
+/// Under it, [`numbered`] by tickets, are lists of cells' numbers with the names of their nodes.
 pub(crate) fn warm_nodes(tenant: TenantId) -> Vec<u8> {
     of_tenant(WARM_NODES, tenant)
 }

@@ -5,24 +5,25 @@
 //! first in, first out, so using a node that is listed writes nothing.
 
 mod cell;
-pub(crate) mod contenders;
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
-use tess_protocol::{CellId, TenantId};
+use tess_protocol::manager::Memory;
+use tess_protocol::{CellId, TenantId, keys};
 use tess_state::{NodeName, State};
 
 use self::cell::WarmCell;
+use crate::bounds::WARM_MEMORY_DIVISOR;
 use crate::layout::{self, Rows, numbered};
 use crate::{Account, Router, Traffic};
 
 /// A row lists so many nodes, and they leave the list together.
 const ROW_NODES: usize = 120;
-/// How many bytes all the keys of one cell share.
+/// How many bytes all the keys of one cell share, and all of its keys in a table of handlers.
 const CELL_PREFIX_BYTES: usize = 7;
+const HANDLER_PREFIX_BYTES: usize = 8;
 /// Stands for a cell's row, the top of its subtree and the branch above that, and so for three reads.
 const CELL_TOP: NodeName = NodeName::reserved(2_048);
 const CELL_TOP_NODES: u64 = 3;
@@ -97,7 +98,8 @@ impl WarmNodes {
 }
 
 /// Each tenant's share of that much memory. What small tenants leave of an equal share goes to the others.
-pub(crate) fn warm_share(accounts: &BTreeMap<TenantId, Account>, warm_bytes: u64) -> u64 {
+pub(crate) fn warm_share(accounts: &BTreeMap<TenantId, Account>, memory: Memory) -> u64 {
+    let warm_bytes = (u64::from(memory.mib) << 20) / WARM_MEMORY_DIVISOR;
     let mut sizes = Vec::from_iter(accounts.values().map(|it| it.usage.storage_bytes));
     sizes.sort_unstable();
     let (mut left, mut share) = (warm_bytes, warm_bytes);
@@ -119,6 +121,12 @@ impl Router {
 }
 
 impl Traffic {
+    /// It counts from the next block on.
+    pub fn set_memory(&mut self, memory: Memory) {
+        self.state.write(&keys::memory(), &memory);
+        self.router.memory = memory;
+    }
+
     /// Whether the tenant stores more than its share of memory, and so has a list.
     pub fn pays_for_disk(&self, tenant: TenantId) -> bool {
         self.router.account(tenant).is_some_and(|account| account.usage.storage_bytes > self.warm_share)
@@ -136,16 +144,25 @@ impl Traffic {
     pub fn fetch_key(&mut self, cell: CellId, key: &[u8]) -> Fetch {
         let (nodes, mut levels) = (self.router.warm.entry(cell.tenant).or_default(), 0);
         let cold_nodes = nodes.add_to(cell.number, |warm| {
-            levels = self.state.visit_path(key, CELL_PREFIX_BYTES, |name| {
-                if warm.insert(name) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            });
+            levels = self.state.visit_path(key, CELL_PREFIX_BYTES, |name| warm.insert(name));
         });
         Fetch { cold_nodes, levels }
     }
 
+    /// The same for a row that the platform keeps on one of the cell's handlers, which lies in another subtree.
+    pub fn fetch_handler_row(&mut self, cell: CellId, key: &[u8]) -> Fetch {
+        let (nodes, mut levels, mut is_top_cold) =
+            (self.router.warm.entry(cell.tenant).or_default(), 0, false);
+        let added = nodes.add_to(cell.number, |warm| {
+            let mut insert = |name: NodeName| warm.insert(name.in_subtree(&key[..HANDLER_PREFIX_BYTES]));
+            is_top_cold = insert(CELL_TOP);
+            levels = self.state.visit_path(key, HANDLER_PREFIX_BYTES, insert);
+        });
+        Fetch { cold_nodes: added + u64::from(is_top_cold) * (CELL_TOP_NODES - 1), levels }
+    }
+
     /// Writes the nodes that this block has listed, and drops the oldest of each tenant that has more than its share.
     pub(crate) fn close_warm_nodes(&mut self) {
-        self.close_contenders();
         for (tenant, mut nodes) in std::mem::take(&mut self.router.warm) {
             for row in nodes.take_unsaved().chunks(ROW_NODES) {
                 let key = numbered(layout::warm_nodes(tenant), self.ticket());

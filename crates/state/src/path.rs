@@ -1,7 +1,5 @@
 //! Names for the nodes on the way to a key, which are the same on every replica.
 
-use std::ops::ControlFlow;
-
 use tess_crypto::Hash;
 
 use crate::State;
@@ -34,7 +32,8 @@ impl NodeName {
             first_bytes(&span.anchor[prefix_len..]) & !(u128::MAX >> shared_bits)
                 | (position << POSITION_SHIFT | span.side << SIZE_BITS) as u128
         } else {
-            hashed(span) << 16 | IS_HASHED
+            let (stem, last) = span.first_key_parts();
+            hashed(&[stem, last.as_slice(), &span.position.number().to_le_bytes()])
         };
         Self(place | u128::from(bytes.next_power_of_two().ilog2()))
     }
@@ -42,6 +41,11 @@ impl NodeName {
     /// A name that no node has, for something else of that size.
     pub const fn reserved(bytes: u64) -> Self {
         Self(IS_HASHED | 1 << SIZE_BITS | bytes.ilog2() as u128)
+    }
+
+    /// The name for the same place in another subtree, so that several can share a list.
+    pub fn in_subtree(self, prefix: &[u8]) -> Self {
+        Self(hashed(&[prefix, &self.0.to_le_bytes()]) | u128::from(self.bytes().ilog2()))
     }
 
     /// About how much memory the node takes.
@@ -59,14 +63,12 @@ fn first_bytes(key: &[u8]) -> u128 {
 }
 
 #[cold]
-fn hashed(span: Span) -> u128 {
-    let (stem, last) = span.first_key_parts();
-    let Hash(hash) = Hash::of(&[stem, last.as_slice(), &span.position.number().to_le_bytes()].concat());
-    first_bytes(&hash)
+fn hashed(parts: &[&[u8]]) -> u128 {
+    first_bytes(&Hash::of(&parts.concat()).0[..SPELLED_BYTES]) | IS_HASHED
 }
 
 impl State {
-    /// Shows `visit` the nodes that a read of `key` needs, from its leaf upwards, until that breaks. It leaves out the top of
+    /// Shows `visit` the nodes that a read of `key` needs, from its leaf upwards, while it returns true. It leaves out the top of
     /// the subtree whose keys share `prefix_len` bytes, and all above that. Returns the leaf's depth in the whole trie.
     ///
     /// Both depend only on the key and the state's contents. This adds nothing to [`State::levels_descended`].
@@ -75,7 +77,7 @@ impl State {
         &mut self,
         key: &[u8],
         prefix_len: usize,
-        mut visit: impl FnMut(NodeName) -> ControlFlow<()>,
+        mut visit: impl FnMut(NodeName) -> bool,
     ) -> u64 {
         let depth = self.attempt(|trie, root| {
             let Some(root) = *root else { return Ok(0) };
@@ -86,7 +88,7 @@ impl State {
                 (leaf.first_key(), leaf.bytes().len().max(HEADER_BYTES + BUCKET_BYTES_MAX));
             let mut steps =
                 trie.path.iter().rev().take_while(|step| step.branch.position.byte() >= prefix_len);
-            _ = steps.try_for_each(|step| {
+            steps.all(|step| {
                 let span = Span { anchor, position: step.branch.position, side: step.side };
                 visit(NodeName::new(span, prefix_len, std::mem::replace(&mut bytes, BRANCH_BYTES)))
             });

@@ -15,8 +15,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, found, keygen, logs, manifests, new,
-    passes, read, realign, resend, status, suspend, up, whoami,
+    admit, backup, build, call, ceremony, completions, deploy, dev, found, keygen, logs, manifests, memory,
+    new, passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -121,6 +121,8 @@ enum Command {
     Suspend(suspend::Suspend),
     /// End a tenant's suspension
     Resume(suspend::Target),
+    /// Show or state how much memory a subnet's nodes have, which sets the price of the disk
+    Memory(memory::Args),
     /// Go on with the streams of a subnet that has been restored from a backup
     Realign(realign::Args),
     /// Copy a certified snapshot out of a running node
@@ -163,6 +165,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
+        Command::Memory(args) => block_on(memory::run(args, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => block_on(backup::backup(args, globals)),

@@ -36,7 +36,7 @@ impl MethodChanges {
                 continue;
             }
             let key = layout::former_method(cell, name);
-            let first = charge_for_row(traffic, cell.tenant, &key, |state| state.read(&key)).map(TypeDigest);
+            let first = charge_for_row(traffic, cell, &key, |state| state.read(&key)).map(TypeDigest);
             // An undescribed method can take no typed call, and its module promises nothing of its bytes.
             let is_first = || old.method(name).is_none() && (is_complete || types.args.plain.is_none());
             match first {
@@ -57,7 +57,7 @@ impl MethodChanges {
 
     pub(super) fn apply(self, traffic: &mut Traffic, slot: Slot) {
         for (key, first) in self.retired {
-            charge_for_row(traffic, traffic.id(slot).tenant, &key, |state| state.put(&key, &first.0));
+            charge_for_row(traffic, traffic.id(slot), &key, |state| state.put(&key, &first.0));
         }
         self.restored.iter().for_each(|key| traffic.state.delete(key));
         traffic.row_mut(slot).methods.typed_only = self.typed_only;

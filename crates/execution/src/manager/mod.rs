@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
-    SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
+    SET_MEMORY, SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{Failure, SignedCall, TenantId, decode};
 use tess_routing::{Answer, Body, Slot, WayBack};
@@ -48,7 +48,9 @@ impl Runner<'_> {
         }
         self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
-            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN if tenant != TenantId::OPERATOR => {
+            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | SET_MEMORY
+                if tenant != TenantId::OPERATOR =>
+            {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
             }
             ADMIT => self.admit(arguments(call)?),
@@ -58,6 +60,7 @@ impl Runner<'_> {
                 let LimitModules { id, modules } = arguments(call)?;
                 self.control(id, |controls| controls.modules = modules)
             }
+            SET_MEMORY => self.set_memory(arguments(call)?),
             REALIGN => self.realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),

@@ -1,6 +1,6 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
-use tess_protocol::manager::{Admit, Controls, Realign, Suspend};
+use tess_protocol::manager::{Admit, Controls, Memory, Realign, Suspend};
 use tess_protocol::{Failure, TenantId, encode};
 use tess_routing::Answer;
 
@@ -44,6 +44,16 @@ impl Runner<'_> {
         let mut controls = account.ok_or_else(|| invalid(format!("there is no tenant {id}")))?.controls;
         change(&mut controls);
         traffic.set_controls(id, controls);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Rule G10.
+    pub(super) fn set_memory(&mut self, memory @ Memory { mib }: Memory) -> Result<Answer, Failure> {
+        let (least, most) = (Memory::MIB_MIN, Memory::MIB_MAX);
+        if !(least..=most).contains(&mib) {
+            return Err(invalid(format!("a subnet's memory is {least} to {most} MiB, not {mib}")));
+        }
+        self.traffic().set_memory(memory);
         Ok(Answer::Replied(Vec::new()))
     }
 

@@ -132,9 +132,7 @@ impl Upgrading<'_, '_> {
                 Obstacle::Rows(item) => self.next_row(item, item.as_bytes())?.is_some(),
                 Obstacle::Timers(handler) => {
                     let key = layout::timer_count(cell, handler);
-                    charge_for_row(self.runner.traffic(), cell.tenant, &key, |state| {
-                        state.get(&key).is_some()
-                    })
+                    charge_for_row(self.runner.traffic(), cell, &key, |state| state.get(&key).is_some())
                 }
                 Obstacle::UnansweredCalls => self.runner.traffic().awaits_answers(self.slot),
             };

@@ -10,6 +10,7 @@ pub(crate) mod found;
 pub(crate) mod keygen;
 pub(crate) mod logs;
 pub(crate) mod manifests;
+pub(crate) mod memory;
 pub(crate) mod new;
 pub(crate) mod passes;
 pub(crate) mod read;
