@@ -20,6 +20,9 @@ It ran with the benchmark's thread clock replaced, since Valgrind cannot run tha
 A client's untyped call pays for one test of an empty list. A call between subnets also carries 32 more bytes, there and back, which is 2,048 gas by the price list, and which this benchmark does not show.
 A timer costs 4,000 more, and loading a module 48 for each byte of its descriptions.
 
+Six hostile modules of over 650 KB were deployed, loaded and upgraded: 250,000 empty sections, a wide tuple, a deep one, 70,000 variants, 22,000 nested lists and 15,000 items. The worst took 2.1 ns
+for a unit of gas on a busy machine, where the bound is 3. The first version went over a module's sections ten times and priced only their text, so empty sections were nearly free.
+
 Only the chosen options below were built. The other figures are computed from the price list.
 
 ## Where an item's type is recorded
@@ -62,7 +65,7 @@ take none. A row of its own for that would have cost each of Gatehouse's untyped
 Any `#[upgrade]` handler used to excuse any change of type. Now only `#[convert]` does, for one item, and its signature must match what is stored. An `#[upgrade]` handler is compiled with the newest types, so
 in an upgrade that skips releases it could meet older bytes. The manager fences such items off, and refuses the upgrade if the handler touches one.
 
-The manager, not the cell, loops over the rows, and a conversion may touch nothing but its own. That costs a message's overhead for each row, and one upgrade converts about 3,000 small ones, much as a hand-written loop did.
+The manager, not the cell, loops over the rows, and a conversion may touch nothing but its own. That costs a message's overhead for each row, and one upgrade converts 3,500 rows of one integer.
 In return the result does not depend on when or in what order rows are converted, and only a key is carried from one to the next. So the same modules can later be converted over many blocks.
 That is not built. It needs an answer to a conversion that traps half way, and to clients that read a map of two types.
 
@@ -74,3 +77,13 @@ It is checked as far as the old module describes itself, but two wrappers that c
 ## A mistake
 
 The number by which a module's code names a callee was at first the same for all of them, since the hash was never fed. Every new test passed, because each caller had one callee. Gatehouse's gifts failed at once.
+
+With the checks switched off, 18 of the kit's 26 tests of upgrades fail. The others are of upgrades that must succeed, or of checks that were left on.
+
+## An independent test
+
+It found wrong values in bugs [257](bug-257-conversions-were-lost.md), [258](bug-258-a-conversions-name-used-again.md), [259](bug-259-a-librarys-conversion-skipped.md) and [260](bug-260-const-parameters.md), and a needless refusal in
+[261](bug-261-a-rollback-locked-out-callers.md). A false `replaces!` still gives a wrong value: a library's fields changed places in the step from a module of version 5, and 490 read as 0. From version 9 that was refused.
+
+Four cells on two subnets of four nodes took 542 calls, each of which set a timer and asked for randomness, whose handlers called the other subnet. Meanwhile `--all` ran three conversions, storage was cut to nothing and room to four calls,
+the tenant was suspended twice, and all nodes were killed twice. Every timer, callback, call and conversion ran once, and the first two in order.

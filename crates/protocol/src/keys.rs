@@ -90,6 +90,11 @@ pub fn last_block() -> Vec<u8> {
     vec![CHAIN, 0]
 }
 
+/// The chain's [`crate::TimeGaps`].
+pub fn time_gaps() -> Vec<u8> {
+    vec![CHAIN, 1]
+}
+
 /// The subnet's [`crate::manager::Memory`], unless that is the default.
 pub fn memory() -> Vec<u8> {
     vec![CHAIN, 16]

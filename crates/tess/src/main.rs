@@ -1,6 +1,7 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
 mod commands;
+mod conversions_lock;
 mod home;
 mod names;
 mod output;
@@ -15,8 +16,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, found, keygen, logs, manifests, memory,
-    new, passes, read, realign, resend, status, suspend, up, whoami,
+    admit, backup, build, call, ceremony, completions, deploy, dev, found, govern, keygen, logs, manifests,
+    memory, new, passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -115,7 +116,7 @@ enum Command {
     Found(found::Args),
     /// Print Kubernetes manifests for the nodes of the network file
     Manifests(manifests::Args),
-    /// Let a tenant deploy, or change its owner or quotas
+    /// Let a tenant deploy, or change its quotas
     Admit(admit::Args),
     /// Stop a tenant's cells from taking calls and running timers
     Suspend(suspend::Suspend),
@@ -123,6 +124,9 @@ enum Command {
     Resume(suspend::Target),
     /// Show or state how much memory a subnet's nodes have, which sets the price of the disk
     Memory(memory::Args),
+    /// Give orders that several governors, or several of a tenant's owners, must sign
+    #[command(subcommand)]
+    Govern(govern::Command),
     /// Go on with the streams of a subnet that has been restored from a backup
     Realign(realign::Args),
     /// Copy a certified snapshot out of a running node
@@ -166,6 +170,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
         Command::Memory(args) => block_on(memory::run(args, globals)),
+        Command::Govern(command) => block_on(govern::run(command, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => block_on(backup::backup(args, globals)),

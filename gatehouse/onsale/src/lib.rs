@@ -18,7 +18,10 @@
 
 pub mod apart;
 pub mod buyers;
+mod conditions;
 mod cost;
+mod delay;
+pub mod links;
 mod open;
 mod progress;
 pub mod record;
@@ -26,6 +29,7 @@ pub mod report;
 pub mod sale;
 mod script;
 pub mod shop;
+mod sites;
 mod stage;
 mod standard;
 pub mod tape;
@@ -34,12 +38,14 @@ pub mod trace;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use conditions::Conditions;
 pub use open::OpenShop;
 pub use progress::Progress;
 pub use record::Record;
 pub use report::Report;
 pub use script::Script;
 pub use shop::Shop;
+pub use sites::Sites;
 pub use stage::Stage;
 pub use standard::{Schedule, Standard};
 

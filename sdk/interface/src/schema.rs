@@ -9,7 +9,7 @@ use serde::Deserialize;
 use wasmparser::{Parser, Payload};
 
 use crate::described::{Described, Signature, Stored};
-use crate::{Handler, Item, Type, lines_of, sections};
+use crate::{Handler, Item, SourceDigests, Type, lines_of};
 
 const SECTIONS: [&str; 3] = ["tess.interface", "tess.named", "tess.schema"];
 /// So that a map's prefix is a valid key.
@@ -41,6 +41,7 @@ pub struct Schema {
 #[derive(Debug)]
 pub struct Conversion {
     pub name: String,
+    pub(crate) digests: SourceDigests,
     /// Without this it is an `upgrade` handler, which may do anything but change a type.
     pub rows: Option<RowConversion>,
 }
@@ -76,6 +77,8 @@ enum Line {
         name: String,
         #[serde(default)]
         after: String,
+        #[serde(default)]
+        digests: SourceDigests,
         value: Option<String>,
         map: Option<String>,
         #[serde(default)]
@@ -85,6 +88,7 @@ enum Line {
     },
     Requires {
         name: String,
+        digests: SourceDigests,
     },
     Replaces {
         name: String,
@@ -96,21 +100,22 @@ enum Line {
 impl Schema {
     /// A module without `tess.schema` has no flaw. What cannot be read of it is merely unknown.
     pub fn of(wasm: &[u8]) -> Self {
-        let has = |name| sections(wasm, name).next().is_some();
+        let Parts { sections, exports, .. } = Parts::of(wasm);
         let mut schema = Self {
-            is_complete: has("tess.schema"),
-            is_raw: !SECTIONS.into_iter().any(has),
-            handlers: exports(wasm).map(|name| (name.into(), Signature::default())).collect(),
+            is_complete: !sections[2].is_empty(),
+            is_raw: sections.iter().all(Vec::is_empty),
+            handlers: exports.into_iter().map(|name| (name.into(), Signature::default())).collect(),
             ..Self::default()
         };
-        let read = schema.read(wasm).and_then(|()| schema.check_conversions());
+        let read = schema.read(&sections).and_then(|()| schema.check_conversions());
         schema.flaw = read.err().filter(|_| schema.is_complete);
         schema
     }
 
-    /// How much text [`Schema::of`] has to parse.
+    /// How much text [`Schema::of`] has to parse. Stepping over any section counts for a few bytes too.
     pub fn text_bytes(wasm: &[u8]) -> usize {
-        SECTIONS.into_iter().flat_map(|name| sections(wasm, name)).map(<[u8]>::len).sum()
+        let Parts { sections, custom_sections, .. } = Parts::of(wasm);
+        8 * custom_sections + sections.iter().flatten().map(|text| text.len()).sum::<usize>()
     }
 
     /// In the order of their names.
@@ -126,31 +131,31 @@ impl Schema {
         self.handlers.iter().filter_map(move |(export, types)| Some((export.strip_prefix(kind)?, types)))
     }
 
-    fn read(&mut self, wasm: &[u8]) -> Result<(), String> {
+    fn read(&mut self, [plain, named, schema]: &[Vec<&[u8]>; 3]) -> Result<(), String> {
         let unreadable = |section: &str| format!("its section `{section}` cannot be read");
         let mut clashes = BTreeSet::new();
-        let forms = [Described::plain as fn(Type) -> Described, Described::named];
-        for (section, form) in SECTIONS.into_iter().zip(forms) {
-            for item in lines_of(wasm, section).map_err(|_| unreadable(section))? {
+        let forms = [(plain, Described::plain as fn(Type) -> Described), (named, Described::named)];
+        for (section, (texts, form)) in SECTIONS.into_iter().zip(forms) {
+            for item in lines_of(texts.iter().copied()).map_err(|_| unreadable(section))? {
                 clashes.extend(self.add_own(item, form));
             }
+            clashes.iter().for_each(|item| self.forget(item, section));
         }
         let (mut unordered, mut required, mut replaced) = (Vec::new(), Vec::new(), Vec::new());
-        for line in lines_of(wasm, "tess.schema").map_err(|_| unreadable("tess.schema"))? {
+        for line in lines_of(schema.iter().copied()).map_err(|_| unreadable("tess.schema"))? {
             match line {
                 Line::Value { name, value } => clashes.extend(self.add_item(name, None, value)),
                 Line::Map { name, key, value } => clashes.extend(self.add_item(name, Some(key), value)),
                 Line::Callee { id, args, reply } => _ = self.callees.insert(id, [args, reply]),
-                Line::Conversion { name, after, value, map, from, to } => {
+                Line::Conversion { name, after, digests, value, map, from, to } => {
                     let rows =
                         value.or(map.map(|name| name + "/")).map(|item| RowConversion { item, from, to });
-                    unordered.push((after, Conversion { name, rows }));
+                    unordered.push((after, Conversion { name, digests, rows }));
                 }
-                Line::Requires { name } => required.push(name),
+                Line::Requires { name, digests } => required.push((name, digests)),
                 Line::Replaces { name, after, before } => replaced.push((name, after, before)),
             }
         }
-        self.items.retain(|item, _| !clashes.contains(item));
         if let Some(name) = clashes.first().map(|item| item.trim_end_matches('/')) {
             return Err(match name.len() > ITEM_NAME_BYTES_MAX {
                 true => format!("the name of a #[stored] item may have {ITEM_NAME_BYTES_MAX} bytes"),
@@ -160,12 +165,25 @@ impl Schema {
             });
         }
         self.order(unordered)?;
-        if let Some(name) = required.iter().find(|name| self.position(name).is_err()) {
+        let present = BTreeSet::from_iter(self.conversions.iter().flat_map(|it| it.digests.all()));
+        if let Some((name, digests)) =
+            required.iter().find(|(_, it)| !it.all().any(|it| present.contains(it)))
+        {
             return Err(format!(
-                "a library has the conversion `{name}` for an item that this module uses. Add a #[convert] of that name which calls it"
+                "a library has the conversion `{name}`, and this module uses its items. Add a conversion that calls it, \
+                 unless one does, and add `same_as = \"{}\"` to that one's attribute",
+                digests.own()
             ));
         }
         replaced.into_iter().try_for_each(|(module, after, before)| self.add_replaced(module, after, before))
+    }
+
+    /// An older module may describe one item twice, as when a callee's has its name. Nothing says which of the two is stored.
+    fn forget(&mut self, item: &str, section: &str) {
+        let Some(Stored { key, value }) = self.items.get_mut(item) else { return };
+        for Described { plain, named } in [key, value] {
+            *(if section == "tess.named" { named } else { plain }) = None;
+        }
     }
 
     /// Returns the item, if it cannot be taken in.
@@ -259,7 +277,7 @@ impl Schema {
 
     /// Each conversion of an item must give what the next one takes, and the last what the item has.
     fn check_conversions(&self) -> Result<(), String> {
-        for (index, Conversion { name, rows }) in self.conversions.iter().enumerate() {
+        for (index, Conversion { name, rows, .. }) in self.conversions.iter().enumerate() {
             let Some(RowConversion { item, to, .. }) = rows else { continue };
             let stored =
                 self.items.get(item).ok_or_else(|| format!("`{name}` converts no #[stored] item"))?;
@@ -278,10 +296,32 @@ pub fn is_in_item(key: &[u8], item: &str) -> bool {
     key.strip_prefix(item.as_bytes()).is_some_and(|rest| rest.is_empty() || item.ends_with('/'))
 }
 
-fn exports(wasm: &[u8]) -> impl Iterator<Item = &str> {
-    let sections = Parser::new(0).parse_all(wasm).map_while(Result::ok).filter_map(|payload| match payload {
-        Payload::ExportSection(exports) => Some(exports),
-        _ => None,
-    });
-    sections.flatten().map_while(Result::ok).map(|export| export.name)
+/// What one pass over a module finds, as far as it can be parsed.
+#[derive(Default)]
+struct Parts<'a> {
+    /// In the order of [`SECTIONS`].
+    sections: [Vec<&'a [u8]>; 3],
+    custom_sections: usize,
+    exports: Vec<&'a str>,
+}
+
+impl<'a> Parts<'a> {
+    fn of(wasm: &'a [u8]) -> Self {
+        let mut parts = Self::default();
+        for payload in Parser::new(0).parse_all(wasm).map_while(Result::ok) {
+            match payload {
+                Payload::ExportSection(exports) => {
+                    parts.exports.extend(exports.into_iter().map_while(Result::ok).map(|it| it.name))
+                }
+                Payload::CustomSection(section) => {
+                    parts.custom_sections += 1;
+                    if let Some(index) = SECTIONS.iter().position(|name| *name == section.name()) {
+                        parts.sections[index].push(section.data());
+                    }
+                }
+                _ => {}
+            }
+        }
+        parts
+    }
 }

@@ -7,6 +7,7 @@ use tess_streams::StreamMessage;
 use super::{Replica, STALE_AFTER};
 use crate::PeerMessage;
 use crate::budgets::is_question;
+use crate::job::StateTask;
 
 impl Replica {
     /// Most of a busy round's messages only add to a count that is still short, or to what the next maker will look at.
@@ -17,7 +18,7 @@ impl Replica {
             && match message {
                 PeerMessage::Stream(message) => matches!(message, StreamMessage::Slice(_)),
                 _ if from.subnet != self.me.subnet => false,
-                PeerMessage::Consensus(message) => self.consensus.is_routine(message),
+                PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
                 PeerMessage::Acknowledge(_) => true,
                 PeerMessage::Attest(_) => self.ledger.executed_height() == self.consensus.finalized(),
@@ -54,8 +55,11 @@ impl Replica {
         {
             return self.tallies.add("tess_peer_messages_over_budget_total", 1);
         }
+        if message.epoch().is_some_and(|epoch| epoch != self.consensus.epoch()) {
+            return;
+        }
         match message {
-            PeerMessage::Consensus(message) => self.consensus.handle(now, from, message),
+            PeerMessage::Consensus(_, message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
@@ -107,6 +111,14 @@ impl Replica {
             }
             PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),
+            PeerMessage::FetchTimeGaps(height) => {
+                if self.snapshot_server.begin_proof(from) {
+                    out.state(StateTask::ProveTimeGaps(from, height));
+                }
+            }
+            PeerMessage::TimeGaps(witness) => {
+                self.catch_up.receive_time_gaps(now, from, &witness, &self.ledger, out)
+            }
             PeerMessage::Stream(_) => {}
         }
     }

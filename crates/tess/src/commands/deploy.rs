@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
@@ -13,7 +13,7 @@ use crate::Globals;
 use crate::commands::build;
 use crate::output::{Exit, count};
 use crate::session::{NOT_ADMITTED, Session};
-use crate::values;
+use crate::{conversions_lock, values};
 
 #[derive(clap::Args)]
 #[group(id = "deploy")]
@@ -23,19 +23,19 @@ pub(crate) struct Args {
     pub(crate) source: PathBuf,
     /// The cell's name, or the id of one to upgrade [default: the name of the crate's folder or the module's file]
     #[arg(long)]
-    name: Option<String>,
+    pub(crate) name: Option<String>,
     /// Where a new cell is to live [default: 0]
     #[arg(long)]
-    subnet: Option<u16>,
+    pub(crate) subnet: Option<u16>,
     /// The arguments of the module's `init`, as for `tess call`
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
-    init: Vec<String>,
+    pub(crate) init: Vec<String>,
     /// The arguments of the `#[upgrade]` handler that is to run
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
-    upgrade: Vec<String>,
+    pub(crate) upgrade: Vec<String>,
     /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one
     #[arg(long)]
-    all: bool,
+    pub(crate) all: bool,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -46,38 +46,54 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     let session = Session::open(globals).await?;
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
     let module = build::module(&args.source, *session.output)?;
-    let interface =
-        Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
+    Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
 
     let _turn = session.home.take_turn(session.client.public())?;
-    let existing = if name.parse::<CellId>().is_ok() {
-        Some(session.cell(&name).await?)
-    } else {
-        session.find(&name).await?
-    };
-    let deployment = Deployment { session: &session, name: &name, module: &module };
-    match existing {
-        Some(cell) => {
-            ensure!(
-                args.subnet.is_none_or(|subnet| SubnetId(subnet) == cell.subnet),
-                "`{name}` is cell {cell}, on subnet {}, and a cell cannot move, so nothing was changed. \
-                 Leave --subnet out to upgrade it, or give a new cell another --name",
-                cell.subnet
-            );
-            deployment.upgrade(cell, &args.upgrade, args.all).await
-        }
+    let deployment = Deployment { session: &session, name: &name, source: &args.source, module: &module };
+    match existing_cell(&session, &name, args).await? {
+        Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all).await,
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
-            let init = values::handler_args(interface.init(), &args.init)?;
-            values::refuse_repeats(Interface::named_by(&module)?.init(), &init)?;
+            let init = init_args(&module, &args.init)?;
             deployment.create(SubnetId(args.subnet.unwrap_or(0)), init).await
         }
     }
 }
 
+pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) -> Result<Option<CellId>> {
+    let existing = if name.parse::<CellId>().is_ok() {
+        Some(session.cell(name).await?)
+    } else {
+        session.find(name).await?
+    };
+    if let Some(cell) = existing {
+        ensure!(
+            args.subnet.is_none_or(|subnet| SubnetId(subnet) == cell.subnet),
+            "`{name}` is cell {cell}, on subnet {}, and a cell cannot move, so nothing was changed. \
+                 Leave --subnet out to upgrade it, or give a new cell another --name",
+            cell.subnet
+        );
+    }
+    Ok(existing)
+}
+
+pub(crate) fn init_args(module: &[u8], words: &[String]) -> Result<Vec<u8>> {
+    let args = values::handler_args(Interface::of(module)?.init(), words)?;
+    values::refuse_repeats(Interface::named_by(module)?.init(), &args)?;
+    Ok(args)
+}
+
+pub(crate) fn upgrade_args(module: &[u8], plan: &Plan, words: &[String]) -> Result<Vec<u8>> {
+    let (handler, named) = (plan.handlers_with_arguments().next(), Interface::named_by(module)?);
+    let args = values::handler_args(handler, words)?;
+    values::refuse_repeats(handler.and_then(|it| named.upgrade(&it.name)), &args)?;
+    Ok(args)
+}
+
 struct Deployment<'a> {
     session: &'a Session,
     name: &'a str,
+    source: &'a Path,
     module: &'a [u8],
 }
 
@@ -138,9 +154,7 @@ impl Deployment<'_> {
         let (before, after) = (Schema::of(&old_wasm), Schema::of(self.module));
         let plan = Plan::new(&before, &old.to_string(), &after)
             .map_err(|why| anyhow!("nothing was changed: cell {cell} cannot take the new module: {why}"))?;
-        let (handler, named) = (plan.handlers_with_arguments().next(), Interface::named_by(self.module)?);
-        let args = values::handler_args(handler, words)?;
-        values::refuse_repeats(handler.and_then(|it| named.upgrade(&it.name)), &args)?;
+        let args = upgrade_args(self.module, &plan, words)?;
         let upgrade = |number| UpgradeFrom {
             from: old,
             reserved: [0; 2],
@@ -204,6 +218,10 @@ impl Deployment<'_> {
         text: String,
     ) -> Result<()> {
         let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "warnings": warnings });
+        // Only now, so that a conversion which the replicas have refused is still a draft.
+        if let Err(error) = conversions_lock::record(self.source, self.module) {
+            self.session.output.remark(format!("warning: {error:#}"));
+        }
         self.session.output.result(json, text);
         Ok(())
     }
@@ -211,12 +229,19 @@ impl Deployment<'_> {
 
 /// No call to such a method is misread, but its callers fail until they have the new types too.
 fn changed_methods(old: &Schema, new: &Schema) -> Vec<String> {
-    let changes = old.methods().filter_map(|(name, types)| new.method(name)?.change_from(types, name));
-    changes.map(|change| format!("{change}. Calls that name the old types, or none, now fail")).collect()
+    let warning = |(name, old)| {
+        let new = new.method(name)?;
+        let calls = match new.only_drops_variants_of(old) {
+            true => "use a dropped variant",
+            false => "name the old types, or none,",
+        };
+        Some(format!("{}. Calls that {calls} now fail", new.change_from(old, name)?))
+    };
+    old.methods().filter_map(warning).collect()
 }
 
 /// Strides double, so a tenant with thousands of unnamed cells costs a few reads.
-async fn free_number(manager: &Manager) -> Result<u32> {
+pub(crate) async fn free_number(manager: &Manager) -> Result<u32> {
     let named = manager.names().await?.iter().map(|(_, cell)| cell.number).max().unwrap_or(0);
     for number in (0..u32::BITS).filter_map(|power| named.checked_add(1 << power)) {
         if manager.summary(number).await?.is_none() {

@@ -1,6 +1,7 @@
 //! `tess memory`.
 
 use anyhow::Result;
+use clap::builder::RangedI64ValueParser;
 use serde_json::json;
 use tess_protocol::manager::Memory;
 use tess_protocol::{SubnetId, TenantId};
@@ -17,6 +18,11 @@ pub(crate) struct Args {
     /// Only on this subnet [default: on each]
     #[arg(long)]
     subnet: Option<u16>,
+}
+
+/// A bad size is refused before anyone signs an order for it.
+pub(crate) fn mib_parser() -> RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(i64::from(Memory::MIB_MIN)..=i64::from(Memory::MIB_MAX))
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {

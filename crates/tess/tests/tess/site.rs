@@ -56,11 +56,11 @@ impl Site {
     /// Interrupts a `tess call` that waits for subnet 1, which is paused meanwhile. Returns the command that sends it again.
     /// Its reply is 5, as a `u64`.
     pub(crate) fn interrupted_call(&self) -> String {
-        self.interrupted_call_and(|| {})
+        self.interrupted_call_and(|_| {})
     }
 
     /// The same. `meanwhile` runs before the other subnet can answer.
-    pub(crate) fn interrupted_call_and(&self, meanwhile: impl FnOnce()) -> String {
+    pub(crate) fn interrupted_call_and(&self, meanwhile: impl FnOnce(&str)) -> String {
         let apply = |fault| {
             self.cluster.apply(SubnetId(1), self.cluster.network().subnets[1].everyone(), fault).unwrap();
             self.cluster.settle();
@@ -80,12 +80,12 @@ impl Site {
         }
         signal(&call, "INT");
         let output = call.wait_with_output().unwrap();
-        meanwhile();
-        apply(Fault::Resume);
-
         let said = String::from_utf8(output.stderr).unwrap();
         assert_eq!(output.status.code(), Some(4), "{said}");
-        said[said.find("resend ").unwrap()..][.."resend ".len() + 16].into()
+        let resend = &said[said.find("resend ").unwrap()..][.."resend ".len() + 16];
+        meanwhile(resend);
+        apply(Fault::Resume);
+        resend.into()
     }
 
     pub(crate) fn addresses(&self, index: u8) -> &Addresses {

@@ -148,6 +148,7 @@ pub struct WrongRoot {
 pub enum Final {
     Section { section: u32, at: At, seats: Vec<(Seat, Taken)> },
     User { user: u32, at: At, account: Account },
+    Rows { cell: Cell, at: At, rows: Vec<(u32, Option<u64>)> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -203,7 +204,7 @@ impl Taken {
     }
 }
 
-fn mix(x: u64) -> u64 {
+pub(crate) fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -10,8 +10,9 @@ pub use entry::*;
 use serde::{Deserialize, Serialize};
 use tess_cluster::{Scheduled, Sent, Usage};
 
-use crate::tape;
+use crate::links::LinksUsage;
 use crate::trace::World;
+use crate::{Conditions, tape};
 
 /// An event that is not answered this long after the trace ends has waited for ever.
 pub const GRACE_US: u64 = 30_000_000;
@@ -21,6 +22,10 @@ pub const GRACE_US: u64 = 30_000_000;
 pub struct Run {
     pub version: u32,
     pub world: World,
+    #[serde(default)]
+    pub conditions: Conditions,
+    #[serde(default)]
+    pub live_rows: u32,
     pub start_unix_us: u64,
     pub end_us: u64,
     pub events: u64,
@@ -46,6 +51,14 @@ pub struct Measured {
     pub replica_cpu_s: f64,
     pub driver_cpu_s: f64,
     pub node_peak_rss_mib: f64,
+    /// Each node's `memory_budget_mib`.
+    #[serde(default)]
+    pub cache_budget_mib: usize,
+    /// By all nodes during the trace. Reads that the page cache served do not count.
+    #[serde(default)]
+    pub disk_read_bytes: u64,
+    #[serde(default)]
+    pub disk_written_bytes: u64,
     pub yardstick_us: f64,
     /// For each signature of a batch, on the driver's machine.
     #[serde(default)]
@@ -61,6 +74,20 @@ pub struct Measured {
     /// Present if each user had a connection of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buyers: Option<BuyersUsage>,
+    /// This and the next are present if the nodes' links were limited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub links: Option<LinksUsage>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub downloads: Vec<Download>,
+}
+
+/// All that a node's link brought it while it caught up after a fault.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Download {
+    /// An index into the run's faults.
+    pub fault: u32,
+    pub node: u8,
+    pub bytes: u64,
 }
 
 /// What separate buyers and their gateways used.
@@ -111,7 +138,12 @@ impl Measured {
     pub fn of_nodes(before: &[Usage], after: &[Usage]) -> Self {
         let cpu_s = |usage: &[Usage]| usage.iter().map(|node| node.cpu.as_secs_f64()).sum::<f64>();
         let peak_rss_bytes = after.iter().map(|node| node.peak_rss_bytes).max().unwrap_or(0);
+        let growth = |of: fn(&Usage) -> u64| {
+            after.iter().map(of).sum::<u64>().saturating_sub(before.iter().map(of).sum())
+        };
         Self {
+            disk_read_bytes: growth(|node| node.disk_read_bytes),
+            disk_written_bytes: growth(|node| node.disk_written_bytes),
             replica_cpu_s: cpu_s(after) - cpu_s(before),
             node_peak_rss_mib: peak_rss_bytes as f64 / f64::from(1 << 20),
             ..Self::default()

@@ -3,10 +3,10 @@
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart::{Chart, Series, colour};
-use super::{Report, Wait};
+use super::{Report, Setting, Wait};
 
 pub(super) fn page(report: &Report) -> Markup {
-    let Report { world, seconds, measured, .. } = report;
+    let Report { world: Setting { trace: world, .. }, seconds, measured, .. } = report;
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -17,7 +17,7 @@ pub(super) fn page(report: &Report) -> Markup {
             main {
                 h1 { "Gatehouse on-sale" }
                 p.note {
-                    (world.subnets) " × " (world.nodes) " nodes at a " (world.rtt_ms) " ms round trip · "
+                    (world.subnets) " × " (world.nodes) " nodes at " (report.world) " · "
                     (grouped(world.users.into())) " users · "
                     (grouped(u64::from(world.sections) + u64::from(world.wallets))) " cells · "
                     (seconds) " s on " (measured.cores) " cores"
@@ -26,6 +26,7 @@ pub(super) fn page(report: &Report) -> Markup {
                 (problems(report))
                 h2 { "Waits" }
                 (ops(report))
+                (sites(report))
                 h2 { "Waits over time" }
                 p.note { "Milliseconds, by the second in which events were due: p99, and the median in a thin line." }
                 (waits_chart(report))
@@ -103,6 +104,27 @@ fn ops(report: &Report) -> Markup {
     }
 }
 
+fn sites(report: &Report) -> Markup {
+    html! {
+        @if !report.sites.is_empty() {
+            h2 { "Waits by site" }
+            p.note { "The p99 of each site's users in their worst 10 s. Each must meet the target." }
+            table {
+                tr { th { "site" } @for kind in report.ops.keys() { th { (kind.name()) } } }
+                @for site in &report.sites {
+                    tr {
+                        td { (site.site) }
+                        @for (kind, waits) in &site.ops {
+                            @let met = waits.meets(report.target_ms(*kind));
+                            td.good[met].bad[!met] { (waits.worst_window_p99_ms) " ms" }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
 fn waits_chart(report: &Report) -> Markup {
     let points = |waits: &[Option<Wait>]| {
         let point = |(second, wait): (usize, &Option<Wait>)| {
@@ -119,7 +141,7 @@ fn waits_chart(report: &Report) -> Markup {
 }
 
 fn heights_chart(report: &Report) -> Markup {
-    let series = (0..report.world.subnets).map(|subnet| {
+    let series = (0..report.world.trace.subnets).map(|subnet| {
         let spans = report.heights.range((subnet, 0)..=(subnet, report.seconds));
         let (shadow, points) = spans
             .map(|(&(_, second), &(low, high))| ((second as f64, low as f64), (second as f64, high as f64)))
@@ -149,13 +171,15 @@ fn cost(report: &Report) -> Markup {
         ("One signature of a batch", format!("{:.1} µs", measured.batched_check_us)),
         ("Build", measured.build.clone()),
         ("Most memory used by a node", format!("{:.0} MiB", measured.node_peak_rss_mib)),
+        ("Cache and disk", report.memory_and_disks()),
         ("Driver's CPU", cpu(measured.driver_cpu_s)),
         ("Driver's lateness", format!("p99 {} ms, at most {} ms", late.p99_ms, late.max_ms)),
         ("Laying out the world", format!("{:.1} s", measured.layout_s)),
         ("Bots' events", bots),
         ("Forged calls", grouped(report.forged_calls)),
     ];
-    html! { table { @for (name, value) in rows { tr { td { (name) } td { (value) } } } } }
+    let links = measured.links.as_ref().map(|links| ("Links", links.describe(report.seconds as f64)));
+    html! { table { @for (name, value) in rows.into_iter().chain(links) { tr { td { (name) } td { (value) } } } } }
 }
 
 fn faults(report: &Report) -> Markup {

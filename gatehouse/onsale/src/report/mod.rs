@@ -4,6 +4,7 @@ mod chart;
 mod html;
 pub mod plot;
 mod tally;
+mod target;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -13,22 +14,29 @@ use std::{fmt, fs};
 use anyhow::Result;
 use serde::Serialize;
 use tally::{OpTally, Tally};
+use target::WIPED_LINK_PERCENT_MIN;
+pub use target::{Line, Target, first_row_ms};
 use tess_cluster::Fault;
 pub use waits::{Spread, Wait, Waits};
 
-use crate::record::{self, Applied, Entry, Measured, Record, Run};
+use crate::Conditions;
+use crate::record::{self, Applied, Download, Entry, Measured, Record, Run};
 use crate::trace::{Kind, World};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    pub world: World,
+    pub world: Setting,
     pub seconds: u64,
     pub ops: BTreeMap<Kind, OpReport>,
+    /// The waits of each site's users, in the order of the sites.
+    pub sites: Vec<SiteReport>,
     pub answered_calls_per_s: f64,
     pub answered_reads_per_s: f64,
     pub fresh_reads_percent: f64,
     #[serde(flatten)]
     pub measured: Measured,
+    /// The peak memory of a node beyond its cache's budget. `None` if it stayed within that, so that the cache never filled.
+    pub node_rest_mib: Option<f64>,
     /// Replica CPU for each answered call and replica. `None` without calls, or without a measure of the nodes.
     pub yardsticks_per_call: Option<f64>,
     pub answered_calls_per_s_per_core: f64,
@@ -46,6 +54,15 @@ pub struct Report {
     pub heights: BTreeMap<(u16, u64), (u64, u64)>,
 }
 
+/// The trace's world, and the conditions under which it was played.
+#[derive(Clone, Debug, Serialize)]
+pub struct Setting {
+    #[serde(flatten)]
+    pub trace: World,
+    #[serde(flatten)]
+    pub conditions: Conditions,
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct OpReport {
     pub count: u64,
@@ -60,15 +77,10 @@ pub struct OpReport {
     pub p99_ms_each_second: Vec<Option<Wait>>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Target {
-    /// Whether the run had faults or bots, and so is held to the second row.
-    pub second_row_applies: bool,
-    pub first_row_met: bool,
-    pub second_row_met: bool,
-    pub freshness_allowance_ms: u32,
-    pub freshness_met: bool,
-    pub catch_up_met: bool,
+#[derive(Clone, Debug, Serialize)]
+pub struct SiteReport {
+    pub site: String,
+    pub ops: BTreeMap<Kind, Spread>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -80,6 +92,8 @@ pub struct CatchUp {
     pub after: Fault,
     /// `None` if it had not served a current read when it was struck again, or the run ended.
     pub seconds: Option<f64>,
+    /// How much of a limited link it used meanwhile. A wiped node is held to this, and not to a time.
+    pub link_percent: Option<f64>,
     pub late: bool,
 }
 
@@ -87,16 +101,6 @@ pub struct CatchUp {
 pub struct Violation {
     pub promise: String,
     pub evidence: String,
-}
-
-/// The first row of the target. The second allows twice as long.
-pub fn first_row_ms(kind: Kind) -> u64 {
-    match kind {
-        Kind::Look | Kind::Tickets => 250,
-        Kind::Hold | Kind::Release | Kind::Topup => 500,
-        Kind::Buy => 1_000,
-        Kind::Give => 2_000,
-    }
 }
 
 impl Report {
@@ -121,12 +125,25 @@ impl Report {
         let fresh_reads_percent = 100.0 - 100.0 * stale_reads / reads.max(1.0);
         let mut catch_ups: Vec<_> = tally.catch_ups.iter().map(|entry| CatchUp::of(entry, &run)).collect();
         catch_ups.sort_by_key(|catch_up| (catch_up.at_us, catch_up.subnet, catch_up.node));
-        let meets = |factor| ops.iter().all(|(kind, op)| op.meets(factor * first_row_ms(*kind)));
+        let names = run.conditions.sites.iter().flat_map(|sites| &sites.names);
+        let site_report = |(index, site): (usize, &String)| {
+            let spreads = slot(&mut tally.sites, index).iter().map(Waits::spread);
+            SiteReport { site: site.clone(), ops: Kind::ALL.into_iter().zip(spreads).collect() }
+        };
+        let (sites, line): (Vec<_>, _) =
+            (names.enumerate().map(site_report).collect(), Line::of(&run.conditions));
+        let [first_row_met, second_row_met] = [1, 2].map(|factor| {
+            let mut judged =
+                ops.iter().map(|(kind, op)| (kind, &op.waits)).chain(sites.iter().flat_map(|site| &site.ops));
+            judged.all(|(kind, waits)| waits.meets(factor * line.first_row_ms(*kind)))
+        });
 
-        let Run { world, measured, faults, .. } = run;
+        let Run { world, conditions, measured, faults, .. } = run;
         let replica_us_per_call = measured.replica_cpu_s * 1e6 / calls / f64::from(world.nodes);
         Ok(Self {
-            world,
+            world: Setting { trace: world, conditions },
+            node_rest_mib: Some(measured.node_peak_rss_mib - measured.cache_budget_mib as f64)
+                .filter(|rest| *rest > 0.0),
             seconds,
             answered_calls_per_s: calls / seconds as f64,
             answered_reads_per_s: total(true, OpReport::answered) / seconds as f64,
@@ -137,14 +154,16 @@ impl Report {
             measured,
             driver_lateness: tally.lateness.spread(),
             target: Target {
+                line,
                 second_row_applies: has_faults || tally.bot_events > 0,
-                first_row_met: meets(1),
-                second_row_met: meets(2),
+                first_row_met,
+                second_row_met,
                 freshness_allowance_ms,
                 freshness_met: fresh_reads_percent >= 99.0,
                 catch_up_met: catch_ups.iter().all(|catch_up| !catch_up.late),
             },
             ops,
+            sites,
             bot_events: tally.bot_events,
             bot_calls_run: tally.bot_calls_run,
             forged_calls: tally.forged_calls,
@@ -166,7 +185,19 @@ impl Report {
 
     /// The p99 that this run is held to.
     pub fn target_ms(&self, kind: Kind) -> u64 {
-        first_row_ms(kind) * if self.target.second_row_applies { 2 } else { 1 }
+        self.target.line.first_row_ms(kind) * if self.target.second_row_applies { 2 } else { 1 }
+    }
+
+    fn memory_and_disks(&self) -> String {
+        let Measured { cache_budget_mib, disk_read_bytes, disk_written_bytes, .. } = self.measured;
+        let node_seconds =
+            self.seconds * u64::from(self.world.trace.subnets) * u64::from(self.world.trace.nodes);
+        let [read, written] =
+            [disk_read_bytes, disk_written_bytes].map(|bytes| bytes as f64 / 1e6 / node_seconds as f64);
+        format!(
+            "a node had {cache_budget_mib} MiB for its cache and used {:.0} MiB beyond that; it read {read:.1} MB/s from disk and wrote {written:.1}",
+            self.node_rest_mib.unwrap_or(0.0)
+        )
     }
 
     fn yardsticks(&self) -> String {
@@ -199,7 +230,7 @@ impl OpReport {
     }
 
     pub fn meets(&self, target_ms: u64) -> bool {
-        self.waits.worst_window_p99_ms <= Wait::from_us(target_ms * 1_000)
+        self.waits.meets(target_ms)
     }
 }
 
@@ -211,24 +242,46 @@ impl CatchUp {
     fn of(entry: &record::CatchUp, run: &Run) -> Self {
         let Applied { scheduled, began_us, .. } = &run.faults[entry.fault as usize];
         let since = |us: u64| us.saturating_sub(*began_us) as f64 / 1e6;
+        let took_s = since(entry.served_us.unwrap_or(entry.until_us));
+        let download =
+            run.measured.downloads.iter().find(|it| (it.fault, it.node) == (entry.fault, entry.node));
+        let percent = |(download, mbit): (&Download, u32)| {
+            100.0 * download.bytes as f64 * 8e-6 / took_s / f64::from(mbit)
+        };
+        let link_percent = download.zip(run.conditions.link_mbit).map(percent);
+        let late = match link_percent.filter(|_| scheduled.fault == Fault::Wipe) {
+            // A busy link does not excuse a node that never arrives.
+            Some(percent) => {
+                percent < WIPED_LINK_PERCENT_MIN
+                    || (entry.served_us.is_none() && entry.until_us >= run.end_us)
+            }
+            None => took_s > Self::allowed_s(scheduled.fault),
+        };
         Self {
             subnet: entry.subnet,
             node: entry.node,
             at_us: scheduled.at_us,
             after: scheduled.fault,
             seconds: entry.served_us.map(since),
-            late: since(entry.served_us.unwrap_or(entry.until_us)) > Self::allowed_s(scheduled.fault),
+            link_percent,
+            late,
         }
     }
 }
 
-impl Target {
-    pub fn waits_met(&self) -> bool {
-        if self.second_row_applies { self.second_row_met } else { self.first_row_met }
-    }
-
-    fn row(&self) -> &'static str {
-        if self.second_row_applies { "second" } else { "first" }
+/// The distances, and any condition that the launch does not have.
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Conditions { sites, link_mbit, live, cold, .. } = &self.conditions;
+        match sites {
+            Some(sites) => write!(f, "the sites of {}", sites.name)?,
+            None => write!(f, "rtt {} ms", self.trace.rtt_ms)?,
+        }
+        link_mbit.iter().try_for_each(|mbit| write!(f, ", {mbit} Mbit/s"))?;
+        [(live, "live"), (cold, "cold")]
+            .iter()
+            .filter(|(is_on, _)| **is_on)
+            .try_for_each(|(_, name)| write!(f, ", {name}"))
     }
 }
 
@@ -244,11 +297,22 @@ impl fmt::Display for Report {
             write!(f, "{:7} {count:10} {succeeded:10} {refused:10} {unanswered:10}", kind.name())?;
             writeln!(f, " {p50_ms:>6} {p99_ms:>6} {worst:>6} {max_ms:>6} {:6}", self.target_ms(*kind))?;
         }
+        for SiteReport { site, ops } in &self.sites {
+            write!(f, "{site:14} worst:")?;
+            ops.iter().try_for_each(|(kind, waits)| {
+                write!(f, " {} {:>5}", kind.name(), waits.worst_window_p99_ms)
+            })?;
+            writeln!(f)?;
+        }
         let Measured { replica_cpu_s, driver_cpu_s, node_peak_rss_mib, crashes, .. } = &self.measured;
         let [replica_cores, driver_cores] = [replica_cpu_s, driver_cpu_s].map(|s| s / self.seconds as f64);
         write!(f, "replicas used {replica_cores:.1} cores and at most {node_peak_rss_mib:.0} MiB each; ")?;
         let late = self.driver_lateness.worst_window_p99_ms;
         writeln!(f, "the driver used {driver_cores:.1} cores and ran {late} ms late (worst p99)")?;
+        writeln!(f, "{}", self.memory_and_disks())?;
+        if let Some(links) = &self.measured.links {
+            writeln!(f, "links: {}", links.describe(self.seconds as f64))?;
+        }
         let Measured { build, yardstick_us, batched_check_us, .. } = &self.measured;
         writeln!(
             f,
@@ -284,7 +348,7 @@ impl fmt::Display for Report {
             .iter()
             .try_for_each(|(kind, op)| write!(f, " {} {}", kind.name(), op.waits.worst_window_p99_ms))?;
         let verdict = if self.target.waits_met() { "met" } else { "missed" };
-        write!(f, "; {} row {verdict} at rtt {} ms", self.target.row(), self.world.rtt_ms)?;
+        write!(f, "; {} row {verdict} at {}", self.target.row(), self.world)?;
         write!(f, "; {:.0} calls/s; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
         write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
         write!(f, "; {} crashes", crashes.len())?;

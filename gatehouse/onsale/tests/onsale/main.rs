@@ -1,8 +1,11 @@
 mod apart;
 mod backlogs;
 mod buyers;
+mod conditions;
+mod links;
 mod reports;
 mod sales;
+mod sites;
 mod standard;
 mod traces;
 

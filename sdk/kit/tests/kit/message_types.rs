@@ -134,6 +134,21 @@ fn cells_whose_enums_differ_at_the_end_exchange_exactly_the_variants_that_both_h
 }
 
 /// If it ran, the callee would commit a deal that the caller could only take for failed.
+/// Bug 261.
+#[test]
+fn untyped_calls_outlive_the_rollback_of_a_new_variant_but_not_the_reuse_of_its_number() {
+    let [first, gold, banned] =
+        ["", "Gold", "Banned"].map(|last| release(&DEALER.replace("Paid", &format!("Paid, {last}"))));
+    let (mut net, cell) = start(&first);
+    let series =
+        [(&gold, true), (&first, true), (&first, true), (&banned, false), (&gold, true), (&first, true)];
+    for (step, (module, runs)) in series.into_iter().enumerate() {
+        net.upgrade(cell, module, &()).unwrap();
+        let expected = if runs { Ok(1u8) } else { Err(No::Failed(Failure::needs_types())) };
+        assert_eq!(try_call(&mut net, cell, "swap", (0u8, 1u8)), expected, "step {step}");
+    }
+}
+
 #[test]
 fn a_call_does_not_run_if_its_sender_awaits_another_type_of_reply() {
     let (mut net, cell) = start_pair(&release(&DEALER.replace("-> Tier", "-> u8")), &trader(DEALER));
@@ -187,4 +202,33 @@ fn a_timer_keeps_its_handler_and_types_until_the_last_that_was_set_has_run() {
     net.advance(Duration::from_secs(20));
     assert_eq!(net.get(cell, &Value::new("sum")), Some(490u64));
     net.upgrade(cell, &signed, &()).unwrap();
+}
+
+/// The cell's neighbour takes all of the tenant's room towards the far subnet, so the cell itself has no call in flight.
+#[test]
+fn a_timer_and_a_handler_for_randomness_keep_their_types_while_they_wait_for_room() {
+    let old = r#"#[stored] const SUM: Value<u64> = Value::new("sum");
+        fn send(to: CellId) -> Result<(), Busy> { Call::<()>::new(to, "absent", &()).send() }
+        fn pay(to: CellId, sum: u64) { send(to).unwrap(); SUM.set(&(SUM.get().unwrap_or(0) + sum)) }
+        #[call] fn flood(to: CellId) { while send(to).is_ok() {} }
+        #[call] fn go(to: CellId) { due::at(0, &to, &400); tess_cell::random().send_then(drew::with(&to, &90)).unwrap() }
+        #[timer] fn due(to: CellId, sum: u16) { pay(to, sum as u64) }
+        #[answer] fn drew(to: CellId, sum: u32, _bytes: Answer<[u8; 32]>) { pay(to, sum as u64) }"#;
+    let first = release(old);
+    let (mut net, cell) = start(&first);
+    let neighbour = net.create(&first, &());
+    net.set_quotas(1, Quotas { calls_in_flight: 8, ..Quotas::default() });
+    net.cut_off(FAR.subnet);
+    call(&mut net, neighbour, "flood", FAR);
+    call(&mut net, cell, "go", FAR);
+    net.advance(Duration::from_secs(5));
+    assert_eq!(net.logs(cell).iter().filter(|line| line.contains("waits for room")).count(), 2);
+
+    assert_refused(&mut net, cell, &release(&old.replace("u16", "i16")), "the timer `due` was");
+    assert_refused(&mut net, cell, &release(&old.replace("u32", "i32")), "the argument list of `drew` was");
+    net.upgrade(cell, &release(&format!("{old} #[call] fn more() {{}}")), &()).unwrap();
+
+    net.heal(FAR.subnet);
+    net.advance(Duration::from_secs(5));
+    assert_eq!(net.get(cell, &Value::new("sum")), Some(490u64));
 }

@@ -82,6 +82,24 @@ fn items_methods_and_timers_come_and_go_freely_while_nothing_uses_them() {
     assert_eq!(ask(&mut net, cell, "balance"), 490);
 }
 
+/// Bug 144.
+#[test]
+fn an_item_gets_its_name_back_with_another_type_only_once_its_bytes_are_gone() {
+    let (mut net, cell) = start(&release(&bank(FIELDS)));
+    call(&mut net, cell, "set", (490u64, 0u64));
+    let removal = r#"#[upgrade] fn remove() { store::delete(b"account") }"#;
+    let revived = release(&(bank(SWAPPED) + removal));
+
+    assert_refused(&mut net, cell, &release("#[upgrade] fn remove() {}"), "the value `account` is gone");
+    assert_refused(&mut net, cell, &revived, "the value `account` was");
+    let moved = with_library(&bank(SWAPPED), "#[call] fn balance() -> u64 { library::balance() }");
+    assert_refused(&mut net, cell, &moved, "the value `account` was");
+
+    net.upgrade(cell, &release(removal), &()).unwrap();
+    net.upgrade(cell, &revived, &()).unwrap();
+    assert_eq!(net.get(cell, &Value::<(u64, u64)>::new("account")), None);
+}
+
 #[test]
 fn a_new_item_does_not_take_over_bytes_of_no_known_type_unless_it_converts_them() {
     let (mut net, cell) = start(&release(r#"#[init] fn fill() { store::put(b"count", &[7]) }"#));
@@ -124,8 +142,9 @@ fn a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are() {
     let doubling = bank(FIELDS)
         + "#[convert(A)] pub fn double(old: Account) -> Account { Account { balance: 2 * old.balance, ..old } }";
     assert_refused(&mut net, cell, &with_library(&doubling, user), "a library has the conversion `double`");
+    let same_as = advised_same_as(&mut net, cell, &with_library(&doubling, user));
     let user = format!(
-        "{user} use library::Account; #[convert(library::A)] fn double(old: Account) -> Account {{ library::double(old) }}"
+        "{user} use library::Account; #[convert(library::A, {same_as})] fn double(old: Account) -> Account {{ library::double(old) }}"
     );
     net.upgrade(cell, &with_library(&doubling, &user), &()).unwrap();
     assert_eq!(net.get(cell, &Value::new("account")), Some((980u64, 0u64)));

@@ -9,7 +9,7 @@ use tess_client::{Error, Receipt};
 use tess_consensus::{Ballot, Message, Step};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
-use tess_protocol::{BlockHash, CellId, Height, NodeIndex, NodeSet, decode, encode};
+use tess_protocol::{BlockHash, CellId, Epoch, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, Rigging};
 use tess_sim::{Lane, Lie, Setup, Sim, Ticket, Weather};
 
@@ -27,7 +27,7 @@ fn finalizes_in_time(sim: &mut Sim, node: usize) {
 }
 
 fn tell_everyone(sim: &mut Sim, liar: usize, nodes: usize, ballot: Ballot) {
-    let vote = PeerMessage::Consensus(Message::Vote(ballot.sign(&sim.take_over(liar))));
+    let vote = PeerMessage::Consensus(Epoch::FIRST, Message::Vote(ballot.sign(&sim.take_over(liar))));
     (0..nodes).for_each(|node| sim.inject(liar, node, &vote));
 }
 
@@ -268,11 +268,11 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
     let votes = Rc::new(Cell::new(0));
     let counted = votes.clone();
     sim.meddle(move |sending| {
-        if matches!(sending.message, PeerMessage::Consensus(Message::Vote(vote)) if vote.ballot.height == round) {
+        if matches!(sending.message, PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.height == round) {
             counted.update(|votes| votes + 1);
         }
         // It would repeat them to a peer that asked for its round.
-        if matches!(sending.message, PeerMessage::Consensus(Message::Ask(_))) && sending.from != 0 {
+        if matches!(sending.message, PeerMessage::Consensus(_, Message::Ask(_))) && sending.from != 0 {
             sending.to = sending.to.without(NodeIndex(0));
         }
     });
@@ -287,21 +287,25 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
 }
 
 /// Seeds 807036, 1007863 and 900571. The round could once end only with one of those blocks, so it lasted as long as the step.
+/// Makers follow a step only once their peers have borne it out, so it comes at each point of an idle round.
 #[test]
 fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back() {
-    let mut sim = subnet_of(4);
-    let cell = sim.install_probe(0, 1);
-    sim.skew(0..4, 600 * SECOND);
-    sim.slow(0..4, Lane::Log, 3 * SECOND);
-    sim.run_for(2 * SECOND + SECOND / 2);
+    for tenths in 0..20 {
+        let mut sim = subnet_of(4);
+        let cell = sim.install_probe(0, 1);
+        sim.run_for(tenths * SECOND / 10);
+        sim.skew(0..4, 600 * SECOND);
+        sim.slow(0..4, Lane::Log, 3 * SECOND);
+        sim.run_for(2 * SECOND + SECOND / 2);
 
-    sim.unskew(0..4);
-    sim.heal(0..4);
-    sim.run_for(3 * SECOND);
+        sim.unskew(0..4);
+        sim.heal(0..4);
+        sim.run_for(3 * SECOND);
 
-    finalizes_in_time(&mut sim, 0);
+        finalizes_in_time(&mut sim, 0);
+        assert_eq!(add(&mut sim, cell, 1), 1);
+    }
     assert!(tess_sim::take_probe_counts().contains_key("consensus: a skip block ends a round"));
-    assert_eq!(add(&mut sim, cell, 1), 1);
 }
 
 /// Seed 4107780. Each node took its own clock for the odd one out, and the next block was dated a minute ahead.
@@ -430,7 +434,7 @@ fn a_lost_request_for_a_piece_is_repeated_within_a_second_however_long_round_tri
             sending.to = if heard.borrow().len() == 1 { NodeSet::EMPTY } else { sending.to };
         }
         // These would give the node new round trips.
-        PeerMessage::Consensus(Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
+        PeerMessage::Consensus(_, Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
         _ => {}
     });
 
@@ -456,11 +460,11 @@ fn a_lost_question_is_repeated_soon_after_round_trips_have_shortened() {
         // A snapshot would bring the node back by another way.
         PeerMessage::FetchSnapshots => sending.to = NodeSet::EMPTY,
         _ if lost.get() => {}
-        PeerMessage::Consensus(Message::Ask(ask)) if ask.wants_chain => {
+        PeerMessage::Consensus(_, Message::Ask(ask)) if ask.wants_chain => {
             lost.set(true);
             sending.to = NodeSet::EMPTY;
         }
-        PeerMessage::Consensus(Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
+        PeerMessage::Consensus(_, Message::Heartbeat(_)) => sending.to = NodeSet::EMPTY,
         _ => {}
     });
     assert!(sim.run_until(30 * SECOND, |_| is_lost.get()));
@@ -478,7 +482,7 @@ fn rounds_that_only_lacked_votes_to_finalize_do_not_lengthen_the_wait_for_a_dead
         let lost_through = Rc::new(Cell::new(Height(u64::MAX)));
         let through = lost_through.clone();
         sim.meddle(move |sending| {
-            if let PeerMessage::Consensus(Message::Vote(vote)) = sending.message
+            if let PeerMessage::Consensus(_, Message::Vote(vote)) = sending.message
                 && vote.ballot.step == Step::Finalize
                 && vote.ballot.height <= through.get()
             {
@@ -571,7 +575,7 @@ fn a_maker_whose_messages_are_late_dates_its_blocks_ahead_by_no_more_than_half_o
     let dates = Rc::new(RefCell::new(Vec::new()));
     let noted = dates.clone();
     sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(Message::Proposal(made)) = &sending.message {
+        if let PeerMessage::Consensus(_, Message::Proposal(made)) = &sending.message {
             noted.borrow_mut().extend((made.block.maker == NodeIndex(0)).then_some(made.block.time));
         }
     });

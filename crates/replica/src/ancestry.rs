@@ -1,0 +1,117 @@
+//! Rule `catch-up.same-chain`. A replica takes nothing from a state that its own final blocks do not lead to.
+//!
+//! There are such states only beyond the fault assumption, as after a subnet was restored. This disk may then be the last copy of
+//! the other chain.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, Time, TimeGaps, decode};
+use tess_state::{State, Witness};
+
+use crate::PeerMessage;
+use crate::certifier::Certifier;
+use crate::ledger::Ledger;
+use crate::outbox::Outbox;
+
+/// Peers are asked for their offers several times within this.
+const FORKED_OFFER_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Decides which offers are of this replica's chain, and stops the replica once an honest peer is on another.
+#[derive(Default)]
+pub(crate) struct AncestryCheck {
+    /// The last state that was proven to be of this chain.
+    proven: Option<Header>,
+    /// For each peer, the last state that it has proven to be of another.
+    refuted: BTreeMap<NodeIndex, Header>,
+    /// For each peer whose last offers were of another chain, when they came, and one of them.
+    forked: BTreeMap<NodeIndex, (Time, Certificate)>,
+    /// The peers that may send a proof. Each may answer once.
+    asked: NodeSet,
+}
+
+impl AncestryCheck {
+    /// Whether pieces of this state may be taken, and consensus may go on from it.
+    pub(crate) fn allows(&self, header: &Header) -> bool {
+        self.proven == Some(*header)
+    }
+
+    /// Removes the peers that offer any state of another chain. A liar may have kept such a state, so it takes over
+    /// `faults` of them at one time, each with a genuine certificate, to stop this replica.
+    pub(crate) fn remove_forked(
+        &mut self,
+        now: Time,
+        offers: &mut BTreeMap<NodeIndex, (Time, Vec<Certificate>)>,
+        ledger: &Ledger,
+        certifier: &mut Certifier,
+        faults: usize,
+        out: &mut Outbox,
+    ) {
+        let Some(tip) = ledger.newest_block() else { return };
+        let contradicts = |Certificate { header, .. }: &Certificate| {
+            let own = ledger.block(header.height).unwrap_or(tip);
+            header.height.cmp(&own.height) != header.time.cmp(&own.time)
+                || self.refuted.values().any(|it| it == header)
+        };
+        offers.retain(|peer, (heard, offers)| {
+            let Some(offer) = offers.iter().copied().find(contradicts) else {
+                self.forked.remove(peer);
+                return true;
+            };
+            if self.forked.insert(*peer, (*heard, offer)).is_none() {
+                tracing::warn!(%peer, "a peer offers states of another chain than this node's; taking none of them");
+            }
+            false
+        });
+        self.forked.retain(|_, (heard, _)| now.since(*heard) < FORKED_OFFER_LIFETIME);
+        if self.forked.len() > faults {
+            self.forked.retain(|peer, (_, offer)| certifier.verify(now, NodeSet::only(*peer), offer));
+        }
+        if self.forked.len() > faults {
+            out.halt(format!(
+                "its peers {:?} are on another chain, which lacks this node's final block at height {}. The subnet has been restored \
+                 or founded again. This data folder is intact, and may be the last copy of saved calls. See \"Two chains\" in docs/operations.md",
+                NodeSet::from_iter(self.forked.keys().copied()),
+                tip.height
+            ));
+        }
+    }
+
+    /// Asks the sources of a state to prove its ancestry, unless that is known. [`Self::remove_forked`] has judged one that is
+    /// no higher than the ledger.
+    pub(crate) fn ask(&mut self, header: Header, sources: NodeSet, ledger: &Ledger, out: &mut Outbox) {
+        if ledger
+            .newest_block()
+            .is_none_or(|tip| tip.height == Height::GENESIS || tip.height >= header.height)
+        {
+            self.proven = Some(header);
+        } else if !self.allows(&header) {
+            self.asked = sources;
+            out.send(sources, PeerMessage::FetchTimeGaps(header.height));
+        }
+    }
+
+    /// Takes a source's answer about the state with this header.
+    pub(crate) fn receive(&mut self, from: NodeIndex, header: Header, witness: &[u8], ledger: &Ledger) {
+        if self.allows(&header) || !self.asked.contains(from) {
+            return;
+        }
+        self.asked = self.asked.without(from);
+        match (verify_time_gaps(&header, witness), ledger.newest_block()) {
+            (None, _) => {}
+            (Some(gaps), Some(tip)) if gaps.contains(tip.time) => _ = self.refuted.insert(from, header),
+            (Some(_), _) => self.proven = Some(header),
+        }
+    }
+}
+
+/// Returns `None` if the state of that height is no longer held.
+pub(crate) fn prove_time_gaps(state: &mut State, height: Height) -> Option<Vec<u8>> {
+    state.witness(height.0, &[KeyRange::only(keys::time_gaps()).bounds()], usize::MAX).ok()
+}
+
+fn verify_time_gaps(header: &Header, witness: &[u8]) -> Option<TimeGaps> {
+    let witness = Witness::parse(witness).ok().filter(|witness| witness.root() == header.root)?;
+    witness.get(&keys::time_gaps()).ok()?.map_or(Ok(TimeGaps::default()), decode).ok()
+}
