@@ -154,9 +154,9 @@ impl Traffic {
         let (nodes, mut levels, mut is_top_cold) =
             (self.router.warm.entry(cell.tenant).or_default(), 0, false);
         let added = nodes.add_to(cell.number, |warm| {
-            let mut insert = |name: NodeName| warm.insert(name.in_subtree(&key[..HANDLER_PREFIX_BYTES]));
-            is_top_cold = insert(CELL_TOP);
-            levels = self.state.visit_path(key, HANDLER_PREFIX_BYTES, insert);
+            let prefix = &key[..HANDLER_PREFIX_BYTES];
+            is_top_cold = warm.insert(CELL_TOP.in_subtree(prefix));
+            levels = self.state.visit_path(key, prefix.len(), |name| warm.insert(name.in_subtree(prefix)));
         });
         Fetch { cold_nodes: added + u64::from(is_top_cold) * (CELL_TOP_NODES - 1), levels }
     }

@@ -27,7 +27,7 @@ pub(crate) fn mib_parser() -> RangedI64ValueParser<u32> {
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
-    let (pool, (operator, _turn)) = (&session.pool, session.operator(globals)?);
+    let (pool, (operator, _turn)) = (&session.pool, session.operator(globals).await?);
     let run_on = async |subnet| {
         operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
         let manager = pool.manager(&operator, subnet, TenantId::OPERATOR);

@@ -20,7 +20,7 @@ async fn the_governors_state_the_memory_by_an_order() {
     let site = Site::new(Options { subnets: 1, nodes: 1, ..options() }).await;
 
     site.expect("govern propose memory 1024", 0, "kept 1024 MiB");
-    site.expect("govern sign order.json --yes", 0, "");
+    site.expect("govern sign order.json", 0, "");
     site.expect("govern submit order.json", 0, "");
 
     assert_eq!(site.json("memory")["memory_mib"], 1024);
