@@ -17,6 +17,7 @@ struct Folder {
     files: BTreeMap<String, Arc<Mutex<Contents>>>,
     power_cuts: u64,
     reads: u64,
+    syncs: u64,
     reads_fail: bool,
     /// How many more changes and syncs succeed; `None` on a healthy disk.
     operations_left: Option<u64>,
@@ -62,6 +63,11 @@ impl MemoryDisk {
 
     pub fn reads(&self) -> u64 {
         lock(&self.0).reads
+    }
+
+    /// How many times one of its files has been synced.
+    pub fn syncs(&self) -> u64 {
+        lock(&self.0).syncs
     }
 
     /// An independent, healthy disk with the same contents, unsynced changes included.
@@ -209,6 +215,7 @@ impl File for MemoryFile {
         let mut folder = self.folder()?;
         let Contents { synced, unsynced, .. } = &mut *lock(&self.contents);
         let changes = std::mem::take(unsynced);
+        folder.syncs += 1;
         folder.spend_operation()?;
         changes.iter().for_each(|change| change.apply(synced));
         Ok(())

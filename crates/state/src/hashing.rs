@@ -8,6 +8,7 @@ use blake3::platform::{Platform, words_from_le_bytes_32};
 use tess_crypto::Hash;
 
 use crate::leaf::{BUCKET_BYTES_MAX, HEADER_BYTES};
+use crate::meter::TrieWork;
 use crate::position::Position;
 use crate::wire::tag;
 
@@ -26,6 +27,7 @@ fn key(tag: u8, position: u16) -> [u8; 32] {
 }
 
 fn keyed(tag: u8, position: u16, input: &[u8]) -> Hash {
+    TrieWork::NodeHashed.count(1);
     Hash(blake3::keyed_hash(&key(tag, position), input).into())
 }
 
@@ -54,6 +56,7 @@ pub(crate) fn padded_bucket(bytes: &[u8]) -> Hash {
 }
 
 pub(crate) fn blob(blob_key: &[u8], value_hash: &Hash) -> Hash {
+    TrieWork::NodeHashed.count(1);
     let mut hasher = blake3::Hasher::new_keyed(&key(tag::BLOB, 0));
     Hash(hasher.update(&value_hash.0).update(blob_key).finalize().into())
 }
@@ -94,6 +97,7 @@ fn keyed_many<'a, const N: usize>(
 
     let inputs: ArrayVec<&[u8; N], BATCH> =
         inputs.map(|input| input.try_into().expect("inputs have one length")).collect();
+    TrieWork::NodeHashed.count(inputs.len());
     let (key, out) = (words_from_le_bytes_32(key), hashes[..inputs.len()].as_flattened_mut());
     let (first, last) = (CHUNK_START, CHUNK_END | ROOT);
     Platform::detect().hash_many(&inputs, &key, 0, IncrementCounter::No, KEYED_HASH, first, last, out);

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tess_crypto::meter::{self, Operation};
 
+use crate::Counts;
+
 /// Waking a thread, and polling the replica or starting on a worker's jobs.
 pub(crate) const TURN: Duration = Duration::from_micros(10);
 /// One read from a socket or write to it, with TLS.
@@ -25,8 +27,10 @@ pub(crate) fn of_gas(gas: u64) -> Duration {
     Duration::from_nanos(gas * GAS_NS)
 }
 
-/// The signatures that this thread has made and checked since the last call.
-pub(crate) fn of_signatures() -> Duration {
+/// The signatures that this thread has made and checked since the last call. They are added to `counts`, and so is its
+/// work in tries, for which gas pays.
+pub(crate) fn of_signatures(counts: &mut Counts) -> Duration {
+    counts.add_trie_work();
     let micros = |operation| match operation {
         Operation::Ed25519Sign => 9,
         Operation::Ed25519Verify => 22,
@@ -36,5 +40,6 @@ pub(crate) fn of_signatures() -> Duration {
         Operation::BlsCombine => 171 + 799,
         Operation::BlsExtrapolate => 171,
     };
-    Duration::from_micros(meter::take().map(|(operation, times)| micros(operation) * times).sum())
+    let done = meter::take().inspect(|&(operation, times)| counts.add_signatures(operation, times));
+    Duration::from_micros(done.map(|(operation, times)| micros(operation) * times).sum())
 }

@@ -10,6 +10,7 @@ mod audit;
 mod bandwidth;
 mod contest;
 mod costs;
+mod counts;
 mod dead_branch;
 mod evolution;
 mod faults;
@@ -33,6 +34,7 @@ mod world;
 
 pub use adversary::{Unscripted, search_unscripted};
 pub use contest::{Contest, Waits};
+pub use counts::{Count, Counts};
 pub use evolution::{Evolution, Score};
 pub use meddling::Sending;
 pub use ordeal::search_ordeals;

@@ -17,7 +17,7 @@ use tess_replica::{ConnectionId, Core, CpuTime, Done, Effect, Input, Lane, POLL_
 use crate::adversary::Adversary;
 use crate::node::Process;
 use crate::observer::Conduct;
-use crate::{Sim, costs};
+use crate::{Count, Counts, Sim, costs};
 
 /// A replica may ask to be polled again at once, but not this often in a row with nothing coming in.
 const SPINS_MAX: u32 = 3;
@@ -138,7 +138,7 @@ impl Sim {
         let mut can_wait =
             !std::mem::take(&mut inbox.is_alarm_due) && inbox.requests.is_empty() && inbox.done.is_empty();
         // The client and the other nodes share this thread, and so its count of signatures.
-        costs::of_signatures();
+        costs::of_signatures(&mut Counts::default());
 
         let mut cost = costs::TURN;
         let mut heard = NodeSet::only(me.index);
@@ -193,7 +193,8 @@ impl Sim {
         let hears_others = std::mem::replace(&mut process.speakers, speakers) != speakers;
         let has_new_claim = std::mem::take(&mut process.has_new_claim);
         let effects = process.core.poll(now);
-        cost += cost_of_sending(&effects) + costs::of_signatures();
+        cost += cost_of_sending(&effects) + costs::of_signatures(&mut self.counts);
+        count_poll(&effects, &mut self.counts);
         process.is_busy = true;
         let ends = if pays { self.now + cost } else { self.now };
         self.schedule_for(number, ends, Happening::TurnEnded(self.nodes[number].conduct(), effects));
@@ -237,15 +238,16 @@ impl Sim {
         let pays = node.pays();
         let Some(Process { lanes, logged, .. }) = &mut node.process else { return };
         let Some(queue) = lanes.get_mut(&lane) else { return };
-        costs::of_signatures();
+        costs::of_signatures(&mut Counts::default());
         logged.appending(&queue.jobs);
         let done = queue.worker.run(take(&mut queue.jobs));
         // The log reports only after a sync.
         if lane == Lane::Log && !done.is_empty() {
             logged.synced();
         }
-        let cost =
-            costs::TURN + costs::of_signatures() + costs::of_gas(done.iter().map(Done::gas_used).sum());
+        let cost = costs::TURN
+            + costs::of_signatures(&mut self.counts)
+            + costs::of_gas(done.iter().map(Done::gas_used).sum());
         let ends = if pays { self.now + cost } else { self.now };
         self.executed.extend(done.iter().filter_map(Done::header).map(|header| (number, header)));
         self.schedule_for(number, ends, Happening::WorkEnded(lane, done));
@@ -265,4 +267,17 @@ fn cost_of_sending(effects: &[Effect]) -> Duration {
         writes = writes.max(recipients);
     }
     cost + costs::SYSTEM_CALL * writes
+}
+
+fn count_poll(effects: &[Effect], counts: &mut Counts) {
+    let mut recipients = BTreeSet::new();
+    for effect in effects {
+        if let Effect::Send { subnet, to, message } = effect {
+            counts[Count::Messages] += to.len() as u64;
+            counts[Count::Bytes] += (to.len() * borsh::object_length(message).unwrap_or(0)) as u64;
+            recipients.extend(to.iter().map(|index| (*subnet, index)));
+        }
+    }
+    counts[Count::Writes] += recipients.len() as u64;
+    counts[Count::Polls] += 1;
 }

@@ -22,7 +22,7 @@ use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
 use crate::observer::{Conduct, Observer};
 use crate::threads::{Happening, Inbox};
-use crate::{Setup, Weather};
+use crate::{Counts, Setup, Weather};
 
 /// Some time in 2027.
 const EPOCH: Time = Time(1_800_000_000_000_000);
@@ -51,6 +51,7 @@ pub struct Sim {
     /// When the last message on each link arrives.
     links: BTreeMap<Link, Time>,
     bandwidth: Bandwidth,
+    pub(crate) counts: Counts,
 }
 
 /// From whom, to whom, and whether it is the lane for bulk. The client is `None`.
@@ -94,6 +95,7 @@ impl Sim {
             scheduled: 0,
             links: BTreeMap::new(),
             bandwidth: Bandwidth::default(),
+            counts: Counts::default(),
             network,
             setup,
         };

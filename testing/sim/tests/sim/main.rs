@@ -8,6 +8,7 @@ mod busy_returns;
 mod certificates;
 mod cold_states;
 mod controls;
+mod counts;
 mod deep_paths;
 mod durability;
 mod epochs;

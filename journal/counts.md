@@ -1,0 +1,32 @@
+# Counts: how CI sees a change that costs CPU
+
+**The problem.** Between 9ec18d6 and 34bf4dbb a call's CPU rose by half and a hold gained a trip, and CI passed throughout. Times cannot be
+asserted there, since machines differ by a factor of two and are shared.
+
+**The choice.** The simulator counts what the nodes do, and `counts::` in its tests holds each count to a bound. One seed gives the same
+counts on any machine. The counters of signatures and of the trie are thread-local, and exist only in builds with failpoints.
+
+- A trip takes exactly 15 ms, and workers and disks take no time beyond their charged CPU. So a wait divided by 15 ms is in trips, waits for
+  the next block included. Counting the longest causal chain of messages was the other way. It was not built, because it hides those waits.
+- One call alone would be lost among its rounds. So 1,000 calls a second run for two seconds, and the same number of empty rounds is taken off.
+  What is left includes the batches' own messages, which do not grow with the rate.
+- The probe cell stands in for Gatehouse, which the simulator may not know. A hold reads a row and writes it. A buy changes a row, forwards
+  such a hold to another subnet, and writes again on the answer.
+- A descent of the trie counts as a row read, so writes and proofs count too.
+
+**What they first showed,** for each of 13 nodes. The test has today's bounds.
+
+| | An empty round | A hold | A buy |
+|---|---|---|---|
+| trips: least, median, p99 | | 8.3, 10.3, 12.0 | 22.3, 26.9, 29.0 |
+| messages | 62.4 | 0.36 | 0.45 |
+| writes | 48.0 | 0.36 | 0.44 |
+| bytes | 9,573 | 258 | 881 |
+| polls | 13.4 | 0.10 | 0.13 |
+| syncs | 2 | 0 | 0 |
+| signatures made, checked | 4, 24 | 0.02, 0.48 | 0.025, 1.19 |
+| threshold operations | 2.25 | 0 | 0 |
+| trie nodes hashed | 1 | 5.5 | 10.1 |
+| rows read | 10 | 6.7 | 18.6 |
+
+A buy's least is 22 trips and not 20, because no buy is lucky with all three of its blocks.
