@@ -11,10 +11,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Deserializer, Serialize, de};
+use tess_protocol::manager::Memory;
 use tess_protocol::{Identity, Network, Time};
 use tess_replica::Timing;
 
-const MEMORY_BUDGET_MIB: usize = 512;
+const MEMORY_BUDGET_MIB: usize = Memory::MIB_DEFAULT as usize;
 const CLIENTS_MAX: NonZero<usize> = NonZero::new(4096).unwrap();
 /// The last Unix time of ten digits, in the year 2286.
 const STOP_AT_MAX: u64 = 9_999_999_999;

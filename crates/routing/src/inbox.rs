@@ -188,6 +188,7 @@ impl Traffic {
                 let cell = &mut self.cells[slot.0];
                 if !std::mem::replace(&mut cell.is_foreseen, true) {
                     self.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
+                    self.router.prefetch_warm(cell.id);
                     guess(foresight, cell.id, &cell.row.summary.module);
                 }
             }

@@ -33,7 +33,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     // Long enough for the memory to fill with rows, and for several checkpoints on each node.
     let standard = Standard { nodes: 4, ..drill.standard(1, drill.pick(120, 5)) };
     let (script, stage) =
-        drill.stage(standard.trace()?, |options| options.memory_budget_mib = drill.pick(None, Some(4)))?;
+        drill.stage(standard.trace()?, |options| options.memory_budget_mib = Some(drill.pick(512, 4)))?;
     let state_bytes = drill.pick(4_000_000_000, 20_000_000);
     let archive = Archive::lay_out(&stage, state_bytes, drill.progress)?;
 
