@@ -1,7 +1,8 @@
 //! A running node, through its admin port.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,16 +13,19 @@ use tess_state::{SnapshotRequest, SnapshotResponse};
 
 use crate::copy::Source;
 
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const OK: &[u8] = b"HTTP/1.0 200";
 
 pub(crate) struct Remote<'a> {
     address: &'a str,
+    /// Every piece comes from the address that answered first.
+    answered: OnceLock<SocketAddr>,
 }
 
 impl<'a> Remote<'a> {
     pub(crate) fn new(address: &'a str) -> Self {
-        Self { address }
+        Self { address, answered: OnceLock::new() }
     }
 
     fn ask(&self, question: &PeerMessage) -> Result<PeerMessage> {
@@ -38,7 +42,11 @@ impl<'a> Remote<'a> {
     }
 
     fn post(&self, body: &[u8]) -> Result<PeerMessage> {
-        let mut socket = TcpStream::connect(self.address)?;
+        let mut socket = match self.answered.get() {
+            Some(address) => TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?,
+            None => tess_net::connect_blocking(self.address, CONNECT_TIMEOUT)?,
+        };
+        _ = self.answered.set(socket.peer_addr()?);
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
         let head = format!("POST /snapshot HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
         socket.write_all(&[head.as_bytes(), body].concat())?;

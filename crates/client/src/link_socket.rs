@@ -77,9 +77,8 @@ impl Meter {
         *self.turn_used.lock() = Duration::ZERO;
     }
 
-    pub(crate) async fn connect(&self, host: &str, port: u16) -> io::Result<RationedSocket> {
-        let socket = TcpStream::connect((host.trim_matches(['[', ']']), port)).await?;
-        socket.set_nodelay(true)?;
+    pub(crate) async fn connect(&self, address: &str, limit: Duration) -> io::Result<RationedSocket> {
+        let socket = tess_net::connect(address, limit).await?;
         let options = SockRef::from(&socket);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(QUIET_MAX).with_interval(PROBE_INTERVAL))?;
         options.set_tcp_user_timeout(Some(SILENCE_MAX))?;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hyper::StatusCode;
+use tess_node::listen;
 use tess_server::{ADMIN_LIMITS, Limits, Reply, Server, reply, serve_admin};
-use tokio::net::{self, TcpListener, TcpSocket};
 use tokio::runtime::{self, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -22,8 +22,6 @@ use crate::pacer::Pacer;
 use crate::upstream::Upstream;
 use crate::{Config, Interceptor};
 
-/// The kernel lowers this to `net.core.somaxconn`. A sale's buyers arrive all at once.
-const BACKLOG: u32 = 4096;
 /// Files for the admin port and for the process itself.
 const SPARE_FILES: usize = 512;
 /// A buyer who is reading a seat map is not to lose its connection to a newcomer.
@@ -57,13 +55,15 @@ pub fn run(args: &Args) -> Result<()> {
 /// The same, with something between the gateway and its clients.
 pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()> {
     let config = Config::read(&args.config)?;
-    tess_node::start_logging(&config.log)?;
-    tess_node::exit_on_panic();
+    tess_node::with_log(&config.log, || run_logged(args, &config, interceptor))
+}
+
+fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Result<()> {
     let pacer = Arc::new(Pacer::new(Duration::from_millis(config.linger_ms.into())));
     let (mut builder, on_park) = (runtime::Builder::new_current_thread(), pacer.clone());
     let runtime =
         builder.enable_all().on_thread_park(move || on_park.on_idle()).build_local(LocalOptions::default())?;
-    runtime.block_on(operate(&config, args.supervised, pacer, Rc::new(interceptor)))
+    runtime.block_on(operate(config, args.supervised, pacer, Rc::new(interceptor)))
 }
 
 async fn operate(
@@ -94,11 +94,11 @@ async fn operate(
     let (upstream, events) = Upstream::new(network, &config.upstream)?;
     let gateway = Gateway::new(server.clone(), upstream, config.limits, interceptor.clone());
 
-    let listener = bind(&config.listen.api, "api").await?;
+    let listener = listen(&config.listen.api, "api").await?;
     if let Some(address) = &config.listen.admin {
         let gateway = gateway.clone();
         let answer = async move |request: hyper::Request<_>| admin_page(&gateway, request.uri().path());
-        task::spawn_local(serve_admin(bind(address, "admin").await?, ADMIN_LIMITS, answer));
+        task::spawn_local(serve_admin(listen(address, "admin").await?, ADMIN_LIMITS, answer));
     }
     let turns = gateway.clone();
     task::spawn_local(async move { turns.run(events, &pacer).await });
@@ -142,18 +142,4 @@ async fn follow_orders(interceptor: &dyn Interceptor) {
     while let Some(line) = lines.recv().await {
         interceptor.order(&line);
     }
-}
-
-/// `setting` is the name under `[listen]` that would choose another address.
-async fn bind(address: &str, setting: &str) -> Result<TcpListener> {
-    let listen = async {
-        let address = net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        // Accepted sockets inherit this.
-        socket.set_nodelay(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    listen.await.with_context(|| format!("cannot listen on {address}; change `{setting}` under [listen]"))
 }

@@ -109,7 +109,7 @@ fn measure(bytes: usize, mean_gap_ms: u64, rtt_us: u32) -> Result<()> {
     chatter.received.store(0, Relaxed);
     let before = cpu()?;
     thread::sleep(WATCHED);
-    let each = (cpu()? - before) / chatter.received.load(Relaxed).try_into()?;
+    let each = (cpu()? - before) / u32::try_from(chatter.received.load(Relaxed))?;
     let mut delays = chatter.delays.lock().unwrap().clone();
     delays.sort();
     let [p1, p50, p99] = [1, 50, 99].map(|percent| delays[delays.len() * percent / 100]);

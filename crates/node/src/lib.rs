@@ -14,6 +14,7 @@ mod folder;
 mod founding;
 mod link;
 mod listen;
+mod logging;
 mod orders;
 mod process;
 mod queue;
@@ -28,8 +29,7 @@ pub use link::{Greeter, Stream};
 // For the fuzzer.
 #[doc(hidden)]
 pub use link::{handshake::read_hello, pieces::Joiner};
+pub use listen::listen;
+pub use logging::{dropped_log_lines, exit_on_panic, with_log};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
-pub use process::{
-    Args, Build, Opened, PURGE_DELAY_MS, exit_on_panic, raise_open_files, run, run_build, serve,
-    start_logging, start_tls,
-};
+pub use process::{Args, Build, Opened, PURGE_DELAY_MS, raise_open_files, run, run_build, serve, start_tls};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpListener;
+use tess_net::Listener;
 
 use crate::http::{Reply, charged, http1};
 use crate::transport::TimeSliced;
@@ -25,7 +25,7 @@ pub const ADMIN_LIMITS: Limits = Limits {
 
 /// Answers every HTTP request on `listener` with `answer`, which must bound the bodies that it reads. It never returns.
 pub async fn serve_admin(
-    listener: TcpListener,
+    listener: Listener,
     limits: Limits,
     answer: impl AsyncFn(hyper::Request<Incoming>) -> Reply + 'static,
 ) {

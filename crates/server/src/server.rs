@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use hyper::Uri;
+use tess_net::Listener;
 use tess_protocol::api::{Request, Response};
-use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 use crate::session::SendQueue;
@@ -54,7 +54,7 @@ impl Server {
     /// Accepts connections until it is dropped. Those that are open then go on being served.
     pub async fn serve(
         self: Rc<Self>,
-        listener: TcpListener,
+        listener: Listener,
         tls: Option<TlsAcceptor>,
         service: Rc<impl Service>,
     ) {

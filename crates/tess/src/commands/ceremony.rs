@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tess_ceremony::{Charter, Keys, Mesh, Patience, Roster, Rounds, generate, sign_off};
+use tess_net::Listener;
 use tess_node::FoundingPermit;
-use tokio::net::TcpListener;
 
 use crate::output::{Exit, count};
 use crate::{Globals, secrets};
@@ -41,7 +41,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;
     let me = roster.find(&keys).context("the roster lacks this node; add what `tess keygen` prints")?;
     let address = args.listen.as_ref().or(roster.entry(me).map(|entry| &entry.peer)).context("no address")?;
-    let port = TcpListener::bind(address).await;
+    let port = Listener::bind(address).await;
     let port =
         port.with_context(|| format!("cannot listen on {address}; --listen chooses another address"))?;
 

@@ -1,0 +1,108 @@
+//! Listening on every address of a name.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::task::Poll;
+
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::resolver::SYSTEM;
+
+/// The kernel lowers this to `net.core.somaxconn`. A sale's buyers arrive all at once.
+const BACKLOG: i32 = 4096;
+
+/// One port on one or more addresses. It belongs to the runtime in which it first accepts.
+#[derive(Debug)]
+pub struct Listener {
+    addresses: Vec<SocketAddr>,
+    unregistered: Vec<std::net::TcpListener>,
+    registered: Vec<TcpListener>,
+}
+
+impl Listener {
+    /// Listens on each address of `host:port` that this machine has, with Nagle's algorithm off. It fails if there is none,
+    /// or if one is in use, since some of those who dial the name would then reach another program.
+    pub async fn bind(address: &str) -> io::Result<Self> {
+        let unresolved = |error| io::Error::other(format!("its name does not resolve: {error}"));
+        Self::bind_all(SYSTEM.resolve(address).await.map_err(unresolved)?)
+    }
+
+    fn bind_all(candidates: Vec<SocketAddr>) -> io::Result<Self> {
+        let mut listener = Self { addresses: Vec::new(), unregistered: Vec::new(), registered: Vec::new() };
+        let mut failure = io::Error::from(ErrorKind::AddrNotAvailable);
+        for mut address in candidates {
+            // If the port is 0, the kernel chooses it only once.
+            address.set_port(listener.addresses.first().unwrap_or(&address).port());
+            match listen(address) {
+                Ok(socket) => {
+                    listener.addresses.push(socket.local_addr()?);
+                    listener.unregistered.push(socket);
+                }
+                Err(error) if error.kind() == ErrorKind::AddrInUse => return Err(error),
+                Err(error) => failure = error,
+            }
+        }
+        if listener.addresses.is_empty() { Err(failure) } else { Ok(listener) }
+    }
+
+    /// There is at least one.
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
+    /// Nothing is lost if the future is dropped. The addresses take turns, so a flood on one does not shut out the others.
+    pub async fn accept(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
+        while let Some(socket) = self.unregistered.last() {
+            self.registered.push(TcpListener::from_std(socket.try_clone()?)?);
+            self.unregistered.pop();
+        }
+        self.registered.rotate_left(1);
+        poll_fn(|cx| {
+            let mut polls = self.registered.iter().map(|socket| socket.poll_accept(cx));
+            polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        })
+        .await
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_reuse_address(true)?;
+    // Accepted sockets inherit this.
+    socket.set_tcp_nodelay(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// RFC 5737 keeps this address for documents. It is only ever bound, never dialled.
+    const FOREIGN: [u8; 4] = [203, 0, 113, 7];
+
+    #[tokio::test]
+    async fn a_name_is_served_on_each_of_its_addresses_that_this_machine_has() {
+        let candidates = [[127, 0, 0, 1], FOREIGN, [127, 0, 0, 2]].map(|ip| (ip, 0).into());
+        let mut listener = Listener::bind_all(candidates.into()).unwrap();
+        let port = listener.addresses()[0].port();
+        for ip in [[127, 0, 0, 2], [127, 0, 0, 1]] {
+            let client = TcpStream::connect(SocketAddr::from((ip, port))).await.unwrap();
+            assert_eq!(listener.accept().await.unwrap().1, client.local_addr().unwrap());
+        }
+    }
+
+    #[test]
+    fn a_name_is_refused_if_one_address_is_in_use_or_none_is_this_machines() {
+        let other = std::net::TcpListener::bind("127.0.0.2:0").unwrap();
+        let taken = other.local_addr().unwrap();
+        let candidates = vec![([127, 0, 0, 1], taken.port()).into(), taken];
+        assert_eq!(Listener::bind_all(candidates).unwrap_err().kind(), ErrorKind::AddrInUse);
+        let foreign = Listener::bind_all(vec![(FOREIGN, 0).into()]);
+        assert_eq!(foreign.unwrap_err().kind(), ErrorKind::AddrNotAvailable);
+    }
+}
