@@ -13,7 +13,7 @@ use tess_protocol::SubnetId;
 use crate::Figures;
 use crate::gauges::Span;
 
-/// A node's default memory budget, and 1 GiB more.
+/// A memory budget of 512 MiB, which only `big-state` fills, and 1 GiB more.
 pub(crate) const MEMORY_MIB_MAX: f64 = 1536.0;
 /// 3,000 calls/s and 6,000 reads/s.
 const SCALE_A_SUBNET: f64 = 0.05;

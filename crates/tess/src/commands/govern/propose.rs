@@ -8,12 +8,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::{Hash, PublicKey};
 use tess_interface::{Plan, Schema};
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
-use tess_protocol::manager::{Admit, Create, LimitModules, Suspend, Upgrade};
+use tess_protocol::manager::{Admit, Create, LimitModules, Memory, Suspend, Upgrade};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, file, sign};
-use crate::commands::{admit, build, deploy, passes, suspend};
+use crate::commands::{admit, build, deploy, memory, passes, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
 use crate::values::public_key;
@@ -42,6 +42,15 @@ enum Proposal {
     Suspend(suspend::Suspend),
     /// Governors: end a tenant's suspension
     Resume(suspend::Target),
+    /// Governors: state how much memory the nodes have, as `tess memory` does
+    Memory {
+        /// The least `memory_budget_mib` among the nodes
+        #[arg(value_parser = memory::mib_parser())]
+        mib: u32,
+        /// Only on this subnet [default: on each]
+        #[arg(long)]
+        subnet: Option<u16>,
+    },
     /// Governors: give a tenant whose keys are lost to a new one, after seven days without its veto
     Recover {
         /// The tenant's number
@@ -153,6 +162,7 @@ impl Proposal {
                 manage(target.subnet, [Task::Suspend(Suspend { id: TenantId(target.id), grace_gas })])
             }
             Self::Resume(target) => manage(target.subnet, [Task::Resume(TenantId(target.id))]),
+            Self::Memory { mib, subnet } => manage(subnet, [Task::SetMemory(Memory { mib })]),
             Self::Recover { id, owner } => Action::Recover { tenant: TenantId(id), owner },
             Self::CancelRecovery { id } => Action::CancelRecovery { tenant: TenantId(id) },
             Self::Deploy(args) => deployment(session, &args).await?,

@@ -1,0 +1,27 @@
+//! `tess memory`.
+
+use tess_cluster::Options;
+
+use crate::site::{Site, options};
+
+#[tokio::test]
+async fn the_operator_states_the_memory_of_one_subnet() {
+    let site = Site::new(Options { subnets: 2, nodes: 1, ..options() }).await;
+
+    site.expect("memory 4096 --subnet 1", 0, "4096 MiB");
+    site.expect("memory 2 --subnet 1", 3, "16 to 65536 MiB, not 2");
+
+    assert_eq!(site.json("memory --subnet 0")["memory_mib"], 2048);
+    assert_eq!(site.json("memory --subnet 1")["memory_mib"], 4096);
+}
+
+#[tokio::test]
+async fn the_governors_state_the_memory_by_an_order() {
+    let site = Site::new(Options { subnets: 1, nodes: 1, ..options() }).await;
+
+    site.expect("govern propose memory 1024", 0, "kept 1024 MiB");
+    site.expect("govern sign order.json", 0, "");
+    site.expect("govern submit order.json", 0, "");
+
+    assert_eq!(site.json("memory")["memory_mib"], 1024);
+}
