@@ -1,5 +1,5 @@
-//! Where nodes live: one cache line each, named by index, and counted, so that versions can share
-//! them and each is freed with the last version that uses it.
+//! The owner's accounts of nodes: they are counted, so that versions can share them and each is freed with the last version
+//! that uses it.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -8,40 +8,18 @@ use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
 use crate::leaf::{Leaf, Spares};
-use crate::position::Position;
-use crate::store::Place;
+use crate::slots::{Body, Branch, Content, NodeId, Slots, chunk_nodes};
+use crate::store::{Place, Segments};
 
-/// How many vacant nodes are added at a time.
-const GROWTH_NODES: usize = 1024;
-/// Moving a large arena would hold up a block. So at this size it reserves address space for twice what its budget
-/// has room for. That takes no memory until it is used.
-const RESERVING_FROM_NODES: usize = 1 << 16;
-const RESERVED_NODES_MAX: usize = 1 << 26;
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
 const VACANT_LOOKAHEAD: usize = 24;
+/// What a node takes besides its leaf.
+const NODE_BYTES: usize = 64 + size_of::<Place>();
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct NodeId(u32);
-
-#[derive(Clone, Copy)]
-pub(crate) struct Branch {
-    pub(crate) position: Position,
-    pub(crate) children: [NodeId; 2],
-}
-
-pub(crate) enum Body {
-    Branch(Branch),
-    Leaf(Leaf),
-    /// Evicted, with all that is under it.
-    Cold,
-    /// Not yet downloaded. Only drafts have these.
-    Missing,
-    Vacant,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Status {
     /// Changed since the last commit: it has no hash yet, and only the working copy holds it.
+    #[default]
     Fresh,
     Hashed,
     /// It has a place, in a part that is not yet on disk.
@@ -49,67 +27,20 @@ pub(crate) enum Status {
     Saved,
 }
 
-/// How much of a node the witness being built must show.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Show {
-    Hash,
-    /// All but a blob's value.
-    Keys,
-    Values,
-}
-
-#[repr(align(64))]
-pub(crate) struct Node {
-    pub(crate) hash: Hash,
-    pub(crate) body: Body,
+/// What only the owner knows of a node.
+#[derive(Default)]
+pub(crate) struct Accounts {
     /// How many branches and roots point here.
     pub(crate) holders: u32,
     pub(crate) status: Status,
-    pub(crate) show: Show,
-    /// Read since the eviction sweep last passed.
-    pub(crate) used: bool,
     /// It is missing, or something under it is.
     pub(crate) incomplete: bool,
 }
 
-const _: () = assert!(size_of::<Node>() == 64);
-
-impl Node {
-    fn new(body: Body) -> Self {
-        Self {
-            hash: Hash::default(),
-            body,
-            holders: 1,
-            status: Status::Fresh,
-            show: Show::Hash,
-            used: false,
-            incomplete: false,
-        }
-    }
-
-    fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Place>() + self.leaf().map_or(0, Leaf::memory_bytes)
-    }
-
-    pub(crate) fn branch(&self) -> Option<Branch> {
-        match self.body {
-            Body::Branch(branch) => Some(branch),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn leaf(&self) -> Option<&Leaf> {
-        match &self.body {
-            Body::Leaf(leaf) => Some(leaf),
-            _ => None,
-        }
-    }
-}
-
 pub(crate) struct Arena {
-    nodes: Vec<Node>,
-    /// Apart from the nodes, because reads and writes of warm ones never need them.
-    places: Vec<Place>,
+    pub(crate) slots: Slots,
+    /// By chunk. They are apart from the nodes, because reads and writes of warm ones never need them.
+    places: Vec<Vec<Place>>,
     vacant: Vec<NodeId>,
     releasing: VecDeque<NodeId>,
     /// Every fresh node of the working copy, and some that have been freed since.
@@ -118,7 +49,7 @@ pub(crate) struct Arena {
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
     /// Where the eviction sweep is.
-    hand: usize,
+    hand: Option<NodeId>,
     pub(crate) budget_bytes: usize,
     pub(crate) resident_bytes: usize,
     pub(crate) unsaved_bytes: usize,
@@ -129,14 +60,14 @@ pub(crate) struct Arena {
 impl Default for Arena {
     fn default() -> Self {
         Self {
-            nodes: Vec::new(),
+            slots: Slots::default(),
             places: Vec::new(),
             vacant: Vec::new(),
             releasing: VecDeque::new(),
             fresh: Vec::new(),
             spares: Spares::default(),
             path_top: None,
-            hand: 0,
+            hand: None,
             budget_bytes: usize::MAX,
             resident_bytes: 0,
             unsaved_bytes: 0,
@@ -145,76 +76,138 @@ impl Default for Arena {
     }
 }
 
+impl Content {
+    #[inline]
+    fn leaf_memory_bytes(&self) -> usize {
+        match self {
+            Self::Branch(_) => 0,
+            Self::Leaf(leaf) => leaf.as_leaf().memory_bytes(),
+        }
+    }
+}
+
 impl Arena {
     /// Adds a fresh node, held by the caller. A branch takes over the caller's hold on its children.
     ///
-    /// Passed through memory, `body` could not be read back until every earlier write had reached the cache.
+    /// Passed through memory, `content` could not be read back until every earlier write had reached the cache.
     #[inline(always)]
-    pub(crate) fn add(&mut self, body: Body) -> NodeId {
-        let id = self.vacant.pop().unwrap_or_else(|| self.grow());
-        self.vacant.iter().nth_back(VACANT_LOOKAHEAD).into_iter().for_each(|soon| self.prefetch(*soon));
-        let node = Node::new(body);
-        self.resident_bytes += node.memory_bytes();
-        self.unsaved_bytes += node.memory_bytes();
-        self.unswept_bytes += node.memory_bytes();
-        // The vacant node owns nothing, and looking at it to drop it would wait for a cache miss.
-        std::mem::forget(std::mem::replace(&mut self[id], node));
+    pub(crate) fn add(&mut self, content: Content) -> NodeId {
+        let id = self.take_slot(NODE_BYTES + content.leaf_memory_bytes());
+        self.slots.store(id, content);
         id
     }
 
     /// Adds a node that the next commit must hash.
     #[inline(always)]
-    pub(crate) fn add_fresh(&mut self, body: Body) -> NodeId {
-        let id = self.add(body);
+    pub(crate) fn add_fresh(&mut self, content: Content) -> NodeId {
+        let id = self.add(content);
         self.fresh.push(id);
         id
     }
 
     /// Adds a node that is on disk, or missing.
     pub(crate) fn add_cold(&mut self, hash: Hash, place: Place) -> NodeId {
-        let id = self.add(if place == Place::MISSING { Body::Missing } else { Body::Cold });
-        (self[id].hash, self[id].incomplete) = (hash, place.is_incomplete());
+        let id = self.take_slot(NODE_BYTES);
+        self.slots.store_cold(id, place);
+        self.slots.set_hash(id, hash);
+        self[id].incomplete = place.is_incomplete();
         self.set_place(id, place);
         self.set_status(id, Status::Saved);
         id
     }
 
+    #[inline(always)]
+    fn take_slot(&mut self, bytes: usize) -> NodeId {
+        let id = self.vacant.pop().unwrap_or_else(|| self.grow());
+        self.vacant.iter().nth_back(VACANT_LOOKAHEAD).into_iter().for_each(|soon| self.prefetch(*soon));
+        self.resident_bytes += bytes;
+        self.unsaved_bytes += bytes;
+        self.unswept_bytes += bytes;
+        self[id] = Accounts { holders: 1, status: Status::Fresh, incomplete: false };
+        id
+    }
+
     #[cold]
     fn grow(&mut self) -> NodeId {
-        let (first, end) = (self.capacity(), self.capacity() + GROWTH_NODES);
-        if first == RESERVING_FROM_NODES {
-            let room = (self.budget_bytes / size_of::<Node>() * 2).min(RESERVED_NODES_MAX);
-            // Without the space, they grow by moving.
-            _ = (self.nodes.try_reserve(room), self.places.try_reserve(room));
+        let mut ids = self.slots.grow();
+        let first = ids.next().expect("growing adds slots");
+        if first.offset() == 0 {
+            self.places.push(Vec::with_capacity(chunk_nodes(first.chunk())));
         }
-        self.nodes.resize_with(end, || Node::new(Body::Vacant));
-        self.places.resize(end, Place::default());
-        self.vacant.extend((first as u32 + 1..end as u32).rev().map(NodeId));
-        NodeId(first as u32)
+        self.places[first.chunk()].resize(first.offset() + 1 + ids.len(), Place::default());
+        self.vacant.extend(ids.rev());
+        first
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, NodeId(index): NodeId) {
-        prefetch_index(&self.nodes, index as usize);
+    pub(crate) fn body(&self, id: NodeId) -> Body<'_> {
+        self.slots.nodes().body(id)
     }
 
-    pub(crate) fn prefetch_with_place(&self, id @ NodeId(index): NodeId) {
+    #[inline]
+    pub(crate) fn hash(&self, id: NodeId) -> Hash {
+        self.slots.nodes().hash(id)
+    }
+
+    /// `None` unless it is a branch in memory.
+    #[inline]
+    pub(crate) fn branch(&self, id: NodeId) -> Option<Branch> {
+        match self.body(id) {
+            Body::Branch(branch) => Some(branch),
+            _ => None,
+        }
+    }
+
+    /// `None` unless it is a leaf in memory.
+    #[inline]
+    pub(crate) fn warm_leaf(&self, id: NodeId) -> Option<Leaf<'_>> {
+        match self.body(id) {
+            Body::Leaf(leaf) => Some(leaf),
+            _ => None,
+        }
+    }
+
+    /// The leaf that a descent has just ended at.
+    #[inline]
+    pub(crate) fn leaf(&self, id: NodeId) -> Leaf<'_> {
+        self.warm_leaf(id).expect("a descent ends at a leaf in memory")
+    }
+
+    /// Tells without reading the disk.
+    pub(crate) fn is_leaf(&self, id: NodeId) -> bool {
+        self.slots.nodes().is_leaf(id)
+    }
+
+    pub(crate) fn is_missing(&self, id: NodeId) -> bool {
+        matches!(self.body(id), Body::Missing)
+    }
+
+    #[inline]
+    fn memory_bytes(&self, id: NodeId) -> usize {
+        NODE_BYTES + self.warm_leaf(id).map_or(0, Leaf::memory_bytes)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, id: NodeId) {
+        self.slots.nodes().prefetch(id);
+    }
+
+    pub(crate) fn prefetch_with_place(&self, id: NodeId) {
         self.prefetch(id);
-        prefetch_index(&self.places, index as usize);
+        prefetch_index(&self.places[id.chunk()], id.offset());
     }
 
     pub(crate) fn capacity(&self) -> usize {
-        self.nodes.len()
+        self.places.iter().map(Vec::len).sum()
     }
 
     pub(crate) fn advance_hand(&mut self) -> NodeId {
-        self.hand = if self.hand + 1 < self.capacity() { self.hand + 1 } else { 0 };
-        NodeId(self.hand as u32)
+        *self.hand.insert(self.slots.after(self.hand))
     }
 
     #[inline]
     pub(crate) fn set_status(&mut self, id: NodeId, status: Status) {
-        let bytes = self[id].memory_bytes();
+        let bytes = self.memory_bytes(id);
         if std::mem::replace(&mut self[id].status, status) == Status::Saved {
             self.unsaved_bytes += bytes;
         }
@@ -224,40 +217,51 @@ impl Arena {
         }
     }
 
-    /// Brings a saved node into memory, or takes it out.
-    pub(crate) fn swap_body(&mut self, id: NodeId, body: Body) {
-        self.resident_bytes -= self[id].memory_bytes();
-        self[id].body = body;
-        self.resident_bytes += self[id].memory_bytes();
-        self.unswept_bytes += self[id].leaf().map_or(0, Leaf::memory_bytes);
+    /// Brings a cold node into memory.
+    pub(crate) fn load(&mut self, id: NodeId, content: Content) {
+        self.resident_bytes += content.leaf_memory_bytes();
+        self.unswept_bytes += content.leaf_memory_bytes();
+        self.slots.store(id, content);
+        self.slots.nodes().mark_used(id);
+    }
+
+    /// Takes a saved node out of memory. A branch's children must be cold or missing, and have no other holder.
+    pub(crate) fn evict(&mut self, id: NodeId) {
+        self.resident_bytes -= self.memory_bytes(id) - NODE_BYTES;
+        for child in self.branch(id).into_iter().flat_map(|branch| branch.children) {
+            self[child].holders = 0;
+            self.resident_bytes -= NODE_BYTES;
+        }
+        self.slots.evict(id, self.place(id));
+    }
+
+    /// Frees what has been evicted, unless a reader may still have it.
+    pub(crate) fn reclaim(&mut self) {
+        self.slots.reclaim(&mut self.vacant);
+    }
+
+    pub(crate) fn share_segments(&mut self, segments: &Segments) {
+        self.slots.share_segments(segments, &mut self.vacant);
     }
 
     /// Of a node that is saved or being written.
-    pub(crate) fn place(&self, NodeId(index): NodeId) -> Place {
-        self.places[index as usize]
+    pub(crate) fn place(&self, id: NodeId) -> Place {
+        self.places[id.chunk()][id.offset()]
     }
 
-    pub(crate) fn set_place(&mut self, NodeId(index): NodeId, place: Place) {
-        self.places[index as usize] = place;
+    pub(crate) fn set_place(&mut self, id: NodeId, place: Place) {
+        self.places[id.chunk()][id.offset()] = place;
     }
 
     /// The segments that any node in memory, or anything under it, may be read from.
     pub(crate) fn segments_in_use(&self) -> u64 {
-        let is_placed =
-            |node: &Node| node.holders > 0 && matches!(node.status, Status::Writing | Status::Saved);
-        let placed = self.nodes.iter().zip(&self.places).filter(|(node, _)| is_placed(node));
-        placed.fold(0, |segments, (_, place)| segments | place.segments())
+        let is_placed = |id: &NodeId| {
+            self[*id].holders > 0 && matches!(self[*id].status, Status::Writing | Status::Saved)
+        };
+        self.slots.ids().filter(is_placed).fold(0, |segments, id| segments | self.place(id).segments())
     }
 
-    /// Tells without reading the disk.
-    pub(crate) fn is_leaf(&self, id: NodeId) -> bool {
-        match self[id].body {
-            Body::Leaf(_) => true,
-            Body::Cold => self.place(id).is_leaf(),
-            _ => false,
-        }
-    }
-
+    #[inline]
     pub(crate) fn hold(&mut self, id: NodeId) -> NodeId {
         self[id].holders += 1;
         id
@@ -267,21 +271,21 @@ impl Arena {
     pub(crate) fn release(&mut self, id: NodeId) {
         self.releasing.push_back(id);
         while let Some(id) = self.releasing.pop_front() {
-            let node = &mut self[id];
-            node.holders -= 1;
-            if node.holders > 0 {
+            let accounts = &mut self[id];
+            accounts.holders -= 1;
+            if accounts.holders > 0 {
                 continue;
             }
-            let (bytes, saved) = (node.memory_bytes(), node.status == Status::Saved);
-            match std::mem::replace(&mut node.body, Body::Vacant) {
-                Body::Branch(Branch { children: [left, right], .. }) => {
-                    for child in [left, right] {
-                        self.prefetch(child);
-                        self.releasing.push_back(child);
-                    }
+            let (saved, mut bytes) = (accounts.status == Status::Saved, NODE_BYTES);
+            if let Some(Branch { children: [left, right], .. }) = self.branch(id) {
+                for child in [left, right] {
+                    self.prefetch(child);
+                    self.releasing.push_back(child);
                 }
-                Body::Leaf(leaf) => self.spares.keep(leaf),
-                _ => {}
+            }
+            if let Some(leaf) = self.slots.vacate(id) {
+                bytes += leaf.as_leaf().memory_bytes();
+                self.spares.keep(leaf);
             }
             self.resident_bytes -= bytes;
             self.unsaved_bytes -= if saved { 0 } else { bytes };
@@ -289,25 +293,20 @@ impl Arena {
             self.vacant.push(id);
         }
     }
-
-    /// The leaf that a descent has just ended at.
-    pub(crate) fn leaf(&self, id: NodeId) -> &Leaf {
-        self[id].leaf().expect("a descent ends at a leaf in memory")
-    }
 }
 
 impl Index<NodeId> for Arena {
-    type Output = Node;
+    type Output = Accounts;
 
     #[inline]
-    fn index(&self, NodeId(index): NodeId) -> &Node {
-        &self.nodes[index as usize]
+    fn index(&self, id: NodeId) -> &Accounts {
+        self.slots.accounts(id)
     }
 }
 
 impl IndexMut<NodeId> for Arena {
     #[inline]
-    fn index_mut(&mut self, NodeId(index): NodeId) -> &mut Node {
-        &mut self.nodes[index as usize]
+    fn index_mut(&mut self, id: NodeId) -> &mut Accounts {
+        self.slots.accounts_mut(id)
     }
 }

@@ -3,33 +3,90 @@
 //! Both happen in place, so every version that shares a node sees the change. A branch is evicted
 //! only when its children are cold and nothing else holds them. So no record has two nodes in one
 //! version's lineage, and moving a record means changing one place.
+//!
+//! Only the owner does either. A reader loads records for itself, and then offers them to the owner.
+
+use tess_crypto::Hash;
 
 use crate::Error;
-use crate::arena::{Arena, Body, Branch, NodeId, Status};
-use crate::store::Record;
+use crate::arena::{Arena, Status};
+use crate::slots::{Body, Branch, Content, NodeId};
+use crate::store::{Place, Record};
 use crate::trie::Trie;
+
+/// A record that a reader has read and checked.
+pub(crate) struct Loaded {
+    pub(crate) node: Source,
+    pub(crate) hash: Hash,
+    pub(crate) place: Place,
+    /// A place names its segment only by a slot, which may have been used again since.
+    pub(crate) segment_number: Option<u64>,
+    /// Absent if it is not worth keeping.
+    pub(crate) record: Option<Record>,
+}
+
+/// Where a reader found a node.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    InTable(NodeId),
+    /// One side of an earlier record of the same read.
+    Child {
+        parent: u32,
+        side: u8,
+    },
+}
 
 impl Trie {
     /// Reads a cold node back. Its children come in cold.
     #[cold]
     pub(crate) fn warm(&mut self, id: NodeId) -> Result<Option<Branch>, Error> {
-        let place = self.nodes.place(id);
         self.records_read += 1;
-        let record = self.segments.read_in_run(place, self.nodes[id].hash, &mut self.last_run)?;
-        let body = match record {
-            Record::Branch(position, children) => {
-                let children = children.map(|(hash, place)| self.nodes.add_cold(hash, place));
-                Body::Branch(Branch { position, children })
+        let record =
+            self.segments.read_in_run(self.nodes.place(id), self.nodes.hash(id), &mut self.last_run)?;
+        self.nodes.load_record(id, record);
+        Ok(self.nodes.branch(id))
+    }
+
+    /// Takes in the records of one read, where their nodes are still cold and have not moved.
+    pub(crate) fn adopt(&mut self, loads: Vec<Loaded>) {
+        let mut branches = Vec::<Option<Branch>>::with_capacity(loads.len());
+        for Loaded { node, hash, place, segment_number, record } in loads {
+            let id = match node {
+                Source::InTable(id) => Some(id),
+                Source::Child { parent, side } => {
+                    branches[parent as usize].map(|branch| branch.children[usize::from(side)])
+                }
+            };
+            let nodes = &mut self.nodes;
+            // The slot may hold another node by now.
+            let is_it = |id: &NodeId| {
+                nodes[*id].holders > 0 && nodes[*id].status != Status::Fresh && nodes.hash(*id) == hash
+            };
+            let id = id.filter(is_it);
+            if let Some((id, record)) = id.zip(record)
+                && matches!(nodes.body(id), Body::Cold)
+                && nodes.place(id).record() == place.record()
+                && self.segments.number_of(place) == segment_number
+            {
+                nodes.load_record(id, record);
             }
-            Record::Leaf(leaf) => Body::Leaf(leaf),
-        };
-        self.nodes.swap_body(id, body);
-        self.nodes[id].used = true;
-        Ok(self.nodes[id].branch())
+            branches.push(id.and_then(|id| nodes.branch(id)));
+        }
     }
 }
 
 impl Arena {
+    fn load_record(&mut self, id: NodeId, record: Record) {
+        let content = match record {
+            Record::Branch(position, children) => {
+                let children = children.map(|(hash, place)| self.add_cold(hash, place));
+                Content::Branch(Branch { position, children })
+            }
+            Record::Leaf(leaf) => Content::Leaf(leaf),
+        };
+        self.load(id, content);
+    }
+
     /// Sweeps round like a clock's hand, evicting what has not been used since it last passed.
     /// It gives up once it has done work in proportion to the growth since the last sweep.
     #[inline]
@@ -37,6 +94,7 @@ impl Arena {
         let steps = std::mem::take(&mut self.unswept_bytes) / 4;
         if self.resident_bytes > self.budget_bytes {
             self.sweep(steps.min(2 * self.capacity()));
+            self.reclaim();
         }
     }
 
@@ -44,24 +102,31 @@ impl Arena {
         self.path_top = None;
         for _ in 0..steps {
             let id = self.advance_hand();
-            let node = &mut self[id];
-            if node.status != Status::Saved || std::mem::take(&mut node.used) {
+            if self[id].status != Status::Saved || self.slots.take_used(id) {
                 continue;
             }
             let is_stub =
-                |id: &NodeId| matches!(self[*id].body, Body::Cold | Body::Missing) && self[*id].holders == 1;
-            match self[id].body {
+                |id: &NodeId| matches!(self.body(*id), Body::Cold | Body::Missing) && self[*id].holders == 1;
+            match self.body(id) {
                 Body::Leaf(_) => {}
-                Body::Branch(Branch { children, .. }) if children.iter().all(is_stub) => {
-                    children.into_iter().for_each(|child| self.release(child));
-                }
+                Body::Branch(Branch { children, .. }) if children.iter().all(is_stub) => {}
                 _ => continue,
             }
-            self.swap_body(id, Body::Cold);
+            self.evict(id);
             if self.resident_bytes <= self.budget_bytes {
                 return;
             }
         }
+    }
+
+    /// Gives back most of the memory of an arena that only old readers still use.
+    pub(crate) fn evict_all_leaves(&mut self) {
+        for id in self.slots.ids() {
+            if self[id].status == Status::Saved && self.warm_leaf(id).is_some() {
+                self.evict(id);
+            }
+        }
+        self.reclaim();
     }
 
     /// Whether unsaved nodes take up half of the budget.

@@ -1,24 +1,23 @@
 //! Changing a trie without disturbing the versions that share its nodes.
 
-use std::ops::ControlFlow;
-
-use crate::arena::{Arena, Body, Branch, NodeId, Status};
-use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, entry_bytes, split_run};
+use crate::arena::{Arena, Status};
+use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf, entry_bytes, split_run};
 use crate::position::Position;
+use crate::slots::{Body, Branch, Content, NodeId};
 use crate::trie::{Root, Trie};
+use crate::walk::Walk;
 use crate::{Entry, Error};
 
 impl Trie {
     pub(crate) fn put(&mut self, root: &mut Root, entry: Entry) -> Result<(), Error> {
         let (key, value) = entry;
         let Some(top) = *root else {
-            *root = Some(self.add_leaf(Leaf::single(entry)));
+            *root = Some(self.add_leaf(OwnedLeaf::single(entry)));
             return Ok(());
         };
         let id = self.descend(top, key)?;
-        let node = &mut self.nodes[id];
-        if let (Status::Fresh, Body::Leaf(leaf)) = (node.status, &mut node.body)
-            && leaf.overwrite(entry)
+        if self.nodes[id].status == Status::Fresh
+            && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(entry))
         {
             return Ok(());
         }
@@ -30,8 +29,8 @@ impl Trie {
             if depth < self.path.len() || leaf.run().is_none() {
                 let old = self.path.get(depth).map_or(id, |step| step.id);
                 let mut children = [self.nodes.hold(old); 2];
-                children[parting.side(key)] = self.add_leaf(Leaf::single(entry));
-                let branch = self.nodes.add_fresh(Body::Branch(Branch { position: parting, children }));
+                children[parting.side(key)] = self.add_leaf(OwnedLeaf::single(entry));
+                let branch = self.nodes.add_fresh(Content::Branch(Branch { position: parting, children }));
                 self.path.truncate(depth);
                 self.replace(root, branch, Status::Fresh);
                 return Ok(());
@@ -39,7 +38,7 @@ impl Trie {
         }
 
         let Some(run) = leaf.run() else {
-            let new = self.add_leaf(Leaf::single(entry));
+            let new = self.add_leaf(OwnedLeaf::single(entry));
             return self.replace_shrunk(root, Some(new));
         };
         let (before, rest) = split_run(run, key);
@@ -54,7 +53,7 @@ impl Trie {
             let (before, after) = (..before.len(), run.len() - after.len()..);
             let spare = self.nodes.spares.take(length);
             let run = self.nodes.leaf(id).run().unwrap_or_default();
-            let leaf = Leaf::spliced(spare, &run[before], entry, &run[after]);
+            let leaf = OwnedLeaf::spliced(spare, &run[before], entry, &run[after]);
             self.add_leaf(leaf)
         } else {
             let (before, after) = (before.to_vec(), after.to_vec());
@@ -82,7 +81,7 @@ impl Trie {
         }
         let run = leaf.run().unwrap_or_default();
         let kept = [split_run(run, start).0, split_run(run, end).1];
-        let leaf = kept.iter().any(|run| !run.is_empty()).then(|| Leaf::joined(&kept));
+        let leaf = kept.iter().any(|run| !run.is_empty()).then(|| OwnedLeaf::joined(&kept));
         let new = leaf.map(|leaf| self.add_leaf(leaf));
         self.replace_shrunk(root, new)
     }
@@ -101,26 +100,9 @@ impl Trie {
         Ok(())
     }
 
-    /// The first leaf that has an entry in `start..end`.
-    pub(crate) fn first_leaf(
-        &mut self,
-        root: Root,
-        (start, end): (&[u8], &[u8]),
-    ) -> Result<Option<NodeId>, Error> {
-        let Some(root) = root else { return Ok(None) };
-        let mut found = None;
-        let visit = |nodes: &mut Arena, id| {
-            let inside = nodes.leaf(id).entries().any(|(key, _)| (start..end).contains(&key));
-            found = inside.then_some(id);
-            if inside { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        self.walk(root, (start, end), |_, _, _| {}, visit)?;
-        Ok(found)
-    }
-
     #[inline(always)]
-    fn add_leaf(&mut self, leaf: Leaf) -> NodeId {
-        self.nodes.add_fresh(Body::Leaf(leaf))
+    fn add_leaf(&mut self, leaf: OwnedLeaf) -> NodeId {
+        self.nodes.add_fresh(Content::Leaf(leaf))
     }
 
     /// Puts something smaller, or nothing, at the end of `path`, and merges what now fits a bucket.
@@ -141,18 +123,18 @@ impl Trie {
         Ok(())
     }
 
-    fn merged(&mut self, pair: [NodeId; 2]) -> Result<Option<Leaf>, Error> {
+    fn merged(&mut self, pair: [NodeId; 2]) -> Result<Option<OwnedLeaf>, Error> {
         for id in pair {
             // A large neighbour is not read from disk only to learn that it is large.
-            let cold = matches!(self.nodes[id].body, Body::Cold);
+            let cold = matches!(self.nodes.body(id), Body::Cold);
             if cold && self.nodes.place(id).subtree_bytes > 2 * BUCKET_BYTES_MAX as u64 {
                 return Ok(None);
             }
             self.open(id)?;
         }
-        Ok(match pair.map(|id| self.nodes[id].leaf().and_then(Leaf::run)) {
+        Ok(match pair.map(|id| self.nodes.warm_leaf(id).and_then(Leaf::run)) {
             [Some(left), Some(right)] if left.len() + right.len() <= BUCKET_BYTES_MAX => {
-                Some(Leaf::joined(&[left, right]))
+                Some(OwnedLeaf::joined(&[left, right]))
             }
             _ => None,
         })
@@ -167,8 +149,9 @@ impl Trie {
             let step = self.path[depth];
             if self.nodes[step.id].holders > 1 {
                 let children = step.branch.children.map(|child| self.nodes.hold(child));
-                let copy = self.nodes.add(Body::Branch(Branch { children, ..step.branch }));
-                self.nodes[copy].hash = self.nodes[step.id].hash;
+                let copy = self.nodes.add(Content::Branch(Branch { children, ..step.branch }));
+                let hash = self.nodes.hash(step.id);
+                self.nodes.slots.set_hash(copy, hash);
                 self.path[depth].id = copy;
                 self.link(root, depth, copy);
                 self.nodes[step.id].holders -= 1;
@@ -184,11 +167,9 @@ impl Trie {
     /// Hangs `new` below the first `depth` steps of `path`, and returns what hung there.
     fn link(&mut self, root: &mut Root, depth: usize, new: NodeId) -> Root {
         let Some(above) = self.path[..depth].last_mut() else { return root.replace(new) };
-        above.branch.children[above.side] = new;
-        match &mut self.nodes[above.id].body {
-            Body::Branch(branch) => Some(std::mem::replace(&mut branch.children[above.side], new)),
-            _ => unreachable!("a path is made of branches"),
-        }
+        let old = std::mem::replace(&mut above.branch.children[above.side], new);
+        self.nodes.slots.store(above.id, Content::Branch(above.branch));
+        Some(old)
     }
 }
 
@@ -196,13 +177,13 @@ impl Trie {
 fn build(nodes: &mut Arena, entries: &[Entry]) -> NodeId {
     let fits = entries.iter().copied().map(entry_bytes).sum::<usize>() <= BUCKET_BYTES_MAX;
     let (first, last) = (entries[0], entries[entries.len() - 1]);
-    let body = match Position::parting(first.0, last.0) {
-        _ if fits => Body::Leaf(Leaf::bucket(entries)),
-        None => Body::Leaf(Leaf::blob(first)),
+    let content = match Position::parting(first.0, last.0) {
+        _ if fits => Content::Leaf(OwnedLeaf::bucket(entries)),
+        None => Content::Leaf(OwnedLeaf::blob(first)),
         Some(position) => {
             let (left, right) = entries.split_at(entries.partition_point(|(key, _)| position.side(key) == 0));
-            Body::Branch(Branch { position, children: [build(nodes, left), build(nodes, right)] })
+            Content::Branch(Branch { position, children: [build(nodes, left), build(nodes, right)] })
         }
     };
-    nodes.add_fresh(body)
+    nodes.add_fresh(content)
 }

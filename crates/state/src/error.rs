@@ -4,6 +4,8 @@ use crate::{KEY_BYTES_MAX, VALUE_BYTES_MAX, VersionNumber};
 pub enum Error {
     #[error("the state at version {0} is not held")]
     NotHeld(VersionNumber),
+    #[error("the read needs nodes that are only on disk")]
+    NotInMemory,
     #[error("version {version} cannot come after version {newest}")]
     OutOfOrder { version: VersionNumber, newest: VersionNumber },
     #[error(

@@ -25,9 +25,15 @@ pub(crate) fn entry_bytes((key, value): Entry) -> usize {
 }
 
 /// A bucket is kept padded, as it is hashed.
-pub(crate) struct Leaf(Box<[u8]>);
+pub(crate) struct OwnedLeaf(Box<[u8]>);
 
-impl Leaf {
+#[derive(Clone, Copy)]
+pub(crate) struct Leaf<'a>(&'a [u8]);
+
+/// A leaf that no version has yet.
+pub(crate) struct LeafMut<'a>(&'a mut [u8]);
+
+impl OwnedLeaf {
     pub(crate) fn single(entry: Entry) -> Self {
         if entry_bytes(entry) <= BUCKET_BYTES_MAX { Self::bucket(&[entry]) } else { Self::blob(entry) }
     }
@@ -62,43 +68,67 @@ impl Leaf {
         Self(bytes.into())
     }
 
-    /// The value's hash is left blank until [`Leaf::seal`].
+    /// The value's hash is left blank until [`LeafMut::seal`].
     pub(crate) fn blob((key, value): Entry) -> Self {
         let key_length = (key.len() as u16).to_le_bytes();
         Self([&[0, 0], &key_length, &[0; 32][..], key, value].concat().into())
     }
 
+    pub(crate) fn from_bytes(bytes: Box<[u8]>) -> Self {
+        Self(bytes)
+    }
+
+    pub(crate) fn into_bytes(self) -> Box<[u8]> {
+        self.0
+    }
+
+    #[inline]
+    pub(crate) fn as_leaf(&self) -> Leaf<'_> {
+        Leaf(&self.0)
+    }
+
+    pub(crate) fn seal(&mut self) -> Hash {
+        LeafMut(&mut self.0).seal()
+    }
+}
+
+impl<'a> Leaf<'a> {
+    #[inline]
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// A bucket's encoded entries; `None` for a blob.
     #[inline]
-    pub(crate) fn run(&self) -> Option<&[u8]> {
+    pub(crate) fn run(self) -> Option<&'a [u8]> {
         let length = usize::from(u16::from_le_bytes([self.0[0], self.0[1]]));
         (length != 0).then(|| &self.0[HEADER_BYTES..][..length])
     }
 
-    fn blob_entry(&self) -> Entry<'_> {
+    fn blob_entry(self) -> Entry<'a> {
         let key_length = usize::from(u16::from_le_bytes([self.0[2], self.0[3]]));
         self.0[VALUE_HASH.end..].split_at(key_length)
     }
 
-    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+    pub(crate) fn entries(self) -> impl Iterator<Item = Entry<'a>> {
         let run = self.run();
         Entries(run.unwrap_or_default()).chain(run.is_none().then(|| self.blob_entry()))
     }
 
-    pub(crate) fn first_key(&self) -> &[u8] {
+    pub(crate) fn first_key(self) -> &'a [u8] {
         self.entries().next().unwrap_or_default().0
     }
 
     /// Asks for all of a bucket's cache lines at once. A search would miss on each in turn, since
     /// it finds an entry from the lengths in the one before.
     #[inline]
-    pub(crate) fn prefetch(&self) {
+    pub(crate) fn prefetch(self) {
         for line in 0..self.0.len().div_ceil(64).min(PREFETCHED_LINES_MAX) {
-            prefetch_index(&self.0, line * 64);
+            prefetch_index(self.0, line * 64);
         }
     }
 
-    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    pub(crate) fn get(self, key: &[u8]) -> Option<&'a [u8]> {
         // Neighbours start alike, so their ends tell them apart sooner.
         let is_it = |entry: &Entry| entry.0.last() == key.last() && entry.0 == key;
         match self.run() {
@@ -108,50 +138,57 @@ impl Leaf {
         .map(|entry| entry.1)
     }
 
+    /// Of a sealed blob.
+    pub(crate) fn value_hash(self) -> Hash {
+        Hash(std::array::from_fn(|index| self.0[VALUE_HASH][index]))
+    }
+
+    pub(crate) fn bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    /// Allocators have four sizes for each doubling, so a value of 1 KiB and its key take 1,280 bytes.
+    pub(crate) fn memory_bytes(self) -> usize {
+        let slack = (self.0.len().next_power_of_two() / 8).saturating_sub(1);
+        (self.0.len() + slack) & !slack
+    }
+}
+
+impl<'a> LeafMut<'a> {
+    #[inline]
+    pub(crate) fn new(bytes: &'a mut [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// Replaces the value of `key`, if it has one of the same length.
-    pub(crate) fn overwrite(&mut self, (key, value): Entry) -> bool {
-        let Some(old) = self.get(key).filter(|old| old.len() == value.len()) else { return false };
+    pub(crate) fn overwrite(self, (key, value): Entry) -> bool {
+        let Some(old) = Leaf(self.0).get(key).filter(|old| old.len() == value.len()) else { return false };
         let offset = old.as_ptr().addr() - self.0.as_ptr().addr();
         self.0[offset..][..value.len()].copy_from_slice(value);
         true
     }
 
-    /// Of a sealed blob.
-    pub(crate) fn value_hash(&self) -> Hash {
-        Hash(std::array::from_fn(|index| self.0[VALUE_HASH][index]))
-    }
-
-    pub(crate) fn bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// Allocators have four sizes for each doubling, so a value of 1 KiB and its key take 1,280 bytes.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        let slack = (self.0.len().next_power_of_two() / 8).saturating_sub(1);
-        (self.0.len() + slack) & !slack
-    }
-
     /// Hashes the leaf.
-    pub(crate) fn seal(&mut self) -> Hash {
-        if self.run().is_some() {
-            return hashing::padded_bucket(&self.0);
+    pub(crate) fn seal(self) -> Hash {
+        if Leaf(self.0).run().is_some() {
+            return hashing::padded_bucket(self.0);
         }
-        let value_hash = Hash::of(self.blob_entry().1);
+        let value_hash = Hash::of(Leaf(self.0).blob_entry().1);
         self.0[VALUE_HASH].copy_from_slice(&value_hash.0);
-        hashing::blob(self.blob_entry().0, &value_hash)
+        hashing::blob(Leaf(self.0).blob_entry().0, &value_hash)
     }
 }
 
 /// The memory of freed buckets, by size. The allocator keeps its list of free blocks inside them, so that taking
 /// each is a cache miss; these can be asked for ahead.
 #[derive(Default)]
-pub(crate) struct Spares([Vec<Leaf>; hashing::BUCKET_BLOCKS_MAX]);
+pub(crate) struct Spares([Vec<OwnedLeaf>; hashing::BUCKET_BLOCKS_MAX]);
 
 impl Spares {
     /// About what one busy block uses of one size. Under 9 MiB in all.
     const EACH_MAX: usize = 1024;
 
-    pub(crate) fn keep(&mut self, leaf: Leaf) {
+    pub(crate) fn keep(&mut self, leaf: OwnedLeaf) {
         let blocks = leaf.0.len() / hashing::BLOCK_BYTES;
         if leaf.0.len().is_multiple_of(hashing::BLOCK_BYTES)
             && let Some(spares) = self.0.get_mut(blocks - 1).filter(|spares| spares.len() < Self::EACH_MAX)
@@ -164,7 +201,7 @@ impl Spares {
     pub(crate) fn take(&mut self, length: usize) -> Vec<u8> {
         let spares = &mut self.0[hashing::padded(HEADER_BYTES + length) / hashing::BLOCK_BYTES - 1];
         let spare = spares.pop().map(|leaf| leaf.0.into_vec()).unwrap_or_default();
-        spares.last().into_iter().for_each(Leaf::prefetch);
+        spares.last().into_iter().for_each(|leaf| leaf.as_leaf().prefetch());
         spare
     }
 }

@@ -7,6 +7,7 @@ use tess_crypto::Hash;
 use crate::State;
 use crate::leaf::{BUCKET_BYTES_MAX, HEADER_BYTES};
 use crate::position::Span;
+use crate::walk::Walk;
 
 /// About what a branch takes in memory, with the stubs of its children.
 const BRANCH_BYTES: usize = 256;

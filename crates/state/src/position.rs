@@ -18,6 +18,12 @@ impl Position {
         (position.byte() < KEY_BYTES_MAX && number % 16 <= 8).then_some(position)
     }
 
+    /// From a [`Self::number`].
+    #[inline]
+    pub(crate) fn from_stored(number: u16) -> Self {
+        Self(number)
+    }
+
     /// The first bit at which two keys differ, unless they agree as far as any stored key can go.
     #[inline]
     pub(crate) fn parting(a: &[u8], b: &[u8]) -> Option<Self> {

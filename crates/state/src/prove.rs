@@ -4,52 +4,53 @@ use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use crate::Error;
-use crate::arena::{Arena, Body, NodeId, Show};
-use crate::trie::{Root, Step, Trie};
-use crate::wire::{self, Tip, tag};
+use crate::view::{SeenId, Show, View};
+use crate::walk::Walk;
+use crate::wire::{self, Tip};
 
 /// A branch, and the hash of the side not taken.
 const STEP_BYTES: usize = 3 + 33;
 
-impl Trie {
+/// Where a witness stops.
+#[derive(Clone, Copy)]
+pub struct PageLimits<'a> {
+    /// It stops with the leaf that takes it past this size, but not before the first range is proven up to and including its
+    /// first entry.
+    pub bytes_max: usize,
+    /// Nor does it stop before it shows this much of the ranges' keys and values. Deep paths can take it past `bytes_max`, by
+    /// at most two for each range.
+    pub entry_bytes_min: usize,
+    /// It goes on to the next range once this holds of a range's number, and of the entries and bytes shown of it.
+    pub is_enough: &'a dyn Fn(usize, usize, usize) -> bool,
+}
+
+impl View<'_> {
     pub(crate) fn witness(
         &mut self,
-        root: Root,
         ranges: &[(&[u8], &[u8])],
-        bytes_max: usize,
-        entry_bytes_min: usize,
-        is_enough: &dyn Fn(usize, usize, usize) -> bool,
+        limits: PageLimits,
     ) -> Result<Vec<u8>, Error> {
-        let Some(root) = root else { return Ok(vec![tag::EMPTY]) };
-        let bytes = Cell::new(0);
-        let marked = self.mark(root, ranges, &bytes, bytes_max, entry_bytes_min, is_enough);
-        // Writing clears the marks, so it is needed after a failure too.
-        let witness = write_marked(&mut self.nodes, &mut self.unwritten, root, bytes.get());
-        marked.map(|()| witness)
+        let bytes = self.mark(ranges, limits)?;
+        Ok(self.write_marked(bytes))
     }
 
-    fn mark(
-        &mut self,
-        root: NodeId,
-        ranges: &[(&[u8], &[u8])],
-        bytes: &Cell<usize>,
-        bytes_max: usize,
-        entry_bytes_min: usize,
-        is_enough: &dyn Fn(usize, usize, usize) -> bool,
-    ) -> Result<(), Error> {
-        let entry_bytes = Cell::new(0);
-        let is_full = || bytes.get() >= bytes_max && entry_bytes.get() >= entry_bytes_min;
+    /// Returns about how large the witness will be.
+    fn mark(&mut self, ranges: &[(&[u8], &[u8])], limits: PageLimits) -> Result<usize, Error> {
+        let (bytes, entry_bytes) = (Cell::new(0), Cell::new(0));
+        let is_full = || bytes.get() >= limits.bytes_max && entry_bytes.get() >= limits.entry_bytes_min;
         // A witness shows at least one key, even if nothing is asked.
         let nothing = [(&[][..], &[][..])];
         for (number, &(start, end)) in if ranges.is_empty() { &nothing } else { ranges }.iter().enumerate() {
             let shown = Cell::new((0, 0));
-            let pass = |nodes: &mut Arena, path: &[Step], leaf| {
-                for id in path.iter().map(|step| step.id).chain([leaf]) {
-                    bytes.set(bytes.get() + show(nodes, id, Show::Keys));
+            let pass = |view: &mut Self, leaf| {
+                for depth in 0..view.path().len() {
+                    let is_new = view.raise(view.path()[depth].id, Show::Keys);
+                    bytes.set(bytes.get() + if is_new { STEP_BYTES } else { 0 });
                 }
+                bytes.set(bytes.get() + view.show_leaf(leaf, Show::Keys));
             };
-            let visit = |nodes: &mut Arena, leaf| {
-                let inside = nodes.leaf(leaf).entries().skip_while(|(key, _)| *key < start);
+            let visit = |view: &mut Self, leaf| {
+                let inside = view.leaf(leaf).entries().skip_while(|(key, _)| *key < start);
                 let sizes =
                     inside.take_while(|(key, _)| *key < end).map(|(key, value)| key.len() + value.len());
                 let (count, size) = sizes.fold((0, 0), |(count, sum), size| (count + 1, sum + size));
@@ -58,57 +59,55 @@ impl Trie {
                 }
                 shown.update(|(entries, bytes)| (entries + count, bytes + size));
                 entry_bytes.set(entry_bytes.get() + size);
-                bytes.set(bytes.get() + show(nodes, leaf, Show::Values));
-                let is_done = is_full() || is_enough(number, shown.get().0, shown.get().1);
+                bytes.set(bytes.get() + view.show_leaf(leaf, Show::Values));
+                let is_done = is_full() || (limits.is_enough)(number, shown.get().0, shown.get().1);
                 if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             };
-            self.walk(root, (start, end), pass, visit)?;
+            self.walk(Self::ROOT, (start, end), pass, visit)?;
             if is_full() && start < end {
                 break;
             }
         }
-        Ok(())
+        Ok(bytes.get())
     }
-}
 
-/// Marks a node, and returns about how many bytes that adds to the witness.
-fn show(nodes: &mut Arena, id: NodeId, show: Show) -> usize {
-    let node = &mut nodes[id];
-    if node.show >= show {
-        return 0;
+    /// Marks a node, and returns whether it was to show less until now.
+    fn raise(&mut self, id: SeenId, show: Show) -> bool {
+        let shown = self.show_mut(id);
+        std::mem::replace(shown, show.max(*shown)) < show
     }
-    node.show = show;
-    match (node.leaf().map(Tip::whole), show) {
-        (Some(Tip::Bucket(run)), Show::Keys) => 3 + run.len(),
-        (Some(Tip::Blob((key, _))), Show::Keys) => 35 + key.len(),
-        (Some(Tip::Blob((_, value))), _) => value.len(),
-        (Some(_), _) => 0,
-        (None, _) => STEP_BYTES,
-    }
-}
 
-fn write_marked(nodes: &mut Arena, pending: &mut Vec<NodeId>, root: NodeId, bytes: usize) -> Vec<u8> {
-    let mut out = Vec::with_capacity(bytes);
-    pending.push(root);
-    while let Some(id) = pending.pop() {
-        let node = &mut nodes[id];
-        let show = node.show;
-        if show == Show::Hash {
-            Tip::Pruned(node.hash).write(&mut out);
-            continue;
+    /// Marks a leaf, and returns about how many bytes that adds to the witness.
+    fn show_leaf(&mut self, id: SeenId, show: Show) -> usize {
+        if !self.raise(id, show) {
+            return 0;
         }
-        node.show = Show::Hash;
-        match &node.body {
-            Body::Branch(branch) => {
+        match (Tip::whole(self.leaf(id)), show) {
+            (Tip::Bucket(run), Show::Keys) => 3 + run.len(),
+            (Tip::Blob((key, _)), Show::Keys) => 35 + key.len(),
+            (Tip::Blob((_, value)), _) => value.len(),
+            _ => 0,
+        }
+    }
+
+    fn write_marked(&mut self, bytes: usize) -> Vec<u8> {
+        let (mut out, mut pending) = (Vec::with_capacity(bytes), Vec::with_capacity(48));
+        pending.push(Self::ROOT);
+        while let Some(id) = pending.pop() {
+            let show = *self.show_mut(id);
+            if show == Show::Hash {
+                Tip::Pruned(self.hash(id)).write(&mut out);
+            } else if let Some(branch) = self.branch(id) {
                 wire::write_branch(branch.position, &mut out);
                 pending.extend(branch.children.iter().rev());
-            }
-            Body::Leaf(leaf) if show == Show::Keys && leaf.run().is_none() => {
+            } else if let (leaf, Show::Keys) = (self.leaf(id), show)
+                && leaf.run().is_none()
+            {
                 Tip::BlobKey(leaf.first_key(), leaf.value_hash()).write(&mut out);
+            } else {
+                Tip::whole(self.leaf(id)).write(&mut out);
             }
-            Body::Leaf(leaf) => Tip::whole(leaf).write(&mut out),
-            _ => unreachable!("only nodes in memory are marked"),
         }
+        out
     }
-    out
 }

@@ -9,9 +9,10 @@ use std::cmp::Reverse;
 use arrayvec::ArrayVec;
 use tess_crypto::Hash;
 
-use crate::arena::{Arena, Body, Branch, NodeId, Status};
+use crate::arena::{Arena, Status};
 use crate::hashing::{self, BATCH, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
 use crate::leaf::Leaf;
+use crate::slots::{Body, Branch, NodeId};
 
 /// How many nodes ahead a leaf's bytes are asked for. The nodes themselves are asked for twice as far ahead.
 const LOOKAHEAD: usize = 12;
@@ -30,15 +31,15 @@ impl Arena {
         for index in 0..self.fresh.len() {
             self.fresh.get(index + 2 * LOOKAHEAD).into_iter().for_each(|later| self.prefetch(*later));
             let soon = self.fresh.get(index + LOOKAHEAD);
-            soon.and_then(|soon| self[*soon].leaf()).into_iter().for_each(Leaf::prefetch);
+            soon.and_then(|soon| self.warm_leaf(*soon)).into_iter().for_each(Leaf::prefetch);
             let id = self.fresh[index];
             let node = &mut self[id];
             if node.status != Status::Fresh || node.holders == 0 {
                 continue;
             }
             node.status = Status::Hashed;
-            match &mut node.body {
-                &mut Body::Branch(branch) => branches.push((id, branch)),
+            match self.body(id) {
+                Body::Branch(branch) => branches.push((id, branch)),
                 Body::Leaf(leaf) if leaf.run().is_some() => {
                     let alike = &mut buckets[leaf.bytes().len() / BLOCK_BYTES - 1];
                     alike.push(id);
@@ -48,8 +49,10 @@ impl Arena {
                         alike.clear();
                     }
                 }
-                Body::Leaf(leaf) => node.hash = leaf.seal(),
-                _ => unreachable!("a fresh node is in memory"),
+                _ => {
+                    let hash = self.slots.leaf_mut(id).expect("a fresh node is in memory").seal();
+                    self.slots.set_hash(id, hash);
+                }
             }
         }
         buckets.iter().filter(|alike| !alike.is_empty()).for_each(|alike| self.seal_buckets(alike));
@@ -71,14 +74,14 @@ impl Arena {
         let mut hashes = [[0; 32]; BATCH];
         hashing::padded_buckets(&inputs, &mut hashes);
         drop(inputs);
-        batch.iter().zip(hashes).for_each(|(id, hash)| self[*id].hash = Hash(hash));
+        batch.iter().zip(hashes).for_each(|(id, hash)| self.slots.set_hash(*id, Hash(hash)));
     }
 
     fn seal_branches(&mut self, batch: &[(NodeId, Branch)]) {
         let pairs: ArrayVec<_, BATCH> =
-            batch.iter().map(|(_, branch)| branch.children.map(|id| self[id].hash.0)).collect();
+            batch.iter().map(|(_, branch)| branch.children.map(|id| self.hash(id).0)).collect();
         let mut hashes = [[0; 32]; BATCH];
         hashing::branches(batch[0].1.position, &pairs, &mut hashes);
-        batch.iter().zip(hashes).for_each(|((id, _), hash)| self[*id].hash = Hash(hash));
+        batch.iter().zip(hashes).for_each(|((id, _), hash)| self.slots.set_hash(*id, Hash(hash)));
     }
 }

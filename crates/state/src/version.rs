@@ -2,38 +2,56 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
 
 use tess_crypto::Hash;
 
-use crate::forest::Forest;
-use crate::shared::Shared;
-use crate::trie::Root;
-use crate::{Error, Foresight, SnapshotRequest, SnapshotResponse, VersionNumber};
+use crate::mailbox::Mailbox;
+use crate::position::Position;
+use crate::slots::Table;
+use crate::store::Record;
+use crate::trie::{Root, Trie};
+use crate::view::View;
+use crate::walk::Walk;
+use crate::wire::tag;
+use crate::{Error, Foresight, PageLimits, SnapshotRequest, SnapshotResponse, VersionNumber, lock};
 
-/// The state as one block left it. Any thread may read it, and it is held until its last clone is dropped.
+/// The state as one block left it. Any thread may read it at any time, and it is held until its last clone is dropped.
 ///
-/// A read gives the contents under [`Version::root`] or an error, and nothing else. It is [`Error::NotHeld`] once the owner has
-/// rolled back past this version or reset the state, until the same root is committed at the same height again. A read that
-/// finds the disk damaged fails the whole state, as one of the working copy does. Reads wait while a block runs.
+/// A read gives the contents under [`Version::root`] or an error, and nothing else. One that finds the disk damaged fails the
+/// whole state, as one of the working copy does. What a read takes from the disk is kept in memory for the next.
 #[derive(Clone)]
 pub struct Version(Arc<Handle>);
 
-struct Handle {
-    shared: Arc<Shared>,
+pub(crate) struct Handle {
+    table: Arc<Table>,
+    mailbox: Arc<Mailbox>,
     height: VersionNumber,
+    /// The handle is one of its holders.
+    top: Root,
     root: Hash,
+    is_current: AtomicBool,
 }
 
 /// Finds a state's versions by their heights, from any thread. It keeps none of them held.
-#[derive(Clone)]
-pub struct VersionTable(pub(crate) Arc<Shared>);
+#[derive(Clone, Default)]
+pub struct VersionTable(Arc<Mutex<Published>>);
 
-/// The handle that was last published for each height. Every frozen version has one.
 #[derive(Default)]
-pub(crate) struct Handles(BTreeMap<VersionNumber, Weak<Handle>>);
+pub(crate) struct Published {
+    pub(crate) by_height: BTreeMap<VersionNumber, Weak<Handle>>,
+    pub(crate) salvaged: Weak<Handle>,
+}
 
 impl Version {
+    /// Takes over the caller's hold on `top`.
+    pub(crate) fn new(trie: &Trie, mailbox: Arc<Mailbox>, height: VersionNumber, top: Root) -> Self {
+        let (table, root) = (trie.nodes.slots.table().clone(), trie.hash(top));
+        Self(Arc::new(Handle { table, mailbox, height, top, root, is_current: AtomicBool::new(true) }))
+    }
+
     pub fn height(&self) -> VersionNumber {
         self.0.height
     }
@@ -42,67 +60,128 @@ impl Version {
         self.0.root
     }
 
-    /// Whether no roll-back or reset has taken it away.
-    pub fn is_held(&self) -> bool {
-        self.read(|_, root| root.is_ok())
+    /// Whether no roll-back or reset has taken it from its state. It can be read either way, but only a current one can be
+    /// found by its height, saved or rolled back to.
+    pub fn is_current(&self) -> bool {
+        self.0.is_current.load(Relaxed)
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        self.read(|forest, root| {
-            let value = forest.get(root?, key).map(Vec::from);
-            forest.health().map(|()| value)
-        })
+        let get =
+            |view: &mut View| view.descend(View::ROOT, key).map(|id| view.leaf(id).get(key).map(Vec::from));
+        self.read(Mode::Wait, get).unwrap_or(Ok(None))
     }
 
-    /// Proves the whole contents of each `start..end`, taking the ranges in the order given.
-    ///
-    /// It stops with the leaf that takes it past `bytes_max`, but not before the first range is
-    /// proven up to and including its first entry.
+    /// The first entry in `from..end`.
+    pub fn next(&self, from: &[u8], end: &[u8]) -> Result<Option<(Vec<u8>, Vec<u8>)>, Error> {
+        let next = |view: &mut View| {
+            let leaf = view.first_leaf(Some(View::ROOT), (from, end))?;
+            let entry = leaf.and_then(|leaf| view.leaf(leaf).entries().find(|(key, _)| *key >= from));
+            Ok(entry.map(|(key, value)| (key.into(), value.into())))
+        };
+        self.read(Mode::Wait, next).unwrap_or(Ok(None))
+    }
+
+    /// Proves the whole contents of each `start..end`, taking the ranges in the order given, within [`PageLimits::bytes_max`].
     pub fn witness(&self, ranges: &[(&[u8], &[u8])], bytes_max: usize) -> Result<Vec<u8>, Error> {
-        self.page(ranges, bytes_max, 0, &|_, _, _| false)
+        self.page(ranges, PageLimits { bytes_max, entry_bytes_min: 0, is_enough: &|_, _, _| false })
     }
 
-    /// A [`Self::witness`] that also does not stop before it shows `entry_bytes_min` of the ranges' keys and values.
-    /// Deep paths can take it past `bytes_max`, by at most two for each range.
-    ///
-    /// It goes on to the next range once `is_enough` holds of a range's number, and of the entries and bytes shown of it.
-    pub fn page(
-        &self,
-        ranges: &[(&[u8], &[u8])],
-        bytes_max: usize,
-        entry_bytes_min: usize,
-        is_enough: &dyn Fn(usize, usize, usize) -> bool,
-    ) -> Result<Vec<u8>, Error> {
-        self.read(|forest, root| {
-            let root = root?;
-            forest.attempt(|trie, _| trie.witness(root, ranges, bytes_max, entry_bytes_min, is_enough))
-        })
+    /// A [`Self::witness`] with more limits.
+    pub fn page(&self, ranges: &[(&[u8], &[u8])], limits: PageLimits) -> Result<Vec<u8>, Error> {
+        self.read(Mode::Wait, |view| view.witness(ranges, limits)).unwrap_or_else(|| Ok(vec![tag::EMPTY]))
+    }
+
+    /// The same, but it returns [`Error::NotInMemory`] where that would wait for the disk.
+    pub fn page_from_memory(&self, ranges: &[(&[u8], &[u8])], limits: PageLimits) -> Result<Vec<u8>, Error> {
+        self.read(Mode::NoWait, |view| view.witness(ranges, limits)).unwrap_or_else(|| Ok(vec![tag::EMPTY]))
     }
 
     /// The hash of the smallest subtree that must hold all of the range, and its depth.
     /// If the hash is the same in two versions, so is the range.
-    pub fn covering_hash(&self, range: (&[u8], &[u8])) -> Result<(Hash, usize), Error> {
-        self.read(|forest, root| forest.covering_hash(root?, range))
+    pub fn covering_hash(&self, (start, end): (&[u8], &[u8])) -> Result<(Hash, usize), Error> {
+        let parting = Position::parting(start, end);
+        let cover = |view: &mut View| {
+            let (mut id, mut depth) = (View::ROOT, 0);
+            // Before its two ends part, every key of the range goes the way of `start`.
+            while let Some(branch) =
+                view.open(id)?.filter(|it| parting.is_none_or(|parting| it.position < parting))
+            {
+                (id, depth) = (branch.children[branch.position.side(start)], depth + 1);
+            }
+            Ok((view.hash(id), depth))
+        };
+        self.read(Mode::Wait, cover).unwrap_or(Ok((self.root(), 0)))
     }
 
-    /// Answers as many of the request's wants as fit in about [`crate::SNAPSHOT_RESPONSE_BYTES`].
-    pub fn piece(&self, request: &SnapshotRequest) -> SnapshotResponse {
-        self.read(|forest, root| forest.serve(root.ok().flatten(), request))
+    /// Answers as many of the request's wants as fit in about [`crate::SNAPSHOT_RESPONSE_BYTES`], and returns how many records
+    /// that took from the disk.
+    pub fn piece(&self, request: &SnapshotRequest) -> (SnapshotResponse, u64) {
+        let serve = |view: &mut View| Ok((view.pieces(request)?, view.loads.len() as u64));
+        let served = self.read(Mode::KeepBranches, serve).and_then(Result::ok);
+        let (pieces, reads) = served.unwrap_or_default();
+        (request.response(pieces), reads)
     }
 
-    /// Fetches the ways to the keys that `list` names into the processor's cache. `list` must not use the state.
-    pub fn prefetch(&self, list: impl FnOnce(&mut Foresight)) {
-        self.read(|forest, root| forest.foresee(root.ok().flatten(), list));
+    /// Fetches the ways to the keys that `list` names into the processor's cache.
+    pub fn prefetch(&self, foresight: &mut Foresight, list: impl FnOnce(&mut Foresight)) {
+        if let Some(top) = self.0.top {
+            list(foresight);
+            foresight.fetch(self.0.table.pin().nodes(), top);
+        }
     }
 
-    fn read<T>(&self, work: impl FnOnce(&mut Forest, Result<Root, Error>) -> T) -> T {
-        let forest = &mut *self.0.shared.lock();
-        let (root, levels_descended) = (forest.frozen_root(self), forest.trie.levels_descended);
-        let result = work(forest, root);
-        // Gas is charged by this count, so readers must leave no trace in it.
-        forest.trie.levels_descended = levels_descended;
-        result
+    /// Returns `None` if the version is empty.
+    fn read<T>(&self, mode: Mode, work: impl Fn(&mut View) -> Result<T, Error>) -> Option<Result<T, Error>> {
+        let Handle { table, mailbox, top, .. } = &*self.0;
+        loop {
+            let pin = table.pin();
+            let mut view = View::new(&pin, (*top)?, mode != Mode::NoWait);
+            let result = work(&mut view);
+            let mut loads = view.loads;
+            mailbox.count_reads(loads.len());
+            if mode == Mode::KeepBranches {
+                loads.iter_mut().for_each(|load| _ = load.record.take_if(|it| matches!(it, Record::Leaf(_))));
+            }
+            mailbox.offer(loads);
+            match &result {
+                // The record may have moved to a file that was begun after this read.
+                Err(Error::Damaged(_)) if pin.has_old_segments() => continue,
+                Err(error @ Error::Damaged(_)) if self.is_current() => mailbox.report(error.clone()),
+                _ => {}
+            }
+            return Some(result);
+        }
     }
+
+    pub(crate) fn top(&self) -> Root {
+        self.0.top
+    }
+
+    pub(crate) fn downgrade(&self) -> Weak<Handle> {
+        Arc::downgrade(&self.0)
+    }
+
+    pub(crate) fn upgrade(handle: &Weak<Handle>) -> Option<Self> {
+        handle.upgrade().map(Self)
+    }
+
+    pub(crate) fn withdraw(&self) {
+        self.0.is_current.store(false, Relaxed);
+    }
+
+    pub(crate) fn is_of(&self, mailbox: &Arc<Mailbox>) -> bool {
+        Arc::ptr_eq(&self.0.mailbox, mailbox)
+    }
+}
+
+/// How a read treats the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Wait,
+    /// A snapshot reads each leaf once, so its leaves would only push others out of memory.
+    KeepBranches,
+    NoWait,
 }
 
 impl fmt::Debug for Version {
@@ -112,40 +191,30 @@ impl fmt::Debug for Version {
 }
 
 impl Drop for Handle {
+    /// The owner frees the nodes, so that dropping a handle never takes long.
     fn drop(&mut self) {
-        self.shared.note_unheld();
+        self.mailbox.release(self.top);
     }
 }
 
 impl VersionTable {
     /// Another handle on the version of `height`, if that is still held.
     pub fn get(&self, height: VersionNumber) -> Result<Version, Error> {
-        self.0.lock().handle(height)
-    }
-}
-
-impl Forest {
-    pub(crate) fn handle(&self, height: VersionNumber) -> Result<Version, Error> {
-        let handle = self.handles.0.get(&height).and_then(Weak::upgrade);
-        let version = Version(handle.ok_or(Error::NotHeld(height))?);
-        self.frozen_root(&version).map(|_| version)
+        self.lock().by_height.get(&height).and_then(Version::upgrade).ok_or(Error::NotHeld(height))
     }
 
-    /// A handle on the newest version, which is its first unless one with that height and root is still about.
-    pub(crate) fn publish_newest(&mut self, shared: Arc<Shared>) -> Option<Version> {
-        let (&height, &root) = self.frozen.last_key_value()?;
-        Some(self.handle(height).unwrap_or_else(|_| {
-            let handle = Arc::new(Handle { shared, height, root: self.trie.hash(root) });
-            self.handles.0.insert(height, Arc::downgrade(&handle));
-            Version(handle)
-        }))
-    }
-
-    /// Frees whatever only the versions without handles use.
-    pub(crate) fn free_unheld(&mut self) {
-        for (height, _) in self.handles.0.extract_if(.., |_, handle| handle.strong_count() == 0) {
-            self.trie.release(self.frozen.remove(&height).flatten());
+    /// Answers a peer from the version that it names, or else from what was [salvaged](crate::State::salvage). It also returns
+    /// how many records that took from the disk.
+    pub fn serve(&self, request: &SnapshotRequest) -> (SnapshotResponse, u64) {
+        let salvaged = Version::upgrade(&self.lock().salvaged);
+        let mut versions = self.get(request.version).into_iter().chain(salvaged);
+        match versions.find(|version| version.root() == request.id().0) {
+            Some(version) => version.piece(request),
+            None => (request.response(Vec::new()), 0),
         }
-        self.close_retired_segments();
+    }
+
+    pub(crate) fn lock(&self) -> std::sync::MutexGuard<'_, Published> {
+        lock(&self.0)
     }
 }

@@ -3,7 +3,7 @@
 
 use tess_crypto::Hash;
 
-use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf};
+use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf};
 use crate::position::Position;
 use crate::{Entry, KEY_BYTES_MAX, VALUE_BYTES_MAX, hashing};
 
@@ -31,7 +31,7 @@ pub(crate) enum Tip<'a> {
 }
 
 impl<'a> Tip<'a> {
-    pub(crate) fn whole(leaf: &'a Leaf) -> Self {
+    pub(crate) fn whole(leaf: Leaf<'a>) -> Self {
         match leaf.run() {
             Some(run) => Self::Bucket(run),
             None => Self::Blob(leaf.entries().next().unwrap_or_default()),
@@ -39,10 +39,10 @@ impl<'a> Tip<'a> {
     }
 
     /// The leaf, if all of it is here.
-    pub(crate) fn to_leaf(self) -> Option<Leaf> {
+    pub(crate) fn to_leaf(self) -> Option<OwnedLeaf> {
         match self {
-            Self::Bucket(run) => Some(Leaf::joined(&[run])),
-            Self::Blob(entry) => Some(Leaf::blob(entry)),
+            Self::Bucket(run) => Some(OwnedLeaf::joined(&[run])),
+            Self::Blob(entry) => Some(OwnedLeaf::blob(entry)),
             Self::BlobKey(..) | Self::Pruned(_) => None,
         }
     }

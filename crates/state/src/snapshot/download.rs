@@ -8,7 +8,6 @@ use tess_failpoints::probe;
 
 use super::draft::Graft;
 use super::{SnapshotRequest, SnapshotResponse, WANTS_PER_REQUEST_MAX, Want};
-use crate::forest::Forest;
 use crate::{Checkpoint, Error, State, VersionNumber, hashing};
 
 const REQUEST_BYTES_MAX: usize = 64 << 10;
@@ -70,68 +69,62 @@ impl Download {
     /// Opens requests until `window` are open, or nothing more is known to be missing. Each stays open until some
     /// response to it is received. Call this after each response, and after each part of a spill.
     pub fn requests(&mut self, state: &mut State, window: usize) -> Vec<SnapshotRequest> {
-        state.with(|state| {
-            self.attach(state);
-            let is_crowded = state.drafts.unspilled_bytes > state.trie.nodes.budget_bytes / 2;
-            probe!("catch-up: a download waits for the disk", is_crowded);
-            let Some(wants) = self.wants.as_mut().filter(|_| !is_crowded) else { return Vec::new() };
+        self.attach(state);
+        let is_crowded = state.drafts.unspilled_bytes > state.trie.nodes.budget_bytes / 2;
+        probe!("catch-up: a download waits for the disk", is_crowded);
+        let Some(wants) = self.wants.as_mut().filter(|_| !is_crowded) else { return Vec::new() };
 
-            let mut requests = Vec::new();
-            while self.open.len() < window && !wants.is_empty() {
-                let share = wants.len().div_ceil(window - self.open.len()).min(WANTS_PER_REQUEST_MAX);
-                let (number, wants) = (self.next_number, take_share(wants, share));
-                self.next_number += 1;
-                self.open.insert(number, wants.clone());
-                requests.push(SnapshotRequest { version: self.version, root: self.root, number, wants });
-            }
-            requests
-        })
+        let mut requests = Vec::new();
+        while self.open.len() < window && !wants.is_empty() {
+            let share = wants.len().div_ceil(window - self.open.len()).min(WANTS_PER_REQUEST_MAX);
+            let (number, wants) = (self.next_number, take_share(wants, share));
+            self.next_number += 1;
+            self.open.insert(number, wants.clone());
+            requests.push(SnapshotRequest { version: self.version, root: self.root, number, wants });
+        }
+        requests
     }
 
     /// Checks a response, keeps what is true in it, and closes its request.
     pub fn receive(&mut self, state: &mut State, response: SnapshotResponse) -> Received {
-        state.with(|state| {
-            self.attach(state);
-            let Some(wants) = self.wants.as_mut().filter(|_| response.root == self.root) else {
-                return Received::Ignored;
-            };
-            let Some(asked) = self.open.remove(&response.number) else { return Received::Ignored };
+        self.attach(state);
+        let Some(wants) = self.wants.as_mut().filter(|_| response.root == self.root) else {
+            return Received::Ignored;
+        };
+        let Some(asked) = self.open.remove(&response.number) else { return Received::Ignored };
 
-            let mut received = if response.pieces.is_empty() { Received::Gone } else { Received::True };
-            let (mut found, mut answered) = (Vec::new(), 0);
-            for (want, piece) in asked.iter().zip(&response.pieces) {
-                match state.graft(want, piece, &mut found) {
-                    Ok(Graft::Taken) => answered += 1,
-                    Ok(Graft::False) => received = Received::False,
-                    Err(_) => received = Received::Ignored,
-                }
-                if received != Received::True {
-                    break;
-                }
+        let mut received = if response.pieces.is_empty() { Received::Gone } else { Received::True };
+        let (mut found, mut answered) = (Vec::new(), 0);
+        for (want, piece) in asked.iter().zip(&response.pieces) {
+            match state.graft(want, piece, &mut found) {
+                Ok(Graft::Taken) => answered += 1,
+                Ok(Graft::False) => received = Received::False,
+                Err(_) => received = Received::Ignored,
             }
-            wants.extend(asked.into_iter().skip(answered).rev().chain(found));
-            received
-        })
+            if received != Received::True {
+                break;
+            }
+        }
+        wants.extend(asked.into_iter().skip(answered).rev().chain(found));
+        received
     }
 
     /// Begins to save what has been fetched, if that is due, so that it can be evicted and will
     /// outlive a restart. Write it like any checkpoint. Without this, a download that is larger
     /// than half the memory budget stands still.
     pub fn spill(&mut self, state: &mut State) -> Result<Option<Checkpoint>, Error> {
-        state.with(|state| {
-            let interval_bytes = SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
-            let is_due = state.drafts.unspilled_bytes > interval_bytes && !state.is_checkpointing();
-            let Some(store) = state.store.as_ref().filter(|_| is_due) else { return Ok(None) };
-            let spilled_bytes =
-                state.drafts.fetched_bytes - std::mem::take(&mut state.drafts.unspilled_bytes) as u64;
-            if spilled_bytes > FETCHED_PER_DRAFT_MAX * store.largest_draft_bytes() {
-                probe!("catch-up: a download that does not converge starts again");
-                state.drafts.discard(&mut state.trie);
-                self.attach(state);
-            }
-            probe!("catch-up: a download is spilled to disk");
-            state.checkpoint_drafts().map(Some)
-        })
+        let interval_bytes = SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
+        let is_due = state.drafts.unspilled_bytes > interval_bytes && !state.is_checkpointing();
+        let Some(store) = state.store.as_ref().filter(|_| is_due) else { return Ok(None) };
+        let spilled_bytes =
+            state.drafts.fetched_bytes - std::mem::take(&mut state.drafts.unspilled_bytes) as u64;
+        if spilled_bytes > FETCHED_PER_DRAFT_MAX * store.largest_draft_bytes() {
+            probe!("catch-up: a download that does not converge starts again");
+            state.drafts.discard(&mut state.trie);
+            self.attach(state);
+        }
+        probe!("catch-up: a download is spilled to disk");
+        state.checkpoint_drafts().map(Some)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -140,25 +133,21 @@ impl Download {
 
     /// Makes what was fetched the working copy and the newest version. Older versions stay for as long as they have handles.
     pub fn finish(mut self, state: &mut State) -> Result<(), Error> {
-        state.change_versions(|state| {
-            self.attach(state);
-            state.health()?;
-            let draft = state.drafts.tries.last().filter(|_| self.root != hashing::empty());
-            let root = draft.map(|draft| draft.root);
-            if state.trie.hash(root) != self.root
-                || root.is_some_and(|root| state.trie.nodes[root].incomplete)
-            {
-                return Err(Error::Incomplete(self.version));
-            }
-            drop(self.claim);
-            state.start_over_from(self.version, root);
-            state.drafts.discard_if_abandoned(&mut state.trie);
-            Ok(())
-        })
+        self.attach(state);
+        state.health()?;
+        let draft = state.drafts.tries.last().filter(|_| self.root != hashing::empty());
+        let root = draft.map(|draft| draft.root);
+        if state.trie.hash(root) != self.root || root.is_some_and(|root| state.trie.nodes[root].incomplete) {
+            return Err(Error::Incomplete(self.version));
+        }
+        drop(self.claim);
+        state.start_over_from(self.version, root);
+        state.drafts.discard_if_abandoned(&mut state.trie);
+        Ok(())
     }
 
     /// Starts a draft, unless the state is already filling in ours.
-    fn attach(&mut self, state: &mut Forest) {
+    fn attach(&mut self, state: &mut State) {
         if self.wants.is_none() || state.drafts.download.as_ptr() != Arc::as_ptr(&self.claim) {
             state.drafts.download = Arc::downgrade(&self.claim);
             self.open.clear();

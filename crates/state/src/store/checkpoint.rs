@@ -8,8 +8,9 @@ use super::part::{Checkpoint, Ending, Written};
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
 use super::{Store, segments};
-use crate::arena::{NodeId, Status};
-use crate::forest::Forest;
+use crate::State;
+use crate::arena::Status;
+use crate::slots::NodeId;
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
 use crate::wire::Tip;
@@ -82,16 +83,18 @@ enum Visit {
     CloseRuns,
 }
 
-impl Forest {
-    pub(crate) fn checkpoint(&mut self, version: &Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
-        let (root, version) = (self.frozen_root(version)?, version.height());
+impl State {
+    /// Begins to save a frozen version, whose handle may be dropped at once. `note` comes back from
+    /// [`State::open`]. Each part takes about a millisecond here, and the rest in its `write`.
+    pub fn checkpoint(&mut self, version: &Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
+        let (root, version) = (self.top_of(version)?, version.height());
         let store = self.idle_store()?;
         if version < store.floor {
             return Err(Error::OutOfOrder { version, newest: store.floor });
         }
         store.floor = version;
         let is_past_spills = version >= store.newest_at_spill;
-        self.trie.release(self.salvaged.take());
+        self.salvaged = None;
         self.drafts.discard_if_abandoned(&mut self.trie);
         probe!("checkpoint: a version is saved during a download", !self.drafts.tries.is_empty());
         self.begin(Goal::Version {
@@ -109,11 +112,14 @@ impl Forest {
         self.begin(Goal::Drafts(self.drafts.tries.clone()))
     }
 
-    pub(crate) fn spill(&mut self, versions: &[Version]) -> Result<Option<Checkpoint>, Error> {
+    /// Begins to write what only these old versions hold, so that it can be evicted, if memory is getting short.
+    /// They must be older than the last checkpoint. Write it like any checkpoint.
+    pub fn spill(&mut self, versions: &[Version]) -> Result<Option<Checkpoint>, Error> {
+        self.collect();
         let floor = self.idle_store()?.floor;
         let nodes = &self.trie.nodes;
         let old = versions.iter().filter(|version| version.height() < floor);
-        let roots = old.filter_map(|version| self.frozen_root(version).ok()?);
+        let roots = old.filter_map(|version| self.top_of(version).ok()?);
         let roots = Vec::from_iter(roots.filter(|root| nodes[*root].status != Status::Saved));
         if roots.is_empty() || nodes.unsaved_bytes <= nodes.budget_bytes / 4 {
             return Ok(None);
@@ -122,37 +128,45 @@ impl Forest {
         self.begin(Goal::Spill(roots)).map(Some)
     }
 
-    pub(crate) fn is_unsaved(&self, version: &Version) -> bool {
-        self.frozen_root(version)
-            .ok()
-            .flatten()
-            .is_some_and(|root| self.trie.nodes[root].status != Status::Saved)
+    /// Whether the version is held, and has nodes that cannot be evicted.
+    pub fn is_unsaved(&self, version: &Version) -> bool {
+        self.top_of(version).ok().flatten().is_some_and(|root| self.trie.nodes[root].status != Status::Saved)
     }
 
-    pub(crate) fn is_short_of_disk(&self) -> bool {
+    /// Whether old versions keep too much of the disk from being freed.
+    pub fn is_short_of_disk(&mut self) -> bool {
+        self.collect();
         let segments = &self.trie.segments;
         let retired_bytes: u64 = segments.retired().map(|segment| segment.bytes).sum();
         retired_bytes > 2 * segments.bytes() + RETIRED_BYTES_SPARE
             || segments.slots.iter().filter(|slot| slot.is_none()).count() < FREE_SLOTS_MIN
     }
 
-    pub(crate) fn is_out_of_slots(&self) -> bool {
+    /// Whether old versions keep a new file from being begun, so that the last one grows and cannot be cleaned.
+    pub fn is_out_of_slots(&mut self) -> bool {
+        self.collect();
         let segments = &self.trie.segments;
         segments.slots.iter().all(Option::is_some) && segments.retired().next().is_some()
     }
 
-    pub(crate) fn close_unused_segments(&mut self) {
+    /// Closes the removed files that no version reads, where their ages alone would keep them. It looks at every node in memory.
+    pub fn close_unused_segments(&mut self) {
+        self.collect();
         if self.trie.segments.retired().next().is_some() {
             self.trie.segments.close_unused(self.trie.nodes.segments_in_use());
+            self.trie.share_segments();
         }
     }
 
-    pub(crate) fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
+    /// Carries on once a part is written.
+    pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
+        self.collect();
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.writing = false;
         if let Some(segment) = &mut self.trie.segments.slots[written.slot] {
             segment.file = Some(written.file);
         }
+        self.trie.share_segments();
         let Some(mut job) = store.job.take() else { return Ok(Progress::Done) };
         job.in_part.drain(..).for_each(|id| self.trie.nodes.set_status(id, Status::Saved));
         let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
@@ -170,27 +184,35 @@ impl Forest {
         })
     }
 
-    pub(crate) fn is_checkpointing(&self) -> bool {
+    /// Only one checkpoint can be under way.
+    pub fn is_checkpointing(&self) -> bool {
         self.store.as_ref().is_some_and(|store| store.writing)
     }
 
-    pub(crate) fn changed_bytes(&self) -> usize {
+    /// How much has changed since the last checkpoint.
+    pub fn changed_bytes(&mut self) -> usize {
+        self.collect();
         let before = self.store.as_ref().map_or(usize::MAX, |store| store.unsaved_bytes_before);
         self.trie.nodes.unsaved_bytes.saturating_sub(before)
     }
 
-    pub(crate) fn wants_checkpoint(&self) -> bool {
+    /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget.
+    pub fn wants_checkpoint(&mut self) -> bool {
+        self.collect();
         let nodes = &self.trie.nodes;
         // Old versions can hold unsaved nodes that no checkpoint will take, so ask for growth too.
         let grown = |store: &Store| nodes.unsaved_bytes > store.unsaved_bytes_before + nodes.budget_bytes / 8;
         self.store.as_ref().is_some_and(|store| !store.writing && grown(store)) && nodes.is_pressed()
     }
 
-    pub(crate) fn is_outrun(&self) -> bool {
+    /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
+    pub fn is_outrun(&mut self) -> bool {
+        self.collect();
         self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
     }
 
-    pub(crate) fn hurry_checkpoints(&mut self, is_hurried: bool) {
+    /// While this is set, checkpoints are written in the largest parts.
+    pub fn hurry_checkpoints(&mut self, is_hurried: bool) {
         self.store.iter_mut().for_each(|store| store.is_hurried = is_hurried);
     }
 
@@ -252,7 +274,7 @@ impl Job {
         while records.len() < bytes_max {
             match self.pending.pop() {
                 Some(Visit::Enter(id)) => self.enter(trie, id)?,
-                Some(Visit::Write(id)) => match trie.nodes[id].branch() {
+                Some(Visit::Write(id)) => match trie.nodes.branch(id) {
                     Some(branch) => {
                         self.runs.add(trie, (id, branch.children), self.goal.may_move_nodes(), &mut ready)
                     }
@@ -263,8 +285,8 @@ impl Job {
             }
             for id in ready.drain(..) {
                 let (nodes, start) = (&mut trie.nodes, records.len());
-                let children = if let Some(branch) = nodes[id].branch() {
-                    let children = branch.children.map(|child| (nodes[child].hash, nodes.place(child)));
+                let children = if let Some(branch) = nodes.branch(id) {
+                    let children = branch.children.map(|child| (nodes.hash(child), nodes.place(child)));
                     Record::write_branch(branch.position, children, &mut records);
                     &children.map(|(_, place)| place)[..]
                 } else {
@@ -313,7 +335,7 @@ impl Store {
     /// Moves the manifest on to a goal whose nodes all have places, and retires the segments that nothing needs.
     fn end(&mut self, goal: &Goal, trie: &mut Trie) -> Ending {
         let manifest = &mut self.manifest;
-        let saved = |id: NodeId| (trie.nodes[id].hash, trie.nodes.place(id));
+        let saved = |id: NodeId| (trie.nodes.hash(id), trie.nodes.place(id));
         let mut replaced = Vec::new();
         match goal {
             Goal::Version { version, note, root, is_alone } => {
@@ -375,16 +397,13 @@ mod tests {
     use super::super::record::{OFFSET_END, SLOTS};
     use super::super::segments::Segment;
     use super::*;
-    use crate::State;
 
     /// Begins a checkpoint when so many slots are taken, each by a segment that has no room left.
     fn checkpoint_beside(full_segments: usize) -> Result<Checkpoint, Error> {
         let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), usize::MAX)?;
         for slot in 0..full_segments {
             let segment = Segment { number: slot as u64, bytes: OFFSET_END, file: None, retired_by: None };
-            state.with(|it| {
-                (it.trie.segments.slots[slot], it.trie.segments.active) = (Some(segment), Some(slot))
-            });
+            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), Some(slot));
         }
         state.put(b"one", b"row");
         let version = state.commit(1)?;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
 use crate::hashing;
-use crate::leaf::Leaf;
+use crate::leaf::OwnedLeaf;
 use crate::position::Position;
 use crate::wire::{self, Reader, tag};
 
@@ -49,6 +49,15 @@ impl Place {
         }))
     }
 
+    /// Enough of a place to read its record, from [`Self::record`].
+    pub(crate) fn of_record(at: u64, is_leaf: bool) -> Self {
+        if is_leaf { Self::of_leaf(at) } else { Self { at, ..Self::default() } }
+    }
+
+    pub(crate) fn record(self) -> u64 {
+        self.at
+    }
+
     fn of_leaf(at: u64) -> Self {
         let place = Self { at, ..Self::default() };
         Self { at, segments: 1 << place.slot(), subtree_bytes: place.length() as u64 }
@@ -85,7 +94,7 @@ impl Place {
 
 pub(crate) enum Record {
     Branch(Position, [(Hash, Place); 2]),
-    Leaf(Leaf),
+    Leaf(OwnedLeaf),
 }
 
 impl Record {

@@ -10,7 +10,7 @@ use super::manifest::{self, Manifest};
 use super::repair::{self, Repair, RepairRecord};
 use super::segments::{self, Segment};
 use super::{Store, cleaning};
-use crate::forest::Forest;
+use crate::State;
 use crate::snapshot::Draft;
 use crate::{Error, VersionNumber};
 
@@ -21,11 +21,12 @@ pub struct Restored {
     pub note: Vec<u8>,
 }
 
-impl Forest {
-    pub(crate) fn open(
-        disk: Arc<dyn Disk>,
-        memory_budget_bytes: usize,
-    ) -> Result<(Self, Option<Restored>), Error> {
+impl State {
+    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root, and a sample of
+    /// the branches if there is much garbage: the rest comes in, and is checked, as it is needed.
+    ///
+    /// The files whose names begin `state-` are the state's own.
+    pub fn open(disk: Arc<dyn Disk>, memory_budget_bytes: usize) -> Result<(Self, Option<Restored>), Error> {
         let names = disk.list()?;
         let mut store = Store::new(disk.clone());
         let mut manifests = Vec::new();
@@ -68,6 +69,7 @@ impl Forest {
             store.victims = cleaning::choose_victims_at_open(&state.trie.segments, root);
         }
         state.trie.nodes.budget_bytes = memory_budget_bytes;
+        state.trie.share_segments();
         state.store = Some(store);
         Ok((state, saved.map(|saved| Restored { version: saved.version, note: saved.note })))
     }
@@ -141,7 +143,7 @@ impl Forest {
                 unread.extend(saved.root.and_then(|(hash, place)| state.trie.segments.unread(place, hash)));
                 return Err(error);
             }
-            state.frozen.insert(saved.version, state.trie.hold(state.working));
+            state.publish(saved.version);
         }
         for &(hash, place, fetched_bytes) in &manifest.drafts {
             let root = state.trie.nodes.add_cold(hash, place);
@@ -152,18 +154,27 @@ impl Forest {
         Ok(state)
     }
 
-    pub(crate) fn damage_at_open(&self) -> Vec<String> {
+    /// Why [`State::open`] passed over any checkpoint that it found.
+    pub fn damage_at_open(&self) -> Vec<String> {
         self.store.as_ref().map_or_else(Vec::new, |store| store.damage_at_open.clone())
     }
 
-    pub(crate) fn unread_at_open(&self) -> Vec<Unread> {
+    /// The manifests and roots that it passed over because they could not be read. They may be sound, and of a newer checkpoint.
+    pub fn unread_at_open(&self) -> Vec<Unread> {
         self.store.as_ref().map_or_else(Vec::new, |store| store.unread_at_open.clone())
     }
 
-    pub(crate) fn reset(&mut self) {
-        let old = std::mem::take(self);
-        self.handles = old.handles;
+    /// Forgets everything in memory, and with it any failure. The last checkpoint stays on disk until the next
+    /// replaces it, and nothing that is saved from now on refers to it, unless it is [salvaged](State::salvage).
+    ///
+    /// Old versions can still be read, as far as the disk is sound. Their memory is freed with the last of their handles.
+    pub fn reset(&mut self) {
+        self.withdraw_from(0);
+        let mut old = std::mem::take(self);
+        self.table = old.table.clone();
+        self.table.lock().salvaged = Default::default();
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
+        old.trie.nodes.evict_all_leaves();
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;
         self.trie.segments.active = None;

@@ -5,7 +5,8 @@
 //! bytes behind, unless the run was a long one. So only the size of a trie can make a path costly, and not its shape.
 
 use super::record::BRANCH_BYTES_MAX;
-use crate::arena::{Arena, NodeId, Status};
+use crate::arena::{Arena, Status};
+use crate::slots::NodeId;
 use crate::trie::Trie;
 
 const RUN_BRANCHES_MAX: usize = 16;

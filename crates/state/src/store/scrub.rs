@@ -5,9 +5,9 @@ use tess_failpoints::probe;
 
 use super::record::{Place, Record};
 use super::segments::Segments;
-use crate::forest::Forest;
+use crate::State;
 use crate::position::Position;
-use crate::{Error, VersionNumber};
+use crate::{Error, Version, VersionNumber};
 
 /// One call of [`Scrub::read`] stops after this many records or bytes.
 const STEP_RECORDS: usize = 2048;
@@ -35,8 +35,9 @@ pub struct Scrub {
     bytes_read: u64,
 }
 
-impl Forest {
-    pub(crate) fn scrub(&self, start: &[u8]) -> Option<Scrub> {
+impl State {
+    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while the next takes its place.
+    pub fn scrub(&self, start: &[u8]) -> Option<Scrub> {
         let saved = self.store.as_ref().filter(|store| !store.is_ending())?.manifest.saved.as_ref()?;
         let (hash, place) = saved.root?;
         Some(Scrub {
@@ -53,12 +54,16 @@ impl Forest {
         })
     }
 
-    pub(crate) fn is_of_last_checkpoint(&self, scrub: &Scrub) -> bool {
+    /// Whether `scrub` is of the last checkpoint.
+    pub fn is_of_last_checkpoint(&self, scrub: &Scrub) -> bool {
         let saved = self.store.as_ref().and_then(|store| store.manifest.saved.as_ref());
         saved.is_some_and(|saved| (saved.version, saved.root) == (scrub.version, Some(scrub.root)))
     }
 
-    pub(crate) fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
+    /// Takes back all that a scrub from the first key to the last has found sound, after a [`State::reset`]. Downloads
+    /// use it, and it is served to peers, until the next version is saved. Returns the checkpoint's note, unless
+    /// nothing is kept.
+    pub fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
         let is_replaced = self.store.as_ref().is_none_or(|store| store.is_saving_a_version());
         let is_ruined = scrub.damaged.len() > DAMAGED_MAX || scrub.is_first_record_damaged();
         if is_replaced || is_ruined || !scrub.is_done() || !self.is_of_last_checkpoint(&scrub) {
@@ -68,13 +73,15 @@ impl Forest {
             let mut root = trie.nodes.add_cold(scrub.root.0, scrub.root.1);
             for (turns, error) in scrub.damaged {
                 let damaged = trie.follow(root, &turns)?.ok_or(error)?;
-                let missing = trie.nodes.add_cold(trie.nodes[damaged].hash, Place::MISSING);
+                let missing = trie.nodes.add_cold(trie.nodes.hash(damaged), Place::MISSING);
                 trie.fill(&mut root, missing);
             }
             Ok(root)
         })?;
         probe!("recovery: a damaged checkpoint is salvaged");
-        self.trie.release(self.salvaged.replace(root));
+        let salvaged = Version::new(&self.trie, self.mailbox.clone(), scrub.version, Some(root));
+        self.table.lock().salvaged = salvaged.downgrade();
+        self.salvaged = Some(salvaged);
         self.drafts.look_again();
         Ok(Some(scrub.note))
     }
@@ -98,7 +105,7 @@ impl Scrub {
                         sides.map(|((hash, place), turn)| (hash, place, [&turns[..], &[turn]].concat())),
                     );
                 }
-                Ok(Record::Leaf(leaf)) => leaf.first_key().clone_into(&mut self.last_key),
+                Ok(Record::Leaf(leaf)) => leaf.as_leaf().first_key().clone_into(&mut self.last_key),
                 Err(error) => {
                     self.damaged.push((turns, error));
                     self.unreadable.push((hash, place));
@@ -127,7 +134,7 @@ impl Scrub {
             }
         };
         // Below the bit at which `start` parts from the keys that are there, all lie on one side of it.
-        let parting = Position::parting(leaf.first_key(), start);
+        let parting = Position::parting(leaf.as_leaf().first_key(), start);
         let shared =
             path.iter().take_while(|(_, position, _)| parting.is_none_or(|it| *position < it)).count();
         let (mut pending, mut turns) = (Vec::new(), Vec::new());
@@ -136,8 +143,9 @@ impl Scrub {
             pending.extend((!goes_right).then(|| (*hash, *place, [&turns[..], &[true]].concat())));
             turns.push(goes_right);
         }
-        let rest =
-            path.get(shared).map_or(Some(node), |(top, ..)| (start < leaf.first_key()).then_some(*top));
+        let rest = path
+            .get(shared)
+            .map_or(Some(node), |(top, ..)| (start < leaf.as_leaf().first_key()).then_some(*top));
         pending.extend(rest.map(|(hash, place)| (hash, place, turns)));
         self.pending = pending;
         Ok(())

@@ -5,7 +5,7 @@ use std::thread;
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
-use tess_state::{Download, Error, Received, State, Version, Witness};
+use tess_state::{Download, Error, Foresight, PageLimits, Received, State, Version, Witness};
 
 use crate::model::*;
 
@@ -46,8 +46,9 @@ fn a_handle_never_reads_another_version_that_has_taken_its_height() {
         let right = commit_x(&mut state, 2, "right");
         commit_x(&mut state, 3, "c");
 
-        assert_eq!(wrong.get(b"x"), Err(Error::NotHeld(2)));
-        assert_eq!(wrong.witness(&[], 0), Err(Error::NotHeld(2)));
+        assert!(!wrong.is_current());
+        assert_eq!(wrong.get(b"x"), Ok(Some(b"wrong".into())));
+        assert_eq!(state.version(2).unwrap().root(), right.root());
         assert_eq!(state.roll_back(&wrong), Err(Error::NotHeld(2)));
         drop(wrong);
         assert!(state.versions().any(|height| height == 2));
@@ -56,17 +57,47 @@ fn a_handle_never_reads_another_version_that_has_taken_its_height() {
 }
 
 #[test]
-fn a_handle_holds_its_version_again_once_a_replay_has_reached_it() {
-    let mut state = State::in_memory();
-    let first = commit_x(&mut state, 1, "a");
+fn a_version_can_be_read_after_a_reset_and_after_its_files_have_been_replaced() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(1));
+    let (mut state, model) = (open(&disk, 64 << 10).0, rows(3_000, rng));
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+    let old = state.at(1);
 
     state.reset();
-    assert!(!first.is_held());
-    commit_x(&mut state, 1, "a");
     commit_x(&mut state, 2, "b");
+    save(&mut state, 2);
 
-    assert!(state.versions().eq([1, 2]));
-    assert_eq!(first.get(b"x"), Ok(Some(b"a".into())));
+    assert!(state.versions().eq([2]));
+    drop(state);
+    let bytes = old.witness(&[(&[], END)], usize::MAX).unwrap();
+    assert_eq!(Witness::parse(&bytes).unwrap().range(&[], END).entries, slice(&model, &[], END));
+}
+
+#[test]
+fn the_owner_does_not_wait_for_the_disk_where_a_reader_has() {
+    let (disk, model) = (MemoryDisk::new(), rows(3_000, &mut Rng::with_seed(1)));
+    let (mut state, _) = open(&disk, usize::MAX);
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+    let (mut state, _) = open(&disk, usize::MAX);
+    let (version, waited_for) = (state.at(1), state.records_waited_for());
+    let limits = PageLimits { bytes_max: usize::MAX, entry_bytes_min: 0, is_enough: &|_, _, _| false };
+    assert_eq!(version.page_from_memory(&[(&[], END)], limits), Err(Error::NotInMemory));
+
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                model.iter().for_each(|(key, value)| assert_eq!(version.get(key), Ok(Some(value.clone()))))
+            });
+        }
+    });
+
+    model.iter().for_each(|(key, value)| assert_eq!(state.get(key), Some(&value[..])));
+    assert_eq!(state.records_waited_for(), waited_for);
+    assert_eq!(version.page_from_memory(&[(&[], END)], limits), version.page(&[(&[], END)], limits));
 }
 
 #[test]
@@ -81,8 +112,10 @@ fn readers_add_nothing_to_the_count_that_gas_is_charged_by() {
 
 fn check_reads(version: &Version, model: &Model, rng: &mut Rng) {
     let (start, end) = (key(rng), key(rng));
-    version.prefetch(|foresight| foresight.expect([&start]));
+    version.prefetch(&mut Foresight::default(), |foresight| foresight.expect([&start]));
     assert_eq!(version.get(&start).unwrap().as_ref(), model.get(&start));
+    let first = slice(model, &start, &end).first().map(|(key, value)| (key.to_vec(), value.to_vec()));
+    assert_eq!(version.next(&start, &end), Ok(first));
     let bytes = version.witness(&[(&start, &end)], usize::MAX).unwrap();
     let witness = Witness::parse(&bytes).unwrap();
     assert_eq!(witness.root(), version.root());
@@ -92,7 +125,7 @@ fn check_reads(version: &Version, model: &Model, rng: &mut Rng) {
 fn check_pieces(version: &Version) {
     let (mut copy, mut download) = (State::in_memory(), Download::new(version.height(), version.root()));
     while let Some(request) = download.requests(&mut copy, 1).pop() {
-        assert_eq!(download.receive(&mut copy, version.piece(&request)), Received::True);
+        assert_eq!(download.receive(&mut copy, version.piece(&request).0), Received::True);
     }
     download.finish(&mut copy).unwrap();
 }
@@ -129,7 +162,7 @@ fn threads_get_the_same_answers_while_later_blocks_run_and_old_versions_are_free
         let mut saving = None;
         for height in 1..=BLOCKS {
             for _ in 0..10 {
-                state.exclusively(|state| change(state, &mut model, &mut rng, 10));
+                change(&mut state, &mut model, &mut rng, 10);
                 saving = saving.and_then(|part| write_part(&mut state, part));
             }
             state.commit(height).unwrap();

@@ -1,0 +1,456 @@
+//! The memory of the trie's nodes, which one thread writes while any number read. All of the crate's `unsafe` code is here.
+//!
+//! A node is *shared* while some [`crate::Version`] reaches it. Readers start from the root of a version that they hold, so
+//! they meet only shared nodes and those that were shared when they [pinned](Table::pin) the table. The owner keeps two rules:
+//!
+//! 1. It writes a node's hash or content, or empties its slot, only while the node is not shared. [`crate::arena`] knows
+//!    that from the count of holders.
+//! 2. It may load or evict a shared node, which is one atomic store. What an eviction unlinks is *retired*, and is freed only
+//!    once every reader that may have seen it has left.
+//!
+//! Readers leave in *eras*. A reader holds a count on the era in which it came. The owner ends an era under the lock by which
+//! readers come, so no later reader can find what was retired before that.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{self, Layout};
+use std::cell::UnsafeCell;
+use std::collections::VecDeque;
+use std::ptr;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
+
+use prefetch_index::prefetch_index;
+use tess_crypto::Hash;
+
+use crate::arena::Accounts;
+use crate::leaf::{Leaf, LeafMut, OwnedLeaf};
+use crate::lock;
+use crate::position::Position;
+use crate::store::{Place, Segments};
+
+/// So many slots are added at a time. It is also the size of the first chunk, and each later one is twice as large.
+const GROWTH_NODES: u32 = 1024;
+const OFFSET_BITS: u32 = 27;
+const CHUNKS: usize = 1 << (u32::BITS - OFFSET_BITS);
+/// An era ends when this much has been retired in it.
+const ERA_BYTES: usize = 64 << 10;
+
+/// The kinds of [`Slot::shape`]. The bits below them have a branch's position or a leaf's length.
+const VACANT: u32 = 0;
+const MISSING: u32 = 1 << 30;
+const BRANCH: u32 = 2 << 30;
+const LEAF: u32 = 3 << 30;
+const KIND: u32 = 3 << 30;
+
+/// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct NodeId(u32);
+
+impl NodeId {
+    pub(crate) const FIRST: Self = Self(0);
+
+    #[inline]
+    pub(crate) fn chunk(self) -> usize {
+        (self.0 >> OFFSET_BITS) as usize
+    }
+
+    #[inline]
+    pub(crate) fn offset(self) -> usize {
+        (self.0 % (1 << OFFSET_BITS)) as usize
+    }
+
+    fn next(self) -> Self {
+        let is_last = self.offset() + 1 == chunk_nodes(self.chunk());
+        Self(if is_last { (self.chunk() as u32 + 1) << OFFSET_BITS } else { self.0 + 1 })
+    }
+}
+
+pub(crate) fn chunk_nodes(chunk: usize) -> usize {
+    ((GROWTH_NODES as usize) << chunk).min(1 << OFFSET_BITS)
+}
+
+fn chunk_layout(chunk: usize) -> Layout {
+    Layout::array::<Slot>(chunk_nodes(chunk)).expect("a chunk fits the address space")
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Branch<Id = NodeId> {
+    pub(crate) position: Position,
+    pub(crate) children: [Id; 2],
+}
+
+/// What a slot holds at the moment.
+#[derive(Clone, Copy)]
+pub(crate) enum Body<'a> {
+    Branch(Branch),
+    Leaf(Leaf<'a>),
+    /// Evicted, with all that is under it.
+    Cold,
+    /// Not yet downloaded. Only drafts have these.
+    Missing,
+    Vacant,
+}
+
+/// A node that is in memory.
+pub(crate) enum Content {
+    Branch(Branch),
+    Leaf(OwnedLeaf),
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Slot {
+    hash: UnsafeCell<Hash>,
+    /// A branch's children, a leaf's address, or zero if the node is not in memory. It is stored after the rest.
+    link: AtomicU64,
+    /// Where the record was when the node last became cold.
+    record: AtomicU64,
+    /// A shared node's kind never changes, nor does the rest once the node has been in memory.
+    shape: AtomicU32,
+    /// Read since the eviction sweep last passed.
+    used: AtomicBool,
+    /// Only the owner touches these.
+    accounts: UnsafeCell<Accounts>,
+}
+
+const _: () = assert!(size_of::<Slot>() == 64);
+
+impl Slot {
+    /// The bytes of the slot's leaf, if it has one in memory.
+    #[inline]
+    fn leaf_bytes(&self) -> Option<*mut [u8]> {
+        let (link, shape) = (self.link.load(Acquire), self.shape.load(Relaxed));
+        (link != 0 && shape & KIND == LEAF).then(|| leaf_bytes(link, shape))
+    }
+
+    #[inline]
+    fn store(&self, content: Content) {
+        let (shape, link) = match content {
+            // A branch's children differ, so they are not both zero.
+            Content::Branch(Branch { position, children: [left, right] }) => {
+                (BRANCH | u32::from(position.number()), u64::from(right.0) << 32 | u64::from(left.0))
+            }
+            Content::Leaf(leaf) => {
+                let bytes = Box::into_raw(leaf.into_bytes());
+                (LEAF | bytes.len() as u32, bytes.expose_provenance() as u64)
+            }
+        };
+        self.shape.store(shape, Relaxed);
+        self.link.store(link, Release);
+    }
+}
+
+#[inline]
+fn leaf_bytes(link: u64, shape: u32) -> *mut [u8] {
+    ptr::slice_from_raw_parts_mut(ptr::with_exposed_provenance_mut(link as usize), (shape & !KIND) as usize)
+}
+
+/// The slots, in chunks that never move.
+#[derive(Default)]
+pub(crate) struct Table {
+    chunks: [AtomicPtr<Slot>; CHUNKS],
+    /// The first slot that has not been initialised.
+    end: AtomicU32,
+    era: Mutex<Arc<Era>>,
+    /// The retired leaves that readers still had when the owner was dropped.
+    left_over: Mutex<Vec<RetiredLeaf>>,
+}
+
+/// The files that the readers of one era take cold nodes from.
+#[derive(Default)]
+struct Era(Arc<Segments>);
+
+/// A leaf's link and shape.
+struct RetiredLeaf(u64, u32);
+
+impl RetiredLeaf {
+    /// # Safety
+    /// No reader may have the leaf any more.
+    unsafe fn free(self) {
+        // SAFETY: the bytes came from `Box::into_raw`, and their slot no longer has them.
+        drop(unsafe { Box::from_raw(leaf_bytes(self.0, self.1)) });
+    }
+}
+
+impl Table {
+    /// Keeps whatever is read through the result from being freed. The caller must hold the version that it reads.
+    pub(crate) fn pin(&self) -> Pin<'_> {
+        Pin { nodes: Nodes(self), era: lock(&self.era).clone() }
+    }
+
+    #[inline]
+    fn slot(&self, id: NodeId) -> &Slot {
+        debug_assert!(id.0 < self.end.load(Relaxed));
+        // SAFETY: `Slots::grow` initialises a slot before it gives out the id, and chunks live as long as the table.
+        unsafe { &*self.chunks[id.chunk()].load(Relaxed).add(id.offset()) }
+    }
+
+    fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let end = self.end.load(Relaxed);
+        std::iter::successors(Some(NodeId::FIRST), |id| Some(id.next())).take_while(move |id| id.0 < end)
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        // SAFETY: the owner and all readers have gone. Each leaf is in one slot or is retired, and came from a `Box`.
+        unsafe {
+            self.ids().filter_map(|id| self.slot(id).leaf_bytes()).for_each(|leaf| drop(Box::from_raw(leaf)));
+            lock(&self.left_over).drain(..).for_each(|leaf| leaf.free());
+            for (chunk, slots) in self.chunks.iter_mut().map(AtomicPtr::get_mut).enumerate() {
+                if !slots.is_null() {
+                    alloc::dealloc(slots.cast(), chunk_layout(chunk));
+                }
+            }
+        }
+    }
+}
+
+/// What both the owner and a reader may do. It borrows from [`Slots`] or from a [`Pin`], so no leaf is freed under it.
+#[derive(Clone, Copy)]
+pub(crate) struct Nodes<'a>(&'a Table);
+
+impl<'a> Nodes<'a> {
+    #[inline]
+    pub(crate) fn body(self, id: NodeId) -> Body<'a> {
+        let slot = self.0.slot(id);
+        let (link, shape) = (slot.link.load(Acquire), slot.shape.load(Relaxed));
+        match shape & KIND {
+            BRANCH if link != 0 => Body::Branch(Branch {
+                position: Position::from_stored(shape as u16),
+                children: [NodeId(link as u32), NodeId((link >> 32) as u32)],
+            }),
+            // SAFETY: by rule 1 the bytes do not change while they are borrowed, and by rule 2 they are not freed.
+            LEAF if link != 0 => Body::Leaf(Leaf::new(unsafe { &*leaf_bytes(link, shape) })),
+            BRANCH | LEAF => Body::Cold,
+            MISSING => Body::Missing,
+            _ => Body::Vacant,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn hash(self, id: NodeId) -> Hash {
+        // SAFETY: rule 1.
+        unsafe { *self.0.slot(id).hash.get() }
+    }
+
+    /// Tells without reading the disk.
+    pub(crate) fn is_leaf(self, id: NodeId) -> bool {
+        self.0.slot(id).shape.load(Relaxed) & KIND == LEAF
+    }
+
+    /// Where to read a node that was found cold.
+    pub(crate) fn record(self, id: NodeId) -> Place {
+        Place::of_record(self.0.slot(id).record.load(Acquire), self.is_leaf(id))
+    }
+
+    #[inline]
+    pub(crate) fn mark_used(self, id: NodeId) {
+        let used = &self.0.slot(id).used;
+        // A store would take the cache line away from every other reader.
+        if !used.load(Relaxed) {
+            used.store(true, Relaxed);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(self, id: NodeId) {
+        prefetch_index(std::slice::from_ref(self.0.slot(id)), 0);
+    }
+}
+
+/// A reader's stay in the table.
+pub(crate) struct Pin<'a> {
+    nodes: Nodes<'a>,
+    era: Arc<Era>,
+}
+
+impl Pin<'_> {
+    pub(crate) fn nodes(&self) -> Nodes<'_> {
+        self.nodes
+    }
+
+    pub(crate) fn segments(&self) -> &Segments {
+        &self.era.0
+    }
+
+    /// Whether the owner has opened or closed a file since this reader came.
+    pub(crate) fn has_old_segments(&self) -> bool {
+        !Arc::ptr_eq(&self.era.0, &lock(&self.nodes.0.era).0)
+    }
+}
+
+#[derive(Default)]
+struct Retired {
+    ids: Vec<NodeId>,
+    leaves: Vec<RetiredLeaf>,
+    bytes: usize,
+}
+
+/// The owner's side of a table.
+#[derive(Default)]
+pub(crate) struct Slots {
+    table: Arc<Table>,
+    retired: Retired,
+    /// The eras that still had readers when they were last looked at, oldest first.
+    ended: VecDeque<(Arc<Era>, Retired)>,
+}
+
+impl Slots {
+    pub(crate) fn table(&self) -> &Arc<Table> {
+        &self.table
+    }
+
+    #[inline]
+    pub(crate) fn nodes(&self) -> Nodes<'_> {
+        Nodes(&self.table)
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.table.ids()
+    }
+
+    /// The slot after `id`, or the first one after the last. There must be some.
+    pub(crate) fn after(&self, id: Option<NodeId>) -> NodeId {
+        id.map(NodeId::next).filter(|next| next.0 < self.table.end.load(Relaxed)).unwrap_or(NodeId::FIRST)
+    }
+
+    /// Adds vacant slots, which are all in one chunk.
+    pub(crate) fn grow(&mut self) -> impl DoubleEndedIterator<Item = NodeId> + ExactSizeIterator + use<> {
+        let first = NodeId(self.table.end.load(Relaxed));
+        assert!(first.chunk() < CHUNKS - 1, "the trie has too many nodes in memory");
+        let (chunk, layout) = (&self.table.chunks[first.chunk()], chunk_layout(first.chunk()));
+        if first.offset() == 0 {
+            // SAFETY: the layout is not empty. Its memory is not touched until it is used.
+            let slots = unsafe { alloc::alloc(layout) };
+            if slots.is_null() {
+                alloc::handle_alloc_error(layout);
+            }
+            chunk.store(slots.cast(), Relaxed);
+        }
+        for offset in first.offset()..first.offset() + GROWTH_NODES as usize {
+            // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
+            unsafe { chunk.load(Relaxed).add(offset).write(Slot::default()) };
+        }
+        self.table.end.store(NodeId(first.0 + GROWTH_NODES - 1).next().0, Relaxed);
+        (first.0..first.0 + GROWTH_NODES).map(NodeId)
+    }
+
+    #[inline]
+    pub(crate) fn accounts(&self, id: NodeId) -> &Accounts {
+        // SAFETY: only `self` reaches them, so its borrows decide.
+        unsafe { &*self.table.slot(id).accounts.get() }
+    }
+
+    #[inline]
+    pub(crate) fn accounts_mut(&mut self, id: NodeId) -> &mut Accounts {
+        // SAFETY: as above.
+        unsafe { &mut *self.table.slot(id).accounts.get() }
+    }
+
+    /// Of a node that is not shared.
+    #[inline]
+    pub(crate) fn set_hash(&mut self, id: NodeId, hash: Hash) {
+        // SAFETY: rule 1.
+        unsafe { *self.table.slot(id).hash.get() = hash }
+    }
+
+    /// Of a node that is not shared.
+    #[inline]
+    pub(crate) fn leaf_mut(&mut self, id: NodeId) -> Option<LeafMut<'_>> {
+        // SAFETY: by rule 1 no reader has the bytes, and the owner's other borrows have ended.
+        self.table.slot(id).leaf_bytes().map(|bytes| LeafMut::new(unsafe { &mut *bytes }))
+    }
+
+    /// Fills a vacant slot, relinks a branch that is not shared, or gives a cold node the content that its hash stands for.
+    #[inline]
+    pub(crate) fn store(&mut self, id: NodeId, content: Content) {
+        self.table.slot(id).store(content);
+    }
+
+    /// Fills a vacant slot with a node that is on disk, or missing.
+    pub(crate) fn store_cold(&mut self, id: NodeId, place: Place) {
+        let slot = self.table.slot(id);
+        let shape = match place {
+            Place::MISSING => MISSING,
+            _ if place.is_leaf() => LEAF,
+            _ => BRANCH,
+        };
+        slot.shape.store(shape, Relaxed);
+        slot.record.store(place.record(), Relaxed);
+    }
+
+    #[inline]
+    pub(crate) fn take_used(&mut self, id: NodeId) -> bool {
+        let used = &self.table.slot(id).used;
+        let was_used = used.load(Relaxed);
+        used.store(false, Relaxed);
+        was_used
+    }
+
+    /// Empties the slot of a node that is not shared, and returns its leaf.
+    #[inline]
+    pub(crate) fn vacate(&mut self, id: NodeId) -> Option<OwnedLeaf> {
+        let slot = self.table.slot(id);
+        let leaf = slot.leaf_bytes();
+        slot.link.store(0, Relaxed);
+        slot.shape.store(VACANT, Relaxed);
+        slot.used.store(false, Relaxed);
+        // SAFETY: the bytes came from `Box::into_raw`, and by rule 1 no reader has them.
+        leaf.map(|bytes| OwnedLeaf::from_bytes(unsafe { Box::from_raw(bytes) }))
+    }
+
+    /// Makes a node cold, and retires its leaf or its children. Those must be cold too, and have no other holder.
+    pub(crate) fn evict(&mut self, id: NodeId, place: Place) {
+        let slot = self.table.slot(id);
+        match Nodes(&self.table).body(id) {
+            Body::Branch(branch) => {
+                self.retired.ids.extend(branch.children);
+                self.retired.bytes += 2 * size_of::<Slot>();
+            }
+            Body::Leaf(leaf) => {
+                self.retired.leaves.push(RetiredLeaf(slot.link.load(Relaxed), slot.shape.load(Relaxed)));
+                self.retired.bytes += leaf.bytes().len();
+            }
+            _ => {}
+        }
+        slot.record.store(place.record(), Release);
+        slot.link.store(0, Release);
+    }
+
+    /// Frees what no reader can have any more, if enough has been retired, and adds the slots to `vacant`.
+    pub(crate) fn reclaim(&mut self, vacant: &mut Vec<NodeId>) {
+        if self.retired.bytes >= ERA_BYTES {
+            self.end_era(None);
+        }
+        while let Some((_, retired)) = self.ended.pop_front_if(|(era, _)| Arc::get_mut(era).is_some()) {
+            // SAFETY: the readers of this era have left, and so have those of all earlier ones.
+            retired.leaves.into_iter().for_each(|leaf| unsafe { leaf.free() });
+            retired.ids.iter().for_each(|id| _ = self.vacate(*id));
+            vacant.extend(retired.ids);
+        }
+    }
+
+    /// Gives new readers these files, unless they have the same already.
+    pub(crate) fn share_segments(&mut self, segments: &Segments, vacant: &mut Vec<NodeId>) {
+        if !lock(&self.table.era).0.has_files_of(segments) {
+            self.end_era(Some(Arc::new(segments.clone())));
+        }
+        self.reclaim(vacant);
+    }
+
+    fn end_era(&mut self, segments: Option<Arc<Segments>>) {
+        let mut era = lock(&self.table.era);
+        let next = Arc::new(Era(segments.unwrap_or_else(|| era.0.clone())));
+        self.ended.push_back((std::mem::replace(&mut *era, next), std::mem::take(&mut self.retired)));
+    }
+}
+
+impl Drop for Slots {
+    fn drop(&mut self) {
+        let retired = self.ended.iter_mut().map(|(_, retired)| retired).chain([&mut self.retired]);
+        lock(&self.table.left_over).extend(retired.flat_map(|retired| retired.leaves.drain(..)));
+    }
+}

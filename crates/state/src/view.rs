@@ -1,0 +1,210 @@
+//! One read of a version, on any thread. The reader copies the nodes that it opens into a small trie of its own, so that it
+//! writes nothing that others read, and an eviction changes nothing under it.
+
+use tess_crypto::Hash;
+
+use crate::Error;
+use crate::cold::{Loaded, Source};
+use crate::leaf::Leaf;
+use crate::position::Position;
+use crate::slots::{Body, Branch, NodeId, Nodes, Pin};
+use crate::store::{LastRun, Place, Record, Segments};
+use crate::walk::{Step, Walk};
+
+/// Names a node of a [`View`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SeenId(u32);
+
+/// How much of a node the witness being built must show.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Show {
+    Hash,
+    /// All but a blob's value.
+    Keys,
+    Values,
+}
+
+struct Seen<'a> {
+    node: Source,
+    opened: Opened<'a>,
+    show: Show,
+}
+
+#[derive(Clone, Copy)]
+enum Opened<'a> {
+    Not,
+    /// With its left child. The right one comes next.
+    Branch(Position, SeenId),
+    Leaf(Leaf<'a>),
+    /// Its place in [`View::loads`].
+    LoadedLeaf(u32),
+}
+
+pub(crate) struct View<'a> {
+    nodes: Nodes<'a>,
+    /// Absent if the read must not wait for the disk.
+    segments: Option<&'a Segments>,
+    last_run: LastRun,
+    seen: Vec<Seen<'a>>,
+    path: Vec<Step<SeenId>>,
+    /// The records that were read from the disk, each after its parent.
+    pub(crate) loads: Vec<Loaded>,
+}
+
+impl<'a> View<'a> {
+    pub(crate) const ROOT: SeenId = SeenId(0);
+
+    pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool) -> Self {
+        let mut view = Self {
+            nodes: pin.nodes(),
+            segments: may_wait.then(|| pin.segments()),
+            last_run: LastRun::default(),
+            seen: Vec::with_capacity(96),
+            path: Vec::with_capacity(40),
+            loads: Vec::new(),
+        };
+        view.add(Source::InTable(root));
+        view
+    }
+
+    #[inline]
+    fn add(&mut self, node: Source) {
+        self.seen.push(Seen { node, opened: Opened::Not, show: Show::Hash });
+    }
+
+    #[inline]
+    fn seen(&self, SeenId(index): SeenId) -> &Seen<'a> {
+        &self.seen[index as usize]
+    }
+
+    /// Has the node at hand, and returns its branch, or `None` if it is a leaf.
+    #[inline]
+    pub(crate) fn open(&mut self, id: SeenId) -> Result<Option<Branch<SeenId>>, Error> {
+        if let Opened::Not = self.seen(id).opened {
+            let left = SeenId(self.seen.len() as u32);
+            self.seen[id.0 as usize].opened = match self.seen(id).node {
+                Source::InTable(node) => match self.nodes.body(node) {
+                    Body::Branch(Branch { position, children }) => {
+                        for child in children {
+                            // A witness needs the sibling too, for its hash.
+                            self.nodes.prefetch(child);
+                            self.add(Source::InTable(child));
+                        }
+                        Opened::Branch(position, left)
+                    }
+                    Body::Leaf(leaf) => {
+                        self.nodes.mark_used(node);
+                        leaf.prefetch();
+                        Opened::Leaf(leaf)
+                    }
+                    _ => self.load(id)?,
+                },
+                Source::Child { .. } => self.load(id)?,
+            };
+        }
+        Ok(self.branch(id))
+    }
+
+    /// `None` unless it is a branch that has been opened.
+    #[inline]
+    pub(crate) fn branch(&self, id: SeenId) -> Option<Branch<SeenId>> {
+        match self.seen(id).opened {
+            Opened::Branch(position, left) => Some(Branch { position, children: [left, SeenId(left.0 + 1)] }),
+            _ => None,
+        }
+    }
+
+    #[cold]
+    fn load(&mut self, id: SeenId) -> Result<Opened<'a>, Error> {
+        let segments = self.segments.ok_or(Error::NotInMemory)?;
+        let node = self.seen(id).node;
+        let (hash, place) = match node {
+            Source::InTable(node) => (self.nodes.hash(node), self.nodes.record(node)),
+            Source::Child { parent, side } => self.loaded_child(parent, side),
+        };
+        let record = segments.read_in_run(place, hash, &mut self.last_run)?;
+        let (parent, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
+        let opened = match record {
+            Record::Branch(position, _) => {
+                (0..2).for_each(|side| self.add(Source::Child { parent, side }));
+                Opened::Branch(position, left)
+            }
+            Record::Leaf(_) => Opened::LoadedLeaf(parent),
+        };
+        self.loads.push(Loaded {
+            node,
+            hash,
+            place,
+            segment_number: segments.number_of(place),
+            record: Some(record),
+        });
+        Ok(opened)
+    }
+
+    fn loaded_child(&self, parent: u32, side: u8) -> (Hash, Place) {
+        match &self.loads[parent as usize].record {
+            Some(Record::Branch(_, children)) => children[usize::from(side)],
+            _ => unreachable!("only a branch has children"),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn hash(&self, id: SeenId) -> Hash {
+        match self.seen(id).node {
+            Source::InTable(node) => self.nodes.hash(node),
+            Source::Child { parent, side } => self.loaded_child(parent, side).0,
+        }
+    }
+
+    /// Tells without reading the disk.
+    pub(crate) fn is_leaf(&self, id: SeenId) -> bool {
+        match self.seen(id).node {
+            Source::InTable(node) => self.nodes.is_leaf(node),
+            Source::Child { parent, side } => self.loaded_child(parent, side).1.is_leaf(),
+        }
+    }
+
+    /// Only what was salvaged of a damaged checkpoint has missing nodes.
+    pub(crate) fn is_missing(&self, id: SeenId) -> bool {
+        match self.seen(id).node {
+            Source::InTable(node) => matches!(self.nodes.body(node), Body::Missing),
+            Source::Child { parent, side } => self.loaded_child(parent, side).1 == Place::MISSING,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn show_mut(&mut self, SeenId(index): SeenId) -> &mut Show {
+        &mut self.seen[index as usize].show
+    }
+}
+
+impl Walk for View<'_> {
+    type Id = SeenId;
+
+    fn descend(&mut self, mut id: SeenId, key: &[u8]) -> Result<SeenId, Error> {
+        self.path.clear();
+        while let Some(branch) = self.open(id)? {
+            let side = branch.position.side(key);
+            self.path.push(Step { id, branch, side });
+            id = branch.children[side];
+        }
+        Ok(id)
+    }
+
+    fn path(&self) -> &[Step<SeenId>] {
+        &self.path
+    }
+
+    #[inline]
+    fn leaf(&self, id: SeenId) -> Leaf<'_> {
+        match self.seen(id).opened {
+            Opened::Leaf(leaf) => leaf,
+            Opened::LoadedLeaf(index)
+                if let Some(Record::Leaf(leaf)) = &self.loads[index as usize].record =>
+            {
+                leaf.as_leaf()
+            }
+            _ => unreachable!("a descent ends at a leaf"),
+        }
+    }
+}
