@@ -84,8 +84,7 @@ impl RetainedHeights {
     ) -> Result<CertifiedVersion, Time> {
         match self.0.back() {
             Some(Retained { since, certified: last, .. }) if now < *since + SHARING_TIME => {
-                let is_usable = last.height() >= min && last.version.is_held();
-                if is_usable { Ok(last.clone()) } else { Err(*since + SHARING_TIME) }
+                if last.height() >= min { Ok(last.clone()) } else { Err(*since + SHARING_TIME) }
             }
             _ => {
                 self.0.pop_back_if(|last| last.certified.certificate == newest.certificate);

@@ -1,4 +1,4 @@
-//! Takes requests for proofs, and shares the state's spare time, and memory, between their accounts.
+//! Takes requests for proofs, and shares time and memory between their accounts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
@@ -54,8 +54,6 @@ pub(crate) struct ProofServer {
     holders: FairQueue<ConnectionId>,
     /// Those that `holders` has dropped, and that have yet to do so.
     overdrawn: Vec<ConnectionId>,
-    /// Whether the last poll found the state in use.
-    waits_for_state: bool,
     /// The connections that wait for a new height or for a time.
     waiting: BTreeMap<ConnectionId, Time>,
     timers: BTreeSet<(Time, ConnectionId)>,
@@ -91,21 +89,16 @@ impl Proofs for ProofServer {
         }
     }
 
-    fn poll(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients) {
+    fn poll(&mut self, now: Time, _: &Waker, clients: &mut dyn Clients) {
         self.refusals.drain(..).for_each(|(connection, refusal)| clients.respond(connection, refusal));
         self.closing.drain(..).for_each(|connection| clients.close(connection, OUTCOMES_LOST));
         while let Some(&(_, connection)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.update(connection, |backlog| backlog.on_timer(now));
         }
-        self.waits_for_state = false;
-        if !self.queue.is_empty() || self.retained.next_expiry() <= now {
-            match self.state.clone().try_turn(waker) {
-                Some(turn) => {
-                    let newest = turn.newest_certified(self.progress.certificate);
-                    self.take_turn(now, Prover { turn, newest, cost_bytes: 0 }, clients);
-                }
-                None => self.waits_for_state = true,
-            }
+        self.retained.expire(now);
+        if !self.queue.is_empty() {
+            let newest = self.state.newest_certified(self.progress.certificate);
+            self.take_turn(now, Prover { newest, cost_bytes: 0, foresight: Default::default() }, clients);
         }
         self.metrics.publish(&self.counts);
     }
@@ -116,7 +109,7 @@ impl Proofs for ProofServer {
         }
         let needs_state = if self.queue.is_empty() { self.retained.next_expiry() } else { Time(0) };
         let timer = self.timers.first().map_or(Time::NEVER, |(at, _)| *at);
-        if self.waits_for_state { timer } else { timer.min(needs_state) }
+        timer.min(needs_state)
     }
 }
 
@@ -130,7 +123,6 @@ impl ProofServer {
             queue: FairQueue::new(usize::MAX),
             holders: FairQueue::new(MEMORY_BYTES),
             overdrawn: Vec::new(),
-            waits_for_state: false,
             waiting: BTreeMap::new(),
             timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
@@ -304,7 +296,6 @@ impl ProofServer {
     }
 
     fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
-        self.retained.expire(now);
         while !prover.is_turn_over()
             && let Some(connection) = self.queue.pop()
         {
@@ -380,7 +371,7 @@ impl ProofServer {
                     height,
                     Reader { origin: connection.origin, digest: read.reader },
                 ));
-                found.filter(|it| it.version.is_held()).ok_or(Rejection::HeightNotRetained(height))
+                found.ok_or(Rejection::HeightNotRetained(height))
             }
             (Some(newest), ReadAt::Retained { min }) => match self.retained.at_least(now, min, newest) {
                 Ok(retained) => Ok(retained),

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Wake, Waker};
+use std::task::Waker;
 use std::time::Duration;
 
 use tess_crypto::SecretKey;
@@ -397,9 +396,8 @@ fn a_range_that_changes_in_every_block_is_paged_at_one_height_until_ten_seconds_
     it.state.with_state(&mut |state| assert_eq!(state.versions().count(), 1));
 }
 
-/// Bug 210, which is open.
+/// Bug 210.
 #[test]
-#[should_panic(expected = "HeightNotRetained")]
 fn a_height_stays_retained_when_the_node_finds_its_state_damaged() {
     let mut it = Fixture::new();
     it.query(ReadAt::Retained { min: Height(1) }, rows()).unwrap();
@@ -784,22 +782,14 @@ fn a_connections_subscriptions_are_bounded_and_a_tag_replaces_its_own() {
 }
 
 #[test]
-fn while_the_worker_has_the_state_a_read_waits_to_be_woken() {
-    struct Flag(AtomicBool);
-    impl Wake for Flag {
-        fn wake(self: Arc<Self>) {
-            self.0.store(true, Ordering::Relaxed);
-        }
-    }
-    let (mut it, woken) = (Fixture::new(), Arc::new(Flag(AtomicBool::new(false))));
+fn a_read_is_answered_while_the_worker_has_the_state() {
+    let mut it = Fixture::new();
     it.ask(A, read(0, x()));
 
-    it.state.with_state(&mut |_| {
-        it.server.poll(it.now, &woken.clone().into(), &mut it.clients);
-        assert!(it.server.deadline() == Time::NEVER && !woken.0.load(Ordering::Relaxed));
+    it.state.with_state(&mut |state| {
+        state.delete_range(&[], &[0xff]);
+        it.server.poll(it.now, Waker::noop(), &mut it.clients);
     });
 
-    assert!(woken.0.load(Ordering::Relaxed));
-    it.server.poll(it.now, Waker::noop(), &mut it.clients);
     assert_eq!(it.xs(0), ["0"]);
 }

@@ -54,7 +54,7 @@ impl HeldVersions {
     /// Goes on from a state that was not reached by executing.
     pub(super) fn adopt(&mut self, certified: Option<CertifiedVersion>) {
         for versions in [&mut self.recent, &mut self.pinned, &mut self.leased] {
-            versions.retain(|_, version| version.is_held());
+            versions.retain(|_, version| version.is_current());
         }
         let entry = certified.as_ref().map(|it| (it.height(), it.version.clone()));
         if self.pinned.is_empty() {

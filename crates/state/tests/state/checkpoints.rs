@@ -78,7 +78,7 @@ fn a_checkpoint_writes_only_what_changed_and_a_restart_reads_only_the_root() {
     save(&mut state, 1);
     assert!(disk.bytes_used() - before < 5000);
 
-    let (state, restored) = open(&disk, ROOMY);
+    let (mut state, restored) = open(&disk, ROOMY);
     assert_eq!((restored, state.root(1)), (Some(1), Some(root)));
     assert!(state.resident_bytes() < 1000);
 }

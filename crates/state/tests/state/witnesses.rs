@@ -1,6 +1,6 @@
 use fastrand::Rng;
 use tess_crypto::Hash;
-use tess_state::{Unproven, Witness};
+use tess_state::{PageLimits, Unproven, Witness};
 
 use crate::keeper::Keeper;
 use crate::model::{END, Model, change, key, slice};
@@ -90,7 +90,8 @@ fn no_byte_of_an_honest_page_is_taken_for_padding() {
                 |range: usize, entries, bytes| entries >= limits[range].0 || bytes >= limits[range].1;
             let bytes_max = 1 << rng.u8(8..18);
 
-            let page = state.at(1).page(&ranges, bytes_max, bytes_max / 8, &is_enough).unwrap();
+            let page_limits = PageLimits { bytes_max, entry_bytes_min: bytes_max / 8, is_enough: &is_enough };
+            let page = state.at(1).page(&ranges, page_limits).unwrap();
 
             let useful = Witness::parse(&page).unwrap().useful_bytes(&ranges, bytes_max, &is_enough);
             assert!(useful >= page.len(), "{useful} of {} bytes for {ranges:?}, {limits:?}", page.len());
