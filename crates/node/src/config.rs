@@ -172,6 +172,7 @@ impl Config {
             identity,
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
             module_cache: Some(self.module_cache.clone().unwrap_or_else(|| self.data.join("modules"))),
+            disk_readers: Some(crate::disk_readers::disk_readers()?),
             timing: self.pace.timing(),
             stop_at: self.stop_at.map(|seconds| Time::default() + Duration::from_secs(seconds)),
         })

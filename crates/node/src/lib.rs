@@ -9,6 +9,7 @@ mod api;
 mod clock;
 mod config;
 mod cpu_time;
+mod disk_readers;
 mod export;
 mod folder;
 mod founding;

@@ -16,9 +16,7 @@ use crate::trie::{Root, Trie};
 use crate::view::View;
 use crate::walk::Walk;
 use crate::wire::tag;
-use crate::{
-    Error, Foresight, OwnedEntry, PageLimits, SnapshotRequest, SnapshotResponse, VersionNumber, lock,
-};
+use crate::{Error, Foresight, PageLimits, SnapshotRequest, SnapshotResponse, VersionNumber, lock};
 
 /// The state as one block left it. Any thread may read it at any time, and it is held until its last clone is dropped.
 ///
@@ -74,16 +72,6 @@ impl Version {
         self.read(Mode::Wait, get).unwrap_or(Ok(None))
     }
 
-    /// The first entry in `from..end`.
-    pub fn next(&self, from: &[u8], end: &[u8]) -> Result<Option<OwnedEntry>, Error> {
-        let next = |view: &mut View| {
-            let leaf = view.first_leaf(Some(View::ROOT), (from, end))?;
-            let entry = leaf.and_then(|leaf| view.leaf(leaf).entries().find(|(key, _)| *key >= from));
-            Ok(entry.map(|(key, value)| (key.into(), value.into())))
-        };
-        self.read(Mode::Wait, next).unwrap_or(Ok(None))
-    }
-
     /// Proves the whole contents of each `start..end`, taking the ranges in the order given, within [`PageLimits::bytes_max`].
     pub fn witness(&self, ranges: &[(&[u8], &[u8])], bytes_max: usize) -> Result<Vec<u8>, Error> {
         self.page(ranges, PageLimits { bytes_max, entry_bytes_min: 0, is_enough: &|_, _, _| false })
@@ -134,7 +122,11 @@ impl Version {
     }
 
     /// Returns `None` if the version is empty.
-    fn read<T>(&self, mode: Mode, work: impl Fn(&mut View) -> Result<T, Error>) -> Option<Result<T, Error>> {
+    pub(crate) fn read<T>(
+        &self,
+        mode: Mode,
+        work: impl Fn(&mut View) -> Result<T, Error>,
+    ) -> Option<Result<T, Error>> {
         let Handle { table, mailbox, top, .. } = &*self.0;
         loop {
             let pin = table.pin();
@@ -179,7 +171,7 @@ impl Version {
 
 /// How a read treats the disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
+pub(crate) enum Mode {
     Wait,
     /// A snapshot reads each leaf once, so its leaves would only push others out of memory.
     KeepBranches,

@@ -165,6 +165,10 @@ impl<'a> View<'a> {
         }
     }
 
+    pub(crate) fn branches_opened(&self) -> u64 {
+        self.seen.len() as u64 / 2
+    }
+
     /// Only what was salvaged of a damaged checkpoint has missing nodes.
     pub(crate) fn is_missing(&self, id: SeenId) -> bool {
         match self.seen(id).node {

@@ -88,6 +88,7 @@ impl Bench {
                 identity: identity.clone(),
                 memory_budget_bytes: 64 << 20,
                 module_cache: None,
+                disk_readers: None,
                 stop_at: None,
                 timing: Default::default(),
                 rigging: Default::default(),

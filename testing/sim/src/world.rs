@@ -160,6 +160,7 @@ impl Sim {
             identity: self.nodes[number].identity.clone(),
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
+            disk_readers: None,
             stop_at: self.nodes[number].stop_at,
             timing: self.setup.timing,
             rigging: self.setup.rigging,

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::env::consts::ARCH;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
 
 use tess_crypto::Hash;
 use tess_failpoints::Failpoint;
@@ -82,10 +82,7 @@ pub(super) fn compiled(
     wasm: &[u8],
     cache: Option<&CodeCache>,
 ) -> Result<Arc<Compiled>, InvalidModule> {
-    static LOADED: Mutex<BTreeMap<Hash, Weak<Compiled>>> = Mutex::new(BTreeMap::new());
-    let loaded = || LOADED.lock().unwrap_or_else(PoisonError::into_inner);
-
-    if let Some(compiled) = loaded().get(&hash).and_then(Weak::upgrade) {
+    if let Some(compiled) = already_compiled(hash) {
         return Ok(compiled);
     }
     let valid = validated(wasm)?;
@@ -96,6 +93,16 @@ pub(super) fn compiled(
     loaded.retain(|_, compiled| compiled.strong_count() > 0);
     loaded.insert(hash, Arc::downgrade(&compiled));
     Ok(compiled)
+}
+
+/// The module, if some sandbox of this process has it.
+pub(super) fn already_compiled(hash: Hash) -> Option<Arc<Compiled>> {
+    loaded().get(&hash).and_then(Weak::upgrade)
+}
+
+fn loaded() -> MutexGuard<'static, BTreeMap<Hash, Weak<Compiled>>> {
+    static LOADED: Mutex<BTreeMap<Hash, Weak<Compiled>>> = Mutex::new(BTreeMap::new());
+    LOADED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The parser is the compiler's first stage, so a panic of it is a refusal too.

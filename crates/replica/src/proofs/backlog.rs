@@ -13,6 +13,7 @@ use super::subscriptions::Subscriptions;
 const CHUNK_MEMORY_BYTES: usize = 32;
 const REQUEST_MEMORY_BYTES: usize = 192;
 const RANGE_MEMORY_BYTES: usize = 96;
+const STALLED_READS_MAX: usize = 8;
 
 /// One connection's unanswered requests, and its standing in the fair queue.
 #[derive(Default)]
@@ -21,7 +22,9 @@ pub(super) struct Backlog {
     pub(super) reads: VecDeque<PendingRead>,
     /// Reads that wait for a height to be certified or retained, each with the time at which it stops waiting.
     deferred: VecDeque<(Time, PendingRead)>,
-    /// Of `reads` and `deferred`.
+    /// Reads of cold rows that have found no room with the pool.
+    stalled: VecDeque<PendingRead>,
+    /// Of `reads`, `deferred` and `stalled`.
     read_memory_bytes: usize,
     pub(super) subscriptions: Subscriptions,
     pub(super) place: Place,
@@ -52,7 +55,7 @@ pub(super) struct PendingRead {
 
 impl Backlog {
     pub(super) fn has_work(&self) -> bool {
-        !self.outcomes.is_empty() || !self.reads.is_empty() || self.subscriptions.is_sweeping()
+        !self.outcomes.is_empty() || self.has_read() || self.subscriptions.is_sweeping()
     }
 
     /// With a time, the read waits until then, unless its height comes sooner.
@@ -64,8 +67,24 @@ impl Backlog {
         }
     }
 
+    /// Sets a read aside until [`Backlog::resume`].
+    pub(super) fn stall(&mut self, read: PendingRead) {
+        self.read_memory_bytes += request_memory_bytes(&read.ranges);
+        self.stalled.push_back(read);
+    }
+
+    pub(super) fn resume(&mut self) {
+        self.stalled.drain(..).rev().for_each(|read| self.reads.push_front(read));
+    }
+
+    /// Reads of warm rows pass those that are stalled, but only a few, since each of those is tried again at every resumption.
+    pub(super) fn has_read(&self) -> bool {
+        !self.reads.is_empty() && self.stalled.len() < STALLED_READS_MAX
+    }
+
     pub(super) fn pop_read(&mut self) -> Option<PendingRead> {
-        self.reads.pop_front().inspect(|read| self.read_memory_bytes -= request_memory_bytes(&read.ranges))
+        let read = if self.has_read() { self.reads.pop_front() } else { None };
+        read.inspect(|read| self.read_memory_bytes -= request_memory_bytes(&read.ranges))
     }
 
     /// When to call [`Backlog::on_timer`]. It is `None` if it need not hear of new heights either.
@@ -108,8 +127,12 @@ impl Backlog {
         }
         let mut refusals = Vec::new();
         while self.read_memory_bytes > reads / 8 * 7
-            && let Some(read) =
-                self.deferred.pop_back().map(|(_, read)| read).or_else(|| self.reads.pop_back())
+            && let Some(read) = self
+                .deferred
+                .pop_back()
+                .map(|(_, read)| read)
+                .or_else(|| self.reads.pop_back())
+                .or_else(|| self.stalled.pop_back())
         {
             self.read_memory_bytes -= request_memory_bytes(&read.ranges);
             refusals.push(Response::Read(read.tag, Err(Rejection::Overloaded)));

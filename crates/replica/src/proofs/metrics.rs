@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use crate::workers::RecordsRead;
+
 /// The proof server's counters and gauges.
 #[derive(Clone, Default)]
 pub(super) struct Counts {
@@ -11,6 +13,7 @@ pub(super) struct Counts {
     pub(super) proof_bytes: u64,
     pub(super) subscriptions: u64,
     pub(super) queued_bytes: u64,
+    pub(super) records_read: RecordsRead,
     /// Reads and subscriptions that were refused, by the reason.
     pub(super) refusals: BTreeMap<&'static str, u64>,
 }
@@ -33,6 +36,8 @@ impl ProofMetrics {
             ("tess_proof_bytes_total", counts.proof_bytes),
             ("tess_subscriptions", counts.subscriptions),
             ("tess_proof_queue_bytes", counts.queued_bytes),
+            ("tess_state_records_read_total", counts.records_read.by_all),
+            ("tess_state_records_waited_for_total", counts.records_read.by_worker),
         ];
         let refusals = counts.refusals.into_iter().map(|(reason, count)| {
             (format!(r#"tess_refusals_total{{request="read",reason="{reason}"}}"#), count)

@@ -4,6 +4,7 @@
 //! that vote and execute. It hears from the rest of the replica only through [`Notice`]s.
 
 mod backlog;
+mod cold_proofs;
 mod metrics;
 mod prover;
 mod retained;
@@ -25,7 +26,7 @@ use crate::ConnectionId;
 pub trait Proofs: Send {
     fn handle(&mut self, now: Time, input: ProofInput);
 
-    /// Does a bounded amount of work. If the state is in use, `waker` is woken when it may be free.
+    /// Does a bounded amount of work. `waker` is woken when a proof that waited for the disk is ready.
     fn poll(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients);
 
     /// When to poll again, if neither an input nor the waker comes sooner.

@@ -1,10 +1,12 @@
 //! Makes proofs during one poll.
 
+use std::task::Waker;
+
 use tess_crypto::Hash;
 use tess_protocol::Proof;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::limits::PAGE_BYTES_MIN;
-use tess_state::{FORESEEN_KEYS, Foresight, PageLimits};
+use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
+use tess_state::{Error, FORESEEN_KEYS, Foresight, PageLimits, Version};
 
 use crate::workers::CertifiedVersion;
 
@@ -12,13 +14,14 @@ use crate::workers::CertifiedVersion;
 const TURN_BYTES: usize = 256 << 10;
 
 /// A walk from the root to one key counts as this many bytes of proof, besides what it shows.
-const WALK_COST_BYTES: usize = 256;
+pub(super) const WALK_COST_BYTES: usize = 256;
 
 /// The state that one poll proves from, and the work that has been done in it.
 pub(super) struct Prover {
     /// `None` while no certified state is held.
     pub(super) newest: Option<CertifiedVersion>,
     pub(super) cost_bytes: usize,
+    pub(super) waker: Waker,
     /// Kept only for its memory.
     pub(super) foresight: Foresight,
 }
@@ -35,12 +38,21 @@ impl Prover {
         ranges: &[KeyRange],
         bytes_max: usize,
     ) -> Option<Proof> {
-        let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
-        let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
-        let limits = PageLimits { bytes_max, entry_bytes_min: PAGE_BYTES_MIN, is_enough: &is_enough };
-        let witness = at.version.page(&bounds, limits).ok()?;
-        self.cost_bytes += witness.len() + WALK_COST_BYTES * ranges.len().max(1);
-        Some(Proof { certificate: at.certificate, witness: witness.into() })
+        prove_with(Version::page, at, ranges, bytes_max).inspect(|proof| self.charge(proof, ranges)).ok()
+    }
+
+    /// The same for a read, unless that would wait for the disk.
+    pub(super) fn prove_from_memory(
+        &mut self,
+        at: &CertifiedVersion,
+        ranges: &[KeyRange],
+    ) -> Result<Proof, Error> {
+        prove_with(Version::page_from_memory, at, ranges, READ_BYTES_MAX)
+            .inspect(|proof| self.charge(proof, ranges))
+    }
+
+    fn charge(&mut self, proof: &Proof, ranges: &[KeyRange]) {
+        self.cost_bytes += proof.witness.len() + WALK_COST_BYTES * ranges.len().max(1);
     }
 
     /// For each range, a hash that stays the same only while the range does.
@@ -65,4 +77,17 @@ impl Prover {
             ranges.take(FORESEEN_KEYS).for_each(|range| foresight.expect([&range.start]));
         });
     }
+}
+
+/// Proves the ranges through one of a version's ways to make a page.
+pub(super) fn prove_with(
+    page: impl FnOnce(&Version, &[(&[u8], &[u8])], PageLimits) -> Result<Vec<u8>, Error>,
+    at: &CertifiedVersion,
+    ranges: &[KeyRange],
+    bytes_max: usize,
+) -> Result<Proof, Error> {
+    let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
+    let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
+    let limits = PageLimits { bytes_max, entry_bytes_min: PAGE_BYTES_MIN, is_enough: &is_enough };
+    Ok(Proof { certificate: at.certificate, witness: page(&at.version, &bounds, limits)?.into() })
 }

@@ -12,13 +12,14 @@ use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
+use super::cold_proofs::{ColdProofs, Finished};
 use super::metrics::{Counts, ProofMetrics};
-use super::prover::Prover;
+use super::prover::{Prover, WALK_COST_BYTES};
 use super::retained::{Reader, RetainedHeights};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
-use crate::workers::{CertifiedVersion, SharedState};
+use crate::workers::{CertifiedVersion, SharedState, lock};
 
 /// Replicas certify a height within moments of each other, so a read that is just ahead waits this long for it.
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(120);
@@ -33,6 +34,10 @@ const MEMORY_STEP_BYTES: usize = 8 << 10;
 const QUANTUM_BYTES: usize = 32 << 10;
 /// What a turn is charged before it begins, besides the bytes that it proves.
 const TURN_COST: Cost = Cost { work: 1 << 10, bytes: 0 };
+
+/// A read of cold rows is charged this much when it is tried, and this many times its proof's bytes once that is made.
+const COLD_READ_COST_BYTES: usize = 2 << 10;
+const COLD_BYTE_COST: u64 = 8;
 
 const OUTCOMES_LOST: &str = "this node cannot send the outcomes of your calls; send the same bytes again";
 
@@ -58,6 +63,7 @@ pub(crate) struct ProofServer {
     waiting: BTreeMap<ConnectionId, Time>,
     timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
+    cold: Option<ColdProofs>,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
     /// Connections whose outcomes have been dropped, which the next poll closes.
@@ -89,17 +95,23 @@ impl Proofs for ProofServer {
         }
     }
 
-    fn poll(&mut self, now: Time, _: &Waker, clients: &mut dyn Clients) {
+    fn poll(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients) {
         self.refusals.drain(..).for_each(|(connection, refusal)| clients.respond(connection, refusal));
         self.closing.drain(..).for_each(|connection| clients.close(connection, OUTCOMES_LOST));
         while let Some(&(_, connection)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.update(connection, |backlog| backlog.on_timer(now));
         }
         self.retained.expire(now);
+        self.send_cold_proofs(clients);
         if !self.queue.is_empty() {
             let newest = self.state.newest_certified(self.progress.certificate);
-            self.take_turn(now, Prover { newest, cost_bytes: 0, foresight: Default::default() }, clients);
+            self.take_turn(
+                now,
+                Prover { newest, cost_bytes: 0, waker: waker.clone(), foresight: Default::default() },
+                clients,
+            );
         }
+        self.counts.records_read = *lock(&self.state.records_read);
         self.metrics.publish(&self.counts);
     }
 
@@ -117,6 +129,7 @@ impl ProofServer {
     pub(crate) fn new(subnet: SubnetId, state: SharedState, metrics: ProofMetrics) -> Self {
         Self {
             subnet,
+            cold: state.proof_pool.clone().map(ColdProofs::new),
             state,
             progress: Progress::default(),
             backlogs: BTreeMap::new(),
@@ -295,6 +308,25 @@ impl ProofServer {
         }
     }
 
+    fn send_cold_proofs(&mut self, clients: &mut dyn Clients) {
+        let Some(cold) = &mut self.cold else { return };
+        let (finished, stalled) = (cold.take_finished(), cold.take_stalled());
+        for Finished { connection, tag, proof } in finished {
+            let bytes = proof.as_ref().map_or(0, |proof| proof.witness.len() as u64);
+            self.queue.charge(&connection.path(), COLD_BYTE_COST * bytes);
+            if self.backlogs.contains_key(&connection) {
+                let response = Response::Read(tag, proof.ok_or(Rejection::Unavailable));
+                self.count(&response);
+                clients.respond(connection, response);
+            }
+        }
+        for connection in stalled {
+            if self.backlogs.contains_key(&connection) {
+                self.update(connection, Backlog::resume);
+            }
+        }
+    }
+
     fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
         while !prover.is_turn_over()
             && let Some(connection) = self.queue.pop()
@@ -381,9 +413,36 @@ impl ProofServer {
                 }
             },
         };
-        let prove =
-            |certified| prover.prove(&certified, &read.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable);
-        Some(Response::Read(read.tag, certified.and_then(prove)))
+        match certified {
+            Ok(certified) => self.prove_read(connection, read, certified, prover),
+            Err(why) => Some(Response::Read(read.tag, Err(why))),
+        }
+    }
+
+    /// Returns nothing if the read has to wait for the disk.
+    fn prove_read(
+        &mut self,
+        connection: ConnectionId,
+        read: PendingRead,
+        certified: CertifiedVersion,
+        prover: &mut Prover,
+    ) -> Option<Response> {
+        let proof = match &mut self.cold {
+            None => prover.prove(&certified, &read.ranges, READ_BYTES_MAX),
+            Some(cold) => match prover.prove_from_memory(&certified, &read.ranges) {
+                Err(tess_state::Error::NotInMemory) => {
+                    prover.cost_bytes += COLD_READ_COST_BYTES + WALK_COST_BYTES * read.ranges.len();
+                    if cold.reserve(connection) {
+                        cold.start((connection, read.tag), certified, read.ranges, prover.waker.clone());
+                    } else {
+                        self.update(connection, |backlog| backlog.stall(read));
+                    }
+                    return None;
+                }
+                proof => proof.ok(),
+            },
+        };
+        Some(Response::Read(read.tag, proof.ok_or(Rejection::Unavailable)))
     }
 }
 

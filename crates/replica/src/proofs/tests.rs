@@ -63,6 +63,7 @@ impl Fixture {
             identity: identities.remove(0),
             memory_budget_bytes: 1 << 30,
             module_cache: None,
+            disk_readers: None,
             stop_at: None,
             timing: Default::default(),
             rigging: Default::default(),

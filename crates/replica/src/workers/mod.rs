@@ -3,6 +3,7 @@
 mod checkpoint;
 mod held;
 mod log;
+mod prefetcher;
 mod reader;
 mod scrubber;
 mod shared_state;
@@ -14,6 +15,6 @@ pub(crate) use checkpoint::CheckpointWorker;
 pub(crate) use held::CertifiedVersion;
 pub(crate) use log::LogWorker;
 pub(crate) use reader::ReadWorker;
-pub(crate) use shared_state::SharedState;
+pub(crate) use shared_state::{RecordsRead, SharedState, lock};
 pub(crate) use state::StateWorker;
 pub(crate) use verifier::VerifierWorker;

@@ -6,17 +6,29 @@ use tess_protocol::Certificate;
 use tess_state::VersionTable;
 
 use super::CertifiedVersion;
+use crate::ThreadPool;
 
 #[derive(Clone)]
 pub(crate) struct SharedState {
     pub(super) versions: VersionTable,
     /// The worker's newest. Being held here, it outlasts the worker's own handle until the next is in its place.
     certified: Arc<Mutex<Option<CertifiedVersion>>>,
+    /// Where clients' reads of cold rows are proved.
+    pub(crate) proof_pool: Option<Arc<dyn ThreadPool>>,
+    pub(crate) records_read: Arc<Mutex<RecordsRead>>,
+}
+
+/// How many of the trie's nodes had been read from the disk when the state worker last ran.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RecordsRead {
+    pub(crate) by_all: u64,
+    /// Blocks waited for these.
+    pub(crate) by_worker: u64,
 }
 
 impl SharedState {
-    pub(super) fn new(versions: VersionTable) -> Self {
-        Self { versions, certified: Arc::default() }
+    pub(super) fn new(versions: VersionTable, proof_pool: Option<Arc<dyn ThreadPool>>) -> Self {
+        Self { versions, certified: Arc::default(), proof_pool, records_read: Arc::default() }
     }
 
     /// The version that a certificate is of, if it is held.

@@ -24,6 +24,7 @@ pub(crate) fn replica() -> Replica {
         identity: identities.swap_remove(0),
         memory_budget_bytes: 1 << 20,
         module_cache: None,
+        disk_readers: None,
         stop_at: None,
         timing: Default::default(),
         rigging: Default::default(),

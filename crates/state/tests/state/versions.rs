@@ -5,7 +5,7 @@ use std::thread;
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
-use tess_state::{Download, Error, Foresight, PageLimits, Received, State, Version, Witness};
+use tess_state::{Download, Error, Foresight, PageLimits, Reader, Received, State, Version, Witness};
 
 use crate::model::*;
 
@@ -114,8 +114,9 @@ fn check_reads(version: &Version, model: &Model, rng: &mut Rng) {
     let (start, end) = (key(rng), key(rng));
     version.prefetch(&mut Foresight::default(), |foresight| foresight.expect([&start]));
     assert_eq!(version.get(&start).unwrap().as_ref(), model.get(&start));
-    let first = slice(model, &start, &end).first().map(|(key, value)| (key.to_vec(), value.to_vec()));
-    assert_eq!(version.next(&start, &end), Ok(first));
+    let mut reader = Reader::new(version.clone());
+    assert_eq!(reader.get(&start), model.get(&start).map(Vec::as_slice));
+    assert_eq!(reader.next(&start, &end), slice(model, &start, &end).first().copied());
     let bytes = version.witness(&[(&start, &end)], usize::MAX).unwrap();
     let witness = Witness::parse(&bytes).unwrap();
     assert_eq!(witness.root(), version.root());

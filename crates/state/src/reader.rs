@@ -1,0 +1,66 @@
+//! Reading rows of a version one at a time.
+
+use std::cell::Cell;
+
+use crate::version::Mode;
+use crate::view::View;
+use crate::walk::Walk;
+use crate::{Entry, Error, Version};
+
+/// Reads a version as a [`crate::State`] reads its working copy: a read that fails finds nothing, and fails the state.
+pub struct Reader {
+    version: Version,
+    /// The key that was last asked for, if that was by [`Reader::get`]. A write usually follows a read of its key.
+    last_key: Option<Vec<u8>>,
+    found: Option<(Vec<u8>, Vec<u8>)>,
+    levels: Cell<u64>,
+    records_read: Cell<u64>,
+}
+
+impl Reader {
+    pub fn new(version: Version) -> Self {
+        Self { version, last_key: None, found: None, levels: Cell::new(0), records_read: Cell::new(0) }
+    }
+
+    pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        if self.last_key.as_deref() != Some(key) {
+            self.find(|view| {
+                let leaf = view.descend(View::ROOT, key)?;
+                Ok(view.leaf(leaf).get(key).map(|value| (Vec::new(), value.into())))
+            });
+            self.last_key = Some(key.into());
+        }
+        self.found.as_ref().map(|(_, value)| &value[..])
+    }
+
+    /// The first entry in `from..end`.
+    pub fn next(&mut self, from: &[u8], end: &[u8]) -> Option<Entry<'_>> {
+        self.last_key = None;
+        self.find(|view| {
+            let leaf = view.first_leaf(Some(View::ROOT), (from, end))?;
+            let entry = leaf.and_then(|leaf| view.leaf(leaf).entries().find(|(key, _)| *key >= from));
+            Ok(entry.map(|(key, value)| (key.into(), value.into())))
+        });
+        self.found.as_ref().map(|(key, value)| (&key[..], &value[..]))
+    }
+
+    /// About how many levels of the trie the last read went down.
+    pub fn levels(&self) -> u64 {
+        self.levels.get()
+    }
+
+    /// How many records this reader has taken from the disk.
+    pub fn records_read(&self) -> u64 {
+        self.records_read.get()
+    }
+
+    fn find(&mut self, find: impl Fn(&mut View) -> Result<Option<(Vec<u8>, Vec<u8>)>, Error>) {
+        let counted = |view: &mut View| {
+            let found = find(view);
+            self.levels.set(view.branches_opened());
+            self.records_read.update(|count| count + view.loads.len() as u64);
+            found
+        };
+        self.found = self.version.read(Mode::Wait, counted).and_then(Result::ok).flatten();
+    }
+}
