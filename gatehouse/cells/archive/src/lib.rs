@@ -37,3 +37,25 @@ fn words(row: u32, edition: u64) -> impl Iterator<Item = u64> {
     });
     [edition].into_iter().chain(rest)
 }
+
+/// The key of a small row: 16 bytes that look random, but rise with `row`, so that filling is in order.
+pub fn small_key(row: u32) -> [u8; 16] {
+    let noise = u128::from(row).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+    ((u128::from(row) << 96 | noise >> 32).wrapping_mul(21)).to_be_bytes()
+}
+
+/// Writes small rows, whose 48 bytes are their key three times.
+#[call]
+pub fn fill(first: u32, count: u32) {
+    (first..first + count).map(small_key).for_each(|key| store::put(&key, [key; 3].as_flattened()));
+}
+
+/// Changes the first byte of a small row, and traps if the row is not as it was written.
+#[call]
+pub fn touch(row: u32) {
+    let key = small_key(row);
+    let mut value = store::get(&key).expect("the row has been filled");
+    assert!(value[1..] == [key; 3].as_flattened()[1..]);
+    value[0] = value[0].wrapping_add(1);
+    store::put(&key, &value);
+}
