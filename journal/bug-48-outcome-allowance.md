@@ -1,5 +1,7 @@
 # Bug 48: one address kept a tenant's allowance for outcomes full
 
+**Closed** by [removing the allowance](outcome-bytes.md). The rules and tests below are in 23e8ba58.
+
 **How it showed.** A stranger asked one cell for 16 KB replies, 400 times a second, against an allowance of 16 MiB. Of 2,000 honest calls to another cell, 194 got through in 300 s.
 
 **Cause.** The allowance was the whole tenant's, it went to whoever came first, and when it was full every call was turned away (rule O4).

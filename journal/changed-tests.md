@@ -676,3 +676,15 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 - **As strict or stricter:** execution's tests of bugs 42, 227 and 229, its `typed_calls::` and `managers::`; `zip215`; the gateway's; the simulator's `staleness::`, which now measures real reads; and both clients' long reads.
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
+
+## The allowance for outcomes is gone
+
+[Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
+
+- **Deleted, since they demanded that calls be refused:** execution's `a_tenant_whose_outcomes_fill_its_quota…`, `bursts_of_large_calls_do_not_take…`, `the_authors_parts_add…`, `nor_can_a_liar_pass_its_part…` and
+  `an_early_call_that_finds_the_part_full…`; ingress's `a_call_passes_its_addresses_share…` and `aliases_get_an_address_no_more…`; the gateway's `calls_have_aliases…`; the simulator's `an_address_that_invents_aliases…`.
+  `replies_are_bounded_by_running_time_however_quick_the_blocks_are` tests the bound that replaces them.
+- **Deleted as a copy:** the expected failure `nor_do_three_strangers…`. Without aliases it is `delayed_replies_do_not_shut_out_those_who_share_the_strangers_gateway`, which passes.
+- **Replaced:** routing's `rows_that_version_3_wrote_can_be_read` and `a_mark_may_name_every_author…`, by the two tests in `migrate/outcome_allowance.rs`. A mark no longer names tenants.
+- **Same workload and demands, without aliases, under names that stand alone:** the other tests of large replies in the simulator's `neighbours` and in `tess`'s `gateway`.
+- `a_lying_node_cannot_keep_a_cell_that_gives_large_replies…` no longer demands that outcomes stay under two allowances, and `crowded_restore` no longer that a part is in use. Both demand the rest.

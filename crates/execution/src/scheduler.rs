@@ -11,7 +11,7 @@ use crate::runner::Runner;
 /// A cell's turn ends with the message that takes it past this.
 const TURN_GAS: u64 = 250_000;
 
-/// Runs messages until there are none left, or no gas.
+/// Runs messages until there are none left, or no gas, or no room for replies.
 pub(crate) fn spend(runner: &mut Runner, gas: u64) {
     // Rule G1. Routing has been paid first, but a flood of calls must not keep the cells from running them.
     let gas_max = gas.max(runner.traffic().gas_used() + gas.div_ceil(2));
@@ -27,6 +27,7 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
     let mut scheduler = Scheduler::with_backlogs(runner.traffic());
 
     while runner.traffic().gas_used() < gas_max
+        && runner.traffic().has_room_for_replies()
         && let Some(slot) = scheduler.begin_turn(runner.traffic())
     {
         if !runner.traffic().is_foreseen(slot) {

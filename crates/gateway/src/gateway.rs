@@ -11,7 +11,7 @@ use hyper::Uri;
 use tess_client::SourceState;
 use tess_client::clock;
 use tess_client::dispatch::Question;
-use tess_protocol::api::{Alias, Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
+use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{Height, SignedCall, SubnetId};
 use tess_server::{Server, Service, SessionId, parameter};
@@ -240,9 +240,8 @@ impl State {
         let Some(&Session { subnet, .. }) = self.clients.sessions.get(&session) else { return };
         let nothing = || Selection { subnet, ranges: Vec::new(), allows_any_age: true };
         let refusal = match request {
-            Request::Call(call) => self.admit_call(session, call, None, None),
-            Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass), None),
-            Request::CallFor(call, pass, alias) => self.admit_call(session, call, pass, Some(alias)),
+            Request::Call(call) => self.admit_call(session, call, None),
+            Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass)),
             Request::Read(tag, Read { height_min, ranges }) => self.admit_query(
                 session,
                 tag,
@@ -275,13 +274,7 @@ impl State {
     }
 
     /// Returns the refusal, if there is one.
-    fn admit_call(
-        &mut self,
-        session: SessionId,
-        call: SignedCall,
-        pass: Option<Bytes>,
-        alias: Option<Alias>,
-    ) -> Option<Response> {
+    fn admit_call(&mut self, session: SessionId, call: SignedCall, pass: Option<Bytes>) -> Option<Response> {
         self.clients.counters.calls += 1;
         // A repeat needs no room. To refuse it would make its sender give up on the original.
         let under_way = self.clients.sessions[&session].calls.get(&call.id());
@@ -295,7 +288,7 @@ impl State {
         };
         match permit {
             Ok(permit) => {
-                self.calls.push(Unchecked { session, call, pass, alias, permit });
+                self.calls.push(Unchecked { session, call, pass, permit });
                 None
             }
             Err(Rejection::WrongSubnet(_)) => {
@@ -440,10 +433,10 @@ impl State {
 
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
-            Event::Outcome(outcome) => self.calls.push_outcome(now, outcome),
+            Event::Outcome(outcome) => self.calls.push_outcome(outcome),
             Event::Tenants(subnet, pages) => self.calls.shares(subnet).follow(&pages),
             Event::CallEnded(session, subnet, call, rejection) => {
-                self.calls.shares(subnet).ended(now, call, session.origin, &rejection);
+                self.calls.shares(subnet).ended(call, session.origin, &rejection);
                 self.calls.end(now, &mut self.clients, session, call, rejection)
             }
             Event::Fetched(selection, result) => {

@@ -1,5 +1,4 @@
-//! Shares what is short in a tenant's state between this gateway's clients, since nodes see them all as one address
-//! (rules V6 and V7).
+//! Rule V6. Shares a tenant's places for new keys between this gateway's clients, since nodes see them all as one address.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
@@ -7,11 +6,10 @@ use std::time::{Duration, Instant};
 use tess_client::Page;
 use tess_crypto::PublicKey;
 use tess_fair::Origin;
-use tess_ingress::{CallProgress, OutcomeShares};
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::Tenant;
-use tess_protocol::{CallId, Nonce, OutcomeRoom, SignedCall, TenantId, Time, decode};
+use tess_protocol::{CallId, Nonce, SignedCall, TenantId, decode};
 
 /// How often the tenants' terms are read.
 const READ_INTERVAL: Duration = Duration::from_secs(5);
@@ -21,12 +19,8 @@ const NEW_KEYS_PERIOD: Duration = Duration::from_secs(120);
 
 /// What the addresses hold in one subnet. Those that are reserved are not counted.
 pub(crate) struct Shares {
-    started: Instant,
     next_read: Instant,
-    outcomes: OutcomeShares,
-    /// The tenants whose allowances for outcomes cannot run short.
-    ample: HashSet<TenantId>,
-    /// With their owners, whose keys take no place.
+    /// The tenants that take only a trickle of new keys, with their owners, whose keys take no place.
     short_of_keys: HashMap<TenantId, PublicKey>,
     /// The first calls to those tenants that are under way or were accepted, each with when it stops counting.
     new_keys: HashMap<Origin, Vec<(TenantId, CallId, Instant)>>,
@@ -34,24 +28,11 @@ pub(crate) struct Shares {
 
 impl Shares {
     pub(crate) fn new(now: Instant) -> Self {
-        let (ample, short_of_keys, new_keys) = Default::default();
-        Self {
-            started: now,
-            next_read: now,
-            outcomes: OutcomeShares::of_gateway(),
-            ample,
-            short_of_keys,
-            new_keys,
-        }
-    }
-
-    fn time(&self, now: Instant) -> Time {
-        Time::default() + now.duration_since(self.started)
+        Self { next_read: now, short_of_keys: HashMap::new(), new_keys: HashMap::new() }
     }
 
     /// Forgets what no longer counts. Returns the ranges to read for [`Shares::follow`], if it is time.
     pub(crate) fn sweep(&mut self, now: Instant) -> Option<Vec<KeyRange>> {
-        self.outcomes.expire(self.time(now));
         self.new_keys.retain(|_, calls| {
             calls.retain(|(.., until)| now < *until);
             !calls.is_empty()
@@ -72,25 +53,13 @@ impl Shares {
             Some((id(key).filter(|id| short.contains(id))?, decode::<Tenant>(terms).ok()?.owner))
         });
         self.short_of_keys = owners.collect();
-        let rooms = Vec::from_iter(tenants.entries.iter().filter_map(|(key, terms)| {
-            Some((id(key)?, OutcomeRoom::unused(&decode::<Tenant>(terms).ok()?.quotas).if_scarce()))
-        }));
-        self.ample = rooms.iter().filter(|(_, room)| room.is_none()).map(|(id, _)| *id).collect();
-        self.outcomes.follow(rooms.into_iter().filter_map(|(id, room)| Some((id, room?))));
-    }
-
-    /// Whether nodes may have a use for aliases. If not, calls are passed on as they came, and say nothing of their addresses.
-    pub(crate) fn needs_aliases(&self, tenant: TenantId) -> bool {
-        !self.ample.contains(&tenant)
     }
 
     /// Counts a call against its address. Returns false, and counts nothing, if that has had its share.
     pub(crate) fn take(&mut self, now: Instant, call: &SignedCall, origin: Origin) -> bool {
-        let (tenant, time) = (call.cell().tenant, self.time(now));
+        let tenant = call.cell().tenant;
         if origin.is_named || call.cell().is_manager() {
             return true;
-        } else if !self.outcomes.allows(time, call, origin, None) {
-            return false;
         }
         if call.nonce() == Nonce(0)
             && self.short_of_keys.get(&tenant).is_some_and(|owner| *owner != call.sender())
@@ -102,13 +71,11 @@ impl Shares {
             }
             calls.push((tenant, call.id(), now + NEW_KEYS_PERIOD));
         }
-        self.outcomes.take(time, call, origin, None);
         true
     }
 
     /// Takes a call that has ended without a last verdict. Only some rejections show that it took no place, then or earlier.
-    pub(crate) fn ended(&mut self, now: Instant, call: CallId, origin: Origin, why: &Rejection) {
-        self.note(now, call, CallProgress::TurnedAway);
+    pub(crate) fn ended(&mut self, call: CallId, origin: Origin, why: &Rejection) {
         if let Some(calls) = self
             .new_keys
             .get_mut(&origin)
@@ -116,10 +83,6 @@ impl Shares {
         {
             calls.retain(|(_, id, _)| *id != call);
         }
-    }
-
-    pub(crate) fn note(&mut self, now: Instant, call: CallId, progress: CallProgress) {
-        self.outcomes.note(self.time(now), call, progress);
     }
 }
 
@@ -154,22 +117,5 @@ mod tests {
         });
 
         assert_eq!(taken, [10, NEW_KEYS_MAX]);
-    }
-
-    #[test]
-    fn calls_have_aliases_unless_their_tenant_is_known_to_have_ample_room() {
-        let (mut shares, id) = (Shares::new(Instant::now()), TenantId(1));
-        let mut needs_aliases_with = |storage_bytes| {
-            let quotas = Quotas { storage_bytes, ..Quotas::default() };
-            let tenant =
-                Tenant { name: "shop".into(), owner: SecretKey::from_seed([1; 32]).public(), quotas };
-            let page = |entries| Page { entries, rest: None };
-            let terms = vec![(keys::tenant(id).into(), encode(&tenant).into())];
-            shares.follow(&[page(Vec::new()), page(Vec::new()), page(terms)]);
-            [id, TenantId(2)].map(|id| shares.needs_aliases(id))
-        };
-
-        assert_eq!(needs_aliases_with(Quotas::default().storage_bytes), [false, true]);
-        assert_eq!(needs_aliases_with(16 << 20), [true, true]);
     }
 }

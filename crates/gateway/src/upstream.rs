@@ -8,7 +8,7 @@ use tess_client::dispatch::{Done, Job, Question, Subscriber};
 use tess_client::{
     CancelToken, ConnectionPool, Error, Options, Page, Reading, Receipt, SourceState, Verifier,
 };
-use tess_protocol::api::{Alias, ReadAt, Rejection, Response, Tag};
+use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CallId, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
 use tess_server::SessionId;
@@ -51,8 +51,6 @@ pub(crate) struct Outcome {
     pub(crate) session: SessionId,
     pub(crate) call: CallId,
     pub(crate) is_last: bool,
-    /// See [`Verdict::chosen_bytes`].
-    pub(crate) reply_bytes: usize,
     /// It may show many other chunks.
     pub(crate) proof: Proof,
     pub(crate) chunk_key: Vec<u8>,
@@ -64,7 +62,6 @@ pub(crate) struct Upstream {
     /// The same pool, with a shorter timeout.
     reads: ConnectionPool,
     events: mpsc::UnboundedSender<Event>,
-    is_gateways: bool,
 }
 
 impl Upstream {
@@ -82,13 +79,7 @@ impl Upstream {
         let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
         let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
         let (events, receiver) = mpsc::unbounded_channel();
-        let is_gateways = !config.gateways.is_empty();
-        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events, is_gateways }, receiver))
-    }
-
-    /// Whether its sources are other gateways.
-    pub(crate) fn is_gateways(&self) -> bool {
-        self.is_gateways
+        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events }, receiver))
     }
 
     pub(crate) fn network(&self) -> &Network {
@@ -109,7 +100,6 @@ impl Upstream {
         session: SessionId,
         call: SignedCall,
         pass: Option<Bytes>,
-        alias: Option<Alias>,
         cancel: CancelToken,
     ) {
         let (events, id, subnet) = (self.events.clone(), call.id(), call.cell().subnet);
@@ -119,14 +109,13 @@ impl Upstream {
                     session,
                     call: id,
                     is_last: receipt.verdict != Verdict::Accepted,
-                    reply_bytes: receipt.verdict.chosen_bytes(),
                     proof: proof.clone(),
                     chunk_key: keys::outcome_chunk(receipt.height, receipt.chunk),
                 }),
                 Err(error) => Event::CallEnded(session, subnet, id, rejection_for(&error)),
             });
         };
-        self.calls.order(subnet, Job::Relay { call, pass, alias, cancel, listener: Box::new(listener) });
+        self.calls.order(subnet, Job::Relay { call, pass, cancel, listener: Box::new(listener) });
     }
 
     /// Reads the newest state for whoever waits for this selection.

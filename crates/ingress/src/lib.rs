@@ -8,9 +8,7 @@ mod batches;
 mod call_map;
 mod signatures;
 
-pub use admission::{
-    Admission, CallProgress, CheckedCalls, OutcomeShares, Refusal, SignatureCheck, Taken, TenantTerms,
-};
+pub use admission::{Admission, CheckedCalls, Refusal, SignatureCheck, Taken, TenantTerms};
 pub use batches::{Availability, Pool, Sealer};
 pub use call_map::{CallMap, call_map, fingerprint};
 pub use signatures::all_signed;

@@ -13,9 +13,6 @@ use crate::{
 /// Chosen by the client, to match a response to its request.
 pub type Tag = u32;
 
-/// Chosen by a gateway, to tell its clients' addresses apart. At a node it means nothing beyond that gateway.
-pub type Alias = u32;
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Runs the call unless it has run, and either way sends its outcomes once they are certified.
@@ -34,15 +31,13 @@ pub enum Request {
     Unsubscribe(Tag),
     /// A query that a gateway passes on, with a digest of its reader's address. Renewed heights are shared by that (rule K7).
     QueryFor(Tag, Query, u16),
-    /// A call that a gateway passes on, with its pass if it has one, and the gateway's alias for the address that it came from (rule V7).
-    CallFor(SignedCall, Option<Bytes>, Alias),
 }
 
 impl Request {
     /// The call, if this is any of the requests that make one.
     pub fn call(&self) -> Option<&SignedCall> {
         match self {
-            Self::Call(call) | Self::CallWithPass(call, _) | Self::CallFor(call, ..) => Some(call),
+            Self::Call(call) | Self::CallWithPass(call, _) => Some(call),
             _ => None,
         }
     }

@@ -50,12 +50,12 @@ pub const NEW_KEYS_SAVED_FOR: Duration = Duration::from_secs(3_600);
 pub const OUTCOME_CHUNK_BYTES: usize = KIB;
 /// Counted only while the subnet makes blocks, so that an outage does not eat into it.
 pub const OUTCOME_LIFETIME: Duration = Duration::from_secs(90);
-/// A tenant's outcomes may take as much as its storage quota, and at least this, which lets 1,024 calls be under way.
-pub const OUTCOME_QUOTA_BYTES_MIN: u64 = 16 << 20;
-/// Gas keeps the outcomes of 90 s below this, so a larger allowance never runs short.
-pub const AMPLE_OUTCOME_BYTES: u64 = 8 << 30;
-/// A reply of up to this size does not count towards the allowance. The calls that fit in blocks bound what such outcomes take.
-pub const SMALL_REPLY_BYTES: usize = 128;
+/// A block starts no more turns once its replies have so many bytes for each second that it adds to the running time. So the
+/// replies in a state stay under 6 GiB, whatever gas a block has and however quick the rounds are.
+pub const REPLY_BYTES_PER_S: u64 = 64 << 20;
+/// The least and the most that this comes to for one block.
+pub const BLOCK_REPLY_BYTES_MIN: u64 = 16 << 10;
+pub const BLOCK_REPLY_BYTES_MAX: u64 = 2 << 20;
 
 pub const READ_RANGES_MAX: usize = 8;
 /// The start or end of a range: the longest key, and one byte to end a range just after it.

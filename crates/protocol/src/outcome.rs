@@ -1,7 +1,5 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{AMPLE_OUTCOME_BYTES, OUTCOME_QUOTA_BYTES_MIN};
-use crate::manager::Quotas;
 use crate::{CallId, Time};
 
 /// Some of one height's outcomes: the value under [`crate::keys::outcome_chunk`].
@@ -39,38 +37,6 @@ impl Verdict {
             Self::Failed(Failure::Trapped(text)) => text.len(),
             Self::Failed(_) | Self::Accepted => 0,
         }
-    }
-}
-
-/// One tenant's allowance for large outcomes, and what it uses of that (rule O4).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OutcomeRoom {
-    pub allowance: u64,
-    pub used_bytes: u64,
-    /// How many messages are in the tenant's inboxes.
-    pub waiting: u64,
-    /// What is used of one node's part beyond the allowance (rule O5).
-    pub part_bytes: u64,
-}
-
-impl OutcomeRoom {
-    pub fn unused(quotas: &Quotas) -> Self {
-        Self {
-            allowance: quotas.storage_bytes.max(OUTCOME_QUOTA_BYTES_MIN),
-            used_bytes: 0,
-            waiting: 0,
-            part_bytes: 0,
-        }
-    }
-
-    /// Rule O5. What each node has to itself once the allowance is full. A lone node has nobody to be kept apart from.
-    pub fn part(&self, nodes: u64) -> u64 {
-        if nodes > 1 { self.allowance / 2 / nodes } else { 0 }
-    }
-
-    /// `None` if the allowance cannot run short.
-    pub fn if_scarce(self) -> Option<Self> {
-        (self.allowance < AMPLE_OUTCOME_BYTES).then_some(self)
     }
 }
 

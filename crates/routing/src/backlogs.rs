@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, NodeIndex, TenantId};
+use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
@@ -92,10 +92,10 @@ impl Router {
         ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
     }
 
-    /// Whether ingress should take calls only for the tenant's lightly loaded cells (rules G5 and O4).
+    /// Whether ingress should take calls only for the tenant's lightly loaded cells (rule G5).
     pub fn is_overloaded(&self, tenant: TenantId) -> bool {
         let account = self.account(tenant).filter(|account| !account.controls.is_suspended);
-        account.is_some_and(|account| self.is_congested(tenant) || !account.has_room_for_outcomes())
+        account.is_some() && self.is_congested(tenant)
     }
 
     pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
@@ -122,34 +122,15 @@ impl Traffic {
     /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
     pub fn is_light(&self, slot: Slot) -> bool {
         let cell = &self.cells[slot.0];
-        let has_room_for_outcomes = |account: &Account| {
-            let has_used_none = cell.row.has_large_outcome_until <= self.router.ledger.running;
-            account.has_room_for_outcomes() || (has_used_none && account.has_reserve_for_outcomes())
-        };
         let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
-        own < LIGHT_MESSAGES
-            && own * cell.row.own_gas() < LIGHT_GAS
-            && self.router.account(cell.id.tenant).is_some_and(has_room_for_outcomes)
-    }
-
-    /// Rule O5. Whether some honest author's part has room for a call.
-    fn has_open_parts(&self, tenant: TenantId) -> bool {
-        self.router.account(tenant).is_some_and(|account| {
-            let is_open = |index: &u8| account.has_part_for_outcomes(NodeIndex(*index), self.nodes);
-            (0..self.nodes as u8).filter(is_open).count() > self.faults
-        })
+        own < LIGHT_MESSAGES && own * cell.row.own_gas() < LIGHT_GAS
     }
 
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
         let refuses = |slot: &Slot| {
             let cell = self.id(*slot);
-            !cell.is_manager()
-                && !self.is_light(*slot)
-                && self.router.is_overloaded(cell.tenant)
-                && (self.router.is_congested(cell.tenant)
-                    || self.has_many_waiting(cell)
-                    || !self.has_open_parts(cell.tenant))
+            !cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant)
         };
         (0..self.cells.len()).map(Slot).filter(refuses).map(|slot| self.id(slot)).collect()
     }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::{CellId, SubnetId, TenantId, Time};
+use tess_protocol::{CellId, TenantId, Time};
 use tess_state::Foresight;
 
 use crate::arrivals::Queue;
@@ -33,12 +33,6 @@ pub struct CellRow {
     /// Of all its messages, whoever began their chains (rule I5). Once it has `own_message_gas`, its own can only raise this.
     pub(crate) message_gas: GasEstimate,
     pub(crate) unanswered: Unanswered,
-    /// Until this running time, the state holds a large outcome that the cell gave (rule O4).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) has_large_outcome_until: Time,
-    /// Only version 6 used it.
-    #[borsh(deserialize_with = "crate::layout::retired_field")]
-    retired: BTreeMap<SubnetId, (Time, u32)>,
     /// The other tenants that have messages waiting for it (rule I5).
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) visitors: BTreeMap<TenantId, Visitor>,
@@ -130,8 +124,6 @@ impl Traffic {
             back: 0,
             message_gas: GasEstimate::default(),
             unanswered: Unanswered::default(),
-            has_large_outcome_until: Time::default(),
-            retired: BTreeMap::new(),
             visitors: BTreeMap::new(),
             unanswered_for_others: Unanswered::default(),
             waiting_for_others: 0,

@@ -315,11 +315,6 @@ pub(crate) fn added_field<T: BorshDeserialize + Default>(row: &mut impl Read) ->
     }
 }
 
-/// Skips an added field that is no longer used. It keeps its place, since later fields follow it.
-pub(crate) fn retired_field<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
-    added_field::<T>(row).map(|_| T::default())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use prefetch_index::prefetch_index;
-use tess_protocol::{CallId, CellId, Failure, NodeIndex, SignedCall, TenantId, TypeDigest, Verdict};
+use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, TypeDigest, Verdict};
 
 use crate::bounds::WAY_BACK_STEPS_MAX;
 use crate::{AnswerType, TypedName};
@@ -172,17 +172,16 @@ pub(crate) struct Step {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     pub(crate) call: CallId,
-    /// Its number, then [`IS_TYPED`], and in the highest byte 1 more than its part, or 0. Other subnets only carry it, so its size must not change.
+    /// Its number, then [`IS_TYPED`]. The highest byte means nothing. Other subnets only carry it, so its size must not change.
     packed: u64,
 }
 
 const NUMBER_BITS: u32 = 55;
 const IS_TYPED: u64 = 1 << NUMBER_BITS;
-const PART_SHIFT: u32 = NUMBER_BITS + 1;
 
 impl Receipt {
-    pub(crate) fn new(call: CallId, number: u64, part: Option<NodeIndex>) -> Self {
-        Self { call, packed: part.map_or(0, |NodeIndex(index)| u64::from(index) + 1) << PART_SHIFT | number }
+    pub(crate) fn new(call: CallId, number: u64) -> Self {
+        Self { call, packed: number }
     }
 
     pub(crate) fn typed_if(self, is_typed: bool) -> Self {
@@ -192,10 +191,5 @@ impl Receipt {
     /// How many calls the subnet had accepted before it.
     pub(crate) fn number(self) -> u64 {
         self.packed % (1 << NUMBER_BITS)
-    }
-
-    /// The author on whose part it was accepted, if the allowance was full (rule O5).
-    pub(crate) fn part(self) -> Option<NodeIndex> {
-        ((self.packed >> PART_SHIFT) as u8).checked_sub(1).map(NodeIndex)
     }
 }

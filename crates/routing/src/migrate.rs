@@ -5,6 +5,7 @@
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
 mod first_versions;
+mod outcome_allowance;
 mod timer_counts;
 mod timer_storage;
 
@@ -28,6 +29,7 @@ type Step = fn(&mut Migration<'_>);
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
 const STEPS: &[(u16, Step)] = &[
     (3, first_versions::rewrite_block_and_usage),
+    (10, outcome_allowance::forget),
     (10, |it| timer_storage::count_due_timers(it.state)),
     (10, |it| timer_counts::count(it.state)),
 ];

@@ -2,14 +2,13 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use tess_protocol::api::{self, Alias, Rejection, Request, Response};
+use tess_protocol::api::{self, Rejection, Request, Response};
 use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX, PASS_BYTES_MAX};
 use tess_protocol::{Malformed, SignedCall};
 
-/// The first bytes of [`Request::Call`], [`Request::CallWithPass`] and [`Request::CallFor`].
+/// The first bytes of [`Request::Call`] and [`Request::CallWithPass`].
 const CALL: u8 = 0;
 const CALL_WITH_PASS: u8 = 4;
-const CALL_FOR: u8 = 9;
 
 /// The requests of one message, parted into those for the service and the answers to the others.
 #[derive(Debug, Default, PartialEq)]
@@ -37,15 +36,11 @@ impl Screened {
         let mut screened =
             Self { requests: Vec::with_capacity(count.min(bytes.len())), rejections: Vec::new() };
         for _ in 0..count {
-            if let [kind @ (CALL | CALL_WITH_PASS | CALL_FOR), rest @ ..] = bytes {
+            if let [kind @ (CALL | CALL_WITH_PASS), rest @ ..] = bytes {
                 bytes = rest;
                 let call = take::<Vec<u8>>(&mut bytes)?;
-                let (pass, alias): (Option<Vec<u8>>, _) = match *kind {
-                    CALL => (None, None),
-                    CALL_WITH_PASS => (Some(take(&mut bytes)?), None),
-                    _ => (take(&mut bytes)?, Some(take(&mut bytes)?)),
-                };
-                screened.add_call(call.into(), pass.map(Bytes::from), alias)?;
+                let pass = (*kind == CALL_WITH_PASS).then(|| take::<Vec<u8>>(&mut bytes)).transpose()?;
+                screened.add_call(call.into(), pass.map(Bytes::from))?;
             } else {
                 screened.add(take(&mut bytes)?);
             }
@@ -60,21 +55,15 @@ impl Screened {
         Ok(screened)
     }
 
-    pub(crate) fn add_call(
-        &mut self,
-        call: Bytes,
-        pass: Option<Bytes>,
-        alias: Option<Alias>,
-    ) -> Result<(), Malformed> {
+    pub(crate) fn add_call(&mut self, call: Bytes, pass: Option<Bytes>) -> Result<(), Malformed> {
         if let Some(id) = SignedCall::id_if_oversize(&call) {
             self.rejections.push(Response::NotAccepted(id, Rejection::ReadTooLarge));
             return Ok(());
         }
         let call = SignedCall::parse(call)?;
-        self.add(match (pass, alias) {
-            (pass, Some(alias)) => Request::CallFor(call, pass, alias),
-            (Some(pass), None) => Request::CallWithPass(call, pass),
-            (None, None) => Request::Call(call),
+        self.add(match pass {
+            Some(pass) => Request::CallWithPass(call, pass),
+            None => Request::Call(call),
         });
         Ok(())
     }
@@ -82,9 +71,7 @@ impl Screened {
     pub(crate) fn add(&mut self, request: Request) {
         let too_large = Rejection::ReadTooLarge;
         self.rejections.push(match &request {
-            Request::CallWithPass(call, pass) | Request::CallFor(call, Some(pass), _)
-                if pass.len() > PASS_BYTES_MAX =>
-            {
+            Request::CallWithPass(call, pass) if pass.len() > PASS_BYTES_MAX => {
                 Response::NotAccepted(call.id(), too_large)
             }
             Request::Read(tag, api::Read { ranges, .. })

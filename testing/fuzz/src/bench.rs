@@ -149,11 +149,6 @@ impl Bench {
             let client = self.new_client();
             self.ask(VICTIM, Request::Call(self.sign(&client, cell, Nonce(0), "run", &script(ops))));
         }
-        let client = self.new_client();
-        self.ask(
-            VICTIM,
-            Request::CallFor(self.sign(&client, probe(0), Nonce(0), "run", &script(&[])), None, 7),
-        );
         let ranges =
             vec![KeyRange::only(keys::cell(probe(0))), KeyRange::under(keys::cell_data(probe(0), b"c"))];
         self.ask(VICTIM, Request::Read(1, Read { height_min: Height(1), ranges }));

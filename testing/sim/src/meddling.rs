@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_consensus::{Message, Position, Report};
-use tess_protocol::api::{Alias, Request};
+use tess_protocol::api::Request;
 use tess_protocol::{
     Endorsement, Epoch, Header, Height, Identity, NodeSet, SignedCall, SubnetId, Time, encode,
 };
@@ -103,11 +103,11 @@ impl Sim {
         self.hand_as_stranger(node, calls.into_iter().map(Request::Call).collect());
     }
 
-    /// The same from a gateway at the stranger's address, for its client with this alias.
-    pub fn send_as_gateway(&mut self, node: usize, is_named: bool, alias: Alias, call: SignedCall) {
+    /// The same from a gateway at the stranger's address.
+    pub fn send_as_gateway(&mut self, node: usize, is_named: bool, call: SignedCall) {
         let mut connection = ConnectionId::local(u64::MAX - 1);
         (connection.origin.address, connection.origin.is_named) = (1, is_named);
-        let requests = vec![Request::CallFor(call, None, alias)];
+        let requests = vec![Request::Call(call)];
         self.schedule_for(node, self.now, Happening::StrangersRequests(connection, requests));
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tess_crypto::PublicKey;
-use tess_protocol::api::{Alias, Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
+use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Height, NetworkId, NodeIndex, NodeSet, Proof, SignedCall, SubnetId, Time};
 
@@ -26,13 +26,7 @@ pub enum Job {
     /// The same for a call that was sent before, starting with another replica.
     Resend { client: Client, call: SignedCall, done: Done<Receipt> },
     /// Sends someone else's call, as a gateway does. A rejection soon ends it, because its sender does the retrying.
-    Relay {
-        call: SignedCall,
-        pass: Option<Bytes>,
-        alias: Option<Alias>,
-        cancel: CancelToken,
-        listener: OutcomeListener,
-    },
+    Relay { call: SignedCall, pass: Option<Bytes>, cancel: CancelToken, listener: OutcomeListener },
     /// Reads at a height no older than any that the client, if there is one, has seen.
     Read { client: Option<Client>, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// The same with a choice of height. [`ReadAt::Exactly`] is asked of a source that answered from that height.
@@ -130,7 +124,7 @@ pub(super) enum Work {
 /// Who waits for a call.
 pub(super) enum Caller {
     Client { client: Client, done: Done<Receipt> },
-    Relay { pass: Option<Bytes>, alias: Option<Alias>, cancel: CancelToken, listener: OutcomeListener },
+    Relay { pass: Option<Bytes>, cancel: CancelToken, listener: OutcomeListener },
 }
 
 /// A job, and what has been tried for it.
@@ -295,9 +289,6 @@ impl Work {
             at => Request::Query(tag, Query { subnet, at, ranges: ranges.clone() }),
         };
         match self {
-            Self::Call { call, caller: Caller::Relay { pass, alias: Some(alias), .. }, .. } => {
-                Request::CallFor(call.clone(), pass.clone(), *alias)
-            }
             Self::Call { call, .. } => match self.pass() {
                 Some(pass) => Request::CallWithPass(call.clone(), pass),
                 None => Request::Call(call.clone()),

@@ -13,6 +13,9 @@ use tess_crypto::threshold::{Combiner, Shares};
 use tess_disk::{Disk, Log};
 use tess_execution::{Executed, Executor, Summary};
 use tess_protocol::api::Rejection;
+use tess_protocol::keys::KeyRange;
+use tess_protocol::limits::ARGS_BYTES_MAX;
+use tess_protocol::manager::Tenant;
 use tess_protocol::{
     Block, Certificate, Failure, FinalizedBlock, Header, Identity, Network, NodeId, OutcomeChunk, SubnetId,
     Verdict, decode, encode, keys,
@@ -30,6 +33,7 @@ const STATE_FILES: &str = "state-";
 const LIAR_FILES: &str = "liar-";
 /// Slices that are made today bear stamps (rule S8), which the receiver's log of an earlier version does not show.
 const FIRST_WITH_STAMPS: u16 = 6;
+const OUTCOME_ALLOWANCE_MIN: u64 = 16 << 20;
 
 /// Writes a new data folder under `draft` for each node of the subnet, and returns how many calls it ran.
 pub(super) fn subnet(folder: &Folder, subnet: SubnetId, version: u16, draft: &Path) -> Result<usize> {
@@ -90,8 +94,17 @@ fn execute(
 ) -> Result<(Block, Hash, usize)> {
     let before = executor.summary(state);
     let (mut last, mut calls) = (before.block.clone(), 0);
+    let mut outcome_bytes = bytes_of(state, KeyRange::under(keys::outcomes()));
     for finalized in blocks {
         let executed = executor.execute(state, &finalized)?;
+        let chunks = keys::outcome_chunk(finalized.block.height, 0);
+        outcome_bytes += bytes_of(state, KeyRange { start: chunks, ..KeyRange::under(keys::outcomes()) });
+        ensure!(
+            outcome_bytes + executed.messages * (ARGS_BYTES_MAX as u64)
+                < least_allowance(state, &executed.summary)?,
+            "in block {}, calls may have been turned away for the size of their outcomes",
+            finalized.block.height
+        );
         last = finalized.block;
         check_is_alike_in_all_versions(state, &executed)
             .with_context(|| format!("in block {}", last.height))?;
@@ -106,6 +119,25 @@ fn execute(
     let block = Block { opinions: Vec::new(), ..last.skip_block() };
     let executed = executor.execute(state, &FinalizedBlock { block: block.clone(), batches: Vec::new() })?;
     Ok((block, executed.root, calls))
+}
+
+fn bytes_of(state: &mut State, range: KeyRange) -> u64 {
+    let mut bytes = 0;
+    state.scan(&range.start, &range.end, |_, value| {
+        bytes += value.len() as u64;
+        true
+    });
+    bytes
+}
+
+/// Earlier versions turned a tenant's calls away once its outcomes, and the largest reply for each message that waited, came to this.
+fn least_allowance(state: &mut State, summary: &Summary) -> Result<u64> {
+    let mut least = u64::MAX;
+    for (id, _) in &summary.tenants {
+        let terms = state.get(&keys::tenant(*id)).map(decode::<Tenant>).transpose()?;
+        least = terms.map_or(least, |terms| least.min(terms.quotas.storage_bytes));
+    }
+    Ok(least.max(OUTCOME_ALLOWANCE_MIN))
 }
 
 fn slices_sent(summary: &Summary) -> BTreeMap<SubnetId, u64> {

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use probe::Op::{Add, Forward, Get, Put, Refuse, Reply, Trap};
-use tess_protocol::api::Rejection;
-use tess_protocol::limits::{OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME};
-use tess_protocol::manager::{DEPLOY, Quotas};
+use tess_protocol::limits::{
+    BLOCK_GAS_MAX, BLOCK_REPLY_BYTES_MAX, OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME, REPLY_BYTES_PER_S,
+};
+use tess_protocol::manager::Quotas;
 use tess_protocol::{Verdict, keys};
 
 use crate::net::*;
@@ -104,51 +105,28 @@ fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
     assert_eq!(keys::parse_outcomes_from(ledger), Some(height.next()));
 }
 
+/// Rule `outcomes.bytes`. The blocks come at 4 ms, at 20 ms and at 100 ms.
 #[test]
-fn a_tenant_whose_outcomes_fill_its_quota_takes_no_calls_until_they_have_had_their_time() {
-    // The calls are small, or the storage quota would bound those that wait.
-    overfill_outcome_quota(Get(vec![1]), 5, 3000);
-}
+fn replies_are_bounded_by_running_time_however_quick_the_blocks_are() {
+    for step in [4, 20, 100].map(Duration::from_millis) {
+        let mut net = Net::of(1);
+        net.admit(SHOP, Quotas { storage_bytes: 1 << 20, assured_gas: BLOCK_GAS_MAX, ..Quotas::default() });
+        net.admit(RIVAL, Quotas::default());
+        let (cell, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
+        net.run(cell, &[Put(vec![1], vec![0; 16_000])]);
+        let calls = Vec::from_iter((0..400).map(|client| net.send(client, cell, &[Get(vec![1])])));
+        let room = (step.as_secs_f64() * REPLY_BYTES_PER_S as f64).min(BLOCK_REPLY_BYTES_MAX as f64) as usize;
 
-#[test]
-fn bursts_of_large_calls_do_not_take_a_tenant_past_its_quota_of_outcomes() {
-    overfill_outcome_quota(Reply(vec![0; 16_000]), 100, 2000);
-}
+        for _ in 0..2 {
+            let small = net.send(BOB, rival, &[]);
+            net.now = net.now - BLOCK_INTERVAL + step;
+            let replies =
+                net.block(0).outcomes.iter().filter(|(call, _, is_last)| *is_last && *call != small).count();
+            assert!((room / 2..room + 2 * 16_000).contains(&(replies * 16_000)), "{replies} at {step:?}");
+            assert!(matches!(net.verdict(small), Verdict::Replied(_)));
+        }
 
-/// Offers 3,000 calls whose replies are 16 kB each. None runs until `runs_from` have been offered.
-fn overfill_outcome_quota(op: probe::Op, per_block: usize, runs_from: u32) {
-    let mut net = Net::of(1);
-    net.admit(SHOP, Quotas { storage_bytes: 20 << 20, ..Quotas::default() });
-    net.admit(RIVAL, Quotas::default());
-    let (cell, rival) = (net.probe(0, SHOP, 1), net.probe(0, RIVAL, 1));
-    net.run(cell, &[Put(vec![1], vec![0; 16_000])]);
-    let reply = [op];
-    // They come far faster than they run, and those that wait must not take the tenant past its quota either.
-    for first in (0..3000).step_by(per_block) {
-        net.gas = if first < runs_from { 0 } else { u64::MAX };
-        (first..3000).take(per_block).for_each(|client| _ = net.send(client, cell, &reply));
-        net.block(0);
-    }
-    net.gas = u64::MAX;
-    net.settle();
-    for client in 3000..3100 {
-        net.send(client, cell, &reply);
         net.settle();
+        assert!(calls.iter().all(|call| matches!(net.verdict(*call), Verdict::Replied(_))));
     }
-    let outcomes = net.entries(0, keys::outcomes());
-    let bytes: usize = outcomes.iter().map(|(_, chunk)| chunk.len()).sum();
-    assert!((20 << 20..21 << 20).contains(&bytes), "{bytes}");
-
-    let refused = net.sign(BOB, cell, 0, &reply);
-    net.submit(&refused);
-    assert_eq!(net.block(0).summary.congested_tenants, [SHOP]);
-    assert_eq!(net.rejection(refused.id()), Some(Rejection::Overloaded));
-    assert_eq!(net.entries(0, keys::outcomes()), outcomes);
-    assert!(matches!(net.run(rival, &reply), Verdict::Replied(_)));
-    assert!(matches!(net.manage(manager(0, SHOP), DEPLOY, &PROBE), Verdict::Replied(_)));
-
-    net.wait(OUTCOME_LIFETIME.as_secs() + 1);
-    net.submit(&refused);
-    net.settle();
-    assert!(matches!(net.verdict(refused.id()), Verdict::Replied(_)));
 }

@@ -334,7 +334,7 @@ fn the_answer_to_a_lost_call_does_not_take_the_place_of_a_new_calls_outcome() {
     assert_eq!((net.count(here), net.verdict(call)), (1, replied(&1u64)));
 }
 
-/// Two tenants crowd tiny quotas and allowances for outcomes, so the backup has calls that wait, are paced or hold authors' parts.
+/// Two tenants crowd tiny quotas, so the backup has calls that wait or are paced.
 fn crowded_restore(seed: u64) {
     let (mut net, mut dice) = (Net::with_nodes(2, 4), Dice(seed, 0));
     for tenant in [SHOP, RIVAL] {
@@ -353,7 +353,6 @@ fn crowded_restore(seed: u64) {
             (first..first + 20).for_each(|client| _ = net.send(client, cells[0], &[Get(vec![1])]));
             net.settle();
         }
-        assert!(!net.subnets[0].summary.outcome_parts.is_empty());
     }
     let mut clients = 10_000..;
     let mut play = |net: &mut Net, rounds| {

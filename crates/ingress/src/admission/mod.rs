@@ -10,7 +10,6 @@
 
 mod check;
 mod new_keys;
-mod outcome_shares;
 mod overload;
 mod queue;
 mod unverified;
@@ -22,15 +21,14 @@ use std::time::Duration;
 pub use check::{CheckedCalls, SignatureCheck};
 use check::{Unverified, Verified};
 use new_keys::NewKeys;
-pub use outcome_shares::{CallProgress, OutcomeShares};
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
 use tess_fair::{ConnectionId, Origin};
 use tess_peers::RateLimiter;
-use tess_protocol::api::{Alias, Rejection};
+use tess_protocol::api::Rejection;
 use tess_protocol::directory::is_veto;
 use tess_protocol::{
-    CallId, IssuedPass, Nonce, OutcomeRoom, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
+    CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
 };
 use unverified::UnverifiedCalls;
 
@@ -53,8 +51,6 @@ pub struct TenantTerms {
     pub is_suspended: bool,
     /// Whether only its owner may call it.
     pub is_private: bool,
-    /// Present if its allowance for outcomes can run short.
-    pub outcome_room: Option<OutcomeRoom>,
     /// If it takes only a trickle of new keys, the block time up to which this node has used its part of that.
     pub trickle_used_until: Option<Time>,
 }
@@ -85,7 +81,6 @@ pub struct Admission {
     unverified: UnverifiedCalls,
     queue: Queue,
     new_keys: NewKeys,
-    outcome_shares: OutcomeShares,
     refusals: Vec<Refusal>,
     nodes: usize,
     /// The time of the last block executed, and when it was executed by this node's own clock.
@@ -102,7 +97,6 @@ impl Admission {
             unverified: UnverifiedCalls::new(),
             queue: Queue::new(nodes, seed),
             new_keys: NewKeys::new(nodes),
-            outcome_shares: OutcomeShares::new(nodes),
             refusals: Vec::new(),
             nodes,
             block_time: Default::default(),
@@ -120,7 +114,6 @@ impl Admission {
         self.guests = guests.collect();
         self.queue.set_weights(tenants.iter().map(|(id, terms)| (*id, terms.weight)));
         self.new_keys.follow(tenants.iter().filter_map(|(id, terms)| Some((*id, terms.trickle_used_until?))));
-        self.outcome_shares.follow(tenants.iter().filter_map(|(id, terms)| Some((*id, terms.outcome_room?))));
         (self.tenants, self.block_time) = (tenants, (block_time, now));
     }
 
@@ -140,14 +133,13 @@ impl Admission {
     }
 
     /// Accepts a call for a signature check. A refusal here is cheap, and changes nothing, so it may go by what the call
-    /// claims. `alias` is present if the connection says that it passes the call on for a client of its own.
+    /// claims.
     pub fn offer(
         &mut self,
         now: Time,
         call: SignedCall,
         pass: Option<&[u8]>,
         from: ConnectionId,
-        alias: Option<Alias>,
     ) -> Result<(), Rejection> {
         let cell = call.cell();
         let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
@@ -181,42 +173,31 @@ impl Admission {
             Some(pass) => call.with_pass(pass),
             None => call,
         };
-        if !self.is_within_shares(now, &call, from.origin, alias) {
+        if !self.has_place(now, &call, from.origin) {
             return Err(Rejection::Overloaded);
         }
-        self.unverified.push(Unverified { call, standing, from, alias, since: now }, &mut self.refusals);
+        self.unverified.push(Unverified { call, standing, from, since: now }, &mut self.refusals);
         Ok(())
     }
 
-    /// Rules V6 and V7. Whether the address may have more of what is short in the state of the call's tenant.
-    fn is_within_shares(
-        &mut self,
-        now: Time,
-        call: &SignedCall,
-        origin: Origin,
-        alias: Option<Alias>,
-    ) -> bool {
-        let (cell, time) = (call.cell(), self.block_time(now));
-        cell.is_manager()
-            || (self.outcome_shares.allows(now, call, origin, alias)
-                && (!self.is_guests_first(call) || self.new_keys.allows(time, cell.tenant, origin)))
+    /// Rule V6. Whether the call needs no place for a new key, or its address may have another.
+    fn has_place(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+        !self.is_guests_first(call) || self.new_keys.allows(self.block_time(now), call.cell().tenant, origin)
     }
 
-    /// Counts a call against its address. Returns false, and counts nothing, if that has had its share.
-    fn take_shares(&mut self, now: Time, call: &SignedCall, origin: Origin, alias: Option<Alias>) -> bool {
-        let is_within_shares = self.is_within_shares(now, call, origin, alias);
-        if is_within_shares && !call.cell().is_manager() {
-            self.outcome_shares.take(now, call, origin, alias);
-            if self.is_guests_first(call) {
-                self.new_keys.take(self.block_time(now), call.cell().tenant, origin);
-            }
+    /// Takes that place. Returns false, and takes nothing, if the address has had its share.
+    fn take_place(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
+        let has_place = self.has_place(now, call, origin);
+        if has_place && self.is_guests_first(call) {
+            self.new_keys.take(self.block_time(now), call.cell().tenant, origin);
         }
-        is_within_shares
+        has_place
     }
 
     /// Whether the call would need a place for the nonce of a caller without a pass (rule U6).
     fn is_guests_first(&self, call: &SignedCall) -> bool {
         call.nonce() == Nonce(0)
+            && !call.cell().is_manager()
             && call.pass().is_none()
             && self.tenants.get(&call.cell().tenant).is_some_and(|terms| call.sender() != terms.owner)
     }
@@ -289,19 +270,13 @@ impl Admission {
     pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken {
         let (mut calls, executed) = self.queue.take(now, bytes_max, is_executed);
         calls.retain(|call| {
-            let is_taken = self.take_shares(now, call.call(), call.connection().origin, call.alias());
+            let is_taken = self.take_place(now, call.call(), call.connection().origin);
             if !is_taken {
                 self.refusals.push(call.overloaded());
             }
             is_taken
         });
         Taken { calls: calls.into_iter().map(Verified::into_parts).collect(), executed }
-    }
-
-    /// Takes what a block has done with its calls, whichever node's they were.
-    pub fn note_progress(&mut self, now: Time, calls: impl Iterator<Item = (CallId, CallProgress)>) {
-        self.outcome_shares.expire(now);
-        calls.for_each(|(call, progress)| self.outcome_shares.note(now, call, progress));
     }
 
     /// Counts the calls of a peer's valid batch against their senders.

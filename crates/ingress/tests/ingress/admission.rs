@@ -5,8 +5,7 @@ use std::time::Duration;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
 use tess_protocol::{
-    Batch, IssuedPass, NetworkId, Nonce, OutcomeRoom, Pass, PassPolicy, PassSubject, SignedCall, TenantId,
-    Time,
+    Batch, IssuedPass, NetworkId, Nonce, Pass, PassPolicy, PassSubject, SignedCall, TenantId, Time,
 };
 
 use crate::node::{ISSUER, Node, OWNER, count, forged, key, to_manager};
@@ -375,20 +374,6 @@ fn the_largest_call_neither_starves_nor_holds_up_another_tenant() {
     let calls: Vec<_> = batch.into_iter().map(|(call, _)| call).collect();
     assert!(Batch::seal(0, &calls, &[], &[]).size() <= BATCH_BYTES_MAX);
     assert_eq!(node.take(1000).len(), 1);
-}
-
-/// Rule V7. The client's share is taken by early calls, which never run unless the one before them is let in.
-#[test]
-fn a_call_passes_its_addresses_share_of_outcomes_if_early_calls_wait_for_it() {
-    let room = OutcomeRoom { allowance: 16 << 20, used_bytes: 0, waiting: 0, part_bytes: 0 };
-    let mut node = Node::with(|terms| terms.outcome_room = Some(room));
-    (1..100).for_each(|nonce| node.offer("client", &call(1, 1, nonce, 100), 1));
-    assert_eq!(node.round(usize::MAX).len(), 40);
-
-    node.offer("another key at that address", &call(2, 1, 0, 100), 1);
-    node.offer("client", &call(1, 1, 0, 100), 1);
-
-    assert_eq!(node.round(usize::MAX), [(call(1, 1, 0, 100), "client")]);
 }
 
 /// Bug 245.

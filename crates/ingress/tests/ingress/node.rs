@@ -63,7 +63,6 @@ impl Node {
             pass_policy: None,
             is_suspended: false,
             is_private: false,
-            outcome_room: None,
             trickle_used_until: None,
         }; 3];
         terms[0].is_private = true;
@@ -89,14 +88,14 @@ impl Node {
     pub(crate) fn offer(&mut self, from: Name, call: &SignedCall, copies: usize) {
         let connection = self.connection(from);
         for _ in 0..copies {
-            let offered = self.admission.offer(self.now, call.clone(), None, connection, None);
+            let offered = self.admission.offer(self.now, call.clone(), None, connection);
             self.refused_at_once.extend(offered.err().map(|why| (from, why)));
         }
     }
 
     pub(crate) fn offer_with_pass(&mut self, from: Name, call: &SignedCall, pass: &[u8]) {
         let connection = self.connection(from);
-        let offered = self.admission.offer(self.now, call.clone(), Some(pass), connection, None);
+        let offered = self.admission.offer(self.now, call.clone(), Some(pass), connection);
         self.refused_at_once.extend(offered.err().map(|why| (from, why)));
     }
 

@@ -93,7 +93,7 @@ impl Routes {
         let pass = parameter(uri, "pass").map(hex::decode).transpose();
         let pass = pass.map_err(|_| Problem(StatusCode::BAD_REQUEST, "a pass is written in hex".into()))?;
         let mut screened = Screened::default();
-        screened.add_call(call, pass.map(Bytes::from), None)?;
+        screened.add_call(call, pass.map(Bytes::from))?;
         drop(charge);
         let id = match screened.requests.first() {
             Some(Request::Call(call) | Request::CallWithPass(call, _)) => Some(call.id()),

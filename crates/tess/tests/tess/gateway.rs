@@ -217,9 +217,9 @@ async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], users: u32) 
     }
 }
 
-/// Rule V7. Without it, nothing would be free until the first outcomes are pruned, after 90 s.
+/// Bug 48.
 #[tokio::test]
-async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes() {
+async fn a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out() {
     let (net, front) = small_tenant(16 << 20).await;
     let client = user(u32::MAX - 1);
     let put = client.sign(net.id(), net.counter, "run", &script(&[Op::Put(vec![1], vec![0; 16_000])]));
@@ -228,8 +228,7 @@ async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcom
     serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], 10).await;
 }
 
-/// Rule V7. The stranger's calls wait for a subnet that is paused, and then all get large replies. It sends enough through the
-/// gateway to pass that one's share, and fills the rest of the allowance directly, which is quicker.
+/// Bug 48. The stranger's calls wait for a subnet that is paused, and then all get large replies, more than the tenant may store.
 /// With `outer` gateways in front of that one, the stranger uses them all, and the users the first.
 async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
     // Of two nodes a gateway uses only one, so it cannot get round a refusal at a node that the stranger's calls have missed.
@@ -252,8 +251,7 @@ async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
         let ask = async || {
             for socket in &mut sockets {
                 let sign = |number| user(number).sign(net.id(), net.counter, "run", &delayed).unwrap();
-                // A gateway must not believe the stranger's aliases.
-                let calls = keys.by_ref().take(16).map(|key| Request::CallFor(sign(key), None, key));
+                let calls = keys.by_ref().take(16).map(sign).map(Request::Call);
                 socket.send(&Vec::from_iter(calls)).await;
                 while tokio::time::timeout(Duration::from_millis(20), socket.receive(1)).await.is_ok() {}
             }
@@ -275,23 +273,22 @@ async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
 }
 
 #[tokio::test]
-async fn nor_can_it_shut_the_gateways_other_users_out_with_replies_that_are_delayed() {
+async fn delayed_replies_do_not_shut_out_the_users_of_a_named_gateway() {
     serve_after_delayed_replies(true, 0).await;
 }
 
 #[tokio::test]
-async fn nor_those_of_a_gateway_that_the_nodes_have_not_named() {
+async fn delayed_replies_do_not_shut_out_the_users_of_an_unnamed_gateway() {
     serve_after_delayed_replies(false, 0).await;
 }
 
 #[tokio::test]
-async fn nor_by_coming_through_three_gateways_that_stand_in_front_of_one() {
+async fn delayed_replies_through_three_outer_gateways_do_not_shut_out_the_inner_ones_users() {
     serve_after_delayed_replies(true, 3).await;
 }
 
-/// Rule V7. Over both nodes the gateway's share comes to about 520 of the largest replies, and one alias's to 220.
 #[tokio::test]
-async fn a_crowd_behind_a_reserved_load_balancer_is_not_held_to_the_share_of_one_alias() {
+async fn a_crowd_behind_a_reserved_load_balancer_gets_all_its_large_replies() {
     let (net, _) = small_tenant_with(16 << 20, (1, 2), true).await;
     let front = Front::start(&net, |config| config.listen.reserved = vec![[127, 0, 0, 1].into()]);
     let (put, get) = (script(&[Op::Put(vec![1], vec![0; 16_000])]), script(&[Op::Get(vec![1])]));

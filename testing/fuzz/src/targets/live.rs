@@ -93,7 +93,7 @@ fn as_peer(bench: &mut Bench, input: &[u8]) -> Option<Input> {
 fn as_client(bench: &mut Bench, input: &[u8]) -> Option<Input> {
     let mut requests: Vec<Request> = decode(input).ok()?;
     for request in &mut requests {
-        if let Request::Call(call) | Request::CallFor(call, ..) = request {
+        if let Request::Call(call) = request {
             let (network, cell, nonce) = (call.network(), call.cell(), call.nonce());
             let unsigned = Call { network, cell, nonce, method: call.method(), args: call.args() };
             *call = unsigned.sign(&bench.new_client()).expect("it parsed, so it is within the limits");

@@ -86,8 +86,7 @@ impl Tamper for Adaptive {
     fn input(&mut self, mut input: Input, _: &mut Vec<Effect>) -> Option<Input> {
         let is_shown = match &mut input {
             Input::Requests(_, requests) if self.member.strategy.drops_calls => {
-                requests
-                    .retain(|request| !matches!(request, Request::Call(_) | Request::CallFor(_, None, _)));
+                requests.retain(|request| !matches!(request, Request::Call(_)));
                 true
             }
             Input::Peer(from, message) if from.subnet == self.member.subnet() => {

@@ -231,7 +231,7 @@ fn a_strangers_early_calls_do_not_use_up_the_honest_authors_shares() {
     assert_served(before, during, SECOND);
 }
 
-/// Calls that wait for a subnet must keep none of the tenant's allowance for outcomes (rule O4).
+/// Bug 41. The tenant has little storage, and its calls that wait for a subnet must keep nothing from the others.
 #[test]
 fn a_subnet_that_is_cut_off_holds_up_only_the_calls_that_need_it() {
     let mut sim = network(3, 4);
@@ -259,7 +259,7 @@ fn a_subnet_that_is_cut_off_holds_up_only_the_calls_that_need_it() {
 
 /// The stranger calls for large replies, and the users of another cell for small ones.
 #[test]
-fn one_address_cannot_keep_a_tenants_outcome_allowance_full() {
+fn large_replies_to_a_stranger_do_not_hold_up_the_users_of_another_cell() {
     let mut sim = network(1, 4);
     let [store, cell] =
         move_in(&mut sim, 0, SHOP, Quotas { storage_bytes: 16 << 20, ..whole_block() }, &PROBE);
@@ -289,9 +289,9 @@ fn one_address_cannot_keep_a_tenants_outcome_allowance_full() {
     assert_served(before, during, SECOND);
 }
 
-/// Rule V7. The users call the very cell that gives the stranger its large replies.
+/// The users call the very cell that gives the stranger its large replies.
 #[test]
-fn nor_the_users_of_a_cell_that_gives_large_replies_out() {
+fn large_replies_to_a_stranger_do_not_hold_up_the_users_of_that_cell() {
     let mut sim = network(1, 4);
     let [store, _] = move_in(&mut sim, 0, SHOP, Quotas { storage_bytes: 16 << 20, ..whole_block() }, &PROBE);
     sim.call::<()>(store, "run", &vec![Op::Put(vec![1], vec![0; 16_000])]);
@@ -316,7 +316,7 @@ fn strangers_call(sim: &Sim, number: u64, cell: CellId, nonce: u64, ops: &[Op]) 
     call.sign(&SecretKey::from_seed(Hash::of(&encode(&number)).0)).unwrap()
 }
 
-/// A cell of a tenant with the least allowance for outcomes, which replies to [`get_large`] with 16 KB.
+/// A cell of a tenant with little storage, which replies to [`get_large`] with 16 KB.
 fn small_store(sim: &mut Sim) -> CellId {
     let [store, _] = move_in(sim, 0, SHOP, Quotas { storage_bytes: 16 << 20, ..whole_block() }, &PROBE);
     sim.call::<()>(store, "run", &vec![Op::Put(vec![1], vec![0; 16_000])]);
@@ -327,9 +327,9 @@ fn get_large() -> Vec<Op> {
     vec![Op::Get(vec![1])]
 }
 
-/// Rule V7. The users want large replies too. The stranger's calls come all at once, or wait in the state and are released at once.
+/// The users want large replies too. The stranger's calls come all at once, or wait in the state and are released at once.
 #[test]
-fn nor_does_a_burst_of_calls_for_large_replies() {
+fn a_burst_of_calls_for_large_replies_leaves_them_for_the_users() {
     for nonces in [1, 100] {
         let mut sim = network(1, 4);
         let store = small_store(&mut sim);
@@ -383,24 +383,23 @@ fn delay_large_replies(
 
     let after = serve(&mut sim, (store, "add", &1u64), 2, |_| ());
 
-    assert_eq!(after.answered, after.sent, "the delayed replies have filled the allowance");
+    assert_eq!(after.answered, after.sent, "the delayed replies have shut the users out");
     (sim, store)
 }
 
 #[test]
-fn nor_do_calls_for_large_replies_that_wait_for_another_subnet() {
+fn delayed_large_replies_shut_nobody_out_of_a_cell_that_has_given_one() {
     ask_for_large_replies_that_are_delayed(true);
 }
 
-/// Rule O5. The calls cannot be told from those that must not count (bug 41), so they do fill the allowance.
 #[test]
-fn nor_the_first_time_that_a_cell_gives_large_replies() {
+fn delayed_large_replies_shut_nobody_out_of_a_cell_that_has_given_none() {
     ask_for_large_replies_that_are_delayed(false);
 }
 
-/// Rules O5 and V7. The stranger goes on asking, and the users want large replies too.
+/// The stranger goes on asking, and the users want large replies too.
 #[test]
-fn nor_can_the_stranger_then_take_the_nodes_parts() {
+fn users_get_large_replies_while_a_stranger_whose_replies_were_delayed_goes_on() {
     let ((mut sim, store), mut keys) = (ask_for_large_replies_that_are_delayed(false), 10_000..);
 
     let during = serve(&mut sim, (store, "run", &get_large()), 10, |sim| {
@@ -412,12 +411,12 @@ fn nor_can_the_stranger_then_take_the_nodes_parts() {
     assert!(during.answered == during.sent && during.longest < SECOND, "{during:?}");
 }
 
-/// Rule V7. Nodes see all of a gateway's users at one address, and tell them apart by their aliases.
+/// Bug 48. Nodes see all of a gateway's users at one address.
 #[test]
-fn nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway() {
+fn delayed_replies_do_not_shut_out_those_who_share_the_strangers_gateway() {
     for is_named in [false, true] {
         let (mut sim, store) =
-            delay_large_replies(false, |sim, node, call| sim.send_as_gateway(node, is_named, 1, call));
+            delay_large_replies(false, |sim, node, call| sim.send_as_gateway(node, is_named, call));
         let client = sim.new_client();
         let count = |sim: &mut Sim| {
             let call = sim.begin_call(&client, store, "add", &0u64);
@@ -426,7 +425,7 @@ fn nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway() {
         let before = count(&mut sim);
 
         let call = strangers_call(&sim, 10_000, store, 0, &[Op::Add(1)]);
-        (0..4).for_each(|node| sim.send_as_gateway(node, is_named, 2, call.clone()));
+        (0..4).for_each(|node| sim.send_as_gateway(node, is_named, call.clone()));
         sim.run_for(5 * SECOND);
 
         assert_ne!(count(&mut sim), before, "a user is shut out with the stranger");
@@ -435,20 +434,20 @@ fn nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway() {
 
 /// The stranger goes on asking for large replies, through the gateway and directly, and the gateway's users want them too.
 #[test]
-fn nor_can_the_stranger_then_take_its_gateways_share() {
+fn a_gateways_users_get_large_replies_while_a_stranger_behind_it_goes_on() {
     for is_named in [false, true] {
         let (mut sim, store) =
-            delay_large_replies(false, |sim, node, call| sim.send_as_gateway(node, is_named, 1, call));
+            delay_large_replies(false, |sim, node, call| sim.send_as_gateway(node, is_named, call));
         let before: u64 = sim.call(store, "add", &0u64);
 
         for step in 0..400u64 {
             let call = |key: u64, ops: &[Op]| strangers_call(&sim, 10_000 + 3 * step + key, store, 0, ops);
             let calls = [call(0, &get_large()), call(1, &[]), call(2, &[Op::Add(1), Op::Get(vec![1])])];
             let ([large, small, users], node) = (calls, (step / 10 % 4) as usize);
-            sim.send_as_gateway(node, is_named, 1, large);
+            sim.send_as_gateway(node, is_named, large);
             sim.send_as_stranger(node, vec![small]);
             if step % 10 == 9 {
-                sim.send_as_gateway(node, is_named, step as u32, users);
+                sim.send_as_gateway(node, is_named, users);
             }
             sim.run_for(SECOND / 100);
         }
@@ -458,56 +457,15 @@ fn nor_can_the_stranger_then_take_its_gateways_share() {
     }
 }
 
-/// Anyone can say that it is a gateway. The stranger asks for large replies under one alias after another, and at last under none.
-#[test]
-fn an_address_that_invents_aliases_gets_no_more_large_replies_than_one_that_does_not() {
-    let replies = |calls_an_alias: Option<u64>| {
-        let mut sim = network(1, 4);
-        let store = small_store(&mut sim);
-        for key in 0..1_600 {
-            let (node, call) =
-                (key as usize % 4, strangers_call(&sim, key, store, 0, &[Op::Add(1), Op::Get(vec![1])]));
-            match calls_an_alias.filter(|_| key < 1_200) {
-                Some(calls) => sim.send_as_gateway(node, false, (key / calls) as u32, call),
-                None => sim.send_as_stranger(node, vec![call]),
-            }
-            sim.run_for(SECOND / 200);
-        }
-        sim.run_for(SECOND);
-        sim.call::<u64>(store, "add", &0u64)
-    };
-
-    let (honest, invented) = (replies(None), [1, 100, 240, 400].map(|calls| replies(Some(calls))));
-
-    // Each node may round differently.
-    assert!(invented.iter().all(|replies| *replies <= honest + 4), "{invented:?} against {honest}");
-}
-
-/// Bug 48, as far as it is open. A node cannot tell three of a gateway's clients from one address that has invented three aliases.
-#[test]
-#[should_panic(expected = "shut out with the strangers")]
-fn nor_do_three_strangers_shut_out_those_who_share_their_gateway() {
-    let (mut sim, store) = delay_large_replies(false, |sim, node, call| {
-        sim.send_as_gateway(node, true, u32::from(call.id().0.0[0]) % 3, call)
-    });
-    let before: u64 = sim.call(store, "add", &0u64);
-
-    let call = strangers_call(&sim, 10_000, store, 0, &[Op::Add(1)]);
-    (0..4).for_each(|node| sim.send_as_gateway(node, true, 3, call.clone()));
-    sim.run_for(5 * SECOND);
-
-    assert_ne!(sim.call::<u64>(store, "add", &0u64), before, "a user is shut out with the strangers");
-}
-
 /// Bug 41. A gateway's client has a large outcome, and then makes many calls that wait for a subnet which is cut off.
 #[test]
-fn an_alias_is_not_held_to_its_calls_that_wait_for_a_subnet() {
+fn a_gateway_is_not_held_to_its_calls_that_wait_for_a_subnet() {
     for is_named in [false, true] {
         let mut sim = network(2, 4);
         let (store, [far, _]) = (small_store(&mut sim), move_in(&mut sim, 1, SHOP, whole_block(), &PROBE));
         let cell = if is_named { store } else { CellId { number: 2, ..store } };
         let send = |sim: &mut Sim, key, cell, ops: &[Op]| {
-            sim.send_as_gateway(0, is_named, 1, strangers_call(sim, key, cell, 0, ops));
+            sim.send_as_gateway(0, is_named, strangers_call(sim, key, cell, 0, ops));
             sim.run_for(SECOND / 20);
         };
         send(&mut sim, 0, store, &get_large());
@@ -526,9 +484,8 @@ fn an_alias_is_not_held_to_its_calls_that_wait_for_a_subnet() {
     }
 }
 
-/// Rule V7 lets an address have only so many calls under way. The others must only be delayed.
 #[test]
-fn a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share() {
+fn a_client_of_a_small_tenant_can_send_many_calls_at_once() {
     let mut sim = network(1, 13);
     let (store, client) = (small_store(&mut sim), sim.new_client());
 
@@ -540,7 +497,7 @@ fn a_client_of_a_small_tenant_can_send_more_calls_at_once_than_its_share() {
 
 /// Rule V6. The stranger fills the tenant's room for new keys, and goes on sending 400 a second.
 #[test]
-fn nor_for_as_long_as_the_stranger_goes_on() {
+fn newcomers_get_in_while_a_stranger_goes_on_sending_new_keys() {
     let mut sim = network(1, 4);
     let storage_bytes = 5 * PROBE.len() as u64;
     let [cell, _] = move_in(&mut sim, 0, SHOP, Quotas { storage_bytes, ..whole_block() }, &PROBE);
