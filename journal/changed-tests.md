@@ -688,3 +688,5 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 - **Replaced:** routing's `rows_that_version_3_wrote_can_be_read` and `a_mark_may_name_every_author…`, by the two tests in `migrate/outcome_allowance.rs`. A mark no longer names tenants.
 - **Same workload and demands, without aliases, under names that stand alone:** the other tests of large replies in the simulator's `neighbours` and in `tess`'s `gateway`.
 - `a_lying_node_cannot_keep_a_cell_that_gives_large_replies…` no longer demands that outcomes stay under two allowances, and `crowded_restore` no longer that a part is in use. Both demand the rest.
+- `forwards_that_version_6_counted…` writes its rows without the fields that the migration now cuts out, and demands what it did.
+- `a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out` no longer waits for its flood to be refused, only for 2,000 of its calls to be sent. It demands the same of the users.

@@ -864,20 +864,18 @@ fn calls_that_wait_outlast_an_upgrade_and_a_lower_quota_and_go_on_with_a_higher_
     assert!(calls.iter().all(|call| net.verdict(*call) == replied(&())));
 }
 
-/// Rewrites the rows of a cell's subnet as version 6 left them after that cell had forwarded `calls` for another tenant to subnet 1.
+/// Rewrites the rows of a cell's subnet as they are migrated from version 6, after that cell had forwarded `calls` for another tenant to subnet 1.
 fn count_forwards_as_version_6(net: &mut Net, cell: CellId, calls: u32) {
     let (none, counted) = (encode(&0u32), encode(&vec![(1u16, calls)]));
-    let movements = encode(&vec![(1u16, 7u64, 0u32)]);
-    let quota_use = encode(&vec![(1u16, [7u64; 5])]);
     let state = &mut net.subnets[0].state;
     let mut rewrite = |key: &[u8], change: &dyn Fn(&[u8]) -> Vec<u8>| {
         let row = change(state.get(key).unwrap());
         state.put(key, &row);
     };
     // Up to its count of calls, a cell's row has 68 bytes, and the usage of a tenant without timers has 37.
-    rewrite(&keys::cell(cell), &|row| [&row[..68], &counted, &row[72..80], &movements, &none].concat());
+    rewrite(&keys::cell(cell), &|row| [&row[..68], &counted, &none].concat());
     let usage = [&[keys::PRIVATE, 1][..], &cell.tenant.0.to_be_bytes()].concat();
-    rewrite(&usage, &|row| [&row[..37], &counted, &row[41..101], &quota_use, &[0; 8]].concat());
+    rewrite(&usage, &|row| [&row[..37], &counted, &row[41..93], &[0; 8]].concat());
     // The ledger ended with its one contact.
     rewrite(&[keys::PRIVATE, 0], &|row| row[..62].to_vec());
     let Host { executor, state, .. } = &mut net.subnets[0];

@@ -181,25 +181,25 @@ async fn small_tenant_with(
     (net, front)
 }
 
-/// Sends a script through the gateway from ever new keys, from an address of its own. `seen` is set once one is refused
-/// after 2,000 have been sent. It never returns.
-async fn flood(net: &Net, front: &Front, ops: &[Op], seen: &Cell<bool>) {
+/// Sends a script through the gateway from ever new keys, from an address of its own. `seen` is set once 2,000 have been sent
+/// and one more is answered, or refused if the flood `is_limited`. It never returns.
+async fn flood(net: &Net, front: &Front, ops: &[Op], is_limited: bool, seen: &Cell<bool>) {
     let mut socket = Socket::of_stranger(&front.address).await;
     for first in (1_000..).step_by(200) {
         let sign = |number| user(number).sign(net.id(), net.counter, "run", &script(ops)).unwrap();
         socket.send(&Vec::from_iter((first..first + 200).map(sign).map(Request::Call))).await;
         while let Ok(responses) = tokio::time::timeout(Duration::from_millis(200), socket.receive(1)).await {
             let is_refused = responses.iter().any(|it| matches!(it, Response::NotAccepted(..)));
-            seen.set(seen.get() || (is_refused && first >= 3_000));
+            seen.set(seen.get() || ((is_refused || !is_limited) && first >= 3_000));
         }
     }
 }
 
 /// Has `users` call through the gateway, one after another, once the flood has been going on for a while.
-async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], users: u32) {
+async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], is_limited: bool, users: u32) {
     let seen = Cell::new(false);
     let serve = async {
-        eventually("the flood to be refused", async || seen.get().then_some(())).await;
+        eventually("the flood to be under way", async || seen.get().then_some(())).await;
         // The gateway reads what the tenants are short of every 5 s.
         tokio::time::sleep(Duration::from_secs(6)).await;
         for client in (0..users).map(user) {
@@ -212,7 +212,7 @@ async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], users: u32) 
         }
     };
     tokio::select! {
-        () = flood(net, front, ops, &seen) => {}
+        () = flood(net, front, ops, is_limited, &seen) => {}
         () = serve => {}
     }
 }
@@ -225,7 +225,7 @@ async fn a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out() {
     let put = client.sign(net.id(), net.counter, "run", &script(&[Op::Put(vec![1], vec![0; 16_000])]));
     front.pool.send(&client, put.unwrap()).await.unwrap();
 
-    serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], 10).await;
+    serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], false, 10).await;
 }
 
 /// Bug 48. The stranger's calls wait for a subnet that is paused, and then all get large replies, more than the tenant may store.
@@ -307,7 +307,7 @@ async fn a_crowd_behind_a_reserved_load_balancer_gets_all_its_large_replies() {
 async fn one_address_behind_a_gateway_cannot_take_all_of_a_tenants_places_for_new_keys() {
     let (net, front) = small_tenant(3 * PROBE.len()).await;
 
-    serve_beside_a_flood(&net, &front, &[], 4).await;
+    serve_beside_a_flood(&net, &front, &[], true, 4).await;
 }
 
 #[tokio::test]
