@@ -8,6 +8,7 @@ mod first_versions;
 mod outcome_allowance;
 mod timer_counts;
 mod timer_storage;
+mod warm_nodes;
 
 use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, keys};
 use tess_state::State;
@@ -32,6 +33,7 @@ const STEPS: &[(u16, Step)] = &[
     (10, outcome_allowance::forget),
     (10, |it| timer_storage::count_due_timers(it.state)),
     (10, |it| timer_counts::count(it.state)),
+    (10, |it| warm_nodes::drop_lists(it.state)),
 ];
 
 impl Migration<'_> {

@@ -28,7 +28,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let rogue = Binary::Rogue.build()?;
     // Short of memory, a node does not wait for its turn to write a checkpoint.
     let (script, stage) = drill.stage(trace, |options| {
-        (options.binary, options.memory_budget_mib) = (rogue, drill.pick(None, Some(2)));
+        (options.binary, options.memory_budget_mib) = (rogue, Some(drill.pick(512, 2)));
     })?;
     let (cluster, folder) = (&stage.cluster, stage.cluster.folder());
     Archive::lay_out(&stage, 3_000_000, drill.progress)?;
