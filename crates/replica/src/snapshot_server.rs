@@ -18,28 +18,24 @@ const STALLED_BYTES_PER_S: u64 = 120_000_000;
 pub(crate) const STALLED_REQUESTS_PER_SOURCE: usize = 16;
 /// Rule J12. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);
-/// Rule J13. A peer counts as fetching for this long after each request.
-const FETCHING_FOR: Duration = Duration::from_millis(500);
 /// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
 const READ_BYTES: u64 = 400;
 
-/// Queues each peer's requests, and hands them to the state worker one at a time, at a limited rate.
+/// Queues each peer's requests, and hands them to a worker one at a time, at a limited rate.
 pub(crate) struct SnapshotServer {
     /// A backup asks in this node's own name, and is not slowed.
     me: NodeIndex,
     clients: BTreeMap<NodeIndex, Client>,
     /// Since when this node has waited for a certificate, with nothing to execute.
     waiting_since: Option<Time>,
-    /// When a peer last asked for a piece.
-    asked_at: Option<Time>,
-    /// The peers for which the state worker is proving a state's time gaps.
+    /// The peers for which a worker is proving a state's time gaps.
     proving: NodeSet,
 }
 
 struct Client {
     /// With when each came.
     waiting: VecDeque<(Time, SnapshotRequest)>,
-    /// When the request that is with the state worker came. It is charged from then, so the requests that have waited for
+    /// When the request that is with a worker came. It is charged from then, so the requests that have waited for
     /// the same block can follow it at once.
     serving_since: Option<Time>,
     rate: RateLimiter,
@@ -47,7 +43,7 @@ struct Client {
 
 impl SnapshotServer {
     pub(crate) fn new(me: NodeIndex) -> Self {
-        Self { me, clients: BTreeMap::new(), waiting_since: None, asked_at: None, proving: NodeSet::EMPTY }
+        Self { me, clients: BTreeMap::new(), waiting_since: None, proving: NodeSet::EMPTY }
     }
 
     /// Says whether this node is waiting for a certificate. Each that comes ends the wait.
@@ -60,17 +56,9 @@ impl SnapshotServer {
         self.waiting_since.is_some_and(|since| now.since(since) >= STALL)
     }
 
-    /// Rule J13. Whether a peer needs the state worker between blocks.
-    pub(crate) fn has_fetching_peer(&self, now: Time) -> bool {
-        self.asked_at.is_some_and(|at| now.since(at) < FETCHING_FOR)
-    }
-
     /// There is room for a peer's own requests and as many that it has taken from other sources. More are dropped.
     pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, request: SnapshotRequest) {
         let places = if self.is_stalled(now) { STALLED_REQUESTS_PER_SOURCE } else { REQUESTS_PER_SOURCE };
-        if from != self.me {
-            self.asked_at = Some(now);
-        }
         let client = self.clients.entry(from).or_insert_with(|| Client {
             waiting: VecDeque::new(),
             serving_since: None,

@@ -1,8 +1,9 @@
 //! The proof server, on a real state whose blocks the tests write by hand.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::task::Waker;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use tess_crypto::SecretKey;
@@ -16,7 +17,7 @@ use tess_state::{State, Witness};
 use super::*;
 use crate::job::{StateTask, Task};
 use crate::workers::StateWorker;
-use crate::{Config, Job, Worker};
+use crate::{Config, DiskReaders, Job, ThreadPool, Worker};
 
 const SUBNET: SubnetId = SubnetId(0);
 const A: ConnectionId = ConnectionId::local(0);
@@ -55,15 +56,19 @@ impl Clients for Recorder {
 impl Fixture {
     /// Height 1 is certified. It has 300 KB of rows under `row`, and the keys `x` and `y`.
     fn new() -> Self {
+        Self::with(1 << 30, None)
+    }
+
+    fn with(memory_budget_bytes: usize, disk_readers: Option<DiskReaders>) -> Self {
         let addresses = |_| Addresses { peer: "a:1".into(), api: "a:2".into() };
         let (network, mut identities) =
             Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
         let config = Config {
             network: Arc::new(network),
             identity: identities.remove(0),
-            memory_budget_bytes: 1 << 30,
+            memory_budget_bytes,
             module_cache: None,
-            disk_readers: None,
+            disk_readers,
             stop_at: None,
             timing: Default::default(),
             rigging: Default::default(),
@@ -793,4 +798,86 @@ fn a_read_is_answered_while_the_worker_has_the_state() {
     });
 
     assert_eq!(it.xs(0), ["0"]);
+}
+
+/// Runs its tasks only when it is told to.
+#[derive(Default)]
+struct HeldPool(Mutex<Vec<Box<dyn FnOnce() + Send>>>);
+
+impl ThreadPool for HeldPool {
+    fn spawn(&self, task: Box<dyn FnOnce() + Send>) {
+        self.0.lock().unwrap().push(task);
+    }
+}
+
+impl HeldPool {
+    fn run_all(&self) -> usize {
+        std::mem::take(&mut *self.0.lock().unwrap()).into_iter().map(|task| task()).count()
+    }
+}
+
+/// Of its rows, only `x` and `y` are in memory, or ever will be for long.
+fn cold_fixture() -> (Fixture, Arc<HeldPool>) {
+    let pool = Arc::new(HeldPool::default());
+    let mut it = Fixture::with(0, Some(DiskReaders { prefetch: pool.clone(), proofs: pool.clone() }));
+    it.state.with_state(&mut |state| {
+        let mut part = state.checkpoint(&state.version(1).unwrap(), Vec::new()).unwrap();
+        while let tess_state::Progress::More(next) = state.checkpointed(part.write().unwrap()).unwrap() {
+            part = next;
+        }
+    });
+    it.set_x("warm");
+    (it, pool)
+}
+
+fn read_row(row: u32) -> Request {
+    Request::Read(row, Read { height_min: Height(0), ranges: vec![KeyRange::only(format!("row{row:04}"))] })
+}
+
+#[test]
+fn a_read_of_a_cold_row_holds_up_no_other_and_wakes_the_server_when_it_is_proved() {
+    struct Flag(AtomicBool);
+    impl Wake for Flag {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let ((mut it, pool), woken) = (cold_fixture(), Arc::new(Flag(AtomicBool::new(false))));
+    it.ask(A, read_row(7));
+    it.ask(A, read(0, x()));
+
+    it.server.poll(it.now, &woken.clone().into(), &mut it.clients);
+    assert_eq!(it.xs(0), ["warm"]);
+    assert!(it.server.deadline() == Time::NEVER && !woken.0.load(Ordering::Relaxed));
+
+    assert_eq!(pool.run_all(), 1);
+    assert!(woken.0.load(Ordering::Relaxed));
+    it.server.poll(it.now, Waker::noop(), &mut it.clients);
+    let proof = it.results(0).pop().unwrap().unwrap();
+    assert_eq!(shown(&proof).get(b"row0007"), Ok(Some(&[0; 100][..])));
+}
+
+#[test]
+fn a_flood_of_cold_reads_is_bounded_at_the_pool_shared_fairly_and_answered_in_full() {
+    let (mut it, pool) = cold_fixture();
+    let stranger = ConnectionId { origin: Origin { address: 9, is_named: false }, number: 9 };
+    (0..1_000).for_each(|row| it.ask(A, read_row(row)));
+    assert!(it.run(0).is_empty());
+    it.ask(stranger, read_row(2_000));
+    it.run(0);
+
+    let mut rounds = Vec::new();
+    while let 1..=128 = pool.run_all() {
+        it.server.poll(it.now, Waker::noop(), &mut it.clients);
+        rounds.push(it.run(0));
+    }
+
+    assert!(rounds[1].iter().any(|(connection, _)| *connection == stranger));
+    let tag = |(_, response): (_, Response)| match response {
+        Response::Read(tag, Ok(_)) => tag,
+        other => panic!("{other:?}"),
+    };
+    let mut tags = Vec::from_iter(rounds.into_iter().flatten().map(tag));
+    tags.sort_unstable();
+    assert!(tags.into_iter().eq((0..1_000).chain([2_000])));
 }

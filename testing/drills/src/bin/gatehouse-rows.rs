@@ -113,7 +113,8 @@ impl Bench<'_> {
 
     async fn fill(&mut self) -> Result<()> {
         let module = gatehouse_onsale::shop::module("gatehouse_archive", "gatehouse/cells/archive")?;
-        let (operator, owner, users) = (Client::new(self.cluster.folder().operator()?), user(u32::MAX), self.new_users());
+        let (operator, owner, users) =
+            (Client::new(self.cluster.folder().operator()?), user(u32::MAX), self.new_users());
         let quotas = Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
         let (pool, tenant) = (&self.pool, Tenant { name: "rows".into(), owner: owner.public(), quotas });
         pool.manager(&operator, NODE.subnet, TenantId::OPERATOR).admit(TENANT, tenant).await?;
@@ -122,7 +123,8 @@ impl Bench<'_> {
         let create = |number| Create { number, name: None, module, args: Vec::new() };
         manager.create_all((1..=CELLS).map(create), |_| {}).await?;
 
-        let firsts = |cell| (0..self.rows_a_cell).step_by(ROWS_A_FILL as usize).map(move |first| (cell, first));
+        let firsts =
+            |cell| (0..self.rows_a_cell).step_by(ROWS_A_FILL as usize).map(move |first| (cell, first));
         let calls = stream::iter((0..CELLS).flat_map(firsts)).map(async |(cell, first)| {
             let user = &users[((cell + first / ROWS_A_FILL * CELLS) % USERS) as usize];
             let call = user.sign(pool.network().id, cell_of(cell), "fill", &encode(&(first, ROWS_A_FILL)))?;
@@ -148,7 +150,8 @@ impl Bench<'_> {
     fn load(&mut self, [calls, reads, seconds]: [u32; 3]) -> Result<()> {
         let (users, pool) = (self.new_users(), self.pool.with_timeout(REQUEST_TIMEOUT));
         let (before, began, (sender, ended)) = (self.counters()?, Instant::now(), mpsc::channel());
-        let (mut rng, mut due, end) = (fastrand::Rng::new(), began, began + Duration::from_secs(seconds.into()));
+        let (mut rng, mut due, end) =
+            (fastrand::Rng::new(), began, began + Duration::from_secs(seconds.into()));
         while due < end {
             due += Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / f64::from(calls + reads));
             if due > Instant::now() {
@@ -159,11 +162,15 @@ impl Bench<'_> {
             let report = move |is_ok| _ = sender.send(Ended { is_call, is_ok, due, at: Instant::now() });
             if is_call {
                 let call = user.sign(pool.network().id, cell_of(number), "touch", &encode(&row))?;
-                pool.send_then(user, call, move |it| report(it.is_ok_and(|it| matches!(it.verdict, Verdict::Replied(_)))));
+                pool.send_then(user, call, move |it| {
+                    report(it.is_ok_and(|it| matches!(it.verdict, Verdict::Replied(_))))
+                });
             } else {
                 let key = small_key(row);
                 let keys = [Keys::One(&key)];
-                pool.read_cell_then(user, cell_of(number), &keys, move |it| report(it.is_ok_and(|it| it.get(&key).is_some())));
+                pool.read_cell_then(user, cell_of(number), &keys, move |it| {
+                    report(it.is_ok_and(|it| it.get(&key).is_some()))
+                });
             }
         }
         let after = self.counters()?;
@@ -174,11 +181,17 @@ impl Bench<'_> {
             let all = || ended.iter().filter(|it| it.is_call == is_call);
             let mut waits = Vec::from_iter(all().map(|it| it.at.duration_since(it.due).as_millis()));
             waits.sort_unstable();
-            let Some((p50, p99)) = waits.get(waits.len() / 2).zip(waits.get(waits.len() * 99 / 100)) else { continue };
+            let Some((p50, p99)) = waits.get(waits.len() / 2).zip(waits.get(waits.len() * 99 / 100)) else {
+                continue;
+            };
             let timely = all().filter(|it| it.is_ok && it.at < end).count() / seconds as usize;
-            print!(" | {name} {timely}/s, p50 {p50}, p99 {p99} ms, {} failed", all().filter(|it| !it.is_ok).count());
+            print!(
+                " | {name} {timely}/s, p50 {p50}, p99 {p99} ms, {} failed",
+                all().filter(|it| !it.is_ok).count()
+            );
         }
-        let [messages, written, fetched, records, waited_for] = std::array::from_fn(|index| after[index] - before[index]);
+        let [messages, written, fetched, records, waited_for] =
+            std::array::from_fn(|index| after[index] - before[index]);
         let rate = |count: u64| count / u64::from(seconds);
         println!(
             " | {} B written a call, {} MB on disk | {} MB/s read, {} records/s, {} by execution",
@@ -192,8 +205,11 @@ impl Bench<'_> {
     }
 
     fn counters(&self) -> Result<[u64; 5]> {
-        let io = fs::read_to_string(format!("/proc/{}/io", self.cluster.pid(NODE).context("the node is down")?))?;
-        let of_io = |name: &str| io.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0);
+        let io =
+            fs::read_to_string(format!("/proc/{}/io", self.cluster.pid(NODE).context("the node is down")?))?;
+        let of_io = |name: &str| {
+            io.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0)
+        };
         let metrics = self.cluster.metrics(NODE)?;
         let metric = |name: &str| metrics.get(name).copied().unwrap_or(0);
         Ok([

@@ -270,10 +270,9 @@ fn a_node_that_is_not_needed_comes_back_beside_a_busy_writer() {
     serves_beside_a_writer_within(30 * SECOND);
 }
 
-/// What is left of bug 149. It takes several downloads, of pins that are 5 s apart.
+/// Bug 149. It took several downloads, each of whose pieces waited for a block at its source.
 #[test]
-#[should_panic(expected = "the node is still behind the writer")]
-fn that_node_serves_within_10_s() {
+fn a_node_beside_a_busy_writer_serves_within_10_s() {
     serves_beside_a_writer_within(10 * SECOND);
 }
 

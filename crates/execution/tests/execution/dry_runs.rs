@@ -1,0 +1,91 @@
+//! Loading a block's rows before it runs.
+
+use std::sync::Arc;
+
+use probe::Op;
+use tess_disk::MemoryDisk;
+use tess_execution::DryRunner;
+use tess_protocol::{CellId, SignedCall, Verdict};
+use tess_state::{Progress, State};
+
+use crate::net::*;
+
+fn row(number: u32) -> Vec<u8> {
+    format!("row{number:04}").into()
+}
+
+/// Two cells of 2,000 rows each, none of which is in memory.
+fn cold_cells() -> (Net, [CellId; 2]) {
+    let mut net = Net::of(1);
+    let cells = net.probes([0, 0]);
+    for (cell, first) in
+        cells.into_iter().flat_map(|cell| (0..2_000).step_by(20).map(move |first| (cell, first)))
+    {
+        net.send(ALICE, cell, &Vec::from_iter((first..first + 20).map(|it| Op::Put(row(it), vec![7; 400]))));
+        net.settle();
+    }
+    let (host, disk) = (&mut net.subnets[0], Arc::new(MemoryDisk::new()));
+    let mut saved = State::open(disk.clone(), usize::MAX).unwrap().0;
+    host.state.scan(&[], &[0xff], |key, value| {
+        saved.put(key, value);
+        true
+    });
+    let version = saved.commit(host.summary.block.height.0).unwrap();
+    let mut part = saved.checkpoint(&version, Vec::new()).unwrap();
+    while let Progress::More(next) = saved.checkpointed(part.write().unwrap()).unwrap() {
+        part = next;
+    }
+    host.state = State::open(disk, usize::MAX).unwrap().0;
+    // The platform's own rows.
+    cells.iter().for_each(|cell| _ = net.run(*cell, &[Op::Add(1)]));
+    (net, cells)
+}
+
+fn dry_run(net: &Net, calls: &[SignedCall]) -> u64 {
+    let host = &net.subnets[0];
+    DryRunner::default().run(host.state.version(host.summary.block.height.0).unwrap(), net.now, calls)
+}
+
+/// The twin, which has everything in memory, checks that the block's result is the same.
+fn records_waited_for(is_dry_run: bool) -> u64 {
+    let (mut net, [near, far]) = cold_cells();
+    let calls = Vec::from_iter((0..40).map(|it| {
+        let ops = [
+            Op::Get(row(50 * it)),
+            Op::Put(row(50 * it + 10), vec![8; 400]),
+            Op::Range { from: row(50 * it + 20), limit: 5 },
+            Op::Send(ask(far, &[Op::Get(row(50 * it))], 0)),
+        ];
+        net.sign(BOB, near, it.into(), &ops)
+    }));
+    if is_dry_run {
+        assert!(dry_run(&net, &calls) > 0);
+    }
+
+    let before = net.subnets[0].state.records_waited_for();
+    let ids = Vec::from_iter(calls.iter().map(|call| net.submit(call)));
+    net.settle();
+
+    assert!(ids.iter().all(|id| matches!(net.verdict(*id), Verdict::Replied(_))));
+    net.subnets[0].state.records_waited_for() - before
+}
+
+#[test]
+fn a_block_hardly_waits_for_the_disk_after_a_dry_run_of_its_calls() {
+    let [without, with] = [false, true].map(records_waited_for);
+    assert!(without > 500 && with < without / 20, "{with} records, against {without}");
+}
+
+#[test]
+fn a_dry_run_stops_at_its_gas_however_much_a_handler_would_read() {
+    let (net, [cell, _]) = cold_cells();
+    let scan = Vec::from_iter((0..400).map(|it| Op::Get(row(5 * it))));
+    let mut calls = vec![net.sign(BOB, cell, 0, &[Op::Add(1)]); 7];
+    calls.push(net.sign(BOB, cell, 0, &scan));
+
+    let some = dry_run(&net, &calls);
+    calls.insert(0, net.sign(BOB, cell, 0, &[Op::Spin]));
+
+    assert!(some > 0);
+    assert!(dry_run(&net, &calls) < some / 10, "the endless handler leaves no gas for the scan");
+}
