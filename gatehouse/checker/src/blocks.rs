@@ -1,9 +1,10 @@
 //! Each subnet's chain, as far as outcomes, reads and certificates show it: P2, P7, P13 and P14.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
-use rayon::prelude::*;
+use parking_lot::Mutex;
 
+use crate::batch::Batch;
 use crate::findings::{Findings, broken};
 use crate::health::Health;
 use crate::load::Record;
@@ -14,19 +15,24 @@ pub(crate) const SKEW_US: u64 = 2_000_000;
 /// How long a subnet that has a quorum may go without finalizing.
 pub(crate) const STALL_US: u64 = 5_000_000;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Block {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Block {
     subnet: u16,
     height: u64,
     time: u64,
 }
 
-pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
+/// `seen` has the blocks of all outcomes and reads.
+pub(crate) fn check(record: &Record, mut seen: BTreeSet<Block>, health: &Health, findings: &Findings) {
     check_certificates(record, health, findings);
     check_own_roots(record, findings);
-    check_real_time(record, findings);
+    check_certified_times(record, findings);
 
-    let blocks = blocks_seen(record);
+    seen.extend(record.asked.iter().filter_map(|asked| match asked.reply {
+        Reply::Certified { height, time, .. } => Some(Block { subnet: asked.subnet, height, time }),
+        _ => None,
+    }));
+    let blocks = Vec::from_iter(seen);
     for pair in blocks.windows(2).filter(|pair| pair[0].subnet == pair[1].subnet) {
         let (Block { subnet, height, time }, next) = (pair[0], pair[1]);
         if height == next.height {
@@ -39,29 +45,17 @@ pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
     check_finalizing(record, &blocks, health, findings);
 }
 
-/// Sorted, and each once.
-fn blocks_seen(record: &Record) -> Vec<Block> {
-    let world = &record.run.world;
-    let steps = record.calls.par_iter().flat_map_iter(|call| call.steps());
-    let answers = record.reads.par_iter().filter_map(|read| Some(&read.answer.as_ref()?.at));
-    let reads = answers.chain(record.finals.par_iter().map(|last| last.at()));
-    let certified = record.asked.par_iter().filter_map(|asked| match asked.reply {
-        Reply::Certified { height, time, .. } => Some(Block { subnet: asked.subnet, height, time }),
-        _ => None,
-    });
-    let mut blocks: Vec<Block> = steps
+/// Checks the times of a batch's blocks, and notes the blocks.
+pub(crate) fn check_batch(batch: &Batch, seen: &Mutex<BTreeSet<Block>>, findings: &Findings) {
+    check_real_time(batch, findings);
+    let (world, steps) = (&batch.run.world, batch.calls.iter().flat_map(|call| call.steps()));
+    let answers = batch.reads.iter().filter_map(|read| Some(&read.answer.as_ref()?.at));
+    let reads = answers.chain(batch.finals.iter().map(|last| last.at()));
+    let blocks: BTreeSet<_> = steps
         .map(|step| Block { subnet: world.subnet_of(step.cell), height: step.height, time: step.time })
         .chain(reads.map(|at| Block { subnet: at.subnet, height: at.height, time: at.time }))
-        .chain(certified)
-        .fold(HashSet::new, |mut seen, block| {
-            seen.insert(block);
-            seen
-        })
-        .flatten_iter()
         .collect();
-    blocks.par_sort_unstable();
-    blocks.dedup();
-    blocks
+    seen.lock().extend(blocks);
 }
 
 fn check_certificates(record: &Record, health: &Health, findings: &Findings) {
@@ -107,9 +101,9 @@ fn check_own_roots(record: &Record, findings: &Findings) {
 }
 
 /// A block was made after the calls that it runs were sent, and before anyone verified it.
-fn check_real_time(record: &Record, findings: &Findings) {
-    let run = &record.run;
-    record.calls.par_iter().for_each(|call| {
+fn check_real_time(batch: &Batch, findings: &Findings) {
+    let run = batch.run;
+    batch.calls.iter().for_each(|call| {
         let Some(outcome) = &call.outcome else { return };
         for step in &outcome.steps {
             let behind = run.start_unix_us.saturating_add(call.sent_us).saturating_sub(step.time);
@@ -126,14 +120,17 @@ fn check_real_time(record: &Record, findings: &Findings) {
             }
         }
     });
-    record.reads.par_iter().for_each(|read| {
+    batch.reads.iter().for_each(|read| {
         if let Some(ahead) = read.answer.as_ref().and_then(|a| too_far_ahead(run, a.at.time, a.verified_us)) {
             broken!(findings, TimeIsReal, "event {} read a block {ahead} us in the future", read.event);
         }
     });
+}
+
+fn check_certified_times(record: &Record, findings: &Findings) {
     for asked in &record.asked {
         if let Reply::Certified { height, time, .. } = asked.reply
-            && let Some(ahead) = too_far_ahead(run, time, asked.answered_us)
+            && let Some(ahead) = too_far_ahead(&record.run, time, asked.answered_us)
         {
             broken!(findings, TimeIsReal, "subnet {} certified {height} {ahead} us early", asked.subnet);
         }

@@ -2,11 +2,9 @@
 
 use std::collections::HashMap;
 
-use rayon::prelude::*;
-
+use crate::batch::Batch;
 use crate::findings::{Findings, broken};
 use crate::health::{DRAIN_US, Health};
-use crate::load::Record;
 use crate::record::{Call, Kind, Outcome, Resend, Sender, Verdict};
 
 const RESEND_WINDOW_US: u64 = 60_000_000;
@@ -14,18 +12,18 @@ const RESEND_WINDOW_US: u64 = 60_000_000;
 const PATIENCE_US: u64 = 30_000_000;
 
 /// A call is saved once its client holds the outcome, even if only a resend fetched it.
-pub(crate) fn adopt_outcomes_of_resends(record: &mut Record) {
-    for resend in &record.resends {
-        if let (Some(outcome), Some(position)) = (&resend.outcome, record.position_of(resend.of)) {
-            record.calls[position].outcome.get_or_insert_with(|| outcome.clone());
+pub(crate) fn adopt_outcomes_of_resends(batch: &mut Batch) {
+    for resend in &batch.resends {
+        if let (Some(outcome), Some(position)) = (&resend.outcome, batch.position_of(resend.of)) {
+            batch.calls[position].outcome.get_or_insert_with(|| outcome.clone());
         }
     }
 }
 
 /// P4. Reports and drops each outcome whose steps are not those of its op and verdict.
-pub(crate) fn check_routes(record: &mut Record, findings: &Findings) {
-    let world = &record.run.world;
-    record.calls.par_iter_mut().for_each(|call| {
+pub(crate) fn check_routes(batch: &mut Batch, findings: &Findings) {
+    let world = &batch.run.world;
+    batch.calls.iter_mut().for_each(|call| {
         let Some(Outcome { verdict, steps, subnet, certified_height, .. }) = &call.outcome else { return };
         let mut route = call.route(world);
         match (call.op.kind(), verdict) {
@@ -50,18 +48,17 @@ pub(crate) fn check_routes(record: &mut Record, findings: &Findings) {
     });
 }
 
-pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
-    let world = &record.run.world;
-    let mut lanes: Vec<_> =
-        record.calls.par_iter().map(|call| ((call.user, call.cell(world)), call)).collect();
-    lanes.par_sort_by_key(|(lane, _)| *lane);
+pub(crate) fn check(batch: &Batch, health: &Health, findings: &Findings) {
+    let world = &batch.run.world;
+    let mut lanes: Vec<_> = batch.calls.iter().map(|call| ((call.user, call.cell(world)), call)).collect();
+    lanes.sort_by_key(|(lane, _)| *lane);
     lanes
-        .par_chunk_by(|a, b| a.0 == b.0)
+        .chunk_by(|a, b| a.0 == b.0)
         .for_each(|lane| check_nonces(lane.iter().map(|(_, call)| *call), findings));
     drop(lanes);
 
-    record.calls.par_iter().for_each(|call| check_busy(call, record, health, findings));
-    check_resends(record, health, findings);
+    batch.calls.iter().for_each(|call| check_busy(call, batch, health, findings));
+    check_resends(batch, health, findings);
 }
 
 /// P3, P9 and P10, for one user's calls to one cell, in trace order.
@@ -99,13 +96,13 @@ fn check_nonces<'a>(lane: impl Iterator<Item = &'a Call>, findings: &Findings) {
 }
 
 /// P18. That no other refusal came first is for the wallet's model to say.
-fn check_busy(call: &Call, record: &Record, health: &Health, findings: &Findings) {
+fn check_busy(call: &Call, batch: &Batch, health: &Health, findings: &Findings) {
     let Some(outcome) = call.outcome.as_ref().filter(|outcome| outcome.verdict == Verdict::Busy) else {
         return;
     };
-    let world = &record.run.world;
+    let world = &batch.run.world;
     // Block time may be off either way, but the refusal was certainly between sending and verifying.
-    let said_us = record.run.driver_us(outcome.steps[0].time);
+    let said_us = batch.run.driver_us(outcome.steps[0].time);
     let earliest_us = call.sent_us.max(said_us.saturating_sub(crate::blocks::SKEW_US));
     let latest_us = outcome.verified_us.min(said_us.saturating_add(crate::blocks::SKEW_US));
     let during = earliest_us.saturating_sub(DRAIN_US)..=latest_us;
@@ -115,10 +112,10 @@ fn check_busy(call: &Call, record: &Record, health: &Health, findings: &Findings
 }
 
 /// P11.
-fn check_resends(record: &Record, health: &Health, findings: &Findings) {
-    let mut resends: Vec<&Resend> = record.resends.iter().collect();
+fn check_resends(batch: &Batch, health: &Health, findings: &Findings) {
+    let mut resends: Vec<&Resend> = batch.resends.iter().collect();
     resends.sort_unstable_by_key(|resend| resend.event);
-    let mut calls = record.calls.iter().filter(|call| call.sender != Sender::Forger).peekable();
+    let mut calls = batch.calls.iter().filter(|call| call.sender != Sender::Forger).peekable();
     let mut latest: HashMap<u32, &Call> = HashMap::new();
     for resend in resends {
         while let Some(call) = calls.next_if(|call| call.event < resend.event) {
@@ -126,15 +123,15 @@ fn check_resends(record: &Record, health: &Health, findings: &Findings) {
         }
         match latest.get(&resend.user) {
             Some(call) if (call.event, call.op.kind()) == (resend.of, resend.kind) => {
-                check_resend(resend, call, record, health, findings);
+                check_resend(resend, call, batch, health, findings);
             }
             _ => broken!(findings, WholeRecord, "{resend:?} does not repeat its user's latest call"),
         }
     }
 }
 
-fn check_resend(resend: &Resend, call: &Call, record: &Record, health: &Health, findings: &Findings) {
-    let (run, event) = (&record.run, resend.event);
+fn check_resend(resend: &Resend, call: &Call, batch: &Batch, health: &Health, findings: &Findings) {
+    let (run, event) = (batch.run, resend.event);
     let Some(first) = &call.outcome else { return };
     let ended = first.steps[first.steps.len() - 1];
     if let Some(again) = &resend.outcome {

@@ -1,9 +1,7 @@
 //! P6. The driver states what each user had seen, but that is worked out again here from what it verified.
 
-use rayon::prelude::*;
-
+use crate::batch::Batch;
 use crate::findings::{Findings, broken};
-use crate::load::Record;
 use crate::record::{Outcome, Sender, World};
 
 /// A user learned of a height, or sent a read that was answered at it. Sorts by user, subnet and time.
@@ -18,23 +16,23 @@ struct Moment {
     event: u64,
 }
 
-pub(crate) fn check(record: &Record, findings: &Findings) {
-    let world = &record.run.world;
-    let reads = record.reads.par_iter().filter_map(|read| Some((read, read.answer.as_ref()?)));
+pub(crate) fn check(batch: &Batch, findings: &Findings) {
+    let world = &batch.run.world;
+    let reads = batch.reads.iter().filter_map(|read| Some((read, read.answer.as_ref()?)));
     reads.clone().filter(|(read, answer)| answer.at.height < read.seen_height).for_each(|(read, answer)| {
         let (event, seen) = (read.event, read.seen_height);
         broken!(findings, ReadFloor, "event {event} asked for height {seen} or more and got {:?}", answer.at);
     });
 
     // Bots do not listen for outcomes, so they learn from their reads alone.
-    let calls = record.calls.par_iter().map(|call| (call.sender, call.user, call.event, &call.outcome));
-    let resends = record.resends.par_iter().map(|r| (r.sender, r.user, r.event, &r.outcome));
+    let calls = batch.calls.iter().map(|call| (call.sender, call.user, call.event, &call.outcome));
+    let resends = batch.resends.iter().map(|r| (r.sender, r.user, r.event, &r.outcome));
     let mut moments: Vec<Moment> = calls
         .chain(resends)
         .filter(|(sender, ..)| *sender == Sender::Person)
         .filter_map(|(_, user, event, outcome)| Some(learned_from(outcome.as_ref()?, user, event, world)))
-        .flatten_iter()
-        .chain(reads.flat_map_iter(|(read, answer)| {
+        .flatten()
+        .chain(reads.flat_map(|(read, answer)| {
             let (user, event, subnet, height) = (read.user, read.event, answer.at.subnet, answer.at.height);
             [(read.sent_us, false), (answer.verified_us, true)].map(|(at_us, learned)| Moment {
                 user,
@@ -46,9 +44,9 @@ pub(crate) fn check(record: &Record, findings: &Findings) {
             })
         }))
         .collect();
-    moments.par_sort_unstable();
+    moments.sort_unstable();
 
-    moments.par_chunk_by(|a, b| (a.user, a.subnet) == (b.user, b.subnet)).for_each(|moments| {
+    moments.chunk_by(|a, b| (a.user, a.subnet) == (b.user, b.subnet)).for_each(|moments| {
         let (mut seen, mut source) = (0, 0);
         for &Moment { user, subnet, learned, height, event, .. } in moments {
             if learned && height > seen {

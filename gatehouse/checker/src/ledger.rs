@@ -2,18 +2,18 @@
 
 use std::collections::HashMap;
 
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
 use crate::findings::{Findings, broken};
-use crate::load::Record;
 use crate::record::{Final, Op, Seat, Taken, Verdict};
+use crate::sorter::{Sortable, Writer};
 
-pub(crate) fn check(record: &Record, findings: &Findings) {
-    rayon::join(|| check_money(record, findings), || check_tickets(record, findings));
-}
-
-fn check_money(record: &Record, findings: &Findings) {
-    let world = &record.run.world;
+pub(crate) fn check_money(batch: &Batch, findings: &Findings) {
+    let world = &batch.run.world;
     let mut added_and_spent: HashMap<u32, (u128, u128)> = HashMap::new();
-    for call in &record.calls {
+    for call in &batch.calls {
         match (&call.op, call.outcome.as_ref().map(|outcome| &outcome.verdict)) {
             (Op::Topup { amount }, Some(Verdict::Balance(_))) => {
                 added_and_spent.entry(call.user).or_default().0 += u128::from(*amount);
@@ -24,7 +24,7 @@ fn check_money(record: &Record, findings: &Findings) {
             _ => {}
         }
     }
-    for last in &record.finals {
+    for last in &batch.finals {
         let Final::User { user, account, .. } = last else { continue };
         let (added, spent) = added_and_spent.get(user).copied().unwrap_or_default();
         let (first, left) = (world.balance, account.balance);
@@ -34,37 +34,74 @@ fn check_money(record: &Record, findings: &Findings) {
     }
 }
 
+/// A final read's word on who owns a seat.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Ownership {
+    section: u32,
+    seat: Seat,
+    /// Whether the section says so. If not, the user's wallet does.
+    is_sale: bool,
+    user: u32,
+}
+
+impl Sortable for Ownership {
+    type Key = (Seat, bool, u32);
+
+    fn group(&self) -> u64 {
+        self.section.into()
+    }
+
+    fn key(&self) -> Self::Key {
+        (self.seat, self.is_sale, self.user)
+    }
+}
+
+pub(crate) fn note_owners(batch: &Batch, owners: &mut Writer<Ownership>) -> Result<()> {
+    batch.finals.iter().try_for_each(|last| match *last {
+        Final::User { user, ref account, .. } => account
+            .tickets
+            .iter()
+            .try_for_each(|&(section, seat)| owners.push(&Ownership { section, seat, is_sale: false, user })),
+        Final::Section { section, ref seats, .. } => {
+            seats.iter().try_for_each(|&(seat, taken)| match taken {
+                Taken::Sold { user } => owners.push(&Ownership { section, seat, is_sale: true, user }),
+                Taken::Held { .. } => Ok(()),
+            })
+        }
+        Final::Rows { .. } => Ok(()),
+    })
+}
+
 /// At rest, sold seats and tickets pair off exactly.
-fn check_tickets(record: &Record, findings: &Findings) {
-    let mut owners: HashMap<(u32, Seat), u32> = HashMap::new();
-    for last in &record.finals {
-        let Final::User { user, account, .. } = last else { continue };
-        for &(section, seat) in &account.tickets {
-            if let Some(other) = owners.insert((section, seat), *user) {
-                let (one, another) = (other.min(*user), other.max(*user));
-                broken!(
-                    findings,
-                    OneHolder,
-                    "users {one} and {another} both own seat {seat} of section {section}"
-                );
-            }
-        }
-    }
-    for last in &record.finals {
-        let Final::Section { section, seats, .. } = last else { continue };
-        for (seat, taken) in seats {
-            let Taken::Sold { user } = *taken else { continue };
-            let owner = owners.remove(&(*section, *seat));
-            if owner != Some(user) {
-                broken!(
-                    findings,
-                    OneHolder,
-                    "section {section} sold seat {seat} to {user}; {owner:?} has the ticket"
-                );
-            }
-        }
-    }
-    for ((section, seat), user) in owners {
+pub(crate) fn check_tickets(
+    owners: impl Iterator<Item = Result<Ownership>>,
+    findings: &Findings,
+) -> Result<()> {
+    let unsold = |Ownership { section, seat, user, .. }| {
         broken!(findings, OneHolder, "user {user} owns seat {seat} of section {section}, which is not sold");
+    };
+    let mut ticket: Option<Ownership> = None;
+    for next in owners {
+        let next @ Ownership { section, seat, is_sale, user } = next?;
+        ticket
+            .take_if(|ticket| (ticket.section, ticket.seat) != (section, seat))
+            .into_iter()
+            .for_each(unsold);
+        let owner = std::mem::replace(&mut ticket, (!is_sale).then_some(next)).map(|ticket| ticket.user);
+        if is_sale && owner != Some(user) {
+            broken!(
+                findings,
+                OneHolder,
+                "section {section} sold seat {seat} to {user}; {owner:?} has the ticket"
+            );
+        } else if let Some(other) = owner.filter(|_| !is_sale) {
+            broken!(
+                findings,
+                OneHolder,
+                "users {other} and {user} both own seat {seat} of section {section}"
+            );
+        }
     }
+    ticket.into_iter().for_each(unsold);
+    Ok(())
 }

@@ -1,71 +1,55 @@
 //! Reading a record from its folder.
 
 use std::fs::{self, File};
-use std::io::Read as _;
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::record::{Asked, Call, CatchUp, Entry, Final, Read, Resend, Run, WrongRoot};
+use crate::record::{Asked, CatchUp, Entry, Run, WrongRoot};
+use crate::spill::decode;
 
-const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
 
+/// What is kept in memory: the run, and what the driver saw of the nodes, which is two entries a second for each.
 pub(crate) struct Record {
     pub(crate) run: Run,
-    /// In trace order.
-    pub(crate) calls: Vec<Call>,
-    pub(crate) resends: Vec<Resend>,
-    pub(crate) reads: Vec<Read>,
     pub(crate) asked: Vec<Asked>,
     pub(crate) catch_ups: Vec<CatchUp>,
-    pub(crate) finals: Vec<Final>,
     pub(crate) wrong_roots: Vec<WrongRoot>,
 }
 
 impl Record {
-    pub(crate) fn read(dir: &Path) -> Result<Self> {
+    /// Hands each file's events and final reads to `take`, in parallel. That must read them to their end.
+    pub(crate) fn read(
+        dir: &Path,
+        take: impl Fn(&Run, &mut dyn Iterator<Item = Result<Entry>>) -> Result<()> + Sync,
+    ) -> Result<Self> {
         let path = dir.join("run.json");
         let run = read_run(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let record = Mutex::new(Self {
-            run,
-            calls: Vec::new(),
-            resends: Vec::new(),
-            reads: Vec::new(),
+            run: run.clone(),
             asked: Vec::new(),
             catch_ups: Vec::new(),
-            finals: Vec::new(),
             wrong_roots: Vec::new(),
         });
         let mut paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "rec"));
-        paths.par_iter().try_for_each(|path| {
-            read_entries(path, |entries| record.lock().unwrap_or_else(PoisonError::into_inner).add(entries))
-                .with_context(|| format!("cannot read {}", path.display()))
-        })?;
-        let mut record = record.into_inner().unwrap_or_else(PoisonError::into_inner);
-        record.calls.par_sort_unstable_by_key(|call| call.event);
-        Ok(record)
-    }
-
-    /// Where the call of this event is in `calls`.
-    pub(crate) fn position_of(&self, event: u64) -> Option<usize> {
-        self.calls.binary_search_by_key(&event, |call| call.event).ok()
-    }
-
-    fn add(&mut self, entries: Vec<Entry>) {
-        for entry in entries {
+        let unless_kept = |entry| {
             match entry {
-                Entry::Call(call) => self.calls.push(call),
-                Entry::Resend(resend) => self.resends.push(resend),
-                Entry::Read(read) => self.reads.push(read),
-                Entry::Certificate(asked) => self.asked.push(asked),
-                Entry::CatchUp(catch_up) => self.catch_ups.push(catch_up),
-                Entry::Final(last) => self.finals.push(last),
-                Entry::WrongRoot(wrong) => self.wrong_roots.push(wrong),
+                Ok(Entry::Certificate(asked)) => record.lock().asked.push(asked),
+                Ok(Entry::CatchUp(catch_up)) => record.lock().catch_ups.push(catch_up),
+                Ok(Entry::WrongRoot(wrong)) => record.lock().wrong_roots.push(wrong),
+                other => return Some(other),
             }
-        }
+            None
+        };
+        let read = |path| take(&run, &mut decode(File::open(path)?, CHUNK_BYTES).filter_map(unless_kept));
+        paths
+            .par_iter()
+            .try_for_each(|path| read(path).with_context(|| format!("cannot read {}", path.display())))?;
+        Ok(record.into_inner())
     }
 }
 
@@ -83,28 +67,4 @@ fn read_run(path: &Path) -> Result<Run> {
         ensure!(exists && fault.began_us <= fault.applied_us, "this fault is impossible: {fault:?}");
     }
     Ok(run)
-}
-
-/// Decodes a chunk at a time, so that a file's bytes and its entries are never both in memory.
-fn read_entries(path: &Path, keep: impl Fn(Vec<Entry>)) -> Result<()> {
-    let mut file = File::open(path)?;
-    let mut bytes = Vec::new();
-    while file.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
-        let mut entries = Vec::new();
-        let mut rest = &bytes[..];
-        loop {
-            match postcard::take_from_bytes(rest) {
-                Ok((entry, after)) => {
-                    entries.push(entry);
-                    rest = after;
-                }
-                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
-                Err(error) => bail!("an entry is malformed: {error}"),
-            }
-        }
-        bytes.drain(..bytes.len() - rest.len());
-        keep(entries);
-    }
-    ensure!(bytes.is_empty(), "it ends in the middle of an entry");
-    Ok(())
 }

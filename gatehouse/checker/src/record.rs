@@ -188,14 +188,6 @@ impl World {
         (number % u32::from(self.subnets)) as u16
     }
 
-    /// Where `cell` is in a table of all the sections and then all the wallets.
-    pub(crate) fn index_of(&self, cell: Cell) -> usize {
-        match cell {
-            Cell::Section(section) => section as usize,
-            Cell::Wallet(wallet) => self.sections as usize + wallet as usize,
-        }
-    }
-
     pub(crate) fn cost(&self, seats: &[Seat]) -> u128 {
         u128::from(self.price) * seats.len() as u128
     }

@@ -1,16 +1,18 @@
-//! Puts each cell's messages and reads in order of `seq`, and runs them through that cell's model.
+//! Runs each cell's messages and reads, in order of `seq`, through that cell's model.
 
 use std::collections::HashMap;
-use std::fmt;
+use std::rc::Rc;
 
-use rayon::prelude::*;
+use anyhow::Result;
 
 use crate::Promise;
+use crate::causality::Sequence;
 use crate::findings::{Findings, broken};
-use crate::load::Record;
-use crate::record::{Answer, At, Call, Cell, Final, Outcome, Read, Step, Verdict};
+use crate::history::{Fact, Message, Sighting};
+use crate::record::{Answer, Cell, Final, Run, Verdict};
 use crate::rows::Rows;
 use crate::section::Section;
+use crate::spill::Spill;
 use crate::wallet::Wallet;
 
 /// Gatehouse's rules for one kind of cell.
@@ -36,237 +38,181 @@ pub(crate) fn judge(got: &Verdict, deserved: Verdict) -> Result<(), Breach> {
     Err(Breach(promise, format!("it got {got:?}, where the rules give {deserved:?}")))
 }
 
-/// One step of one call.
-pub(crate) struct Message<'a> {
-    pub(crate) call: &'a Call,
-    pub(crate) outcome: &'a Outcome,
-    /// Which of the call's steps, from 0.
-    pub(crate) index: usize,
-    /// Where the call is among the record's.
-    pub(crate) position: usize,
-    seq: u64,
-}
-
-impl Message<'_> {
-    pub(crate) fn step(&self) -> &Step {
-        &self.outcome.steps[self.index]
-    }
-}
-
-impl fmt::Display for Message<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Step { cell, seq, height, .. } = self.step();
-        write!(f, "step {} of {} in {cell} at seq {seq}, height {height}", self.index + 1, self.call)
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Sighting<'a> {
-    Read(&'a Read, &'a Answer),
-    Final(&'a Final),
-}
-
-impl Sighting<'_> {
-    fn at(&self) -> &At {
-        match self {
-            Self::Read(_, answer) => &answer.at,
-            Self::Final(last) => last.at(),
-        }
-    }
-}
-
-impl fmt::Display for Sighting<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Read(read, _) => write!(f, "the read of event {}", read.event)?,
-            Self::Final(Final::User { user, .. }) => write!(f, "the final read of user {user}")?,
-            Self::Final(Final::Section { .. } | Final::Rows { .. }) => write!(f, "the final read")?,
-        }
-        write!(f, " at seq {}, height {}", self.at().seq, self.at().height)
-    }
-}
-
-/// All that the record says about one cell.
-pub(crate) struct History<'a> {
-    cell: Cell,
-    laid_out_seq: u64,
-    pub(crate) messages: Vec<Message<'a>>,
-    sightings: Vec<Sighting<'a>>,
-    /// Calls with no outcome that might have come here. They excuse nothing, but help to explain a gap.
-    unfinished: usize,
-}
-
-/// One for each cell, at its `World::index_of`.
-pub(crate) fn histories(record: &Record) -> Vec<History<'_>> {
-    let (run, world) = (&record.run, &record.run.world);
-    let sections = (0..).map(Cell::Section).zip(&run.section_seq);
-    let wallets = (0..).map(Cell::Wallet).zip(&run.wallet_seq);
-    let mut histories: Vec<History> = (sections.chain(wallets))
-        .map(|(cell, &laid_out_seq)| History {
-            cell,
-            laid_out_seq,
-            messages: Vec::new(),
-            sightings: Vec::new(),
-            unfinished: 0,
-        })
-        .collect();
-
-    for (position, call) in record.calls.iter().enumerate() {
-        let Some(outcome) = &call.outcome else {
-            let mut route = call.route(world);
-            route.sort_unstable();
-            route.dedup();
-            route.into_iter().for_each(|cell| histories[world.index_of(cell)].unfinished += 1);
-            continue;
-        };
-        for (index, step) in outcome.steps.iter().enumerate() {
-            let message = Message { call, outcome, index, position, seq: step.seq };
-            histories[world.index_of(step.cell)].messages.push(message);
-        }
-    }
-    for read in &record.reads {
-        if let Some(answer) = &read.answer {
-            histories[world.index_of(read.cell(world))].sightings.push(Sighting::Read(read, answer));
-        }
-    }
-    for last in &record.finals {
-        histories[world.index_of(last.cell(world))].sightings.push(Sighting::Final(last));
-    }
-    histories.par_iter_mut().for_each(|history| {
-        history.messages.sort_by_key(|message| message.seq);
-        history.sightings.sort_by_cached_key(|sighting| (sighting.at().seq, sighting.at().time));
-    });
-    histories
-}
-
-pub(crate) fn check(record: &Record, histories: &[History], findings: &Findings) {
-    let world = &record.run.world;
-    histories.par_iter().with_max_len(16).for_each(|history| {
-        history.check_order(findings);
-        history.check_heights(world.subnet_of(history.cell), findings);
-        let known_seq = history.check_seqs(findings);
-        let rows = Rows::new(history.cell, record.run.live_rows);
-        match history.cell {
-            Cell::Section(_) => history.replay(Section::new(world), rows, known_seq, findings),
-            Cell::Wallet(_) => history.replay(Wallet::new(world), rows, known_seq, findings),
-        }
-    });
-}
-
-impl History<'_> {
-    /// P4: every `seq` belongs to one step of one call. Returns the last up to which that is so.
-    fn check_seqs(&self, findings: &Findings) -> u64 {
-        let Self { cell, unfinished, .. } = self;
-        let gap = |after: u64, until: u64| {
-            broken!(
-                findings,
-                ExactlyOnce,
-                "{cell} ran messages {} to {until}, which no outcome accounts for \
-                 ({unfinished} calls that need it have no outcome)",
-                after + 1
-            );
-        };
-        let mut seq = self.laid_out_seq;
-        for (i, message) in self.messages.iter().enumerate() {
-            if message.seq <= seq {
-                match i.checked_sub(1) {
-                    Some(i) => broken!(findings, Saved, "{message} took the place of {}", self.messages[i]),
-                    None => broken!(findings, Saved, "{message} took the place of the world's layout"),
+/// Replays the cells of one shard. Returns the order in which each ran its messages.
+pub(crate) fn check(
+    run: &Run,
+    mut facts: impl Iterator<Item = Result<(Cell, Fact)>>,
+    spill: &Spill,
+    findings: &Findings,
+) -> Result<Vec<(Cell, Sequence)>> {
+    let (mut sequences, mut next) = (Vec::new(), facts.next().transpose()?);
+    while let Some((cell, _)) = next {
+        let (mut replay, mut sequence) = (Replay::new(cell, run, findings), Sequence::default());
+        while let Some((_, fact)) = next.take_if(|(its, _)| *its == cell) {
+            match fact {
+                Fact::Unfinished => replay.unfinished += 1,
+                Fact::Message(message) => {
+                    sequence.push(&message, spill)?;
+                    replay.run(Rc::new(message));
                 }
-                return message.seq.saturating_sub(1);
+                Fact::Sighting(sighting) => replay.read(sighting),
             }
-            if message.seq - seq > 1 {
-                gap(seq, message.seq - 1);
-                return seq;
+            next = facts.next().transpose()?;
+        }
+        replay.finish();
+        sequence.flush(spill)?;
+        sequences.push((cell, sequence));
+    }
+    Ok(sequences)
+}
+
+/// One cell, part of the way through its history.
+struct Replay<'a> {
+    cell: Cell,
+    subnet: u16,
+    laid_out_seq: u64,
+    findings: &'a Findings,
+    model: Box<dyn Model + 'a>,
+    rows: Rows,
+    /// The `seq` that the model has reached. After a gap or a repeat it is `None`: the cell's state is then anyone's guess, and the
+    /// record has failed already.
+    known_seq: Option<u64>,
+    /// The highest `seq` that any read has shown.
+    read_seq: u64,
+    unfinished: usize,
+    latest: Option<Rc<Message>>,
+    /// The latest message from each other cell, with the `seq` at which that cell sent it.
+    latest_from: HashMap<Cell, (u64, Rc<Message>)>,
+    /// Of the reads since the latest message, a final one, or else the highest. If the next message is missing from any, it is from this.
+    highest_read: Option<Sighting>,
+}
+
+impl<'a> Replay<'a> {
+    fn new(cell: Cell, run: &'a Run, findings: &'a Findings) -> Self {
+        let (model, laid_out_seq): (Box<dyn Model>, _) = match cell {
+            Cell::Section(number) => (Box::new(Section::new(&run.world)), run.section_seq[number as usize]),
+            Cell::Wallet(number) => (Box::new(Wallet::new(&run.world)), run.wallet_seq[number as usize]),
+        };
+        Self {
+            cell,
+            subnet: run.world.subnet_of(cell),
+            laid_out_seq,
+            findings,
+            model,
+            rows: Rows::new(cell, run.live_rows),
+            known_seq: Some(laid_out_seq),
+            read_seq: 0,
+            unfinished: 0,
+            latest: None,
+            latest_from: HashMap::new(),
+            highest_read: None,
+        }
+    }
+
+    fn run(&mut self, message: Rc<Message>) {
+        self.check_order(&message);
+        self.known_seq = self.known_seq.filter(|seq| self.check_follows(*seq, &message)).map(|seq| seq + 1);
+        // P1: a read at a height counts all the messages that ran up to that height.
+        if let Some(sighting) = self.highest_read.take()
+            && (message.step().height <= sighting.at().height || matches!(sighting, Sighting::Final(_)))
+        {
+            broken!(self.findings, Saved, "{sighting} lacks {message}");
+        }
+        if self.known_seq.is_some() {
+            if message.index == 0 {
+                self.rows.rewrite(&message.call, message.verdict());
             }
-            seq = message.seq;
+            if let Err(Breach(promise, why)) = self.model.run(&message) {
+                self.findings.add(promise, format!("{message}: {why}"));
+            }
         }
-        if let Some(last) = self.sightings.last().filter(|last| last.at().seq > seq) {
-            gap(seq, last.at().seq);
+        self.latest = Some(message);
+    }
+
+    /// P4: every `seq` belongs to one step of one call. Returns whether the message is the one after `seq`.
+    fn check_follows(&self, seq: u64, message: &Message) -> bool {
+        match (message.step().seq.saturating_sub(seq), &self.latest) {
+            (1, _) => return true,
+            (0, Some(latest)) => broken!(self.findings, Saved, "{message} took the place of {latest}"),
+            (0, None) => broken!(self.findings, Saved, "{message} took the place of the world's layout"),
+            _ => self.report_gap(seq, message.step().seq - 1),
         }
-        seq
+        false
     }
 
     /// P5 and P8: heights rise with `seq`, and so does each sender's own `seq`.
-    fn check_order(&self, findings: &Findings) {
-        for pair in self.messages.windows(2).filter(|pair| pair[1].step().height < pair[0].step().height) {
-            broken!(findings, OneOrder, "{} follows {}", pair[1], pair[0]);
+    fn check_order(&mut self, message: &Rc<Message>) {
+        if let Some(latest) =
+            self.latest.as_ref().filter(|latest| message.step().height < latest.step().height)
+        {
+            broken!(self.findings, OneOrder, "{message} follows {latest}");
         }
-        let mut latest_from: HashMap<Cell, (u64, &Message)> = HashMap::new();
-        for message in self.messages.iter().filter(|message| message.index > 0) {
-            let sender = message.outcome.steps[message.index - 1];
-            if let Some((sent_at, earlier)) = latest_from.insert(sender.cell, (sender.seq, message))
-                && sender.seq < sent_at
-            {
-                broken!(
-                    findings,
-                    PairOrder,
-                    "{earlier} overtook {message}, which {} sent first",
-                    sender.cell
-                );
-            }
-        }
-    }
-
-    /// P1 and P12: a read at a height counts exactly the messages that ran up to that height.
-    fn check_heights(&self, subnet: u16, findings: &Findings) {
-        let cell = self.cell;
-        let mut counted = 0;
-        for sighting in &self.sightings {
-            let at = sighting.at();
-            while self.messages.get(counted).is_some_and(|message| message.seq <= at.seq) {
-                counted += 1;
-            }
-            if at.subnet != subnet || at.seq < self.laid_out_seq {
-                broken!(
-                    findings,
-                    TrueReads,
-                    "{sighting}, subnet {}, is not of {cell} as laid out",
-                    at.subnet
-                );
-            }
-            if let Some(last) = self.messages[..counted].last().filter(|last| last.step().height > at.height)
-            {
-                broken!(findings, TrueReads, "{sighting} already counts {last}");
-            }
-            if let Some(next) = self.messages.get(counted)
-                && (next.step().height <= at.height || matches!(sighting, Sighting::Final(_)))
-            {
-                broken!(findings, Saved, "{sighting} lacks {next}");
-            }
+        if let Some(sender) = message.call.steps()[..message.index].last()
+            && let Some((sent_at, earlier)) =
+                self.latest_from.insert(sender.cell, (sender.seq, message.clone()))
+            && sender.seq < sent_at
+        {
+            broken!(
+                self.findings,
+                PairOrder,
+                "{earlier} overtook {message}, which {} sent first",
+                sender.cell
+            );
         }
     }
 
-    /// Past `known_seq` the cell's state is anyone's guess, and the record has failed already.
-    fn replay(&self, mut model: impl Model, mut rows: Rows, known_seq: u64, findings: &Findings) {
-        let cell = self.cell;
-        let mut messages = self.messages.iter().take_while(|message| message.seq <= known_seq).peekable();
-        let mut sightings = self.sightings.iter().take_while(|s| s.at().seq <= known_seq).peekable();
-        loop {
-            let next_seq = messages.peek().map_or(u64::MAX, |message| message.seq);
-            while let Some(sighting) = sightings.next_if(|sighting| sighting.at().seq < next_seq) {
-                let (promise, result) = match *sighting {
-                    Sighting::Read(read, answer) => (Promise::TrueReads, model.read(read.user, answer)),
-                    Sighting::Final(Final::Rows { rows: shown, .. }) => {
-                        (Promise::FinalState, rows.read_final(shown))
-                    }
-                    Sighting::Final(last) => (Promise::FinalState, model.read_final(last)),
-                };
-                if let Err(why) = result {
-                    findings.add(promise, format!("{cell}: {sighting} {why}"));
+    /// P12: a read counts no message from above its height, and shows what the model has.
+    fn read(&mut self, sighting: Sighting) {
+        let (cell, at) = (self.cell, *sighting.at());
+        if at.subnet != self.subnet || at.seq < self.laid_out_seq {
+            broken!(
+                self.findings,
+                TrueReads,
+                "{sighting}, subnet {}, is not of {cell} as laid out",
+                at.subnet
+            );
+        }
+        if let Some(latest) = self.latest.as_ref().filter(|latest| latest.step().height > at.height) {
+            broken!(self.findings, TrueReads, "{sighting} already counts {latest}");
+        }
+        if self.known_seq >= Some(at.seq) {
+            let (promise, result) = match &sighting {
+                Sighting::Read { user, answer, .. } => (Promise::TrueReads, self.model.read(*user, answer)),
+                Sighting::Final(Final::Rows { rows, .. }) => {
+                    (Promise::FinalState, self.rows.read_final(rows))
                 }
-            }
-            let Some(message) = messages.next() else { break };
-            if message.index == 0 {
-                rows.rewrite(message.call, &message.outcome.verdict);
-            }
-            if let Err(Breach(promise, why)) = model.run(message) {
-                findings.add(promise, format!("{message}: {why}"));
+                Sighting::Final(last) => (Promise::FinalState, self.model.read_final(last)),
+            };
+            if let Err(why) = result {
+                self.findings.add(promise, format!("{cell}: {sighting} {why}"));
             }
         }
-        let is_replayed = self.sightings.last().is_none_or(|last| last.at().seq <= known_seq);
-        if let Some(row) = rows.first_unread().filter(|_| is_replayed) {
-            broken!(findings, WholeRecord, "row {row} of {cell} was rewritten, and has no final read");
+        self.read_seq = at.seq;
+        let reads = self.highest_read.take().into_iter().chain([sighting]);
+        self.highest_read = reads.max_by_key(|read| (matches!(read, Sighting::Final(_)), read.at().height));
+    }
+
+    fn finish(self) {
+        let Some(seq) = self.known_seq else { return };
+        if self.read_seq > seq {
+            self.report_gap(seq, self.read_seq);
+        } else if let Some(row) = self.rows.first_unread() {
+            broken!(
+                self.findings,
+                WholeRecord,
+                "row {row} of {} was rewritten, and has no final read",
+                self.cell
+            );
         }
+    }
+
+    fn report_gap(&self, after: u64, until: u64) {
+        let Self { cell, unfinished, .. } = self;
+        broken!(
+            self.findings,
+            ExactlyOnce,
+            "{cell} ran messages {} to {until}, which no outcome accounts for ({unfinished} calls that need it have no outcome)",
+            after + 1
+        );
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use crate::Promise;
+use crate::history::Message;
 use crate::record::{Answer, Final, Op, Seat, Taken, Verdict, View, World};
-use crate::replay::{Breach, Message, Model, judge};
+use crate::replay::{Breach, Model, judge};
 
 pub(crate) struct Section<'a> {
     world: &'a World,
@@ -26,7 +27,8 @@ impl<'a> Section<'a> {
         if let Some(old) = self.seats.remove(&seat) {
             self.digest = self.digest.wrapping_sub(term(seat, old));
             if let Taken::Held { key, .. } = old {
-                *self.holding.entry(key).or_default() -= 1;
+                let left = self.holding.remove(&key).map(|held| held - 1).filter(|left| *left > 0);
+                self.holding.extend(left.map(|left| (key, left)));
             }
         }
         if let Some(new) = state {
@@ -92,7 +94,7 @@ impl<'a> Section<'a> {
 
 impl Model for Section<'_> {
     fn run(&mut self, message: &Message) -> Result<(), Breach> {
-        let (call, time) = (message.call, message.step().time);
+        let (call, time) = (&message.call, message.step().time);
         self.lapse_holds(time);
         let deserved = match &call.op {
             Op::Hold { seats, .. } => self.hold(seats, call.key, time),
@@ -108,7 +110,7 @@ impl Model for Section<'_> {
             }
             Op::Topup { .. } => unreachable!("routes were checked, and a topup's has no section"),
         };
-        judge(&message.outcome.verdict, deserved)
+        judge(message.verdict(), deserved)
     }
 
     fn read(&mut self, _: u32, answer: &Answer) -> Result<(), String> {

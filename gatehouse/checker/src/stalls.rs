@@ -4,8 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use rayon::prelude::*;
-
+use crate::batch::Batch;
 use crate::blocks::{SKEW_US, STALL_US};
 use crate::findings::{Findings, broken};
 use crate::health::Health;
@@ -16,8 +15,8 @@ use crate::record::Reply;
 pub(crate) const POLL_US: u64 = 1_000_000;
 
 /// The driver must have been hearing from the subnet, or the stall might be its own.
-pub(crate) fn check(record: &Record, health: &Health, findings: &Findings) {
-    for (subnet, gap) in gaps(record) {
+pub(crate) fn check(record: &Record, verified: FirstVerified, health: &Health, findings: &Findings) {
+    for (subnet, gap) in verified.gaps(record) {
         for during in health.overdue(subnet, gap, STALL_US) {
             if was_heard(
                 record,
@@ -44,46 +43,52 @@ pub(crate) fn was_heard(record: &Record, health: &Health, subnet: u16, during: R
 }
 
 /// The longest that a subnet had a sound quorum, and no client verified a new height of it.
-pub(crate) fn longest_us(record: &Record, health: &Health) -> u64 {
-    let stalls = gaps(record).into_iter().flat_map(|(subnet, gap)| health.spans_with_quorum(subnet, gap));
+pub(crate) fn longest_us(record: &Record, verified: FirstVerified, health: &Health) -> u64 {
+    let stalls =
+        verified.gaps(record).into_iter().flat_map(|(subnet, gap)| health.spans_with_quorum(subnet, gap));
     stalls.map(|stall| stall.end - stall.start).max().unwrap_or(0)
 }
 
-/// For each subnet, the times from when a client verified a new height until one verified the next.
-fn gaps(record: &Record) -> Vec<(u16, Range<u64>)> {
-    let mut gaps = Vec::new();
-    for sightings in first_sightings(record).chunk_by(|a, b| a.0 == b.0) {
-        let (subnet, mut since_us, mut newest) = sightings[0];
-        for &(_, at_us, height) in sightings {
-            if height > newest {
-                gaps.push((subnet, since_us..at_us));
-                (since_us, newest) = (at_us, height);
-            }
+/// By subnet and height, when a client first verified that height.
+#[derive(Default)]
+pub(crate) struct FirstVerified(HashMap<(u16, u64), u64>);
+
+impl FirstVerified {
+    pub(crate) fn add(&mut self, batch: &Batch) {
+        for outcome in batch.calls.iter().filter_map(|call| call.outcome.as_ref()) {
+            self.note(outcome.subnet, outcome.certified_height, outcome.verified_us);
+        }
+        for answer in batch.reads.iter().filter_map(|read| read.answer.as_ref()) {
+            self.note(answer.at.subnet, answer.at.height, answer.verified_us);
         }
     }
-    gaps
-}
 
-/// (subnet, when, height) for each certificate, sorted.
-fn first_sightings(record: &Record) -> Vec<(u16, u64, u64)> {
-    let outcomes = record.calls.par_iter().filter_map(|call| call.outcome.as_ref());
-    let answers = record.reads.par_iter().filter_map(|read| read.answer.as_ref());
-    let asked = record.asked.par_iter().filter_map(|asked| match asked.reply {
-        Reply::Certified { height, .. } => Some((asked.subnet, asked.answered_us, height)),
-        _ => None,
-    });
-    let mut sightings: Vec<_> = outcomes
-        .map(|outcome| (outcome.subnet, outcome.verified_us, outcome.certified_height))
-        .chain(answers.map(|answer| (answer.at.subnet, answer.verified_us, answer.at.height)))
-        .chain(asked)
-        .filter(|(subnet, ..)| *subnet < record.run.world.subnets)
-        .fold(HashMap::new, |mut first, (subnet, at_us, height)| {
-            first.entry((subnet, height)).and_modify(|first| *first = at_us.min(*first)).or_insert(at_us);
-            first
-        })
-        .flatten_iter()
-        .map(|((subnet, height), at_us)| (subnet, at_us, height))
-        .collect();
-    sightings.par_sort_unstable();
-    sightings
+    fn note(&mut self, subnet: u16, height: u64, at_us: u64) {
+        self.0.entry((subnet, height)).and_modify(|first| *first = at_us.min(*first)).or_insert(at_us);
+    }
+
+    /// For each subnet, the times from when a client verified a new height until one verified the next.
+    fn gaps(mut self, record: &Record) -> Vec<(u16, Range<u64>)> {
+        for asked in &record.asked {
+            if let Reply::Certified { height, .. } = asked.reply {
+                self.note(asked.subnet, height, asked.answered_us);
+            }
+        }
+        let sightings = self.0.into_iter().map(|((subnet, height), at_us)| (subnet, at_us, height));
+        let mut sightings: Vec<_> =
+            sightings.filter(|(subnet, ..)| *subnet < record.run.world.subnets).collect();
+        sightings.sort_unstable();
+
+        let mut gaps = Vec::new();
+        for sightings in sightings.chunk_by(|a, b| a.0 == b.0) {
+            let (subnet, mut since_us, mut newest) = sightings[0];
+            for &(_, at_us, height) in sightings {
+                if height > newest {
+                    gaps.push((subnet, since_us..at_us));
+                    (since_us, newest) = (at_us, height);
+                }
+            }
+        }
+        gaps
+    }
 }

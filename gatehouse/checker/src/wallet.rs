@@ -4,8 +4,9 @@
 use std::collections::{BTreeSet, HashMap};
 
 use crate::Promise;
+use crate::history::Message;
 use crate::record::{Account, Answer, Final, Op, Seat, Verdict, View, World};
-use crate::replay::{Breach, Message, Model, judge};
+use crate::replay::{Breach, Model, judge};
 
 pub(crate) struct Wallet<'a> {
     world: &'a World,
@@ -91,7 +92,7 @@ impl User {
 
 impl Model for Wallet<'_> {
     fn run(&mut self, message: &Message) -> Result<(), Breach> {
-        let (world, caller, got) = (self.world, message.call.user, &message.outcome.verdict);
+        let (world, caller, got) = (self.world, message.call.user, message.verdict());
         match (&message.call.op, message.index) {
             (Op::Topup { amount }, _) => {
                 let user = self.user(caller);

@@ -23,7 +23,7 @@ pub struct Conditions {
     /// Drops the nodes' files from the page cache every second.
     #[arg(long)]
     pub cold: bool,
-    /// The budget of each node's cache of the state [default: the node's own]
+    /// The budget of each node's cache of the state, and the memory that each subnet states [default: the node's own]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub memory_mib: Option<u32>,
 }

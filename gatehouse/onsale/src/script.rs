@@ -29,7 +29,7 @@ pub struct Script {
     pub(crate) named_sections: Vec<bool>,
     #[serde(skip)]
     pub(crate) named_users: Vec<bool>,
-    /// The calls that are sent again later, in order.
+    /// The calls that are sent again later, in order, and once for each resend.
     resent: Vec<u64>,
     dir: PathBuf,
     #[serde(skip)]
@@ -140,8 +140,11 @@ impl Script {
         tape::Reader::open(self.path(subnet))
     }
 
-    pub(crate) fn is_resent(&self, event: u64) -> bool {
-        self.resent.binary_search(&event).is_ok()
+    pub(crate) fn resends_of(&self, event: u64) -> usize {
+        self.resent[self.resent.partition_point(|of| *of < event)..]
+            .iter()
+            .take_while(|of| **of == event)
+            .count()
     }
 
     fn path(&self, subnet: SubnetId) -> PathBuf {

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gatehouse_onsale::record::Entry;
 use gatehouse_onsale::report::first_row_ms;
 use gatehouse_onsale::trace::{Line, Trace};
-use gatehouse_onsale::{Progress, Record, Report, Script, Stage, Standard, conclude, sale};
+use gatehouse_onsale::{Conditions, Progress, Record, Report, Script, Stage, Standard, conclude, sale};
 use tess_cluster::{Fault, Scheduled};
 use tess_protocol::SubnetId;
 
@@ -15,6 +15,8 @@ use crate::gauges::Span;
 
 /// A memory budget of 512 MiB, which only `big-state` fills, and 1 GiB more.
 pub(crate) const MEMORY_MIB_MAX: f64 = 1536.0;
+/// 7,500 calls/s and 15,000 reads/s.
+pub(crate) const LAUNCH_SCALE_A_SUBNET: f64 = 0.125;
 /// 3,000 calls/s and 6,000 reads/s.
 const SCALE_A_SUBNET: f64 = 0.05;
 /// 30 calls/s and 60 reads/s. Other tests run beside a short drill.
@@ -36,7 +38,7 @@ pub struct Choices {
     /// For `hostile`: plays only this attack. It may be given more than once.
     #[arg(long = "attack", value_name = "NAME")]
     pub attacks: Vec<String>,
-    /// For `storms`: plays only this scenario. It may be given more than once.
+    /// For `soak`, `storms` and `world`: plays only this scenario. It may be given more than once.
     #[arg(long = "scenario", value_name = "NAME")]
     pub scenarios: Vec<String>,
     /// For `storms`: takes this share of a core as each gateway's limit, and does not measure what they use.
@@ -61,6 +63,20 @@ impl Drill {
         Self { out: self.out.join(name), choices: self.choices.clone(), ..*self }
     }
 
+    /// Those of the scenarios that were asked for, or all.
+    pub(crate) fn chosen<'a, T>(&self, scenarios: &'a [(&'a str, T)]) -> Result<Vec<&'a (&'a str, T)>> {
+        let (chosen, names) = (&self.choices.scenarios, Vec::from_iter(scenarios.iter().map(|it| it.0)));
+        ensure!(
+            chosen.iter().all(|name| names.contains(&&name[..])),
+            "the scenarios are {}",
+            names.join(", ")
+        );
+        Ok(scenarios
+            .iter()
+            .filter(|(name, _)| chosen.is_empty() || chosen.iter().any(|it| it == name))
+            .collect())
+    }
+
     pub fn figures(&self) -> Figures {
         Figures::new(self.form)
     }
@@ -80,8 +96,17 @@ impl Drill {
         trace: Trace,
         adjust: impl FnOnce(&mut tess_cluster::Options),
     ) -> Result<(Script, Stage)> {
+        self.stage_under(Conditions::default(), trace, adjust)
+    }
+
+    pub fn stage_under(
+        &self,
+        conditions: Conditions,
+        trace: Trace,
+        adjust: impl FnOnce(&mut tess_cluster::Options),
+    ) -> Result<(Script, Stage)> {
         self.progress.show("preparing the trace");
-        let script = Script::prepare(trace, &self.out)?;
+        let script = Script::prepare_under(conditions, trace, &self.out)?;
         let mut options = Stage::cluster_options(&script)?;
         adjust(&mut options);
         let stage = Stage::set(&script, options, &self.out, self.progress)?;
@@ -111,7 +136,11 @@ impl Drill {
 
     /// The whole of a sale that needs nothing beside its trace.
     pub fn play(&self, trace: Trace, figures: &mut Figures) -> Result<Report> {
-        let (script, stage) = self.stage(trace, |_| {})?;
+        self.play_under(Conditions::default(), trace, figures)
+    }
+
+    pub fn play_under(&self, conditions: Conditions, trace: Trace, figures: &mut Figures) -> Result<Report> {
+        let (script, stage) = self.stage_under(conditions, trace, |_| {})?;
         stage.play(&script, &self.sale_options(), |_| Ok(()))?;
         self.conclude(stage, figures)
     }

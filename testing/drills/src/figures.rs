@@ -5,7 +5,7 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use gatehouse_onsale::Report;
-use gatehouse_onsale::report::{CatchUp, first_row_ms};
+use gatehouse_onsale::report::CatchUp;
 use serde::Serialize;
 
 use crate::Form;
@@ -63,12 +63,15 @@ impl Figures {
         added.at_most(0.0);
     }
 
-    /// Each op's p99 in its worst window, held to the first or the second `row` of the target.
+    /// Each op's p99 in its worst window, held to the first or the second `row` of the target. With sites it is that of the worst site.
     pub fn waits(&mut self, report: &Report, row: u64) {
         for (kind, op) in report.ops.iter().filter(|(_, op)| op.count > 0) {
-            let p99_ms = op.waits.worst_window_p99_ms.ms().unwrap_or(f64::INFINITY);
+            let at_sites = report.sites.iter().filter_map(|site| site.ops.get(kind));
+            let worst =
+                at_sites.fold(op.waits.worst_window_p99_ms, |worst, it| worst.max(it.worst_window_p99_ms));
+            let p99_ms = worst.ms().unwrap_or(f64::INFINITY);
             let added = self.add(format!("{}: p99 in the worst window", kind.name()), p99_ms, "ms");
-            added.in_full().at_most((row * first_row_ms(*kind)) as f64);
+            added.in_full().at_most((row * report.target.line.first_row_ms(*kind)) as f64);
         }
     }
 

@@ -9,6 +9,7 @@ mod big_state;
 mod blackout;
 mod browsers;
 mod ceremony;
+mod cold_state;
 mod comebacks;
 mod distance;
 mod drill;
@@ -34,6 +35,7 @@ mod storms;
 mod stranger;
 mod watchers;
 mod weak_makers;
+mod world;
 
 use anyhow::Result;
 pub use drill::{Choices, Drill, Form};
@@ -46,6 +48,10 @@ pub enum Name {
     FarBehind,
     /// Nodes with 4 GB of state meet the wait target in 1 GB of memory
     BigState,
+    /// One subnet's share of the launch runs on live rows that the page cache does not hold
+    ColdState,
+    /// The launch's load at the distances of Europe and of the world, with and without four sites
+    World,
     /// Nodes meet their deadlines after a start, resume, heal, wipe or rewind
     Comebacks,
     /// A whole subnet loses power, and goes on with a bare quorum
@@ -54,7 +60,7 @@ pub enum Name {
     BadDisks,
     /// Keys made without a dealer, then every node restarted in turn and one replaced, during a sale
     Ceremony,
-    /// Memory and disk level off under 20 minutes of steady load
+    /// Memory, disk, restarts and writes level off in sales of 20 and 30 minutes
     Soak,
     /// Full blocks over capped links, with makers that are crashed, late and equivocating
     WeakMakers,
@@ -86,6 +92,8 @@ impl Name {
         let figures = match self {
             Self::FarBehind => far_behind::run(drill),
             Self::BigState => big_state::run(drill),
+            Self::ColdState => cold_state::run(drill),
+            Self::World => world::run(drill),
             Self::Comebacks => comebacks::run(drill),
             Self::Blackout => blackout::run(drill),
             Self::BadDisks => bad_disks::run(drill),

@@ -3,8 +3,11 @@
 mod chart;
 mod html;
 pub mod plot;
+mod samples;
+mod summary;
 mod tally;
 mod target;
+mod timings;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -12,11 +15,14 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::Result;
+use samples::Samples;
 use serde::Serialize;
+use summary::Summary;
 use tally::{OpTally, Tally};
 use target::WIPED_LINK_PERCENT_MIN;
 pub use target::{Line, Target, first_row_ms};
 use tess_cluster::Fault;
+use timings::{Series, Timings};
 pub use waits::{Spread, Wait, Waits};
 
 use crate::Conditions;
@@ -111,24 +117,29 @@ impl Report {
     /// The report on some of a record's entries, which says nothing of violations.
     pub fn of_those(record: &Record, counts: impl Fn(&Entry) -> bool + Sync) -> Result<Self> {
         let run = record.run()?;
-        let mut tally = Tally::of(record, &run, counts)?;
+        let has_faults = run.faults.iter().any(|fault| !fault.repair);
+        let freshness_allowance_ms = if has_faults { 2_000 } else { 1_000 };
+        let samples = Samples::create(record.dir())?;
+        let tally = Tally::of(record, &run, &samples, counts)?;
+        let mut timings = Timings::of(&samples, &run.conditions, tally.verified_ms, freshness_allowance_ms)?;
+
         let seconds = run.end_us.div_ceil(1_000_000).max(1);
-        let ops: BTreeMap<_, _> = Kind::ALL.into_iter().zip(tally.ops.iter_mut().map(OpReport::of)).collect();
+        let op_report =
+            |kind| (kind, OpReport::of(&tally.ops[kind as usize], timings.summary(Series::Op(kind))));
+        let ops = BTreeMap::from(Kind::ALL.map(op_report));
         let total = |reads, of: fn(&OpReport) -> u64| {
             ops.iter().filter(|(kind, _)| kind.is_read() == reads).map(|(_, op)| of(op)).sum::<u64>() as f64
         };
         let (calls, reads) = (total(false, OpReport::answered), total(true, |op| op.count));
 
-        let has_faults = run.faults.iter().any(|fault| !fault.repair);
-        let freshness_allowance_ms = if has_faults { 2_000 } else { 1_000 };
-        let stale_reads = reads - tally.fresh_reads(freshness_allowance_ms) as f64;
+        let stale_reads = reads - timings.fresh_reads as f64;
         let fresh_reads_percent = 100.0 - 100.0 * stale_reads / reads.max(1.0);
         let mut catch_ups: Vec<_> = tally.catch_ups.iter().map(|entry| CatchUp::of(entry, &run)).collect();
         catch_ups.sort_by_key(|catch_up| (catch_up.at_us, catch_up.subnet, catch_up.node));
         let names = run.conditions.sites.iter().flat_map(|sites| &sites.names);
         let site_report = |(index, site): (usize, &String)| {
-            let spreads = slot(&mut tally.sites, index).iter().map(Waits::spread);
-            SiteReport { site: site.clone(), ops: Kind::ALL.into_iter().zip(spreads).collect() }
+            let ops = Kind::ALL.map(|kind| (kind, timings.summary(Series::OpAtSite(kind, index)).spread()));
+            SiteReport { site: site.clone(), ops: ops.into() }
         };
         let (sites, line): (Vec<_>, _) =
             (names.enumerate().map(site_report).collect(), Line::of(&run.conditions));
@@ -152,7 +163,7 @@ impl Report {
                 .filter(|cost| cost.is_normal()),
             answered_calls_per_s_per_core: calls / measured.replica_cpu_s,
             measured,
-            driver_lateness: tally.lateness.spread(),
+            driver_lateness: timings.summary(Series::Lateness).spread(),
             target: Target {
                 line,
                 second_row_applies: has_faults || tally.bot_events > 0,
@@ -211,17 +222,17 @@ impl Report {
 }
 
 impl OpReport {
-    fn of(tally: &mut OpTally) -> Self {
-        let (count, OpTally { succeeded, refused, busy, .. }) = (tally.waits.count(), &*tally);
+    fn of(tally: &OpTally, waits: &Summary) -> Self {
+        let (count, OpTally { succeeded, refused, busy }) = (waits.count, tally);
         Self {
             count,
             succeeded: *succeeded,
             refused: *refused,
             busy: *busy,
             unanswered: count - succeeded - refused,
-            waits: tally.waits.spread(),
-            p50_ms_each_second: tally.waits.each_second(50),
-            p99_ms_each_second: tally.waits.each_second(99),
+            waits: waits.spread(),
+            p50_ms_each_second: waits.p50_each_second.clone(),
+            p99_ms_each_second: waits.p99_each_second.clone(),
         }
     }
 
@@ -354,12 +365,4 @@ impl fmt::Display for Report {
         write!(f, "; {} crashes", crashes.len())?;
         write!(f, "; {} violations", self.violations.len())
     }
-}
-
-/// That element, after growing the list to have it.
-fn slot<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
-    if list.len() <= index {
-        list.resize_with(index + 1, T::default);
-    }
-    &mut list[index]
 }

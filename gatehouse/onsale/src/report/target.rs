@@ -49,7 +49,7 @@ impl Line {
         }
     }
 
-    pub(super) fn first_row_ms(self, kind: Kind) -> u64 {
+    pub fn first_row_ms(self, kind: Kind) -> u64 {
         let (near, far) = match kind {
             Kind::Look | Kind::Tickets => (250, 500),
             Kind::Hold | Kind::Release | Kind::Topup => (500, 1_250),

@@ -1,20 +1,25 @@
-//! Every wait of one kind, filed under the second in which it was due. Percentiles are exact.
+//! Waits, and their percentiles.
 
-use rayon::prelude::*;
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
-const WINDOW_S: usize = 10;
+use super::summary::Summary;
 
 /// Microseconds, up to 71 minutes. It is written as milliseconds, and as `null` if it is endless.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "Option<f64>")]
-pub struct Wait(u32);
+pub struct Wait(pub(super) u32);
 
 impl Wait {
     pub const ENDLESS: Self = Self(u32::MAX);
 
     pub fn from_us(us: u64) -> Self {
         Self(us.min(u64::from(u32::MAX - 1)) as u32)
+    }
+
+    pub(super) fn between(due_us: u64, ended_us: Option<u64>) -> Self {
+        ended_us.map_or(Self::ENDLESS, |ended_us| Self::from_us(ended_us.saturating_sub(due_us)))
     }
 
     pub fn ms(self) -> Option<f64> {
@@ -49,42 +54,19 @@ impl Spread {
     }
 }
 
+/// Waits that are few enough to hold in memory, filed under the second in which each was due.
 #[derive(Default)]
-pub struct Waits(Vec<Vec<Wait>>);
+pub struct Waits(BTreeMap<usize, Vec<Wait>>);
 
 impl Waits {
     pub fn add(&mut self, due_us: u64, ended_us: Option<u64>) {
-        let wait = ended_us.map_or(Wait::ENDLESS, |ended_us| Wait::from_us(ended_us.saturating_sub(due_us)));
-        super::slot(&mut self.0, (due_us / 1_000_000) as usize).push(wait);
-    }
-
-    pub(super) fn merge(&mut self, other: Self) {
-        for (second, waits) in other.0.into_iter().enumerate() {
-            super::slot(&mut self.0, second).extend(waits);
-        }
-    }
-
-    pub(super) fn count(&self) -> u64 {
-        self.0.iter().map(Vec::len).sum::<usize>() as u64
+        self.0.entry((due_us / 1_000_000) as usize).or_default().push(Wait::between(due_us, ended_us));
     }
 
     pub fn spread(&self) -> Spread {
-        let mut all = self.0.concat();
-        let windows = self.0.par_windows(WINDOW_S.min(self.0.len()).max(1));
-        let worst = windows.filter_map(|window| percentile(&mut window.concat(), 99)).max();
-        let [p50_ms, p99_ms, max_ms] =
-            [50, 99, 100].map(|rank| percentile(&mut all, rank).unwrap_or_default());
-        Spread { p50_ms, p99_ms, worst_window_p99_ms: worst.unwrap_or_default(), max_ms }
+        let mut summary = Summary::default();
+        self.0.iter().for_each(|(second, waits)| summary.add(*second, waits.clone()));
+        self.0.values().for_each(|waits| summary.refine(waits));
+        summary.spread()
     }
-
-    /// `None` for a second in which nothing was due.
-    pub(super) fn each_second(&mut self, rank: usize) -> Vec<Option<Wait>> {
-        self.0.iter_mut().map(|waits| percentile(waits, rank)).collect()
-    }
-}
-
-/// The least wait that `rank` percent of them do not exceed.
-fn percentile(waits: &mut [Wait], rank: usize) -> Option<Wait> {
-    let index = (waits.len() * rank).div_ceil(100).checked_sub(1)?;
-    Some(*waits.select_nth_unstable(index).1)
 }

@@ -39,8 +39,8 @@ pub(crate) struct Lane<'a> {
     transport: &'a dyn Transport,
     ledger: Arc<Ledger>,
     unheard: &'a Unheard,
-    /// The calls that a later event sends again, by their own event.
-    kept: FxHashMap<u64, (SignedCall, Op)>,
+    /// The calls that a later event sends again, by their own event, each with the number of its resends to come.
+    kept: FxHashMap<u64, (SignedCall, Op, usize)>,
     forger: SecretKey,
 }
 
@@ -111,8 +111,8 @@ impl<'a> Lane<'a> {
         } else {
             client.sign_without_keeping(network, cell, method, &args)?
         };
-        if self.sale.script.is_resent(event) {
-            self.kept.insert(event, (signed.clone(), op.clone()));
+        if let resends @ 1.. = self.sale.script.resends_of(event) {
+            self.kept.insert(event, (signed.clone(), op.clone(), resends));
         }
 
         let (key, nonce, sent_us) =
@@ -138,8 +138,11 @@ impl<'a> Lane<'a> {
         Ok(())
     }
 
-    fn resend(&self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, of: u64) -> Result<()> {
-        let (signed, op) = self.kept.get(&of).context("a resend came before its call")?.clone();
+    fn resend(&mut self, &Cue { event, at_us: due_us, user, sender, .. }: &Cue, of: u64) -> Result<()> {
+        let (signed, op, resends) = self.kept.remove(&of).context("a resend came before its call")?;
+        if resends > 1 {
+            self.kept.insert(of, (signed.clone(), op.clone(), resends - 1));
+        }
         let sent_us = self.ledger.clock.now_us();
         let resend = Resend { event, user, sender, of, kind: op.kind(), due_us, sent_us, outcome: None };
         let mut open = self.ledger.open(sender, due_us, resend);

@@ -1,6 +1,7 @@
 //! Reports on records made up by hand, whose figures can be worked out on paper.
 
 use gatehouse_onsale::record::{Answer, At, Call, Entry, Measured, Outcome, Read, Run, Step, Verdict, View};
+use gatehouse_onsale::report::{Wait, Waits};
 use gatehouse_onsale::trace::{Cell, Op, Sender};
 use gatehouse_onsale::{Conditions, Record, Report, Sites};
 use serde_json::{Value, json};
@@ -132,5 +133,30 @@ fn one_site_that_misses_its_line_of_the_target_fails_the_run_however_few_its_use
         assert_eq!(report["sites"][site]["ops"]["hold"]["worst_window_p99_ms"], wait_ms as f64);
         assert_eq!(report["target"]["line"], name);
         assert_eq!([&report["target"]["first_row_met"], &report["target"]["second_row_met"]], rows_met);
+    }
+}
+
+#[test]
+fn percentiles_equal_those_found_by_sorting_every_wait() {
+    for seed in 0..100 {
+        let (mut rng, mut waits) = (fastrand::Rng::with_seed(seed), Waits::default());
+        let (count, seconds, longest_us) = (1 << rng.u32(..12), rng.u64(1..40), 1 << rng.u32(..24));
+        let events: Vec<_> = (0..count).map(|_| (rng.u64(..seconds), rng.u64(..longest_us))).collect();
+        events.iter().for_each(|(second, us)| waits.add(second * 1_000_000, Some(second * 1_000_000 + us)));
+
+        let percentile = |percent: usize, during: std::ops::Range<u64>| {
+            let mut waits: Vec<_> =
+                events.iter().filter(|it| during.contains(&it.0)).map(|it| it.1).collect();
+            waits.sort_unstable();
+            Some(Wait::from_us(waits[(waits.len() * percent).div_ceil(100).checked_sub(1)?]))
+        };
+        let last_start = events.iter().map(|it| it.0).max().unwrap().saturating_sub(9);
+        let worst = (0..=last_start).filter_map(|start| percentile(99, start..start + 10)).max();
+        let spread = waits.spread();
+        assert_eq!(
+            [spread.p50_ms, spread.p99_ms, spread.max_ms].map(Some),
+            [50, 99, 100].map(|percent| percentile(percent, 0..seconds))
+        );
+        assert_eq!(Some(spread.worst_window_p99_ms), worst, "seed {seed}");
     }
 }

@@ -154,3 +154,13 @@ fn a_key_that_is_no_users_cannot_hold_a_seat_in_a_shop_that_has_been_laid_out() 
 
     assert_eq!(verdicts(play_after(stranger_holds, trace(VILLAGE, lines)).1), [Some(Verdict::Done)]);
 }
+
+#[test]
+fn a_call_can_be_resent_twice() {
+    let lines = r#"
+        {"at_us": 0, "user": 1, "op": "topup", "amount": 7}
+        {"at_us": 0, "user": 1, "op": "resend"}
+        {"at_us": 500000, "user": 1, "op": "resend"}"#;
+
+    assert_eq!(verdicts(play(trace(VILLAGE, lines)).1), vec![Some(Verdict::Balance(1_007)); 3]);
+}

@@ -8,7 +8,7 @@ mod scenario;
 
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use gatehouse_onsale::buyers::{Behaviour, Setup};
 use gatehouse_onsale::trace::Kind;
 
@@ -50,16 +50,14 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     figures.add("its limit in a stall", limits.stall, "cores");
     figures.add("its limit in a cold start", limits.cold, "cores");
 
-    let mut scenarios = scenarios(&Scenario { cores: limits.usual, ..usual }, &limits);
-    let chosen = &drill.choices.scenarios;
-    let names: Vec<_> = scenarios.iter().map(|(name, ..)| *name).collect();
-    ensure!(chosen.iter().all(|name| names.contains(&&name[..])), "the scenarios are {}", names.join(", "));
-    scenarios.retain(|(name, ..)| chosen.is_empty() || chosen.iter().any(|it| it == name));
+    let all = scenarios(&Scenario { cores: limits.usual, ..usual }, &limits);
+    let all = Vec::from_iter(all.into_iter().map(|(name, scenario, judge)| (name, (scenario, judge))));
+    let scenarios = drill.chosen(&all)?;
 
     let at_once = thread::available_parallelism().map_or(1, |cores| (cores.get() / CORES_A_SCENARIO).max(1));
     for group in scenarios.chunks(at_once) {
         drill.progress.show(&Vec::from_iter(group.iter().map(|(name, ..)| *name)).join(", "));
-        let play = |(name, scenario, judge): &(&str, Scenario, Judge)| {
+        let play = |(name, (scenario, judge)): &(&str, (Scenario, Judge))| {
             let mut figures = drill.figures();
             scenario.play(&drill.act(name), &mut figures, name, *judge).map(|_| figures)
         };

@@ -4,7 +4,8 @@ use gatehouse_drills::{Drill, Form, Name};
 use gatehouse_onsale::Progress;
 
 fn passes(name: Name) {
-    let out = tempfile::tempdir().unwrap();
+    // The usual temporary folder may be in memory, where no state is cold.
+    let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (out, choices) = (out.path().to_owned(), Default::default());
     let drill = Drill { out, form: Form::Short, progress: Progress::Hidden, choices };
     let figures = name.run(&drill).unwrap();
@@ -29,6 +30,16 @@ fn far_behind() {
 #[test]
 fn big_state() {
     passes(Name::BigState);
+}
+
+#[test]
+fn cold_state() {
+    passes(Name::ColdState);
+}
+
+#[test]
+fn world() {
+    passes(Name::World);
 }
 
 #[test]

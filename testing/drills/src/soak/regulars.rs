@@ -11,11 +11,11 @@ use gatehouse_onsale::sale::Clock;
 use gatehouse_onsale::trace::{Action, Event, Line, Op, Trace, World};
 use tess_cluster::Cluster;
 
+use super::DRIFT_PERCENT_MAX;
 use crate::{Drill, Figures};
 
 /// Few enough that each has all its nonces and tickets well before the second quarter.
 const USERS_MAX: u32 = 10_000;
-const DRIFT_PERCENT_MAX: f64 = 10.0;
 
 /// Megabytes, for each second and node.
 #[derive(Default)]
@@ -24,7 +24,7 @@ struct Samples {
     disk: Vec<Vec<f64>>,
 }
 
-pub(crate) fn run(drill: &Drill) -> Result<Figures> {
+pub(super) fn run(drill: &Drill) -> Result<Figures> {
     let standard = drill.standard(1, drill.pick(20 * 60, 8));
     let world = World { users: standard.world().users.min(USERS_MAX), ..standard.world() };
     let (script, stage) = drill.stage(of_regulars(standard.trace_in(world)?), |_| {})?;

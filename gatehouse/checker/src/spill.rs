@@ -1,0 +1,76 @@
+//! Scratch space on disk, and reading values back from any file through a small buffer.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+
+/// A file without a name, which vanishes however the process ends.
+pub(crate) struct Spill {
+    file: File,
+    end: AtomicU64,
+}
+
+impl Spill {
+    /// It goes beside the record unless that folder is read-only, because the usual temporary folder may be in memory.
+    pub(crate) fn create(dir: &Path) -> Result<Self> {
+        let file = tempfile::tempfile_in(dir).or_else(|_| tempfile::tempfile());
+        Ok(Self { file: file.context("cannot create a scratch file")?, end: AtomicU64::new(0) })
+    }
+
+    /// Returns where the bytes went.
+    pub(crate) fn append(&self, bytes: &[u8]) -> Result<Range<u64>> {
+        let start = self.end.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.file.write_all_at(bytes, start).context("cannot write the scratch file")?;
+        Ok(start..start + bytes.len() as u64)
+    }
+
+    pub(crate) fn read<T: DeserializeOwned>(
+        &self,
+        extent: Range<u64>,
+        chunk_bytes: usize,
+    ) -> impl Iterator<Item = Result<T>> {
+        decode(Extent(&self.file, extent), chunk_bytes)
+    }
+}
+
+struct Extent<'a>(&'a File, Range<u64>);
+
+impl Read for Extent<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(file, rest) = self;
+        let count = buffer.len().min((rest.end - rest.start) as usize);
+        file.read_exact_at(&mut buffer[..count], rest.start)?;
+        rest.start += count as u64;
+        Ok(count)
+    }
+}
+
+/// The postcard values in `source`, one after another.
+pub(crate) fn decode<T: DeserializeOwned>(
+    mut source: impl Read,
+    chunk_bytes: usize,
+) -> impl Iterator<Item = Result<T>> {
+    let (mut bytes, mut start) = (Vec::new(), 0);
+    let mut next = move || loop {
+        match postcard::take_from_bytes(&bytes[start..]) {
+            Ok((value, rest)) => {
+                start = bytes.len() - rest.len();
+                return Ok(Some(value));
+            }
+            Err(postcard::Error::DeserializeUnexpectedEnd) => bytes.drain(..std::mem::take(&mut start)),
+            Err(error) => bail!("an entry is malformed: {error}"),
+        };
+        bytes.reserve_exact(chunk_bytes);
+        if source.by_ref().take(chunk_bytes as u64).read_to_end(&mut bytes)? == 0 {
+            ensure!(bytes.is_empty(), "it ends in the middle of an entry");
+            return Ok(None);
+        }
+    };
+    std::iter::from_fn(move || next().transpose())
+}
