@@ -319,11 +319,6 @@ pub(crate) fn added_field<T: BorshDeserialize + Default>(row: &mut impl Read) ->
     }
 }
 
-/// Skips an added field that is no longer used. It keeps its place, since later fields follow it.
-pub(crate) fn retired_field<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
-    added_field::<T>(row).map(|_| T::default())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -335,7 +330,7 @@ mod tests {
         let (mut state, mut version) = (State::in_memory(), 0);
         let mut root = |state: &mut State| {
             version += 1;
-            state.commit(version).unwrap()
+            state.commit(version).unwrap().root()
         };
         // Its key begins with the other's.
         state.write_long(b"row\0", &row_of(MAX + 9));

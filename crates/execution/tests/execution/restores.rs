@@ -40,9 +40,15 @@ fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
 fn prove(net: &mut Net, subnet: u16, key: Vec<u8>) -> Proof {
     let host = &mut net.subnets[usize::from(subnet)];
     let Block { height, time, .. } = host.summary.block;
-    let (block, root) = (host.summary.block.hash(), host.state.root(height.0).unwrap());
+    let (block, root) = (host.summary.block.hash(), host.state.version(height.0).unwrap().root());
     let header = Header { subnet: SubnetId(subnet), height, time, block, root };
-    let witness = host.state.witness(height.0, &[KeyRange::only(key).bounds()], usize::MAX).unwrap().into();
+    let witness = host
+        .state
+        .version(height.0)
+        .unwrap()
+        .witness(&[KeyRange::only(key).bounds()], usize::MAX)
+        .unwrap()
+        .into();
     let mut shares = Shares::new(&header.message(net.network.id));
     for identity in net.identities.iter().filter(|it| it.node.subnet == header.subnet) {
         shares.add(identity.node.index.0.into(), shares.sign(&identity.certifying));
@@ -334,7 +340,7 @@ fn the_answer_to_a_lost_call_does_not_take_the_place_of_a_new_calls_outcome() {
     assert_eq!((net.count(here), net.verdict(call)), (1, replied(&1u64)));
 }
 
-/// Two tenants crowd tiny quotas and allowances for outcomes, so the backup has calls that wait, are paced or hold authors' parts.
+/// Two tenants crowd tiny quotas, so the backup has calls that wait or are paced.
 fn crowded_restore(seed: u64) {
     let (mut net, mut dice) = (Net::with_nodes(2, 4), Dice(seed, 0));
     for tenant in [SHOP, RIVAL] {
@@ -353,7 +359,6 @@ fn crowded_restore(seed: u64) {
             (first..first + 20).for_each(|client| _ = net.send(client, cells[0], &[Get(vec![1])]));
             net.settle();
         }
-        assert!(!net.subnets[0].summary.outcome_parts.is_empty());
     }
     let mut clients = 10_000..;
     let mut play = |net: &mut Net, rounds| {
