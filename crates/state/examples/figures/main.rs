@@ -1,7 +1,8 @@
 //! The figures in the journal's pages on the state.
 //!
-//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot
+//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot|churn
 
+mod churn;
 mod folder;
 mod world;
 
@@ -27,8 +28,9 @@ fn main() {
         Some("blocks") => run_blocks(&mut two_million_rows(State::in_memory()), 300, false),
         Some("checkpoints") => checkpoints(),
         Some("cold") => cold(),
+        Some("churn") => churn::run(std::env::args().nth(2).map_or(5_000, |rarity| rarity.parse().unwrap())),
         Some("snapshot") => snapshot(),
-        _ => eprintln!("say which: blocks, checkpoints, cold or snapshot"),
+        _ => eprintln!("say which: blocks, checkpoints, cold, snapshot or churn"),
     }
 }
 

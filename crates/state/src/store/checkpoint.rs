@@ -4,7 +4,7 @@
 use tess_failpoints::probe;
 
 use super::manifest::{SavedVersion, SegmentEntry};
-use super::part::{Checkpoint, Ending, Written};
+use super::part::{Append, Checkpoint, Ending, Written};
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
 use super::{Store, segments};
@@ -163,8 +163,10 @@ impl State {
         self.collect();
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.writing = false;
-        if let Some(segment) = &mut self.trie.segments.slots[written.slot] {
-            segment.file = Some(written.file);
+        for (slot, file) in written.files {
+            if let Some(segment) = &mut self.trie.segments.slots[slot] {
+                segment.file = Some(file);
+            }
         }
         self.trie.share_segments();
         let Some(mut job) = store.job.take() else { return Ok(Progress::Done) };
@@ -240,14 +242,19 @@ impl State {
             (false, true) => HURRY * usual,
             (false, false) => usual,
         };
-        let (slot, records) = self.attempt(|trie, _| {
-            let (slot, segment) = trie.segments.for_appending(&mut next_number);
-            let offset = segment.bytes;
-            let records = job.encode_part(trie, slot, offset, bytes_max)?;
-            if let Some(segment) = &mut trie.segments.slots[slot] {
-                segment.bytes += records.len() as u64;
+        let appends = self.attempt(|trie, _| {
+            let mut slots = Vec::from(trie.segments.for_appending(&mut next_number));
+            slots.dedup();
+            let mut appends = Vec::from_iter(slots.into_iter().map(|slot| Append {
+                slot,
+                offset: trie.segments.slots[slot].as_ref().map_or(0, |segment| segment.bytes),
+                records: Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096)),
+            }));
+            job.encode_part(trie, &mut appends, bytes_max)?;
+            for append in &appends {
+                trie.segments.slots[append.slot].iter_mut().for_each(|it| it.bytes += append.records.len() as u64);
             }
-            Ok((slot, records))
+            Ok(appends)
         })?;
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.manifest.next_segment_number = next_number;
@@ -256,22 +263,15 @@ impl State {
         let ending = job.pending.is_empty().then(|| Box::new(store.end(&job.goal, &mut self.trie)));
         (store.job, store.writing) = (Some(job), true);
         let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
-        Ok(Checkpoint { disk, first_repair_record, segments, slot, records, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, appends, ending })
     }
 }
 
 impl Job {
-    /// Encodes nodes for `offset` of the segment in `slot`, children first.
-    fn encode_part(
-        &mut self,
-        trie: &mut Trie,
-        slot: usize,
-        offset: u64,
-        bytes_max: usize,
-    ) -> Result<Vec<u8>, Error> {
-        let mut records = Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096));
-        let mut ready = Vec::new();
-        while records.len() < bytes_max {
+    /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.
+    fn encode_part(&mut self, trie: &mut Trie, appends: &mut [Append], bytes_max: usize) -> Result<(), Error> {
+        let (mut ready, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max {
             match self.pending.pop() {
                 Some(Visit::Enter(id)) => self.enter(trie, id)?,
                 Some(Visit::Write(id)) => match trie.nodes.branch(id) {
@@ -284,22 +284,24 @@ impl Job {
                 None => break,
             }
             for id in ready.drain(..) {
+                let Append { slot, offset, records } = &mut appends[if trie.nodes.is_leaf(id) { 0 } else { appends.len() - 1 }];
                 let (nodes, start) = (&mut trie.nodes, records.len());
                 let children = if let Some(branch) = nodes.branch(id) {
                     let children = branch.children.map(|child| (nodes.hash(child), nodes.place(child)));
-                    Record::write_branch(branch.position, children, &mut records);
+                    Record::write_branch(branch.position, children, records);
                     &children.map(|(_, place)| place)[..]
                 } else {
-                    Tip::whole(nodes.leaf(id)).write(&mut records);
+                    Tip::whole(nodes.leaf(id)).write(records);
                     &[]
                 };
-                let place = Place::new(slot, offset + start as u64, records.len() - start, children);
+                let place = Place::new(*slot, *offset + start as u64, records.len() - start, children);
                 nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
                 nodes.set_status(id, Status::Writing);
                 self.in_part.push(id);
+bytes += records.len() - start;
             }
         }
-        Ok(records)
+        Ok(())
     }
 
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
@@ -403,7 +405,7 @@ mod tests {
         let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), usize::MAX)?;
         for slot in 0..full_segments {
             let segment = Segment { number: slot as u64, bytes: OFFSET_END, file: None, retired_by: None };
-            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), Some(slot));
+            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), [Some(slot); 2]);
         }
         state.put(b"one", b"row");
         let version = state.commit(1)?;
@@ -413,6 +415,6 @@ mod tests {
     #[test]
     fn no_record_is_put_at_an_offset_that_a_place_cannot_name() {
         assert!(matches!(checkpoint_beside(SLOTS), Err(Error::Disk(_))));
-        assert_eq!(checkpoint_beside(SLOTS - 1).unwrap().slot, SLOTS - 1);
+        assert_eq!(checkpoint_beside(SLOTS - 1).unwrap().appends[0].slot, SLOTS - 1);
     }
 }

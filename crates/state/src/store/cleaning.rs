@@ -29,14 +29,14 @@ pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
 
 fn choose_by(samples: u64, segments: &Segments, root: Place) -> u64 {
     let disk_bytes = segments.bytes();
-    let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| Some(*slot) != segments.active).collect();
+    let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| !segments.active.contains(&Some(*slot))).collect();
     let mut victims = 0;
     if sealed.len() > CROWDED {
         let tiny = sealed.iter().filter(|(_, segment)| segment.bytes < disk_bytes / 128);
         victims = tiny.fold(0, |set, (slot, _)| set | 1 << slot);
     }
 
-    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * 3 / 2);
+    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * std::env::var("ROOM").map_or(150, |it| it.parse().unwrap()) / 100);
     if excess_bytes == 0 {
         return victims;
     }

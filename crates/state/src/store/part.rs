@@ -17,10 +17,15 @@ pub struct Checkpoint {
     /// It must be durable before a segment is begun beside a damaged checkpoint.
     pub(super) first_repair_record: Option<Box<RepairRecord>>,
     pub(super) segments: Segments,
-    pub(super) slot: usize,
-    /// The new end of the segment in `slot`.
-    pub(super) records: Vec<u8>,
+    pub(super) appends: Vec<Append>,
     pub(super) ending: Option<Box<Ending>>,
+}
+
+/// The records that a part adds to one segment.
+pub(super) struct Append {
+    pub(super) slot: usize,
+    pub(super) offset: u64,
+    pub(super) records: Vec<u8>,
 }
 
 /// What the last part does besides.
@@ -36,8 +41,8 @@ pub(super) struct Ending {
 /// Proof that a [`Checkpoint`] is on disk.
 #[must_use]
 pub struct Written {
-    pub(super) slot: usize,
-    pub(super) file: Arc<dyn File>,
+    /// By their slots.
+    pub(super) files: Vec<(usize, Arc<dyn File>)>,
     /// From the last part: the segments that the next checkpoint should empty.
     pub(super) victims: Option<u64>,
 }
@@ -51,17 +56,21 @@ impl Checkpoint {
     /// Writes and syncs. After a failure the state can take no more checkpoints.
     pub fn write(mut self) -> io::Result<Written> {
         self.first_repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;
-        let segment = self.segments.slots[self.slot].as_mut().expect("a part has its segment");
-        let file = match &segment.file {
-            Some(file) => file.clone(),
-            None => segment.file.insert(self.disk.open(&segments::file_name(segment.number))?).clone(),
-        };
-        if !self.records.is_empty() {
-            file.write_at(segment.bytes - self.records.len() as u64, &self.records)?;
-            file.sync()?;
+        let mut files = Vec::new();
+        for Append { slot, offset, records } in &self.appends {
+            let segment = self.segments.slots[*slot].as_mut().expect("a part has its segments");
+            let file = match &segment.file {
+                Some(file) => file.clone(),
+                None => segment.file.insert(self.disk.open(&segments::file_name(segment.number))?).clone(),
+            };
+            if !records.is_empty() {
+                file.write_at(*offset, records)?;
+                file.sync()?;
+            }
+            files.push((*slot, file));
         }
         let Some(ending) = self.ending else {
-            return Ok(Written { slot: self.slot, file, victims: None });
+            return Ok(Written { files, victims: None });
         };
         ending.manifest.iter().try_for_each(|manifest| manifest.write(&*self.disk))?;
         ending.repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;
@@ -70,13 +79,13 @@ impl Checkpoint {
         let alone = ending.manifest.filter(|manifest| manifest.drafts.is_empty());
         let root = alone.and_then(|manifest| manifest.saved?.root);
         let victims = root.map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place));
-        Ok(Written { slot: self.slot, file, victims: Some(victims) })
+        Ok(Written { files, victims: Some(victims) })
     }
 }
 
 impl fmt::Debug for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Checkpoint({} bytes)", self.records.len())
+        write!(f, "Checkpoint({} bytes)", self.appends.iter().map(|append| append.records.len()).sum::<usize>())
     }
 }
 

@@ -177,7 +177,7 @@ impl State {
         old.trie.nodes.evict_all_leaves();
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;
-        self.trie.segments.active = None;
+        self.trie.segments.active = [None; 2];
         probe!("recovery: the state is forgotten during a checkpoint", store.writing);
         if !store.writing {
             // A part that failed while it was encoded may have taken a slot, and created no file.
