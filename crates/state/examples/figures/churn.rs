@@ -61,7 +61,8 @@ pub(crate) fn run(rarity: u64) {
     let state = State::open(Arc::new(Counting(disk.clone(), written.clone())), usize::MAX).unwrap().0;
     let mut world = World::lay_out(state, ROWS_A_CELL, VALUE_BYTES);
     world.save();
-    let size = || disk.list().unwrap().iter().map(|name| disk.open(name).unwrap().size().unwrap()).sum::<u64>();
+    let size =
+        || disk.list().unwrap().iter().map(|name| disk.open(name).unwrap().size().unwrap()).sum::<u64>();
     let (live_bytes, changes) = (size(), CELLS * ROWS_A_CELL / rarity);
     let checkpoints = 250_000 / changes;
     for _ in 0..4 {

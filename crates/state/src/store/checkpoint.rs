@@ -7,7 +7,7 @@ use super::manifest::{SavedVersion, SegmentEntry};
 use super::part::{Append, Checkpoint, Ending, Written};
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
-use super::{Store, segments};
+use super::{Store, cleaning, segments};
 use crate::State;
 use crate::arena::Status;
 use crate::slots::NodeId;
@@ -44,6 +44,10 @@ pub(super) struct Job {
     in_part: Vec<NodeId>,
     /// Saved nodes in these segments are written again.
     victims: u64,
+    /// The bytes of the saved records that have been written again for that.
+    moved_bytes: usize,
+    /// Cleaning stops at this, and the next checkpoint goes on with it.
+    moved_bytes_max: usize,
 }
 
 /// It holds its roots until the job ends.
@@ -176,7 +180,7 @@ impl State {
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
         // No other goal cleans, so the last choice stands.
         if matches!(job.goal, Goal::Version { .. }) {
-            store.victims = victims;
+            (store.victims, store.cleaning_bytes) = (victims, job.moved_bytes_max);
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         self.close_retired_segments();
@@ -224,13 +228,15 @@ impl State {
     }
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
+        let moved_bytes_max = cleaning::bytes_to_move(self.changed_bytes());
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
         probe!("checkpoint: segments are cleaned", victims != 0);
         let roots = goal.roots().into_iter();
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
-        self.next_part(Job { goal, pending, runs: OpenRuns::default(), in_part: Vec::new(), victims })
+        let (runs, in_part, moved_bytes) = Default::default();
+        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -252,7 +258,9 @@ impl State {
             }));
             job.encode_part(trie, &mut appends, bytes_max)?;
             for append in &appends {
-                trie.segments.slots[append.slot].iter_mut().for_each(|it| it.bytes += append.records.len() as u64);
+                trie.segments.slots[append.slot]
+                    .iter_mut()
+                    .for_each(|it| it.bytes += append.records.len() as u64);
             }
             Ok(appends)
         })?;
@@ -269,7 +277,12 @@ impl State {
 
 impl Job {
     /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.
-    fn encode_part(&mut self, trie: &mut Trie, appends: &mut [Append], bytes_max: usize) -> Result<(), Error> {
+    fn encode_part(
+        &mut self,
+        trie: &mut Trie,
+        appends: &mut [Append],
+        bytes_max: usize,
+    ) -> Result<(), Error> {
         let (mut ready, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max {
             match self.pending.pop() {
@@ -284,7 +297,8 @@ impl Job {
                 None => break,
             }
             for id in ready.drain(..) {
-                let Append { slot, offset, records } = &mut appends[if trie.nodes.is_leaf(id) { 0 } else { appends.len() - 1 }];
+                let Append { slot, offset, records } =
+                    &mut appends[if trie.nodes.is_leaf(id) { 0 } else { appends.len() - 1 }];
                 let (nodes, start) = (&mut trie.nodes, records.len());
                 let children = if let Some(branch) = nodes.branch(id) {
                     let children = branch.children.map(|child| (nodes.hash(child), nodes.place(child)));
@@ -298,7 +312,7 @@ impl Job {
                 nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
                 nodes.set_status(id, Status::Writing);
                 self.in_part.push(id);
-bytes += records.len() - start;
+                bytes += records.len() - start;
             }
         }
         Ok(())
@@ -307,8 +321,9 @@ bytes += records.len() - start;
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
-            Status::Saved if self.victims == 0 => return Ok(()),
+            Status::Saved if self.victims == 0 || self.moved_bytes >= self.moved_bytes_max => return Ok(()),
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
+            Status::Saved => self.moved_bytes += trie.nodes.place(id).length(),
             _ => {}
         }
         let branch = trie.open(id)?;

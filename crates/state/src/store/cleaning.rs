@@ -8,13 +8,25 @@
 use super::record::{Place, Record, SLOTS};
 use super::segments::Segments;
 
+/// Cleaning begins when the segments come to this much of the live data. The rest of twice that is for what is written until it
+/// has emptied one.
+const DISK_PERCENT: u64 = 185;
+/// A checkpoint moves at most so many times as much as has changed, so that cleaning does not make one take much longer.
+/// In the steady state it needs to move about as much.
+const MOVED_PER_CHANGED: usize = 2;
+const MOVED_BYTES_MIN: usize = 4 << 20;
 const SAMPLES: u64 = 1024;
 /// Each takes a few reads, one after another, and a node that starts answers nobody meanwhile.
 const SAMPLES_AT_OPEN: u64 = 32;
 /// Past this many segments, the tiny ones are emptied for the sake of their slots.
 const CROWDED: usize = SLOTS / 2;
 
-/// The same for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
+/// How much a checkpoint may move, if what has changed since the last takes so much memory.
+pub(super) fn bytes_to_move(changed_bytes: usize) -> usize {
+    MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes)
+}
+
+/// Chooses for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
 /// checkpoint may be the only one of this life.
 pub(super) fn choose_victims_at_open(segments: &Segments, root: Place) -> u64 {
     // The others hold drafts, which would pass for garbage.
@@ -29,14 +41,15 @@ pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
 
 fn choose_by(samples: u64, segments: &Segments, root: Place) -> u64 {
     let disk_bytes = segments.bytes();
-    let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| !segments.active.contains(&Some(*slot))).collect();
+    let mut sealed: Vec<_> =
+        segments.live().filter(|(slot, _)| !segments.active.contains(&Some(*slot))).collect();
     let mut victims = 0;
     if sealed.len() > CROWDED {
         let tiny = sealed.iter().filter(|(_, segment)| segment.bytes < disk_bytes / 128);
         victims = tiny.fold(0, |set, (slot, _)| set | 1 << slot);
     }
 
-    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * std::env::var("ROOM").map_or(150, |it| it.parse().unwrap()) / 100);
+    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * DISK_PERCENT / 100);
     if excess_bytes == 0 {
         return victims;
     }

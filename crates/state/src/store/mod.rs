@@ -10,6 +10,7 @@ mod checkpoint;
 mod cleaning;
 mod manifest;
 mod part;
+mod read_ahead;
 mod record;
 mod recovery;
 mod repair;
@@ -23,6 +24,7 @@ use tess_disk::{Disk, Unread};
 
 pub use checkpoint::Progress;
 pub use part::{Checkpoint, Written};
+pub use read_ahead::ReadAhead;
 pub(crate) use record::{Place, Record};
 pub use recovery::Restored;
 pub use scrub::Scrub;
@@ -44,6 +46,8 @@ pub(crate) struct Store {
     newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,
+    /// About how much it will move of them.
+    cleaning_bytes: usize,
     /// What the last checkpoint left unsaved.
     unsaved_bytes_before: usize,
     job: Option<Job>,
@@ -64,6 +68,7 @@ impl Store {
             floor: 0,
             newest_at_spill: 0,
             victims: 0,
+            cleaning_bytes: cleaning::bytes_to_move(0),
             unsaved_bytes_before: 0,
             job: None,
             writing: false,

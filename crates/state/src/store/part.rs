@@ -85,7 +85,11 @@ impl Checkpoint {
 
 impl fmt::Debug for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Checkpoint({} bytes)", self.appends.iter().map(|append| append.records.len()).sum::<usize>())
+        write!(
+            f,
+            "Checkpoint({} bytes)",
+            self.appends.iter().map(|append| append.records.len()).sum::<usize>()
+        )
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Error, Progress, Witness};
+use tess_state::{Error, Progress, ReadAhead, Witness};
 
 use crate::model::*;
 
@@ -375,4 +375,38 @@ fn a_long_scan_keeps_to_the_memory_budget() {
 
     assert!(seen.into_iter().eq(model));
     assert!(cold.resident_bytes() < 5 << 20, "the scan took {} MiB", cold.resident_bytes() >> 20);
+}
+
+/// Rewrites a cold state until it has been cleaned many times. Returns the records that checkpoints waited for, and those that all read.
+fn records_for_cleaning(reads_ahead: bool) -> (u64, u64) {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
+    let mut model = rows(100_000, rng);
+    saved_world(&disk, ROOMY, &model);
+    let (at_first, mut waited_for, mut read) = (disk.bytes_used(), 0, 0);
+    for version in 1..=40 {
+        let (mut state, _) = open(&disk, ROOMY);
+        rewrite(&mut state, &mut model, rng, 100);
+        state.commit(version).unwrap();
+        let before = state.records_read();
+        if reads_ahead {
+            std::thread::scope(|scope| {
+                let mut reads = state.reads_for_cleaning();
+                let others = reads.split_off(reads.len() / 2);
+                scope.spawn(|| others.into_iter().for_each(ReadAhead::run));
+                reads.into_iter().for_each(ReadAhead::run);
+            });
+        }
+        save(&mut state, version);
+        (waited_for, read) =
+            (waited_for + state.records_waited_for() - before, read + state.records_read() - before);
+        assert!(disk.bytes_used() < at_first * 9 / 4, "{} bytes in life {version}", disk.bytes_used());
+    }
+    assert_holds(&mut open(&disk, ROOMY).0, 40, &model);
+    (waited_for, read)
+}
+
+#[test]
+fn other_threads_can_read_what_cleaning_will_move() {
+    let [(alone, _), (helped, read)] = [false, true].map(records_for_cleaning);
+    assert!(helped < alone / 3 && read < alone * 5 / 4, "{helped} of {read} records, against {alone}");
 }

@@ -1,0 +1,97 @@
+//! Loading the nodes that the next checkpoint will move, on other threads.
+//!
+//! Cleaning moves what has not changed for longest, so nearly all of it is cold. Without this, the owner would read it one
+//! record at a time between blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tess_crypto::Hash;
+
+use super::record::{Place, Record};
+use super::segments::{LastRun, Segments};
+use crate::State;
+use crate::arena::Status;
+use crate::cold::{Loaded, Source};
+use crate::mailbox::Mailbox;
+use crate::slots::{Body, NodeId};
+
+/// How many cold subtrees one [`ReadAhead`] has.
+const SUBTREES: usize = 16;
+/// About the least that cleaning moves of a cold subtree: a bucket and a few branches.
+const SUBTREE_BYTES_MIN: usize = 1 << 10;
+
+/// A share of the reads that the next checkpoint's cleaning needs. Run it on any thread, or not at all.
+pub struct ReadAhead {
+    subtrees: Vec<(NodeId, Hash, Place)>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    segments: Segments,
+    victims: u64,
+    mailbox: Arc<Mailbox>,
+    bytes_left: AtomicUsize,
+}
+
+impl State {
+    /// The reads for the cleaning of the next checkpoint, in the order in which that will need them. Ask after each checkpoint.
+    pub fn reads_for_cleaning(&self) -> Vec<ReadAhead> {
+        let Some(store) = self.store.as_ref().filter(|store| store.victims != 0) else { return Vec::new() };
+        let (nodes, mut bytes) = (&self.trie.nodes, 0);
+        let (mut pending, mut subtrees) = (Vec::from_iter(self.working), Vec::new());
+        while let Some(id) = pending.pop().filter(|_| bytes < store.cleaning_bytes) {
+            let place = (nodes[id].status == Status::Saved).then(|| nodes.place(id));
+            if place.is_some_and(|place| place.segments() & store.victims == 0) {
+                continue;
+            }
+            bytes += place.map_or(0, Place::length);
+            match (nodes.body(id), place) {
+                (Body::Branch(branch), _) => pending.extend(branch.children.into_iter().rev()),
+                (Body::Cold, Some(place)) => {
+                    subtrees.push((id, nodes.hash(id), place));
+                    bytes += if place.is_leaf() {
+                        0
+                    } else {
+                        SUBTREE_BYTES_MIN.min(place.subtree_bytes as usize) / 2
+                    };
+                }
+                _ => {}
+            }
+        }
+        let (segments, mailbox) = (self.trie.segments.clone(), self.mailbox.clone());
+        let bytes_left = AtomicUsize::new(store.cleaning_bytes);
+        let shared = Arc::new(Shared { segments, victims: store.victims, mailbox, bytes_left });
+        subtrees
+            .chunks(SUBTREES)
+            .map(|it| ReadAhead { subtrees: it.into(), shared: shared.clone() })
+            .collect()
+    }
+}
+
+impl ReadAhead {
+    /// Waits for the disk. Damage is left for the checkpoint to find.
+    pub fn run(self) {
+        let Shared { segments, victims, mailbox, bytes_left } = &*self.shared;
+        let (mut loads, mut last_run) = (Vec::new(), LastRun::default());
+        let tops = self.subtrees.into_iter().rev();
+        let mut pending = Vec::from_iter(tops.map(|(id, hash, place)| (Source::InTable(id), hash, place)));
+        while let Some((node, hash, place)) = pending.pop()
+            && bytes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(place.length())).is_ok()
+            && let Ok(record) = segments.read_in_run(place, hash, &mut last_run)
+        {
+            if let Record::Branch(_, children) = &record {
+                let parent = loads.len() as u32;
+                let moving = (0..2u8).zip(children).rev().filter(|(_, (_, it))| it.segments() & victims != 0);
+                pending.extend(
+                    moving.map(|(side, (hash, place))| (Source::Child { parent, side }, *hash, *place)),
+                );
+            }
+            let segment_number = segments.number_of(place);
+            loads.push(Loaded { node, hash, place, segment_number, record: Some(record) });
+        }
+        mailbox.count_reads(loads.len());
+        mailbox.offer(loads);
+    }
+}
