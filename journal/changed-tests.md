@@ -699,3 +699,10 @@ newest version for itself, so three tests commit once more before they expect on
 
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
 keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
+
+## Reading beside execution
+
+- `while_the_worker_has_the_state_a_read_waits_to_be_woken` tested the lock, which is gone. `a_read_is_answered_while_the_worker_has_the_state` demands the answer at once, and a cold read's test demands the waking.
+- `a_height_stays_retained_when_the_node_finds_its_state_damaged` (bug 210) and `that_node_serves_within_10_s` (bug 149, now `a_node_beside_a_busy_writer_serves_within_10_s`) were expected to fail, and pass unchanged.
+- A handle now keeps its version through a roll-back or a reset. So `a_handle_never_reads_another_version_that_has_taken_its_height` demands its own contents, where it demanded an error.
+  `a_version_can_be_read_after_a_reset_and_after_its_files_have_been_replaced` replaces `a_handle_holds_its_version_again_once_a_replay_has_reached_it`. The tests' `Keeper` drops the handles that a roll-back withdraws, as the state worker does.

@@ -33,6 +33,12 @@ impl Keeper {
         self.handles.remove(&height);
     }
 
+    pub(crate) fn roll_back(&mut self, version: &Version) -> Result<(), Error> {
+        self.state.roll_back(version)?;
+        self.handles.retain(|_, handle| handle.is_current());
+        Ok(())
+    }
+
     /// Finishes a download, and drops the older versions that are not to be kept.
     pub(crate) fn adopt(&mut self, download: Download, is_kept: impl Fn(u64) -> bool) {
         let height = download.version();

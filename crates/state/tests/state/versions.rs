@@ -88,9 +88,10 @@ fn the_owner_does_not_wait_for_the_disk_where_a_reader_has() {
     assert_eq!(version.page_from_memory(&[(&[], END)], limits), Err(Error::NotInMemory));
 
     thread::scope(|scope| {
-        for _ in 0..4 {
-            scope.spawn(|| {
-                model.iter().for_each(|(key, value)| assert_eq!(version.get(key), Ok(Some(value.clone()))))
+        for first in 0..4 {
+            let (share, version) = (model.iter().skip(first).step_by(4), &version);
+            scope.spawn(move || {
+                share.for_each(|(key, value)| assert_eq!(version.get(key), Ok(Some(value.clone()))))
             });
         }
     });
