@@ -8,10 +8,11 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DEPLOY, LIMIT_MODULES, LimitModules,
-    REALIGN, RESUME, Realign, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
+    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE, DEPLOY,
+    LIMIT_MODULES, LimitModules, REALIGN, RESUME, Realign, SET_FAMILY, SET_PASS_POLICY, SUSPEND, SetFamily,
+    Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{CellId, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
@@ -147,7 +148,7 @@ impl Manager {
         self.call(UPGRADE_FROM, &encode(upgrade)).await
     }
 
-    /// Like [`Manager::create_all`].
+    /// Like [`Manager::create_all`]. It passes over cells that have been deleted meanwhile.
     pub async fn upgrade_all(
         &self,
         upgrades: impl IntoIterator<Item = UpgradeFrom>,
@@ -161,6 +162,21 @@ impl Manager {
     pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
         self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop)
             .await
+    }
+
+    /// Deletes the cell and all that it holds, for good.
+    pub async fn delete(&self, number: u32) -> Result<Receipt, Error> {
+        self.call(DELETE, &encode(&number)).await
+    }
+
+    /// Fails if a cell or a family uses it.
+    pub async fn delete_module(&self, module: &Hash) -> Result<Receipt, Error> {
+        self.call(DELETE_MODULE, &encode(module)).await
+    }
+
+    /// Every subnet of the tenant must be given the same list of subnets.
+    pub async fn set_family(&self, set: &SetFamily) -> Result<Receipt, Error> {
+        self.call(SET_FAMILY, &encode(set)).await
     }
 
     /// With `None`, any key may call the tenant's cells on this subnet.
@@ -181,61 +197,17 @@ impl Manager {
 
     /// All the tenants that are suspended on this subnet.
     pub async fn suspended_tenants(&self) -> Result<Vec<TenantId>, Error> {
-        let prefix = keys::controls_of_tenants();
-        let (mut suspended, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
-        while let Some(range) = unread {
-            let page = self.page(range).await?;
-            for (key, controls) in page.entries {
-                if let [high, low] = key[prefix.len()..]
-                    && decode::<Controls>(&controls)?.is_suspended
-                {
-                    suspended.push(TenantId(u16::from_be_bytes([high, low])));
-                }
-            }
-            unread = page.rest;
-        }
-        Ok(suspended)
+        let rows = self.rows::<Controls>(keys::controls_of_tenants()).await?;
+        let suspended = rows.iter().filter(|(_, controls)| controls.is_suspended);
+        Ok(suspended
+            .filter_map(|(id, _)| id.last_chunk())
+            .map(|id| TenantId(u16::from_be_bytes(*id)))
+            .collect())
     }
 
     pub async fn find(&self, name: &str) -> Result<Option<CellId>, Error> {
         let number = self.get(keys::cell_name(self.cell.tenant, name)).await?;
         Ok(number.map(|number| decode(&number)).transpose()?.map(|number| self.cell(number)))
-    }
-
-    /// The tenant's named cells, in the order of their names.
-    pub async fn names(&self) -> Result<Vec<(String, CellId)>, Error> {
-        let prefix = keys::cell_name(self.cell.tenant, "");
-        let (mut names, mut unread) = (Vec::new(), Some(KeyRange::under(prefix.clone())));
-        while let Some(range) = unread {
-            let page = self.page(range).await?;
-            for (key, number) in page.entries {
-                names.push((
-                    String::from_utf8_lossy(&key[prefix.len()..]).into(),
-                    self.cell(decode(&number)?),
-                ));
-            }
-            unread = page.rest;
-        }
-        Ok(names)
-    }
-
-    /// All of the tenant's cells, named or not. Their rows lie among their stores, so this reads up to a page for each.
-    pub async fn cells(&self) -> Result<Vec<(CellId, CellSummary)>, Error> {
-        let (mut cells, mut unread) = (Vec::new(), KeyRange::under(keys::cells_of(self.cell.tenant)));
-        let mut next = Some(1);
-        while let Some(first) = next {
-            unread.start = keys::cell(self.cell(first)).into();
-            let page = self.page(unread.clone()).await?;
-            for (key, value) in &page.entries {
-                let Some(number) = keys::parse_cell_number(key) else { continue };
-                if **key == keys::cell(self.cell(number)) {
-                    cells.push((self.cell(number), summary_of(value)?));
-                }
-                next = number.checked_add(1);
-            }
-            next = page.rest.and(next);
-        }
-        Ok(cells)
     }
 
     /// `None` if the tenant has no cell with this number.
@@ -252,11 +224,11 @@ impl Manager {
         CellId { number, ..self.cell }
     }
 
-    async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>, Error> {
         Ok(self.page(KeyRange::only(key)).await?.entries.pop().map(|(_, value)| value))
     }
 
-    async fn page(&self, range: KeyRange) -> Result<Page, Error> {
+    pub(crate) async fn page(&self, range: KeyRange) -> Result<Page, Error> {
         Ok(self.pool.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0))
     }
 
@@ -282,9 +254,12 @@ impl Manager {
                 under_way.push_back((number, args.len(), self.pool.send(&self.client, call)));
             }
             let Some((number, size, answer)) = under_way.pop_front() else { return Ok(()) };
-            granted(answer.await?)?;
+            let receipt = answer.await?;
             bytes -= size;
-            done(self.cell(number));
+            if receipt.verdict != Verdict::Failed(Failure::UnknownCell) {
+                granted(receipt)?;
+                done(self.cell(number));
+            }
         }
     }
 }

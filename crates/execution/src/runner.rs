@@ -11,7 +11,7 @@ use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
 use crate::typing::{self, Claim};
 use crate::world::{StorageLimit, World, pay_for_disk};
-use crate::{logs, suspension, timers};
+use crate::{logs, manager, suspension, timers};
 
 /// Runs the messages of one block.
 pub(crate) struct Runner<'a> {
@@ -74,7 +74,8 @@ impl<'a> Runner<'a> {
         if self.traffic().pays_for_disk(to.tenant) {
             pay_for_disk(self.traffic(), to.tenant, &keys::cell(to));
         }
-        let refusal = suspension::refusal(self.traffic(), slot, &body);
+        let refusal = manager::refuse_if_deleted(self.traffic(), slot, &body)
+            .or_else(|| suspension::refusal(self.traffic(), slot, &body));
         let is_refused = refusal.is_some();
         if let Some(failure) = refusal {
             self.traffic().answer(slot, way_back, Answer::Failed(failure));
@@ -152,7 +153,7 @@ impl<'a> Runner<'a> {
         let ending = self.clean_up(slot, task, ending);
         if let Body::Timer { handler, .. } = body {
             let cell = self.traffic().id(slot);
-            timers::count(self.traffic(), cell, handler, -1);
+            timers::uncount(self.traffic(), cell, handler);
         }
 
         let world = self.world();
@@ -329,6 +330,12 @@ impl<'a> Runner<'a> {
         entry: Entry,
     ) -> Result<bool, Failure> {
         self.load(tenant, module).map(|()| self.sandbox.has_entry(module, entry))
+    }
+
+    /// Call it when the tenant has deleted the module.
+    pub(crate) fn forget_module(&mut self, tenant: TenantId, module: Hash) {
+        let world = self.world.as_mut().expect("no handler is running");
+        self.resident.forget(&mut world.traffic, self.sandbox, tenant, module);
     }
 
     /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.

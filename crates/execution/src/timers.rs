@@ -10,22 +10,31 @@ use crate::world::charge_for_row;
 /// How many of one tenant's timers a block moves into inboxes.
 const RELEASED_MAX: usize = 1_024;
 
-type Row = (Time, CellId, Name, Vec<u8>);
+pub(crate) type TimerRow = (Time, CellId, Name, Vec<u8>);
 
 /// Its storage has been counted already.
 pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }: Timer) {
     let cell = traffic.id(slot);
-    count(traffic, cell, &handler, 1);
+    count(traffic, cell, &handler, 1, at);
     let key = layout::timer(cell.tenant, at, traffic.ticket());
     traffic.state.write(&key, &(at, cell, handler, args));
     let usage = traffic.usage_mut(cell.tenant);
     usage.next_timer = Some(usage.next_timer.map_or(at, |next| next.min(at)));
 }
 
-/// Rule `types.upgrade`. Counts a timer that has been set (1) or has run (-1).
-pub(crate) fn count(traffic: &mut Traffic, cell: CellId, handler: &str, change: i64) {
+/// Call it for a timer that has run, or has been dropped.
+pub(crate) fn uncount(traffic: &mut Traffic, cell: CellId, handler: &str) {
+    count(traffic, cell, handler, -1, Time::NEVER);
+}
+
+pub(crate) fn ticket_in(key: &[u8]) -> u64 {
+    key.last_chunk().copied().map_or(0, u64::from_be_bytes)
+}
+
+/// Rule `types.upgrade`.
+fn count(traffic: &mut Traffic, cell: CellId, handler: &str, change: i64, earliest: Time) {
     let key = layout::timer_count(cell, handler);
-    charge_for_row(traffic, cell.tenant, &key, |state| count_timers(state, &key, change));
+    charge_for_row(traffic, cell.tenant, &key, |state| count_timers(state, &key, change, earliest));
 }
 
 /// A congested tenant's timers stay where they are from the first whose cell is loaded.
@@ -42,7 +51,7 @@ pub(crate) fn release_due(traffic: &mut Traffic) {
 fn release(traffic: &mut Traffic, tenant: TenantId) -> Option<Time> {
     let (mut released, is_congested) = (0, traffic.router().is_congested(tenant));
     loop {
-        let (key, (at, to, handler, args)) = traffic.state.first::<Row>(layout::timers(tenant))?;
+        let (key, (at, to, handler, args)) = traffic.state.first::<TimerRow>(layout::timers(tenant))?;
         let is_loaded =
             |traffic: &mut Traffic| traffic.open_cell(to).is_some_and(|slot| !traffic.is_light(slot));
         if at > traffic.time() || released == RELEASED_MAX || (is_congested && is_loaded(traffic)) {
@@ -51,6 +60,13 @@ fn release(traffic: &mut Traffic, tenant: TenantId) -> Option<Time> {
         released += 1;
         traffic.state.delete(&key);
         traffic.charge_row(tenant, timer_bytes(&handler, &args));
+        // The cell has been deleted, and its purge has yet to reach this timer.
+        if traffic.open_cell(to).is_none() {
+            uncount(traffic, to, &handler);
+            let usage = traffic.usage_mut(tenant);
+            usage.storage_bytes = usage.storage_bytes.saturating_sub(timer_bytes(&handler, &args));
+            continue;
+        }
         traffic.deliver(Message { to, body: Body::Timer { handler, args }, way_back: WayBack::default() });
     }
 }

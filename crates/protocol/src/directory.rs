@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
-use crate::manager::{Admit, Create, LimitModules, Suspend, Upgrade};
+use crate::manager::{Admit, Create, LimitModules, SetFamily, Suspend, Upgrade};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
@@ -95,6 +95,9 @@ pub enum Task {
     Create(Create),
     UpgradeFrom(Hash, Upgrade),
     SetPassPolicy(Option<PassPolicy>),
+    Delete(u32),
+    DeleteModule(Hash),
+    SetFamily(SetFamily),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use tess_crypto::{Hash, PublicKey};
 use crate::{CellId, Height, SubnetId, TenantId};
 
 const CHAIN: u8 = 0;
-const TENANTS: u8 = 1;
+pub(crate) const TENANTS: u8 = 1;
 const CELLS: u8 = 2;
 const STREAMS: u8 = 3;
 const OUTCOMES: u8 = 4;
@@ -151,7 +151,7 @@ fn in_cell(cell: CellId, part: u8) -> [u8; 8] {
     [CELLS, t0, t1, n0, n1, n2, n3, part]
 }
 
-/// Present exactly if the cell exists. The value starts with a [`CellSummary`].
+/// Present from when the cell is created until it is deleted and has drained. The value starts with a [`CellSummary`].
 #[inline]
 pub fn cell(cell: CellId) -> [u8; 8] {
     in_cell(cell, 0)
@@ -177,6 +177,11 @@ pub fn cell_store(cell: CellId) -> [u8; 8] {
 /// An entry of the cell's own store.
 pub fn cell_data(cell: CellId, key: &[u8]) -> Vec<u8> {
     [&cell_store(cell), key].concat()
+}
+
+/// All of the cell's nonces are under this prefix.
+pub fn cell_nonces(cell: CellId) -> [u8; 8] {
+    in_cell(cell, 2)
 }
 
 /// The client's next [`crate::Nonce`] for this cell; absent means 0.

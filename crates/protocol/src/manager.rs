@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey};
 
+use crate::catalog::Family;
 use crate::limits::BLOCK_GAS_MAX;
 use crate::{SubnetId, TenantId};
 
@@ -34,8 +35,25 @@ pub const CHECK_UPGRADE: &str = "check_upgrade";
 pub const BARRIER: &str = "barrier";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
 pub const SET_PASS_POLICY: &str = "set_pass_policy";
-/// For the tenant's cells, not its owner. Takes nothing, and replies with 32 random bytes.
+/// Takes a cell's number. No other cell will ever have that number, so it is safe to sign anew.
+pub const DELETE: &str = "delete";
+/// Takes the hash of a module that no cell or family uses.
+pub const DELETE_MODULE: &str = "delete_module";
+/// Takes a [`SetFamily`].
+pub const SET_FAMILY: &str = "set_family";
+
+// The rest are for the tenant's cells, and not its owner.
+
+/// Takes nothing, and replies with 32 random bytes.
 pub const RANDOM: &str = "random";
+/// Takes a [`crate::catalog::Member`] and the bytes for its `init`, and replies with a [`crate::catalog::Created`].
+pub const CREATE_MEMBER: &str = "create_member";
+/// Takes a [`crate::catalog::Member`], and replies with an `Option` of its cell.
+pub const FIND_MEMBER: &str = "find_member";
+/// Takes a [`crate::catalog::Member`], and replies whether there was one.
+pub const DELETE_MEMBER: &str = "delete_member";
+/// Takes nothing. The caller must be the member of a family.
+pub const DELETE_SELF: &str = "delete_self";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Admit {
@@ -125,7 +143,7 @@ pub struct LimitModules {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Create {
-    /// Any but 0 that the tenant has not used on this subnet.
+    /// Any but 0 that the tenant has never used on this subnet.
     pub number: u32,
     pub name: Option<String>,
     pub module: Hash,
@@ -149,4 +167,11 @@ pub struct UpgradeFrom {
     /// Ignored.
     pub reserved: [u8; 2],
     pub upgrade: Upgrade,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetFamily {
+    pub name: String,
+    /// `None` deletes a family that has no members on this subnet.
+    pub family: Option<Family>,
 }

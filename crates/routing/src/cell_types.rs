@@ -4,6 +4,7 @@
 //! leave behind anything that the new module does not describe.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::Time;
 use tess_state::State;
 
 use crate::held::Kind;
@@ -30,10 +31,19 @@ impl Traffic {
     }
 }
 
-/// Changes the row [`crate::layout::timer_count`]. A timer counts from when it is set until it has run, wherever it waits.
-pub fn count_timers(state: &mut State, key: &[u8], change: i64) {
-    match state.read::<u64>(key).unwrap_or(0).saturating_add_signed(change) {
+/// The row [`crate::layout::timer_count`]. A timer counts from when it is set until it has run, wherever it waits.
+#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct TimerCount {
+    pub count: u64,
+    /// None of them has a lower time and ticket. A deleted cell's timers are looked for from here.
+    pub from: (Time, u64),
+}
+
+/// Changes a [`TimerCount`]. No timer that it adds is before `earliest`.
+pub fn count_timers(state: &mut State, key: &[u8], change: i64, earliest: Time) {
+    let old = state.read(key).unwrap_or(TimerCount { count: 0, from: (earliest, 0) });
+    match old.count.saturating_add_signed(change) {
         0 => state.delete(key),
-        count => _ = state.write(key, &count),
+        count => _ = state.write(key, &TimerCount { count, from: old.from.min((earliest, 0)) }),
     }
 }

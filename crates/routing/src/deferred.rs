@@ -59,7 +59,7 @@ pub(crate) fn storage_bytes(message: &Message) -> u64 {
 pub(crate) fn queue_of(message: &Message) -> Option<Kind> {
     match &message.body {
         Body::Timer { .. } => Some(Kind::Timer),
-        // A manager replies to a cell only with randomness.
+        // Randomness, or a manager's reply about the member of a family. Neither can be asked for again to the same effect.
         Body::Answer { from, answer: Answer::Replied(_), .. } => {
             (from.is_manager() && message.way_back.is_empty()).then_some(Kind::Draw)
         }
@@ -141,7 +141,9 @@ impl Traffic {
     /// A shortage that another module met says nothing of this one.
     fn is_short(&mut self, slot: Slot, kind: Kind) -> bool {
         let row = self.state.read::<(Shortage, Hash)>(&layout::shortage(self.id(slot), kind as u8));
-        match row.filter(|(_, module)| *module == self.row(slot).summary.module) {
+        // A deleted cell only drops its timers, which needs nothing.
+        let is_dropped = kind == Kind::Timer && self.is_deleted(slot);
+        match row.filter(|(_, module)| *module == self.row(slot).summary.module && !is_dropped) {
             Some((Shortage::Storage { bytes }, _)) => !self.account_of(slot).can_store(bytes),
             Some((Shortage::Room { subnet, calls }, _)) => !self.has_room_for(slot, subnet, calls),
             None => false,

@@ -35,7 +35,7 @@ fn is_step(message: &Message) -> bool {
 }
 
 impl Kind {
-    const ALL: [Self; 3] = [Self::Step, Self::Timer, Self::Draw];
+    pub(crate) const ALL: [Self; 3] = [Self::Step, Self::Timer, Self::Draw];
 
     fn may_run(self, account: &Account) -> bool {
         match self {

@@ -19,7 +19,7 @@ use crate::overtaking::Overtaking;
 use crate::quotas::Unanswered;
 use crate::visitors::Visitor;
 use crate::waiting::Source;
-use crate::{Account, Body, Message, MethodHistory, Traffic, deferred};
+use crate::{Account, Body, Life, Message, MethodHistory, Traffic, deferred};
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -59,6 +59,8 @@ pub struct CellRow {
     pub(crate) overtaking: Option<Overtaking>,
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub methods: MethodHistory,
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub life: Life,
 }
 
 impl CellRow {
@@ -139,6 +141,7 @@ impl Traffic {
             taken: 0,
             overtaking: None,
             methods: MethodHistory::default(),
+            life: Life::default(),
         };
         let slot = self.add_slot(id, row);
         self.cells[slot.0].is_changed = true;
@@ -360,7 +363,10 @@ impl Traffic {
     }
 
     pub(crate) fn close_cells(&mut self) {
-        (0..self.cells.len()).for_each(|slot| self.save(Slot(slot)));
+        for slot in (0..self.cells.len()).map(Slot) {
+            self.save(slot);
+            self.remove_if_drained(slot);
+        }
     }
 
     /// Writes the cell's row, if it has changed, and the messages that found no gas.

@@ -10,7 +10,7 @@ use tess_state::{State, VALUE_BYTES_MAX};
 use crate::bounds::ROW_OVERHEAD_BYTES;
 use crate::outcomes::append;
 
-// Tag 0 is that of `keys::ledger`, and under 19 version 9 noted the modules that cells had left.
+// Tag 0 is that of `keys::ledger`.
 const USAGE: u8 = 1;
 const OUTCOME_MARKS: u8 = 2;
 const DRAW_WANTED: u8 = 3;
@@ -24,6 +24,7 @@ const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const VISITOR_QUEUES: u8 = 17;
 const LAST_OVERTAKEN: u8 = 18;
+const FORMER_MODULES: u8 = 19;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
@@ -34,6 +35,7 @@ const SHORTAGES: u8 = 40;
 const SWEEPS: u8 = 41;
 const FORMER_METHODS: u8 = 48;
 const TIMER_COUNTS: u8 = 49;
+const NEXT_PURGE: u8 = 56;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -80,7 +82,17 @@ pub fn former_method(cell: CellId, method: &str) -> Vec<u8> {
     of_handler(FORMER_METHODS, cell, method)
 }
 
-/// How many of the cell's timers for that handler have yet to run, as a `u64`, if any have.
+/// Under it, version 9 noted the modules that the cell had left.
+pub fn former_modules(cell: CellId) -> Vec<u8> {
+    of_handler(FORMER_MODULES, cell, "")
+}
+
+/// The key from which the next block looks for a deleted cell to purge, while there are any.
+pub fn next_purge() -> Vec<u8> {
+    vec![PRIVATE, NEXT_PURGE]
+}
+
+/// A [`crate::TimerCount`], if any of the cell's timers for that handler have yet to run.
 pub fn timer_count(cell: CellId, handler: &str) -> Vec<u8> {
     of_handler(TIMER_COUNTS, cell, handler)
 }

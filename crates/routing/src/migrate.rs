@@ -4,6 +4,7 @@
 //! read. Only the working copy changes, and the next block commits it. So the old state stays as it was certified, peers
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
+mod catalog;
 mod first_versions;
 mod timer_counts;
 mod timer_storage;
@@ -30,6 +31,7 @@ const STEPS: &[(u16, Step)] = &[
     (3, first_versions::rewrite_block_and_usage),
     (10, |it| timer_storage::count_due_timers(it.state)),
     (10, |it| timer_counts::count(it.state)),
+    (10, catalog::build),
 ];
 
 impl Migration<'_> {

@@ -29,7 +29,7 @@ pub struct Trickles {
 }
 
 impl Trickles {
-    /// `None` while the tenant has room for keys without a pass. Keys are free and nonces stay for ever, so without that
+    /// `None` while the tenant has room for keys without a pass. Keys are free and nonces stay as long as their cells, so without that
     /// cap strangers could leave the owner no room for a module.
     pub fn read(state: &mut State, tenant: TenantId, Account { terms, usage, .. }: &Account) -> Option<Self> {
         let is_past_cap = usage.passless_nonce_bytes + NONCE_ROW_BYTES > terms.quotas.storage_bytes / 2;
@@ -105,7 +105,8 @@ impl Traffic {
             }
             trickles.used_until.insert(author.index, until);
         }
-        if let Some(policy) = account.pass_policy {
+        let policy = account.pass_policy;
+        if let Some(policy) = policy {
             let key = layout::guest_nonce_bytes(tenant);
             let used = self.state.read::<u64>(&key).unwrap_or(0) + NONCE_ROW_BYTES;
             if used > policy.guest_nonce_bytes {
@@ -113,6 +114,7 @@ impl Traffic {
             }
             self.state.write(&key, &used);
         }
+        self.count_guest_nonce(call.cell(), trickles.is_some(), policy.is_some());
         if let Some(trickles) = trickles {
             self.state.write(&keys::trickle(tenant), &trickles.used_until);
             return Ok(0);

@@ -178,6 +178,10 @@ impl Waiting {
         self.cells.get(&cell)?.heads(Some(room)).next()
     }
 
+    pub(crate) fn has_calls_for(&self, cell: CellId) -> bool {
+        self.cells.contains_key(&cell)
+    }
+
     /// Whether a message of that sender's to the cell waits.
     pub(crate) fn is_behind(&self, cell: CellId, sender: Caller) -> bool {
         self.cells.get(&cell).is_some_and(|cell| cell.first_of(sender).is_some())
@@ -368,7 +372,8 @@ impl Traffic {
         let firsts = cell.lines.keys().flat_map(|line| cell.heads(*line));
         let is_ready = |(number, place): &(u64, Place)| {
             (takes_visitors || !place.is_visitors())
-                && place.need.is_none_or(|need| !self.lacks(slot, need, 0, Some((*number, *place))))
+                && (self.is_deleted(slot)
+                    || place.need.is_none_or(|need| !self.lacks(slot, need, 0, Some((*number, *place)))))
         };
         firsts.filter(is_ready).min_by_key(|(number, _)| *number)
     }

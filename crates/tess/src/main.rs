@@ -16,8 +16,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, found, govern, keygen, logs, manifests,
-    new, passes, read, realign, resend, status, suspend, up, whoami,
+    admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
+    list, logs, manifests, new, passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -93,6 +93,16 @@ enum Command {
     Build(build::Args),
     /// Create a cell from a crate or a module, or upgrade the one that has its name
     Deploy(deploy::Args),
+    /// Let some of your cells create and delete others by name
+    Family(family::Args),
+    /// List your cells, with proof
+    Cells(list::Cells),
+    /// List your modules, and how many cells and families use each
+    Modules(list::Args),
+    /// List your families, as each subnet has them
+    Families(list::Args),
+    /// Delete a cell, a family or unused modules
+    Delete(delete::Args),
     /// Sign a call, and wait for its certified outcome
     Call(call::Args),
     /// Send a pending or unknown call again, to learn its outcome
@@ -154,6 +164,11 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::New(args) => new::run(args, globals),
         Command::Build(args) => build::run(args, globals),
         Command::Deploy(args) => block_on(deploy::run(args, globals)),
+        Command::Family(args) => block_on(family::run(args, globals)),
+        Command::Cells(args) => block_on(list::cells(args, globals)),
+        Command::Modules(args) => block_on(list::modules(args, globals)),
+        Command::Families(args) => block_on(list::families(args, globals)),
+        Command::Delete(args) => block_on(delete::run(args, globals)),
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),

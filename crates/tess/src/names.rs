@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
+use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use tess_protocol::{CellId, SubnetId};
 use tokio::time::timeout;
@@ -22,20 +23,24 @@ struct Search {
 }
 
 impl Session {
-    /// A cell by its id, or by its name among the tenant's.
+    /// A cell by its id, or by its name among the tenant's. That of a family's member is `FAMILY/NAME`.
     pub(crate) async fn cell(&self, name_or_id: &str) -> Result<CellId> {
         if let Ok(cell) = name_or_id.parse::<CellId>() {
             self.catch_up(cell.subnet).await?;
             return Ok(cell);
         }
-        let missing =
-            || format!("tenant {} has no cell named `{name_or_id}`. `tess deploy` makes one", self.tenant);
+        let hint =
+            if name_or_id.contains('/') { "`tess cells` lists them" } else { "`tess deploy` makes one" };
+        let missing = || format!("tenant {} has no cell named `{name_or_id}`. {hint}", self.tenant);
         self.find(name_or_id).await?.with_context(missing)
     }
 
     /// The only cell of that name. A silent subnet may hide another, so the name then stands only for the cell that it
     /// stood for when this machine last heard from all subnets.
     pub(crate) async fn find(&self, name: &str) -> Result<Option<CellId>> {
+        if let Some(member) = self.find_member(name).await? {
+            return Ok(Some(member));
+        }
         let known = self.home.known_cell(self.tenant, name);
         let Search { found, silent, error } = self.search(name, known).await;
         let ids = Vec::from_iter(found.iter().map(CellId::to_string)).join(" and ");
@@ -63,6 +68,19 @@ impl Session {
                 Ok(cell)
             }
         }
+    }
+
+    /// `FAMILY/NAME`. Only the name's home must answer. It is caught up with first, since the member may be a moment old.
+    async fn find_member(&self, name: &str) -> Result<Option<CellId>> {
+        let Some((family, name)) = name.split_once('/') else { return Ok(None) };
+        let ask = async |subnet| {
+            self.catch_up(subnet).await?;
+            self.manager(subnet).family(family).await?.context("no such family")
+        };
+        let anywhere = select_ok(self.pool.network().subnet_ids().map(|subnet| Box::pin(ask(subnet))));
+        let Ok((terms, _)) = anywhere.await else { return Ok(None) };
+        self.catch_up(terms.home_of(name)).await?;
+        Ok(self.pool.allowing_any_age().named(&self.client, self.tenant, family, name).await?)
     }
 
     async fn search(&self, name: &str, known: Option<CellId>) -> Search {

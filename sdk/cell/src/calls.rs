@@ -143,5 +143,5 @@ pub enum Failure {
 
 /// Asks for 32 bytes that nobody could know when the asking call was finalized.
 pub fn random() -> Call<'static, [u8; 32]> {
-    Call::new(CellId { number: 0, ..cell::id() }, "random", &())
+    Call::new(cell::manager(), "random", &())
 }

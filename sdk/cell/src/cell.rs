@@ -9,6 +9,11 @@ pub fn id() -> CellId {
     read(&host::header().cell)
 }
 
+/// The tenant's manager on this subnet.
+pub(crate) fn manager() -> CellId {
+    CellId { number: 0, ..id() }
+}
+
 /// Who sent this message. In an answer handler that is the cell that was called; in a timer, this cell.
 pub fn caller() -> Caller {
     read(&host::header().caller)

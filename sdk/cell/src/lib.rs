@@ -51,6 +51,7 @@ mod data;
 mod describe;
 mod ending;
 mod entry;
+mod family;
 #[cfg(any(target_arch = "wasm32", test))]
 mod heap;
 mod ids;
@@ -67,6 +68,7 @@ pub use calls::{Answer, Busy, Call, Failure, Then, random};
 pub use data::{Data, Raw, decode, encode};
 pub use describe::{Describe, Type};
 pub use ending::{Ends, Forward, Never, Step, Stop};
+pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
 pub use key::Key;
 pub use stored::{Map, Value};
@@ -81,8 +83,8 @@ pub mod prelude {
     pub use tess_macros::{answer, call, convert, data, init, stored, timer, upgrade};
 
     pub use crate::{
-        Answer, Busy, Call, Caller, CellId, Failure, Map, Never, PublicKey, Raw, Step, Stop, Value, cell,
-        store,
+        Answer, Busy, Call, Caller, CellId, Created, Failure, Family, Map, Never, PublicKey, Raw, Step, Stop,
+        Value, cell, delete_self, store,
     };
 }
 

@@ -1,22 +1,25 @@
 //! What a tenant's owner and the operator do through the managers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_cell::{Call, CellId, Raw};
+use tess_cell::{Call, CellId, Family, Raw};
 use tess_crypto::Hash;
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, RESUME, SET_PASS_POLICY, SUSPEND, Suspend, Tenant, UPGRADE,
-    Upgrade,
+    ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Quotas, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND,
+    SetFamily, Suspend, Tenant, UPGRADE, Upgrade,
 };
-use tess_protocol::{IssuedPass, Pass, PassPolicy, PassSubject, TenantId, Time, encode, keys};
+use tess_protocol::{
+    IssuedPass, Pass, PassPolicy, PassSubject, SubnetId, TenantId, Time, catalog, encode, keys,
+};
 
 use crate::{Module, Net, Outcome, User, address};
 
 impl Net {
-    /// Creates a cell of tenant 1 on subnet 0, with the lowest free number. Several arguments for `init` make a tuple.
+    /// Creates a cell of tenant 1 on subnet 0, with the lowest unused number. Several arguments for `init` make a tuple.
     #[track_caller]
     pub fn create(&mut self, module: &Module, args: &impl BorshSerialize) -> CellId {
         let mut cell = CellId { subnet: 0, tenant: 1, number: 1 };
-        while self.subnet(0).state.get(&keys::cell(address(cell))).is_some() {
+        let keys_of = |cell| [catalog::CellEntry::key(address(cell)), catalog::retired_number(address(cell))];
+        while keys_of(cell).iter().any(|key| self.subnet(0).state.get(key).is_some()) {
             cell.number += 1;
         }
         self.create_at(cell, module, args).expect("the cell was not created");
@@ -44,6 +47,38 @@ impl Net {
     pub fn upgrade(&mut self, cell: CellId, module: &Module, args: &impl BorshSerialize) -> Outcome<(), Raw> {
         let upgrade = Upgrade { number: cell.number, module: self.deploy(cell, module)?, args: encode(args) };
         self.manage::<Raw>(cell, UPGRADE, &upgrade).map(drop)
+    }
+
+    /// As `tess delete`.
+    #[track_caller]
+    pub fn delete(&mut self, cell: CellId) -> Outcome<(), Raw> {
+        self.manage(cell, DELETE, &cell.number)
+    }
+
+    /// As `tess family`: lets `creators` create and delete members, which live on `subnets`. The tenant is that of the creators.
+    #[track_caller]
+    pub fn set_family(
+        &mut self,
+        family: Family,
+        module: &Module,
+        subnets: &[u16],
+        creators: &[CellId],
+    ) -> Outcome<(), Raw> {
+        let tenant = creators.first().expect("name at least one creator").tenant;
+        for subnet in 0..self.subnets.len() as u16 {
+            let manager = CellId { subnet, tenant, number: 0 };
+            let terms = catalog::Family {
+                subnets: subnets.iter().copied().map(SubnetId).collect(),
+                module: self.deploy(manager, module)?,
+                creators: creators.iter().copied().map(address).collect(),
+            };
+            self.manage::<()>(
+                manager,
+                SET_FAMILY,
+                &SetFamily { name: family.name().into(), family: Some(terms) },
+            )?;
+        }
+        Ok(())
     }
 
     /// On every subnet.

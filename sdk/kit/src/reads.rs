@@ -1,6 +1,8 @@
 //! A cell's store and log, as of the newest block.
 
-use tess_cell::{CellId, Data, Key, Map, Value};
+use tess_cell::{CellId, Data, Family, Key, Map, Value};
+use tess_protocol::TenantId;
+use tess_protocol::catalog::{self, CellEntry, Member};
 use tess_protocol::keys::{self, KeyRange, LogLine};
 
 use crate::{Net, address};
@@ -21,6 +23,27 @@ impl Net {
         let rows = self.rows(cell, keys::cell_data(address(cell), &map.prefix()));
         let entry = |(key, value): &(Vec<u8>, Vec<u8>)| K::read(&mut &key[..]).zip(tess_cell::decode(value));
         rows.iter().map(|row| entry(row).expect("an entry has another type")).collect()
+    }
+
+    /// The tenant's cells, on all subnets, without those that have been deleted.
+    pub fn cells(&mut self, tenant: u16) -> Vec<CellId> {
+        let mut cells = Vec::new();
+        for subnet in 0..self.subnets.len() as u16 {
+            let manager = CellId { subnet, tenant, number: 0 };
+            let entries = self.rows(manager, CellEntry::prefix(TenantId(tenant)));
+            cells
+                .extend(entries.iter().map(|(key, _)| CellId { number: catalog::number_in(key), ..manager }));
+        }
+        cells
+    }
+
+    /// The member of the family that has this name.
+    pub fn named(&mut self, tenant: u16, family: Family, name: &str) -> Option<CellId> {
+        let key = Member { family: family.name().into(), name: name.into() }.key(TenantId(tenant));
+        self.subnets.iter_mut().find_map(|subnet| {
+            let number = tess_cell::decode(subnet.state.get(&key)?)?;
+            Some(CellId { subnet: subnet.id.0, tenant, number })
+        })
     }
 
     /// The newest lines, oldest first.

@@ -2,12 +2,14 @@
 
 use tess_crypto::Hash;
 use tess_interface::Schema;
+use tess_protocol::catalog::{CellEntry, CellName, ModuleEntry};
 use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
 use tess_protocol::manager::Create;
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
-use tess_routing::layout::row_bytes;
-use tess_routing::{Answer, Slot};
+use tess_routing::layout::{Rows, row_bytes};
+use tess_routing::{Answer, Slot, Traffic, count_module_users};
 
+use super::deletion::is_retired;
 use super::{FIRST_WITH_TYPES, check_name, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
@@ -17,8 +19,8 @@ use crate::world::{StorageLimit, storage_is_full};
 /// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
 const DEPLOYMENT_GAS: u64 = 100_000;
 const DEPLOYED_BYTE_GAS: u64 = 40;
-/// What a cell's own row counts for in its tenant's storage.
-const CELL_ROW_BYTES: u64 = 128;
+/// What a cell's own row and its entry in the catalog count for in its tenant's storage.
+pub(super) const CELL_ROW_BYTES: u64 = 128;
 
 impl Runner<'_> {
     pub(super) fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
@@ -42,28 +44,45 @@ impl Runner<'_> {
             account.usage.storage_bytes += row_bytes(&key, wasm);
             account.usage.modules += 1;
             traffic.state.put(&key, wasm);
+            let entry = ModuleEntry { bytes: wasm.len() as u32, users: 0 };
+            traffic.state.write(&ModuleEntry::key(tenant, &module), &entry);
         }
         Ok(Answer::Replied(module.0.to_vec()))
     }
 
     pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
-        let cell = CellId { number, ..call.cell() };
-        let traffic = self.traffic();
-        if traffic.open_cell(cell).is_some() {
+        let (cell, traffic) = (CellId { number, ..call.cell() }, self.traffic());
+        if traffic.open_living_cell(cell).is_some() {
             return Err(invalid(format!("there is a cell {cell} already")));
         }
-        let name_key =
-            name.map(|name| check_name(&name).map(|()| keys::cell_name(cell.tenant, &name))).transpose()?;
-        let levels_before = traffic.state.levels_descended();
-        let is_taken = name_key.as_ref().is_some_and(|key| traffic.state.get(key).is_some());
-        traffic.charge(cell.tenant, gas::of_write_depth(traffic.state.levels_descended() - levels_before));
-        if is_taken {
-            return Err(invalid("the tenant has a cell of that name already"));
+        if is_retired(traffic, cell) {
+            return Err(invalid(format!("cell {cell} has been deleted, and no number is used twice")));
         }
-        let number_bytes = number.to_le_bytes();
-        let bytes = CELL_ROW_BYTES + name_key.as_ref().map_or(0, |key| row_bytes(key, &number_bytes));
-        let account = traffic.account(cell.tenant);
+        if let Some(name) = &name {
+            check_name(name)?;
+            let key = keys::cell_name(cell.tenant, name);
+            pay_for_name(traffic, cell.tenant, &key);
+            if traffic.state.get(&key).is_some() {
+                return Err(invalid("the tenant has a cell of that name already"));
+            }
+        }
+        let entry = CellEntry { module, name: name.map_or(CellName::None, CellName::Plain) };
+        let owner = self.owner_of(cell.tenant);
+        self.create_cell(cell, entry, &args, owner)
+    }
+
+    /// The number and the name must be free. Any answer but a reply leaves no trace.
+    pub(super) fn create_cell(
+        &mut self,
+        cell: CellId,
+        entry: CellEntry,
+        args: &[u8],
+        caller: Caller,
+    ) -> Result<Answer, Failure> {
+        let (name_key, module) = (entry.name.key(cell.tenant), entry.module);
+        let bytes = CELL_ROW_BYTES + name_bytes(name_key.as_deref());
+        let account = self.traffic().account(cell.tenant);
         if account.usage.cells >= account.terms.quotas.cells {
             return Err(Failure::OverQuota(format!(
                 "the tenant may have {} cells",
@@ -73,7 +92,7 @@ impl Runner<'_> {
         if !account.can_store(bytes) {
             return Err(storage_is_full());
         }
-        let task = self.preparation(call, module, Entry::Init, &args)?;
+        let task = self.preparation(cell.tenant, caller, module, Entry::Init, args)?;
         let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(task);
 
         let slot = self.traffic().create_cell(cell, module);
@@ -83,8 +102,10 @@ impl Runner<'_> {
         let traffic = self.traffic();
         if matches!(answer, Answer::Replied(_)) {
             traffic.usage_mut(cell.tenant).cells += 1;
+            traffic.state.write(&CellEntry::key(cell), &entry);
+            count_module_users(&mut traffic.state, cell.tenant, &module, 1);
             if let Some(key) = name_key {
-                traffic.state.put(&key, &number_bytes);
+                traffic.state.write(&key, &cell.number);
             }
         } else {
             traffic.usage_mut(cell.tenant).storage_bytes -= bytes;
@@ -93,25 +114,29 @@ impl Runner<'_> {
         Ok(answer)
     }
 
+    /// The caller of the `init` or `upgrade` that the owner, or an order, asks for.
+    pub(super) fn owner_of(&mut self, tenant: TenantId) -> Caller {
+        Caller::Client(self.traffic().account(tenant).terms.owner)
+    }
+
     /// The task of running the module's `init` or `upgrade`.
     pub(super) fn preparation<'a>(
         &mut self,
-        call: &SignedCall,
+        tenant: TenantId,
+        caller: Caller,
         module: Hash,
         entry: Entry<'a>,
         args: &'a [u8],
     ) -> Result<Task<'a>, Failure> {
-        let tenant = call.cell().tenant;
         if args.len() > INIT_ARGS_BYTES_MAX {
             return Err(invalid(format!(
                 "the arguments may have {INIT_ARGS_BYTES_MAX} bytes, not {}",
                 args.len()
             )));
         }
-        if self.traffic().state.get(&keys::module(tenant, &module)).is_none() {
-            return Err(invalid(format!("the tenant has not deployed module {module} on this subnet")));
+        if self.traffic().state.get(&ModuleEntry::key(tenant, &module)).is_none() {
+            return Err(not_deployed(module));
         }
-        let caller = Caller::Client(self.traffic().account(call.cell().tenant).terms.owner);
         Ok(Task { module, entry, args, claim: Claim::Trusted, caller, limit: StorageLimit::Quota })
     }
 
@@ -136,4 +161,20 @@ impl Runner<'_> {
             Ending::Failed(failure) => Answer::Failed(failure),
         }
     }
+}
+
+/// What the row of a cell's name counts for in its tenant's storage, if it has one.
+pub(super) fn name_bytes(key: Option<&[u8]>) -> u64 {
+    key.map_or(0, |key| row_bytes(key, &[0; size_of::<u32>()]))
+}
+
+/// A tenant chooses its names, and so how deep in the trie they lie.
+pub(super) fn pay_for_name(traffic: &mut Traffic, tenant: TenantId, key: &[u8]) {
+    let levels_before = traffic.state.levels_descended();
+    traffic.state.get(key);
+    traffic.charge(tenant, gas::of_write_depth(traffic.state.levels_descended() - levels_before));
+}
+
+pub(super) fn not_deployed(module: Hash) -> Failure {
+    invalid(format!("the tenant has not deployed module {module} on this subnet"))
 }

@@ -1,8 +1,11 @@
 //! The built-in cell of each tenant. This file checks a call's sender and picks its method.
 
 mod cells;
+mod deletion;
+mod families;
 mod methods;
 mod orders;
+mod purge;
 mod recovery;
 mod tenants;
 mod upgrade;
@@ -11,14 +14,16 @@ use borsh::BorshDeserialize;
 use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
-    SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
+    ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES, LimitModules,
+    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{Failure, PassPolicy, SignedCall, TenantId, decode, encode};
+use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, Slot, WayBack};
 
+pub(crate) use self::deletion::refuse_if_deleted;
 pub(crate) use self::orders::signers;
+pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
 use self::upgrade::Mode;
 use crate::draws;
@@ -38,6 +43,14 @@ impl Runner<'_> {
             Body::Client(call) => self.obey(call),
             Body::Call { from, method, .. } if method.name == RANDOM && from.tenant == tenant => {
                 return draws::ask(self.traffic(), slot, way_back);
+            }
+            Body::Call { from, method, args } if from.tenant == tenant => {
+                return self.serve_cell(slot, *from, &method.name, args, way_back);
+            }
+            // A manager calls only other managers, to relay a cell's request.
+            Body::Answer { from, context, answer, .. } => {
+                let asker = decode(context).unwrap_or(*from);
+                return self.answer_cell(slot, asker, *from, answer.clone(), way_back);
             }
             _ => Err(Failure::UnknownMethod),
         };
@@ -74,6 +87,9 @@ impl Runner<'_> {
                 let mode = if call.method() == CHECK_UPGRADE { Mode::CheckOnly } else { Mode::Apply };
                 self.upgrade(call, Some(from), upgrade, mode)
             }
+            DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),
+            DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
+            SET_FAMILY => self.set_family(call.cell(), arguments(call)?),
             BARRIER => Ok(Answer::Replied(Vec::new())),
             SET_PASS_POLICY => self.set_pass_policy(tenant, arguments(call)?),
             ORDER => self.take_order(call, arguments(call)?),

@@ -77,6 +77,9 @@ impl Runner<'_> {
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
             Task::Create(create) => self.create(call, create),
             Task::UpgradeFrom(from, upgrade) => self.upgrade(call, Some(from), upgrade, Mode::Apply),
+            Task::Delete(number) => self.delete(CellId { number, ..call.cell() }),
+            Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),
+            Task::SetFamily(set) => self.set_family(call.cell(), set),
             Task::SetPassPolicy(policy) => self.set_pass_policy(call.cell().tenant, policy),
         };
         // These words are certified, so they are not those that clients show for a failure, which may change.

@@ -2,12 +2,13 @@
 
 use tess_crypto::Hash;
 use tess_interface::{Conversion, Obstacle, Plan, Schema};
+use tess_protocol::catalog::CellEntry;
 use tess_protocol::keys::{self, CellSummary};
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::Upgrade;
-use tess_protocol::{CellId, Failure, SignedCall, TenantId, encode};
+use tess_protocol::{CellId, Failure, SignedCall, TenantId};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, Slot, layout};
+use tess_routing::{Answer, Slot, count_module_users, layout};
 
 use super::methods::MethodChanges;
 use super::{FIRST_WITH_TYPES, invalid};
@@ -61,7 +62,8 @@ impl Runner<'_> {
                 return Err(invalid(format!("cell {cell} runs module {}, not {from}", before.module)));
             }
         }
-        let task = self.preparation(call, module, Entry::Upgrade, &args)?;
+        let owner = self.owner_of(cell.tenant);
+        let task = self.preparation(cell.tenant, owner, module, Entry::Upgrade, &args)?;
         let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
         // An older block has made this upgrade already, and compared no types. But it may have refused to run a handler twice.
         let was_made = self.traffic().version < FIRST_WITH_TYPES && !(has_handler && from.is_some());
@@ -79,6 +81,7 @@ impl Runner<'_> {
             self.world().commit();
             self.world().keep_logs();
             methods.apply(self.traffic(), slot);
+            self.note_in_catalog(cell, before.module, module);
             if self.traffic().version == 9 {
                 self.note_former_module(cell, before.module);
             }
@@ -92,10 +95,19 @@ impl Runner<'_> {
         Ok(answer)
     }
 
+    /// A deleted cell that is draining has no entry, but can be upgraded, which is how its owner ends an endless chain.
+    fn note_in_catalog(&mut self, cell: CellId, old: Hash, module: Hash) {
+        let state = &mut self.traffic().state;
+        count_module_users(state, cell.tenant, &old, -1);
+        count_module_users(state, cell.tenant, &module, 1);
+        if let Some(entry) = state.read(&CellEntry::key(cell)) {
+            state.write(&CellEntry::key(cell), &CellEntry { module, ..entry });
+        }
+    }
+
     /// Version 9 alone wrote these rows, and its clients could read them.
     fn note_former_module(&mut self, cell: CellId, module: Hash) {
-        let key =
-            encode(&(keys::PRIVATE, 19u8, cell.tenant.0.to_be_bytes(), cell.number.to_be_bytes(), module));
+        let key = [&layout::former_modules(cell)[..], &module.0].concat();
         let traffic = self.traffic();
         if traffic.state.get(&key).is_none() {
             let bytes = traffic.state.write(&key, &traffic.height());
@@ -103,7 +115,7 @@ impl Runner<'_> {
         }
     }
 
-    fn schema(&mut self, tenant: TenantId, module: Hash) -> Schema {
+    pub(super) fn schema(&mut self, tenant: TenantId, module: Hash) -> Schema {
         let traffic = self.traffic();
         let wasm = traffic.state.get(&keys::module(tenant, &module)).unwrap_or_default();
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;

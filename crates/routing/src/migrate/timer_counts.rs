@@ -21,7 +21,7 @@ pub(super) fn count(state: &mut State) {
             }
         });
     }
-    counts.into_iter().for_each(|(key, count)| count_timers(state, &key, count));
+    counts.into_iter().for_each(|(key, count)| count_timers(state, &key, count, Time::default()));
 }
 
 #[cfg(test)]
@@ -29,8 +29,8 @@ mod tests {
     use tess_protocol::{SubnetId, TenantId};
 
     use super::*;
-    use crate::WayBack;
     use crate::layout::numbered;
+    use crate::{TimerCount, WayBack};
 
     #[test]
     fn timers_are_counted_whether_they_are_set_or_due_or_held() {
@@ -44,6 +44,9 @@ mod tests {
 
         count(&mut state);
 
-        assert_eq!(state.read(&layout::timer_count(to, "pay")), Some(3u64));
+        assert_eq!(
+            state.read(&layout::timer_count(to, "pay")),
+            Some(TimerCount { count: 3, from: (Time(0), 0) })
+        );
     }
 }

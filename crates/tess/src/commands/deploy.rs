@@ -12,7 +12,7 @@ use tess_protocol::{CellId, SubnetId, TenantId};
 use crate::Globals;
 use crate::commands::build;
 use crate::output::{Exit, count};
-use crate::session::{NOT_ADMITTED, Session};
+use crate::session::Session;
 use crate::{conversions_lock, values};
 
 #[derive(clap::Args)]
@@ -66,6 +66,12 @@ pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) ->
     } else {
         session.find(name).await?
     };
+    if let (None, Some((family, _))) = (existing, name.split_once('/')) {
+        ensure!(
+            super::family::copies(session, family).await?.iter().all(|(_, copy)| copy.is_none()),
+            "family `{family}` has no member `{name}`, and only its creators can make one"
+        );
+    }
     if let Some(cell) = existing {
         ensure!(
             args.subnet.is_none_or(|subnet| SubnetId(subnet) == cell.subnet),
@@ -99,9 +105,7 @@ struct Deployment<'a> {
 
 impl Deployment<'_> {
     async fn create(&self, subnet: SubnetId, args: Vec<u8>) -> Result<()> {
-        let (manager, tenant) = (self.session.manager(subnet), self.session.tenant);
-        let admitted = manager.tenant().await?;
-        ensure!(admitted.is_some(), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
+        let (manager, tenant) = (self.session.owners_manager(subnet).await?, self.session.tenant);
         let module = manager.deploy(self.module).await?;
         // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
         // finds the other's cell here, or uses up the nonce that the other has fixed for its `create` by the call above.
@@ -140,8 +144,7 @@ impl Deployment<'_> {
     }
 
     async fn upgrade(&self, cell: CellId, words: &[String], all: bool) -> Result<()> {
-        let Session { pool, client, .. } = self.session;
-        let manager = pool.manager(client, cell.subnet, cell.tenant);
+        let manager = self.session.owners_manager_of(cell.subnet, cell.tenant).await?;
         manager.guard_reads().await?;
         let (old, module) = (self.session.module_of(cell).await?, Hash::of(self.module));
         if old == module {
@@ -200,7 +203,7 @@ impl Deployment<'_> {
         for subnet in self.session.pool.network().subnet_ids() {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
             let mut others = manager.cells().await?;
-            others.retain(|(other, summary)| summary.module == module && *other != cell);
+            others.retain(|(other, entry)| entry.module == module && *other != cell);
             if !others.is_empty() {
                 by_subnet.push((manager, others.into_iter().map(|(other, _)| other).collect()));
             }
@@ -240,13 +243,6 @@ fn changed_methods(old: &Schema, new: &Schema) -> Vec<String> {
     old.methods().filter_map(warning).collect()
 }
 
-/// Strides double, so a tenant with thousands of unnamed cells costs a few reads.
 pub(crate) async fn free_number(manager: &Manager) -> Result<u32> {
-    let named = manager.names().await?.iter().map(|(_, cell)| cell.number).max().unwrap_or(0);
-    for number in (0..u32::BITS).filter_map(|power| named.checked_add(1 << power)) {
-        if manager.summary(number).await?.is_none() {
-            return Ok(number);
-        }
-    }
-    anyhow::bail!("found no free cell number above {named}")
+    manager.free_number().await?.context("the tenant has used every number on this subnet")
 }

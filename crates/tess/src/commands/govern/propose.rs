@@ -8,12 +8,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::{Hash, PublicKey};
 use tess_interface::{Plan, Schema};
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
-use tess_protocol::manager::{Admit, Create, LimitModules, Suspend, Upgrade};
+use tess_protocol::manager::{Admit, Create, LimitModules, SetFamily, Suspend, Upgrade};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, file, sign};
-use crate::commands::{admit, build, deploy, passes, suspend};
+use crate::commands::{admit, build, delete, deploy, family, passes, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
 use crate::values::public_key;
@@ -59,6 +59,10 @@ enum Proposal {
     Owners(HandOver),
     /// A tenant's owners: create or upgrade one cell, as `tess deploy` does
     Deploy(deploy::Args),
+    /// A tenant's owners: set a family, as `tess family` does
+    Family(family::Args),
+    /// A tenant's owners: delete a cell, a family or one module, as `tess delete` does
+    Delete(delete::Args),
     /// A tenant's owners: require passes, or waive them
     #[command(subcommand)]
     Passes(passes::Policy),
@@ -81,7 +85,11 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
     ensure!(!out.exists(), "{} exists, and may hold signatures. Name another file with --out", out.display());
     let session = Session::open(globals).await?;
     let tenant = match proposal {
-        Proposal::Owners(_) | Proposal::Deploy(_) | Proposal::Passes(_) => session.tenant,
+        Proposal::Owners(_)
+        | Proposal::Deploy(_)
+        | Proposal::Family(_)
+        | Proposal::Delete(_)
+        | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
     let (subnet, ownership) = longest_chain(&session, tenant, follow.map(SubnetId)).await?;
@@ -156,6 +164,21 @@ impl Proposal {
             Self::Recover { id, owner } => Action::Recover { tenant: TenantId(id), owner },
             Self::CancelRecovery { id } => Action::CancelRecovery { tenant: TenantId(id) },
             Self::Deploy(args) => deployment(session, &args).await?,
+            Self::Family(args) => {
+                let family::Plan { wasm, name, family, .. } = args.plan(session).await?;
+                conversions_lock::record(&args.source, &wasm)?;
+                manage(None, [Task::Deploy(wasm), Task::SetFamily(SetFamily { name, family: Some(family) })])
+            }
+            Self::Delete(delete::Args { family: Some(name), .. }) => {
+                manage(None, [Task::SetFamily(SetFamily { name, family: None })])
+            }
+            Self::Delete(delete::Args { module: Some(module), .. }) => {
+                manage(None, [Task::DeleteModule(module)])
+            }
+            Self::Delete(args) => {
+                let (cell, _) = delete::confirmed_cell(session, &args).await?;
+                manage(Some(cell.subnet.0), [Task::Delete(cell.number)])
+            }
             Self::Passes(policy) => manage(None, [Task::SetPassPolicy(policy.resolve(globals)?)]),
         })
     }

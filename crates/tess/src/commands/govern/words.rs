@@ -2,11 +2,13 @@
 //! proposes an order cannot make it read as another.
 
 use tess_crypto::{Hash, PublicKey};
+use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
+use tess_protocol::manager::SetFamily;
 use tess_protocol::manager::{Admit, Create, LimitModules, Quotas, Suspend, Tenant, Upgrade};
 use tess_protocol::{PassPolicy, TenantId, Time};
 
-use crate::output::count;
+use crate::output::{count, joined};
 
 pub(super) fn order(order: &Order) -> String {
     let Order { network, tenant, number, previous, action } = order;
@@ -50,7 +52,7 @@ pub(super) fn ownership(tenant: TenantId, signers: &Signers, delegate: Option<Pu
     let powers = if tenant == TenantId::OPERATOR {
         "admit tenants, set their quotas, suspend them and realign streams"
     } else {
-        "create cells, replace their code and so their data, and set the pass policy"
+        "create and delete cells, replace their code and so their data, and set the pass policy"
     };
     let who = delegate.map_or("No key".into(), |key| format!("Key {key}"));
     let Signers { threshold, keys } = signers;
@@ -99,6 +101,16 @@ fn task(task: &Task) -> String {
             "Replace the code of cell number {number}, if that is module {from}, by module {module}, with {}. \
              The new code can change all that the cell holds.",
             arguments(args)
+        ),
+        Task::Delete(number) => format!("Delete cell number {number} and all that it holds, for good."),
+        Task::DeleteModule(module) => format!("Delete module {module}, if nothing uses it."),
+        Task::SetFamily(SetFamily { name, family: None }) => {
+            format!("Delete family {name:?}, where it has no members.")
+        }
+        Task::SetFamily(SetFamily { name, family: Some(Family { subnets, module, creators }) }) => format!(
+            "Let {} create and delete the members of family {name:?}, from module {module}, on subnets {}.",
+            if creators.is_empty() { "no cell".into() } else { format!("cells {}", joined(creators)) },
+            joined(subnets)
         ),
         Task::SetPassPolicy(None) => "Let any key call the tenant's cells, without a pass.".into(),
         Task::SetPassPolicy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes })) => format!(

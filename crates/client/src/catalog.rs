@@ -1,0 +1,115 @@
+//! Reads of a tenant's [catalog](tess_protocol::catalog): its cells, modules and families, and the cell that has a name.
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tess_crypto::Hash;
+use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{CellId, SubnetId, TenantId, decode};
+
+use crate::{Client, ConnectionPool, Error, Manager};
+
+/// A list of several pages may be of several heights. It has all that was there throughout, and nothing that never was.
+impl Manager {
+    /// All of the tenant's cells, named or not, in the order of their numbers.
+    pub async fn cells(&self) -> Result<Vec<(CellId, CellEntry)>, Error> {
+        let rows = self.rows(CellEntry::prefix(self.cell(0).tenant)).await?;
+        Ok(rows.into_iter().map(|(key, entry)| (self.cell(catalog::number_in(&key)), entry)).collect())
+    }
+
+    /// `None` if the tenant has no cell with this number, or has deleted it.
+    pub async fn entry(&self, number: u32) -> Result<Option<CellEntry>, Error> {
+        self.row(CellEntry::key(self.cell(number))).await
+    }
+
+    pub async fn modules(&self) -> Result<Vec<(Hash, ModuleEntry)>, Error> {
+        let rows = self.rows(ModuleEntry::prefix(self.cell(0).tenant)).await?;
+        rows.into_iter().map(|(key, entry)| Ok((decode(&key)?, entry))).collect()
+    }
+
+    pub async fn families(&self) -> Result<Vec<(String, Family)>, Error> {
+        let rows = self.rows(Family::key(self.cell(0).tenant, "")).await?;
+        Ok(rows.into_iter().map(|(name, family)| (String::from_utf8_lossy(&name).into(), family)).collect())
+    }
+
+    pub async fn family(&self, name: &str) -> Result<Option<Family>, Error> {
+        self.row(Family::key(self.cell(0).tenant, name)).await
+    }
+
+    pub async fn has_members(&self, family: &str) -> Result<bool, Error> {
+        let members = KeyRange::under(Member::prefix(self.cell(0).tenant, family));
+        Ok(!self.page(members).await?.entries.is_empty())
+    }
+
+    /// The number after the highest that the owner has chosen on this subnet, for a cell that is living or deleted. If that would
+    /// be a member's, it is the lowest free one.
+    pub async fn free_number(&self) -> Result<Option<u32>, Error> {
+        let mut used = Vec::new();
+        for key in [CellEntry::key, catalog::retired_number] {
+            let range = KeyRange::new(key(self.cell(0)), key(self.cell(FIRST_MEMBER_NUMBER)));
+            used.extend(self.entries(range).await?.iter().map(|(key, _)| catalog::number_in(key)));
+        }
+        used.sort_unstable();
+        let next = Some(used.last().map_or(1, |last| last + 1)).filter(|next| *next < FIRST_MEMBER_NUMBER);
+        Ok(next.or_else(|| (1..FIRST_MEMBER_NUMBER).find(|number| used.binary_search(number).is_err())))
+    }
+
+    async fn row<T: BorshDeserialize>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {
+        Ok(self.get(key).await?.map(|row| decode(&row)).transpose()?)
+    }
+
+    /// With the prefix cut from their keys.
+    pub(crate) async fn rows<T: BorshDeserialize>(&self, prefix: Vec<u8>) -> Result<Vec<(Bytes, T)>, Error> {
+        let entries = self.entries(KeyRange::under(prefix.clone())).await?;
+        entries.into_iter().map(|(key, row)| Ok((key.slice(prefix.len()..), decode(&row)?))).collect()
+    }
+
+    async fn entries(&self, range: KeyRange) -> Result<Vec<(Bytes, Bytes)>, Error> {
+        let (mut entries, mut unread) = (Vec::new(), Some(range));
+        while let Some(range) = unread {
+            let page = self.page(range).await?;
+            entries.extend(page.entries);
+            unread = page.rest;
+        }
+        Ok(entries)
+    }
+}
+
+impl ConnectionPool {
+    /// The member of the family that has this name, with proof. `None` if it has none, or the tenant has no such family.
+    ///
+    /// Like any read, it is of a height that is at least the newest that the client has seen of the name's subnet. To find a cell
+    /// that was created a moment ago, first let the client [see](Client::see) the height that its creator was told.
+    pub async fn named(
+        &self,
+        client: &Client,
+        tenant: TenantId,
+        family: &str,
+        name: &str,
+    ) -> Result<Option<CellId>, Error> {
+        let member = Member { family: family.into(), name: name.into() };
+        let keys = [Family::key(tenant, family), member.key(tenant)];
+        let ask = async |subnet: SubnetId| {
+            let reading = self.read(Some(client), subnet, keys.clone().map(KeyRange::only).into()).await?;
+            let row = |page: usize| reading.pages[page].entries.first().map(|(_, row)| row);
+            let family: Option<Family> = row(0).map(|row| decode(row)).transpose()?;
+            let cell =
+                row(1).map(|row| decode(row)).transpose()?.map(|number| CellId { subnet, tenant, number });
+            Ok::<_, Error>((subnet, family.map(|family| family.home_of(name)), cell))
+        };
+        // Every subnet has the family's list, so the first to answer tells which one decides, and no other need be up.
+        let mut answers: FuturesUnordered<_> = self.network().subnet_ids().map(ask).collect();
+        let mut failure = None;
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok((subnet, Some(home), cell)) if subnet == home => return Ok(cell),
+                Ok((_, Some(home), _)) => return Ok(ask(home).await?.2),
+                Ok((_, None, _)) => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.map_or(Ok(None), Err)
+    }
+}

@@ -1,0 +1,84 @@
+//! Deletes cells and modules. A cell's name and its place in the quota are free at once; see `purge` for its rows.
+
+use tess_crypto::Hash;
+use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, ModuleEntry};
+use tess_protocol::{CellId, Failure, TenantId, keys};
+use tess_routing::bounds::ROW_GAS;
+use tess_routing::layout::{Rows, row_bytes};
+use tess_routing::{Answer, Body, Slot, Traffic};
+
+use super::cells::name_bytes;
+use super::invalid;
+use crate::runner::Runner;
+use crate::timers;
+
+/// The rows that a deletion changes at once, and those that it changes when the cell has drained.
+const DELETION_GAS: u64 = 6 * ROW_GAS;
+
+/// Rule `delete.drain`. A deleted cell runs only answers, which may have to finish or undo a step. Anything else fails here.
+pub(crate) fn refuse_if_deleted(traffic: &mut Traffic, slot: Slot, body: &Body) -> Option<Failure> {
+    if !traffic.is_deleted(slot) || matches!(body, Body::Answer { .. }) {
+        return None;
+    }
+    if let Body::Timer { handler, .. } = body {
+        timers::uncount(traffic, traffic.id(slot), handler);
+    }
+    Some(Failure::UnknownCell)
+}
+
+pub(super) fn next_member_number(traffic: &mut Traffic, tenant: TenantId) -> u32 {
+    traffic.state.read(&catalog::next_member_number(tenant)).unwrap_or(FIRST_MEMBER_NUMBER)
+}
+
+/// Rule `delete.numbers`. Calls never expire, and a deleted cell's nonces are freed, so no other cell may ever have its number.
+pub(super) fn is_retired(traffic: &mut Traffic, cell: CellId) -> bool {
+    is_assigned(traffic, cell) || traffic.state.get(&catalog::retired_number(cell)).is_some()
+}
+
+/// Whether the members' counter has passed the number, so that it needs no row of its own to stay retired.
+fn is_assigned(traffic: &mut Traffic, cell: CellId) -> bool {
+    cell.number >= FIRST_MEMBER_NUMBER && cell.number < next_member_number(traffic, cell.tenant)
+}
+
+impl Runner<'_> {
+    pub(super) fn delete(&mut self, cell: CellId) -> Result<Answer, Failure> {
+        if cell.is_manager() {
+            return Err(invalid("a manager cannot be deleted"));
+        }
+        let traffic = self.traffic();
+        let slot = traffic.open_living_cell(cell).ok_or(Failure::UnknownCell)?;
+        let CellEntry { name, .. } = traffic.state.read(&CellEntry::key(cell)).ok_or(Failure::UnknownCell)?;
+        traffic.charge(cell.tenant, DELETION_GAS);
+        traffic.row_mut(slot).life.is_deleted = true;
+        traffic.state.delete(&CellEntry::key(cell));
+        let name_key = name.key(cell.tenant);
+        if let Some(key) = &name_key {
+            super::cells::pay_for_name(traffic, cell.tenant, key);
+            traffic.state.delete(key);
+        }
+        let is_assigned = is_assigned(traffic, cell);
+        let kept = if is_assigned { 0 } else { traffic.state.write(&catalog::retired_number(cell), &()) };
+        let usage = traffic.usage_mut(cell.tenant);
+        usage.cells = usage.cells.saturating_sub(1);
+        usage.storage_bytes = (usage.storage_bytes + kept).saturating_sub(name_bytes(name_key.as_deref()));
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    pub(super) fn delete_module(&mut self, tenant: TenantId, module: Hash) -> Result<Answer, Failure> {
+        let (traffic, entry_key) = (self.traffic(), ModuleEntry::key(tenant, &module));
+        let entry = traffic.state.read(&entry_key);
+        let ModuleEntry { bytes, users } = entry.ok_or_else(|| super::cells::not_deployed(module))?;
+        if users > 0 {
+            return Err(invalid(format!("module {module} is in use by {users} cells or families")));
+        }
+        let key = keys::module(tenant, &module);
+        traffic.charge(tenant, DELETION_GAS + u64::from(bytes));
+        traffic.state.delete(&key);
+        traffic.state.delete(&entry_key);
+        let usage = traffic.usage_mut(tenant);
+        usage.modules = usage.modules.saturating_sub(1);
+        usage.storage_bytes = usage.storage_bytes.saturating_sub(row_bytes(&key, &[]) + u64::from(bytes));
+        self.forget_module(tenant, module);
+        Ok(Answer::Replied(Vec::new()))
+    }
+}

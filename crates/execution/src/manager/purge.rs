@@ -1,0 +1,164 @@
+//! Rule `delete.purge`. Frees the rows of deleted cells, a little in each block, and gives their storage back as they go.
+//!
+//! A cell gets here once it has drained and its own row has gone, so nothing can read or write what is left of it.
+
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, TenantId, Time, catalog, decode};
+use tess_routing::bounds::{LOOKUP_GAS, ROW_GAS};
+use tess_routing::layout::{self, Rows, row_bytes};
+use tess_routing::{GuestNonces, TimerCount, Traffic, timer_bytes};
+use tess_state::State;
+
+use super::cells::CELL_ROW_BYTES;
+use crate::timers::{self, TimerRow};
+use crate::world::pay_for_disk;
+
+/// All purges together take this part of a block's gas at most, since its replies wait for them.
+const BLOCK_PART: u64 = 8;
+/// One cell's turn, so that a large cell does not hold up the others.
+const TURN_GAS: u64 = 1_000_000;
+/// Looking for each kind of row, and keeping the cell's place.
+const TURN_OVERHEAD_GAS: u64 = 8 * LOOKUP_GAS + ROW_GAS;
+/// A row costs this, and 1 a byte, apart from the price of the disk.
+const PURGED_ROW_GAS: u64 = 1_000;
+
+pub(crate) fn has_purges(state: &mut State) -> bool {
+    let all = KeyRange::under(catalog::deletions());
+    state.next(&all.start, &all.end).is_some()
+}
+
+/// Gives the deleted cells turns, going round from where the last block stopped.
+pub(crate) fn purge(traffic: &mut Traffic, block_gas: u64) {
+    if !has_purges(&mut traffic.state) {
+        return;
+    }
+    let (all, gas_max) = (KeyRange::under(catalog::deletions()), traffic.gas_used() + block_gas / BLOCK_PART);
+    let mut from: Vec<u8> = traffic.state.read(&layout::next_purge()).unwrap_or_else(|| all.start.clone());
+    while traffic.gas_used() < gas_max {
+        let mut next = |from: &[u8]| traffic.state.next(from, &all.end).map(|(key, _)| key.to_vec());
+        let Some(key) = next(&from).or_else(|| next(&all.start)) else { break };
+        let Some(nonces) = traffic.state.read(&key) else { break };
+        let tenant = TenantId(u16::from_be_bytes([key[all.start.len()], key[all.start.len() + 1]]));
+        let cell = CellId { subnet: traffic.router().here(), tenant, number: catalog::number_in(&key) };
+        let gas_max = gas_max.min(traffic.gas_used() + TURN_GAS);
+        Turn { traffic, cell, nonces, gas_max }.run();
+        from = KeyRange::only(key).end;
+    }
+    if has_purges(&mut traffic.state) {
+        traffic.state.write(&layout::next_purge(), &from);
+    } else {
+        traffic.state.delete(&layout::next_purge());
+    }
+}
+
+struct Turn<'a> {
+    traffic: &'a mut Traffic,
+    cell: CellId,
+    nonces: GuestNonces,
+    gas_max: u64,
+}
+
+impl Turn<'_> {
+    fn run(mut self) {
+        let (cell, key) = (self.cell, catalog::deletion(self.cell));
+        let stored = |_: &mut GuestNonces, bytes: u64| bytes;
+        let is_done = self.free_timers()
+            && self.free_rows(keys::cell_store(cell).into(), stored)
+            && self.free_rows(keys::cell_nonces(cell).into(), |nonces, _| nonces.free_one())
+            && self.free_rows(keys::cell_logs(cell), stored)
+            && self.free_rows(layout::former_method(cell, ""), stored)
+            && self.free_rows(layout::former_modules(cell), stored);
+        self.traffic.charge(cell.tenant, TURN_OVERHEAD_GAS);
+        if is_done {
+            self.give_back(CELL_ROW_BYTES);
+            self.traffic.release_guest_nonces(cell, self.nonces);
+            self.traffic.state.delete(&key);
+        } else {
+            self.traffic.state.write(&key, &self.nonces);
+        }
+    }
+
+    fn has_gas(&self) -> bool {
+        self.traffic.gas_used() < self.gas_max
+    }
+
+    /// Returns whether none is left. `counted` says what a row of that size counted for in the tenant's storage.
+    fn free_rows(&mut self, prefix: Vec<u8>, counted: impl Fn(&mut GuestNonces, u64) -> u64) -> bool {
+        let (rows, cell) = (KeyRange::under(prefix), self.cell);
+        loop {
+            let (mut keys, mut freed, mut gas) = (Vec::new(), 0, 0);
+            // The price of the disk is known only afterwards, so a tenant that pays it frees a few rows at a time.
+            let pays_for_disk = self.traffic.pays_for_disk(cell.tenant);
+            let gas_left = self.gas_max.saturating_sub(self.traffic.gas_used());
+            let gas_max = if pays_for_disk { gas_left.min(32 * PURGED_ROW_GAS) } else { gas_left };
+            let mut is_cut_short = false;
+            self.traffic.state.scan(&rows.start, &rows.end, |key, value| {
+                is_cut_short = gas >= gas_max;
+                if !is_cut_short {
+                    gas += PURGED_ROW_GAS + (key.len() + value.len()) as u64;
+                    freed += counted(&mut self.nonces, row_bytes(key, value));
+                    keys.push(key.to_vec());
+                }
+                !is_cut_short
+            });
+            for key in keys.iter().filter(|_| pays_for_disk) {
+                pay_for_disk(self.traffic, cell.tenant, |it| it.fetch_key(cell, key));
+            }
+            if let Some(last) = keys.pop() {
+                self.traffic.state.delete_range(&rows.start, &KeyRange::only(last).end);
+                self.traffic.charge(cell.tenant, gas);
+                self.give_back(freed);
+            }
+            if !is_cut_short || !self.has_gas() {
+                return !is_cut_short;
+            }
+        }
+    }
+
+    /// Returns whether none is left. A tenant's timers lie in order of time, so each handler's are looked for from the
+    /// earliest that it may have, until its count is reached.
+    fn free_timers(&mut self) -> bool {
+        let (cell, counts) = (self.cell, layout::timer_count(self.cell, ""));
+        let end = KeyRange::under(layout::timers(cell.tenant)).end;
+        while let Some((key, mut left)) = self.traffic.state.first::<TimerCount>(counts.clone()) {
+            while left.count > 0 && self.has_gas() {
+                let from = layout::timer(cell.tenant, left.from.0, left.from.1);
+                let Some((found, row)) = self.traffic.state.next(&from, &end) else {
+                    left.count = 0;
+                    break;
+                };
+                let (found, bytes) = (found.to_vec(), row.len() as u64);
+                let (at, to, handler, args): TimerRow = decode(row).expect("only this code writes timers");
+                left.from = (at, timers::ticket_in(&found) + 1);
+                self.traffic.charge(cell.tenant, PURGED_ROW_GAS + bytes);
+                if to == cell && key[counts.len()..] == *handler.as_bytes() {
+                    self.traffic.state.delete(&found);
+                    self.traffic.charge(cell.tenant, ROW_GAS);
+                    self.give_back(timer_bytes(&handler, &args));
+                    self.note_timer_gone(at);
+                    left.count -= 1;
+                }
+            }
+            if left.count > 0 {
+                self.traffic.state.write(&key, &left);
+                return false;
+            }
+            self.traffic.state.delete(&key);
+        }
+        true
+    }
+
+    /// Otherwise the subnet would make a block for a timer that is no longer there.
+    fn note_timer_gone(&mut self, at: Time) {
+        let tenant = self.cell.tenant;
+        if self.traffic.usage_mut(tenant).next_timer == Some(at) {
+            let first = self.traffic.state.first::<TimerRow>(layout::timers(tenant));
+            self.traffic.usage_mut(tenant).next_timer = first.map(|(_, (at, ..))| at);
+        }
+    }
+
+    fn give_back(&mut self, bytes: u64) {
+        let usage = self.traffic.usage_mut(self.cell.tenant);
+        usage.storage_bytes = usage.storage_bytes.saturating_sub(bytes);
+    }
+}

@@ -1,0 +1,93 @@
+//! Rule `delete.drain`. A deleted cell takes no more calls, but keeps its row until the answers to its own calls have run.
+//!
+//! An answer carries the duty to answer someone else, so it must find its cell. Once nothing can come, the row goes, and with
+//! it all that a client can read. Execution then frees the other rows over many blocks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::{CellId, catalog, keys};
+
+use crate::held::Kind;
+use crate::layout::{self, Rows};
+use crate::passes::NONCE_ROW_BYTES;
+use crate::{Slot, Traffic, count_module_users};
+
+/// The part of a cell's row that its deletion needs.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Life {
+    pub is_deleted: bool,
+    pub(crate) guest_nonces: GuestNonces,
+}
+
+/// How a cell's guests' nonces were counted (rule U6), so that deleting them gives back exactly that.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct GuestNonces {
+    /// Against the half of the tenant's storage that guests may take.
+    pub(crate) within_cap: u32,
+    /// Against nothing, not even storage.
+    pub(crate) trickled: u32,
+    /// Against the `guest_nonce_bytes` of a pass policy, besides one of the above.
+    pub(crate) under_policy: u32,
+}
+
+impl GuestNonces {
+    /// The storage that deleting one more of the cell's nonces frees. Those that took none are reckoned to come first.
+    pub fn free_one(&mut self) -> u64 {
+        let is_counted = self.trickled == 0;
+        self.trickled = self.trickled.saturating_sub(1);
+        if is_counted { NONCE_ROW_BYTES } else { 0 }
+    }
+}
+
+impl Traffic {
+    pub fn is_deleted(&self, slot: Slot) -> bool {
+        self.row(slot).life.is_deleted
+    }
+
+    /// The same as [`Traffic::open_cell`], but `None` for a cell that has been deleted and is draining.
+    pub fn open_living_cell(&mut self, id: CellId) -> Option<Slot> {
+        self.open_cell(id).filter(|slot| !self.is_deleted(*slot))
+    }
+
+    pub(crate) fn count_guest_nonce(&mut self, cell: CellId, is_trickled: bool, is_under_policy: bool) {
+        let Some(slot) = self.open_cell(cell) else { return };
+        let counts = &mut self.row_mut(slot).life.guest_nonces;
+        counts.trickled = counts.trickled.saturating_add(is_trickled.into());
+        counts.within_cap = counts.within_cap.saturating_add((!is_trickled).into());
+        counts.under_policy = counts.under_policy.saturating_add(is_under_policy.into());
+    }
+
+    /// Lets other guests have the room of these nonces, all of which have been deleted.
+    pub fn release_guest_nonces(&mut self, cell: CellId, nonces: GuestNonces) {
+        let bytes = |nonces: u32| u64::from(nonces) * NONCE_ROW_BYTES;
+        let usage = self.usage_mut(cell.tenant);
+        usage.passless_nonce_bytes = usage.passless_nonce_bytes.saturating_sub(bytes(nonces.within_cap));
+        if nonces.under_policy > 0 {
+            let key = layout::guest_nonce_bytes(cell.tenant);
+            match self.state.read::<u64>(&key).unwrap_or(0).saturating_sub(bytes(nonces.under_policy)) {
+                0 => self.state.delete(&key),
+                used => _ = self.state.write(&key, &used),
+            }
+        }
+    }
+
+    /// Call it at the end of a block, once the cell is saved. Only a block that opens a cell can leave it idle.
+    pub(crate) fn remove_if_drained(&mut self, slot: Slot) {
+        let cell = self.id(slot);
+        if self.is_deleted(slot) && self.is_idle(slot) {
+            let (module, nonces) = (self.row(slot).summary.module, self.row(slot).life.guest_nonces);
+            self.state.delete_long(&keys::cell(cell));
+            count_module_users(&mut self.state, cell.tenant, &module, -1);
+            self.state.write(&catalog::deletion(cell), &nonces);
+        }
+    }
+
+    /// Whether no queue has a message for the cell, and no answer is on its way.
+    fn is_idle(&mut self, slot: Slot) -> bool {
+        let cell = self.id(slot);
+        self.row(slot).stored() == 0
+            && self.row(slot).visitors.is_empty()
+            && !self.awaits_answers(slot)
+            && !self.router.waiting.has_calls_for(cell)
+            && !Kind::ALL.into_iter().any(|kind| self.holds(cell, kind))
+    }
+}
