@@ -34,7 +34,7 @@ pub(crate) fn ticket_in(key: &[u8]) -> u64 {
 /// Rule `types.upgrade`.
 fn count(traffic: &mut Traffic, cell: CellId, handler: &str, change: i64, earliest: Time) {
     let key = layout::timer_count(cell, handler);
-    charge_for_row(traffic, cell.tenant, &key, |state| count_timers(state, &key, change, earliest));
+    charge_for_row(traffic, cell, &key, |state| count_timers(state, &key, change, earliest));
 }
 
 /// A congested tenant's timers stay where they are from the first whose cell is loaded.

@@ -74,6 +74,7 @@ impl Runner<'_> {
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
+            Task::SetMemory(memory) => self.set_memory(memory),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
             Task::Create(create) => self.create(call, create),
             Task::UpgradeFrom(from, upgrade) => self.upgrade(call, Some(from), upgrade, Mode::Apply),
