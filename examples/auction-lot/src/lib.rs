@@ -50,7 +50,7 @@ pub fn close() -> Step<Option<Bid>, Refusal> {
         return Err(Refusal::NotTheSeller.into());
     }
     // Bids can still run before the manager has deleted the cell, and must not win.
-    SELLER.remove();
+    SELLER.clear();
     delete_self().forward(closed::with())
 }
 
@@ -61,6 +61,6 @@ fn closed(_deleted: Answer<()>) -> Result<Option<Bid>, Refusal> {
 
 #[timer]
 fn expire() -> Step<Option<Bid>, Refusal> {
-    SELLER.remove();
+    SELLER.clear();
     delete_self().forward(closed::with())
 }

@@ -22,6 +22,7 @@ mod greedy_tenant;
 mod hog;
 mod hostile;
 mod hostile_tenant;
+mod lots;
 mod many_modules;
 mod neighbour;
 mod nodes;
@@ -78,6 +79,8 @@ pub enum Name {
     FreshKeys,
     /// Crowds of buyers must calm down by themselves after a pause, a cold start or a stall
     Storms,
+    /// Strangers open and close 10,000 cells under a quota of 100 while nodes are killed, and then as many as they can
+    Lots,
 }
 
 impl Name {
@@ -101,6 +104,7 @@ impl Name {
             Self::Hostile => hostile::run(drill),
             Self::ManyModules => many_modules::run(drill),
             Self::FreshKeys => fresh_keys::run(drill),
+            Self::Lots => lots::run(drill),
             Self::Storms => storms::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;

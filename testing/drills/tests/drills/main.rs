@@ -95,3 +95,8 @@ fn watchers() {
 fn storms() {
     passes(Name::Storms);
 }
+
+#[test]
+fn lots() {
+    passes(Name::Lots);
+}

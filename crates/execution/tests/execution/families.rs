@@ -1,0 +1,194 @@
+//! Rule `family.one-home`.
+
+use std::collections::BTreeSet;
+
+use probe::{Message, Op, script};
+use tess_crypto::Hash;
+use tess_protocol::catalog::{Created, FIRST_MEMBER_NUMBER, Family};
+use tess_protocol::keys::LogLine;
+use tess_protocol::manager::*;
+use tess_protocol::*;
+
+use crate::deletion::{all_keys, usage};
+use crate::net::*;
+
+fn family(subnets: &[u16], creators: &[CellId]) -> Family {
+    let subnets = subnets.iter().copied().map(SubnetId).collect();
+    Family { subnets, module: Hash::of(&PROBE), creators: creators.into() }
+}
+
+fn set_on(net: &mut Net, subnet: u16, family: Option<Family>) -> Verdict {
+    net.manage(manager(subnet, SHOP), SET_FAMILY, &encode(&SetFamily { name: "lot".into(), family }))
+}
+
+fn set_everywhere(net: &mut Net, family: &Family) {
+    for subnet in 0..net.subnets.len() as u16 {
+        assert_eq!(set_on(net, subnet, Some(family.clone())), replied(&()));
+    }
+}
+
+/// Has `cell` ask its manager, and pass the answer on.
+fn request(cell: CellId, method: &str, args: Vec<u8>) -> [Op; 1] {
+    [Op::Forward(Message::new(at(manager(cell.subnet.0, cell.tenant)), method, args, 0))]
+}
+
+fn create(cell: CellId, name: &str, init: &[Op]) -> [Op; 1] {
+    request(cell, CREATE_MEMBER, encode(&("lot", name, script(init))))
+}
+
+fn created(verdict: Verdict) -> Created {
+    let Verdict::Replied(reply) = verdict else { panic!("{verdict:?}") };
+    decode(&reply).unwrap()
+}
+
+fn failed(failure: tess_cell::Failure) -> Verdict {
+    Verdict::Refused(encode(&failure))
+}
+
+fn last_line(net: &mut Net, cell: CellId) -> String {
+    net.values::<LogLine>(cell.subnet.0, keys::cell_logs(cell)).pop().unwrap().text
+}
+
+#[test]
+fn creators_on_three_subnets_that_race_for_names_get_one_cell_for_each() {
+    let mut net = Net::of(3);
+    let creators = net.probes([0, 1, 2]);
+    let terms = family(&[1, 2], &creators);
+    set_everywhere(&mut net, &terms);
+
+    let mut race =
+        |name: u32| creators.map(|it| net.send(ALICE, it, &create(it, &name.to_string(), &[Op::Add(1)])));
+    let races = Vec::from_iter((0..100).map(&mut race));
+    net.settle();
+
+    let mut cells = BTreeSet::new();
+    for (name, calls) in races.into_iter().enumerate() {
+        let answers = calls.map(|call| created(net.verdict(call)));
+        let cell = answers[0].cell;
+        assert!(
+            answers.iter().all(|it| it.cell == cell) && answers.iter().filter(|it| it.is_new).count() == 1
+        );
+        assert_eq!((cell.subnet, net.count(cell)), (terms.home_of(&name.to_string()), 1));
+        cells.insert(cell);
+    }
+    assert_eq!(cells.len(), 100);
+    assert!((30..70).contains(&cells.iter().filter(|cell| cell.subnet.0 == 1).count()));
+}
+
+#[test]
+fn members_that_come_and_go_leave_nothing_and_never_share_a_number() {
+    let mut net = Net::of(2);
+    let [house] = net.probes([0]);
+    set_everywhere(&mut net, &family(&[1], &[house]));
+    net.admit(SHOP, Quotas { cells: 1, ..Quotas::default() });
+    let live_and_die = |net: &mut Net, deletes_itself: bool| {
+        let lot = created(net.run(house, &create(house, "clock", &[Op::Fill { values: 5, bytes: 50 }]))).cell;
+        assert_eq!(
+            net.run(house, &request(house, FIND_MEMBER, encode(&("lot", "clock")))),
+            replied(&Some(lot))
+        );
+        match deletes_itself {
+            true => assert_eq!(net.run(lot, &request(lot, DELETE_SELF, Vec::new())), replied(&())),
+            false => assert_eq!(
+                net.run(house, &request(house, DELETE_MEMBER, encode(&("lot", "clock")))),
+                replied(&true)
+            ),
+        }
+        lot.number
+    };
+    let before = usage(&mut net, 1).storage_bytes;
+    assert_eq!(live_and_die(&mut net, true), FIRST_MEMBER_NUMBER);
+    let keys = all_keys(&mut net, 1);
+
+    let numbers = Vec::from_iter((1..10).map(|turn| live_and_die(&mut net, turn % 2 == 0)));
+
+    assert_eq!(numbers, Vec::from_iter((1..10).map(|turn| FIRST_MEMBER_NUMBER + turn)));
+    assert_eq!((all_keys(&mut net, 1), usage(&mut net, 1).storage_bytes), (keys, before));
+    assert_eq!(net.run(house, &request(house, DELETE_MEMBER, encode(&("lot", "clock")))), replied(&false));
+    let reuse =
+        Create { number: FIRST_MEMBER_NUMBER, name: None, module: Hash::of(&PROBE), args: Vec::new() };
+    assert!(matches!(
+        net.manage(manager(1, SHOP), CREATE, &encode(&reuse)),
+        Verdict::Failed(Failure::Invalid(_))
+    ));
+}
+
+#[test]
+fn a_member_gets_no_number_that_the_owner_has_used() {
+    let mut net = Net::of(1);
+    let [house] = net.probes([0]);
+    set_everywhere(&mut net, &family(&[0], &[house]));
+    net.probe(0, SHOP, FIRST_MEMBER_NUMBER);
+    net.probe(0, SHOP, FIRST_MEMBER_NUMBER + 1);
+    net.manage(manager(0, SHOP), DELETE, &encode(&(FIRST_MEMBER_NUMBER + 1)));
+
+    assert_eq!(created(net.run(house, &create(house, "a", &[]))).cell.number, FIRST_MEMBER_NUMBER + 2);
+}
+
+#[test]
+fn only_the_cells_that_the_owner_has_named_create_and_delete() {
+    let mut net = Net::of(2);
+    net.admit(RIVAL, Quotas::default());
+    let ([house, other], rivals) = (net.probes([0, 0]), net.probe(0, RIVAL, 1));
+    set_everywhere(&mut net, &family(&[1], &[house]));
+    let lot = created(net.run(house, &create(house, "a", &[]))).cell;
+    let invalid = failed(tess_cell::Failure::Invalid);
+
+    assert_eq!(net.run(other, &create(other, "b", &[])), invalid);
+    assert!(last_line(&mut net, other).ends_with("cell 0.1.2 is not among the creators of family \"lot\""));
+    assert_eq!(net.run(other, &request(other, DELETE_MEMBER, encode(&("lot", "a")))), invalid);
+    assert_eq!(net.run(other, &request(other, DELETE_SELF, Vec::new())), invalid);
+    let as_the_house = encode(&(house, "lot", "a", 2u8));
+    assert_eq!(
+        net.run(other, &request(lot, "relay", as_the_house)),
+        failed(tess_cell::Failure::UnknownMethod)
+    );
+    assert_eq!(net.run(rivals, &create(house, "b", &[])), failed(tess_cell::Failure::UnknownMethod));
+    // The home has the last word, so the owner can stop a creator while its own subnet is down.
+    set_on(&mut net, 1, Some(family(&[1], &[])));
+    assert_eq!(net.run(house, &create(house, "b", &[])), invalid);
+    assert!(last_line(&mut net, house).starts_with("a request to manager 1.1.0 failed: cell 0.1.1 is not"));
+
+    assert_eq!((usage(&mut net, 0).cells, usage(&mut net, 1).cells), (2, 1));
+}
+
+#[test]
+fn a_member_whose_init_refuses_is_not_created() {
+    let mut net = Net::of(2);
+    let [house] = net.probes([0]);
+    set_everywhere(&mut net, &family(&[1], &[house]));
+
+    let refusing = [Op::Add(1), Op::Refuse(b"no".into())];
+    assert_eq!(net.run(house, &create(house, "a", &refusing)), Verdict::Refused(b"no".into()));
+
+    let Created { cell, is_new, .. } = created(net.run(house, &create(house, "a", &[])));
+    assert_eq!((is_new, net.count(cell), usage(&mut net, 1).cells), (true, 0, 1));
+}
+
+#[test]
+fn a_family_keeps_its_subnets_its_module_and_the_types_of_its_init() {
+    let mut net = Net::of(2);
+    let [house] = net.probes([0]);
+    set_everywhere(&mut net, &family(&[1], &[house]));
+    let counter =
+        tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/counter")).unwrap();
+    net.manage(manager(1, SHOP), DEPLOY, &counter);
+    let of_counters =
+        |creators: &[CellId]| Some(Family { module: Hash::of(&counter), ..family(&[1], creators) });
+    let is_refused = |verdict: Verdict, words| matches!(verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains(words));
+
+    assert!(is_refused(net.manage(manager(1, SHOP), DELETE_MODULE, &Hash::of(&PROBE).0), "in use"));
+    assert!(is_refused(set_on(&mut net, 1, Some(family(&[0, 1], &[house]))), "cannot change"));
+    assert!(is_refused(set_on(&mut net, 1, Some(family(&[], &[house]))), "different subnets"));
+    assert!(is_refused(set_on(&mut net, 1, Some(family(&[2], &[house]))), "different subnets"));
+    assert!(is_refused(set_on(&mut net, 1, of_counters(&[house])), "other types"));
+    let lot = created(net.run(house, &create(house, "a", &[]))).cell;
+    assert!(is_refused(set_on(&mut net, 1, None), "has members"));
+
+    assert_eq!(set_on(&mut net, 1, of_counters(&[])), replied(&()));
+    net.manage(manager(1, SHOP), DELETE, &encode(&lot.number));
+    assert_eq!(set_on(&mut net, 1, None), replied(&()));
+    for module in [Hash::of(&PROBE), Hash::of(&counter)] {
+        assert_eq!(net.manage(manager(1, SHOP), DELETE_MODULE, &module.0), replied(&()));
+    }
+}
