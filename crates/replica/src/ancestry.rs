@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, Time, TimeGaps, decode};
-use tess_state::{State, Witness};
+use tess_state::{Version, Witness};
 
 use crate::PeerMessage;
 use crate::certifier::Certifier;
@@ -106,9 +106,8 @@ impl AncestryCheck {
     }
 }
 
-/// Returns `None` if the state of that height is no longer held.
-pub(crate) fn prove_time_gaps(state: &mut State, height: Height) -> Option<Vec<u8>> {
-    state.witness(height.0, &[KeyRange::only(keys::time_gaps()).bounds()], usize::MAX).ok()
+pub(crate) fn prove_time_gaps(version: &Version) -> Result<Vec<u8>, tess_state::Error> {
+    version.witness(&[KeyRange::only(keys::time_gaps()).bounds()], usize::MAX)
 }
 
 fn verify_time_gaps(header: &Header, witness: &[u8]) -> Option<TimeGaps> {
