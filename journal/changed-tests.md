@@ -686,3 +686,9 @@ newest version for itself, so three tests commit once more before they expect on
 
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
 keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
+
+## A cell's life
+
+- **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
+  The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.

@@ -165,3 +165,16 @@ impl Family {
         self.subnets[u32::from_le_bytes([a, b, c, d]) as usize % self.subnets.len()]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The TypeScript client's tests have the same figures.
+    #[test]
+    fn a_names_home_never_changes() {
+        let subnets = [3, 5, 7, 11, 13, 17, 19].map(SubnetId).into();
+        let family = Family { subnets, module: Hash::default(), creators: Vec::new() };
+        assert_eq!(["clock", "vase", "été", "0"].map(|name| family.home_of(name).0), [7, 13, 5, 13]);
+    }
+}

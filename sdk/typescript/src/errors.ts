@@ -28,7 +28,7 @@ export class Unanswered extends Error {
 
 /**
  * A signed call has no certified last verdict. That is never a refusal or a failure, so do not make the call again.
- * `Client.resend` waits for it again, and so does `Client.resume` unless the rejection is `NonceUsed`.
+ * `Client.resend` waits for it again, and so does `Client.resume` unless the rejection is `NonceUsed`, or its cell has been deleted.
  */
 export class NoOutcome extends Error {
   override name = "NoOutcome";
@@ -46,7 +46,9 @@ export class NoOutcome extends Error {
     const advice =
       rejection?.kind === "NonceUsed"
         ? "Its nonce is used and no outcome is on record, so read the cell to see what happened."
-        : `${rejection ? `It is turned away for now (${rejection.kind}), but` : "It"} may yet finish. Resend it to find out.`;
+        : rejection?.kind === "UnknownCell"
+          ? "There is no such cell. If it has been deleted, the call can no longer run."
+          : `${rejection ? `It is turned away for now (${rejection.kind}), but` : "It"} may yet finish. Resend it to find out.`;
     super(`the call ${known}. ${advice}`, options);
   }
 }

@@ -8,6 +8,8 @@ function underCell(cell: CellId, kind: number): Uint8Array {
   return join([2], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4), [kind]);
 }
 
+export const FIRST_MEMBER_NUMBER = 2 ** 31;
+
 export const keys = {
   row: (cell: CellId) => underCell(cell, 0),
   stored: (cell: CellId, key: Uint8Array | string = "") => join(underCell(cell, 1), key),
@@ -15,6 +17,11 @@ export const keys = {
   logs: (cell: CellId) => underCell(cell, 3),
   module: (tenant: number, hash: Uint8Array) => join([1, 1], bigEndian(tenant, 2), hash),
   name: (tenant: number, name: string) => join([1, 2], bigEndian(tenant, 2), name),
+  family: (tenant: number, family: string) => join([1, 0x12], bigEndian(tenant, 2), family),
+  member: (tenant: number, family: string, name: string) =>
+    join([1, 0x13], bigEndian(tenant, 2), family, "/", name),
+  retired: (cell: CellId) => join([1, 0x14], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4)),
+  nextMember: (tenant: number) => join([1, 0x15], bigEndian(tenant, 2)),
 };
 
 export function only(key: Uint8Array): KeyRange {
