@@ -106,3 +106,8 @@ fn watchers() {
 fn storms() {
     passes(Name::Storms);
 }
+
+#[test]
+fn lots() {
+    passes(Name::Lots);
+}
