@@ -20,9 +20,11 @@ pub(crate) fn run() -> Result<()> {
     }
     cargo::run(&mut cargo::command("fmt --all --check"))?;
     web::install_tools()?;
-    // The tests of `onsale --link-mbit` need it.
-    if Command::new("ip").arg("-V").output().is_err() {
-        web::install(&["iproute2"])?;
+    // The tests of `onsale --link-mbit` and of `tess bridge` need these.
+    for (program, package) in [("ip", "iproute2"), ("curl", "curl")] {
+        if Command::new(program).arg("-V").output().is_err() {
+            web::install(&[package])?;
+        }
     }
 
     let runner = StepRunner::new();

@@ -160,7 +160,7 @@ impl Folder {
 
     pub fn operator(&self) -> Result<SecretKey> {
         let file = self.path.join(OPERATOR_FILE);
-        let read = || anyhow::Ok(hex::FromHex::from_hex(fs::read_to_string(&file)?.trim())?);
+        let read = || anyhow::Ok(hex::FromHex::from_hex(tess_node::read_text(&file)?.trim())?);
         read().map(SecretKey::from_seed).with_context(|| format!("cannot read {}", file.display()))
     }
 
@@ -185,7 +185,7 @@ impl Folder {
     /// From its next start the node listens for peers where the network file does not say, like one that has moved.
     pub fn move_peer_port(&self, node: NodeId, port: u16) -> Result<()> {
         let (file, (host, _)) = (self.config_file(node), split(&self.addresses(node)?.peer)?);
-        let mut config: Config = toml::from_str(&fs::read_to_string(&file)?)?;
+        let mut config: Config = toml::from_str(&tess_node::read_text(&file)?)?;
         config.listen.peer = Some(format!("{host}:{port}"));
         Ok(fs::write(file, toml::to_string(&config)?)?)
     }

@@ -26,6 +26,6 @@ pub use gateway::{Gateway, GatewayLie, GatewayUsage};
 pub use keeper::Exit;
 pub use options::{Options, default_memory_budget_mib};
 pub use tess_gateway::Config as GatewayConfig;
-pub use tess_node::{ApiTls, Lie, Pace, raise_open_files};
+pub use tess_node::{ApiTls, Lie, Pace, decode_text, raise_open_files, read_text};
 pub use upgrade::Upgraded;
 pub use usage::{Sent, Usage, process_cpu};

@@ -1,6 +1,5 @@
 //! The configuration file. `gateway.toml`, beside this crate's manifest, explains each setting.
 
-use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
@@ -117,7 +116,7 @@ impl Config {
     }
 
     pub fn read(file: &Path) -> Result<Self> {
-        let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let text = tess_node::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
         let mut config =
             Self::parse(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
         let tls = config.api_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);

@@ -15,6 +15,8 @@ use tess_protocol::manager::Memory;
 use tess_protocol::{Identity, Network, Time};
 use tess_replica::Timing;
 
+use crate::read_text;
+
 const MEMORY_BUDGET_MIB: usize = Memory::MIB_DEFAULT as usize;
 const CLIENTS_MAX: NonZero<usize> = NonZero::new(4096).unwrap();
 /// The last Unix time of ten digits, in the year 2286.
@@ -148,7 +150,7 @@ impl Config {
     }
 
     pub fn read(file: &Path) -> Result<Self> {
-        let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let text = read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
         // The parser's error shows the line, and what it expected there.
         let mut config: Self =
             toml::from_str(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
@@ -185,7 +187,7 @@ impl Config {
         ensure!(!among_data, "it is in the data folder, which may be wiped or copied; move it out");
 
         // The parser's own message might quote a key.
-        let identity: Identity = serde_json::from_slice(&fs::read(file)?)
+        let identity: Identity = serde_json::from_str(&read_text(file)?)
             .map_err(|error| anyhow!("it is damaged at line {}, column {}", error.line(), error.column()))?;
         ensure!(
             identity.network == network.id,
@@ -214,7 +216,7 @@ impl Pace {
 
 pub fn read_network(file: &Path) -> Result<Network> {
     let read = || {
-        let network: Network = serde_json::from_slice(&fs::read(file)?)?;
+        let network: Network = serde_json::from_str(&read_text(file)?)?;
         network.validate()?;
         anyhow::Ok(network)
     };

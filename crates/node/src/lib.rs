@@ -19,6 +19,7 @@ mod orders;
 mod process;
 mod queue;
 mod shell;
+mod text;
 mod wire;
 mod workers;
 
@@ -33,3 +34,4 @@ pub use listen::listen;
 pub use logging::{dropped_log_lines, exit_on_panic, with_log};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{Args, Build, Opened, PURGE_DELAY_MS, raise_open_files, run, run_build, serve, start_tls};
+pub use text::{decode_text, read_text};

@@ -43,7 +43,7 @@ fn text<'a>(history: impl Iterator<Item = (&'a str, &'a SourceDigests)>) -> Stri
 }
 
 fn read(file: &Path) -> Result<Vec<(String, SourceDigests)>> {
-    let text = match fs::read_to_string(file) {
+    let text = match tess_node::read_text(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
         text => text?,
     };

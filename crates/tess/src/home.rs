@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! user.key        the seed of the user's key, in hex
-//! client/NETWORK/ signed-*.json, the orders that each key has signed;
+//! bridge.key      that of `tess bridge`, and bridge.token its token
+//! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
 //!                 seen.json, the newest heights seen; calls/, those without a last verdict;
 //!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
@@ -51,25 +52,27 @@ impl Globals {
     }
 
     pub(crate) fn key(&self) -> Result<SecretKey> {
-        key_in(&self.key_file()?)
+        key_in(&self.key_file_named("user.key")?)
     }
 
     /// For a command that a new key would make useless.
     pub(crate) fn existing_key(&self) -> Result<SecretKey> {
-        let file = self.key_file()?;
+        let file = self.key_file_named("user.key")?;
         ensure!(file.exists(), "there is no key in {}", file.display());
         key_in(&file)
     }
 
-    /// A key that was not named must be known to the user alone.
-    fn key_file(&self) -> Result<PathBuf> {
-        if let Some(file) = &self.key {
-            return Ok(file.clone());
-        }
-        let file = self.dir()?.join("user.key");
+    /// That of `--key`, or else the folder's file of this name.
+    pub(crate) fn key_file_named(&self, name: &str) -> Result<PathBuf> {
+        self.key.clone().map_or_else(|| self.private_file(name, "with --key"), Ok)
+    }
+
+    /// A secret whose file the user has not named must be known to the user alone.
+    pub(crate) fn private_file(&self, name: &str, how_to_name: &str) -> Result<PathBuf> {
+        let file = self.dir()?.join(name);
         ensure!(
-            file.metadata().map_or(true, |key| is_ours(&key) && key.mode() & 0o077 == 0),
-            "{} belongs to another user, or is open to others. If it is yours, run `chmod 600` on it, or name it with --key",
+            file.metadata().map_or(true, |secret| is_ours(&secret) && secret.mode() & 0o077 == 0),
+            "{} belongs to another user, or is open to others. If it is yours, run `chmod 600` on it, or name it {how_to_name}",
             file.display()
         );
         Ok(file)
@@ -86,20 +89,23 @@ fn others_may_write(folder: &Metadata) -> bool {
     folder.mode() & 0o002 != 0 || (folder.mode() & 0o020 != 0 && folder.gid() != getegid().as_raw())
 }
 
+/// Makes 64 random hex digits if the file is missing.
+pub(crate) fn secret_in(file: &Path) -> io::Result<String> {
+    if !file.exists() {
+        make_secret(file)?;
+    }
+    Ok(tess_node::read_text(file)?.trim().into())
+}
+
 /// Makes one if the file is missing.
 pub(crate) fn key_in(file: &Path) -> Result<SecretKey> {
-    let read = || {
-        if !file.exists() {
-            make_key(file)?;
-        }
-        anyhow::Ok(FromHex::from_hex(fs::read_to_string(file)?.trim())?)
-    };
+    let read = || anyhow::Ok(FromHex::from_hex(secret_in(file)?)?);
     let mend = "it should hold 64 hex digits";
     read().map(SecretKey::from_seed).with_context(|| format!("cannot use the key {}; {mend}", file.display()))
 }
 
-/// Written aside and then linked, so that of two runs that race, both end up with the same whole key.
-fn make_key(file: &Path) -> io::Result<()> {
+/// Written aside and then linked, so that of two runs that race, both end up with the same whole secret.
+fn make_secret(file: &Path) -> io::Result<()> {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
     let draft = file.with_extension(format!("new.{}", process::id()));
@@ -113,7 +119,7 @@ fn make_key(file: &Path) -> io::Result<()> {
 }
 
 /// A new file may be lost in a power cut until its folder is synced.
-fn sync_name(file: &Path) -> io::Result<()> {
+pub(crate) fn sync_name(file: &Path) -> io::Result<()> {
     File::open(std::path::absolute(file)?.with_file_name("."))?.sync_all()
 }
 

@@ -1,9 +1,11 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
+mod bridge;
 mod commands;
 mod conversions_lock;
 mod home;
 mod names;
+mod outcomes;
 mod output;
 mod secrets;
 mod session;
@@ -55,7 +57,7 @@ struct Cli {
     globals: Globals,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Options for every command")]
 struct Globals {
     /// The folder with network.json and your key [default: the nearest .tess, here or above]
@@ -111,6 +113,8 @@ enum Command {
     Read(read::Args),
     /// Show a cell's newest log lines, with proof
     Logs(logs::Args),
+    /// Serve calls and reads as JSON over HTTP, and post cells' outboxes to webhooks
+    Bridge(bridge::Args),
     /// Require passes of your cells' callers, or issue one
     #[command(subcommand)]
     Passes(passes::Action),
@@ -175,6 +179,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
+        Command::Bridge(args) => bridge::run(&args, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
         Command::Whoami => whoami::run(globals),

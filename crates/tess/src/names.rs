@@ -1,6 +1,7 @@
 //! From a cell's name to its id. Each subnet keeps a name unique only among its own cells, so all must be asked.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -14,6 +15,16 @@ use crate::session::Session;
 
 /// How long a silent subnet holds up a name whose cell is known from an earlier run.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// The error when all subnets have shown that no cell has a name.
+#[derive(Debug)]
+pub(crate) struct NoSuchName(String);
+
+impl fmt::Display for NoSuchName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// What the subnets have said of a name.
 struct Search {
@@ -31,7 +42,8 @@ impl Session {
         }
         let hint =
             if name_or_id.contains('/') { "`tess cells` lists them" } else { "`tess deploy` makes one" };
-        let missing = || format!("tenant {} has no cell named `{name_or_id}`. {hint}", self.tenant);
+        let missing =
+            || NoSuchName(format!("tenant {} has no cell named `{name_or_id}`. {hint}", self.tenant));
         self.find(name_or_id).await?.with_context(missing)
     }
 

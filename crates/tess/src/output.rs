@@ -6,8 +6,8 @@ use std::process::{self, ExitCode};
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use tess_client::Error;
-use tess_protocol::{Certificate, Time};
+use tess_client::{CellReading, Error};
+use tess_protocol::{CellId, Certificate, Time};
 
 /// Twice the age of any state that an honest replica of a healthy subnet serves.
 const AGE_MAX: Duration = Duration::from_secs(10);
@@ -92,6 +92,17 @@ pub(crate) fn looks_old(certificate: &Certificate) -> bool {
 
 fn age(certificate: &Certificate) -> Duration {
     (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(certificate.header.time)
+}
+
+/// What was read of a cell, as JSON.
+pub(crate) fn reading(cell: CellId, reading: &CellReading, value: Value) -> Value {
+    let CellReading { certificate, summary, is_stale, .. } = reading;
+    let mut json = json!({
+        "cell": cell.to_string(), "height": certificate.header.height, "time_us": certificate.header.time, "seq": summary.seq,
+        "certificate": certificate, "is_stale": *is_stale || looks_old(certificate),
+    });
+    json["value"] = value;
+    json
 }
 
 pub(crate) fn certified(certificate: &Certificate) -> String {

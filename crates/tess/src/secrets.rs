@@ -22,8 +22,8 @@ pub(crate) fn create(file: &Path, secret: &impl Serialize) -> Result<()> {
 }
 
 pub(crate) fn read<T: DeserializeOwned>(file: &Path) -> Result<T> {
-    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    serde_json::from_slice(&text)
+    let text = tess_node::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
+    serde_json::from_str(&text)
         .map_err(|error| anyhow!("{} is damaged at line {}", file.display(), error.line()))
 }
 

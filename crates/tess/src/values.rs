@@ -10,7 +10,7 @@ use tess_client::{CellReading, Keys};
 use tess_crypto::PublicKey;
 use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
 
-pub(crate) use self::repeats::refuse_repeats;
+pub(crate) use self::repeats::{parse_json, refuse_repeats};
 
 /// Somebody's public key, in hex.
 pub(crate) fn public_key(word: &str) -> Result<PublicKey> {
@@ -33,16 +33,28 @@ fn endings(Handler { reply, refusal, .. }: &Handler) -> String {
 }
 
 pub(crate) fn call_args(interface: &Interface, method: &str, words: &[String]) -> Result<Vec<u8>> {
-    match interface.call(method) {
-        Some(handler) => handler_args(Some(handler), words),
-        None if interface.items.is_empty() => {
-            bail!("the cell describes no interface, so nothing was sent. Use --hex")
-        }
-        None => bail!(
-            "the cell has no method `{method}`, so nothing was sent. It has:\n  {}",
-            methods(interface).join("\n  ")
-        ),
+    handler_args(Some(interface.call(method).with_context(|| no_method(interface, method))?), words)
+}
+
+pub(crate) fn no_method(interface: &Interface, method: &str) -> String {
+    if interface.items.is_empty() {
+        return "the cell describes no interface, so nothing was sent. Use --hex with `tess call`".into();
     }
+    format!(
+        "the cell has no method `{method}`, so nothing was sent. It has:\n  {}",
+        methods(interface).join("\n  ")
+    )
+}
+
+/// All the arguments as one object or array. `named` is the handler with the names of its types.
+pub(crate) fn json_args(handler: &Handler, named: Option<&Handler>, json: &Value) -> Result<Vec<u8>> {
+    let bytes = handler.args.check_raw().and_then(|()| handler.args.encode(json));
+    let bytes = bytes.with_context(|| misfit(handler))?;
+    refuse_repeats(named, &bytes).map(|()| bytes)
+}
+
+fn misfit(handler: &Handler) -> String {
+    format!("nothing was sent, because the arguments do not fit {}", signature(handler))
 }
 
 /// One word for each parameter. Those at the end may be left out if they can be empty.
@@ -69,8 +81,7 @@ pub(crate) fn handler_args(handler: Option<&Handler>, words: &[String]) -> Resul
         }
         Ok(bytes)
     };
-    encode()
-        .with_context(|| format!("nothing was sent, because the arguments do not fit {}", signature(handler)))
+    encode().with_context(|| misfit(handler))
 }
 
 /// Falls back on hex: a certified answer is worth showing even if the cell has misdescribed it.
@@ -81,7 +92,7 @@ pub(crate) fn show(kind: Option<&Type>, bytes: &[u8]) -> Value {
 /// As JSON if that fits, and otherwise as a string, so that `14C` and `"14C"` mean the same.
 fn parse(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, tess_interface::Error>) -> Result<Vec<u8>> {
     let as_string = encode(&word.into());
-    Ok(match repeats::parse_json(word) {
+    Ok(match parse_json(word) {
         Ok(json) => encode(&json).or_else(|error| as_string.map_err(|_| error))?,
         Err(error) if word.trim_start().starts_with(['{', '[']) => as_string.map_err(|_| error)?,
         Err(_) => as_string?,

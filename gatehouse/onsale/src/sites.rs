@@ -1,6 +1,5 @@
 //! `--sites`: where the nodes and the users are, and the round trips between those places.
 
-use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -33,7 +32,7 @@ impl Sites {
         let text = match name {
             "europe" => include_str!("../sites/europe.json").to_owned(),
             "world" => include_str!("../sites/world.json").to_owned(),
-            file => fs::read_to_string(file)
+            file => tess_cluster::read_text(file)
                 .context("it is not `europe` or `world`, and cannot be read as a file")?,
         };
         ensure!(

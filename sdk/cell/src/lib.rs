@@ -56,6 +56,7 @@ mod family;
 mod heap;
 mod ids;
 mod key;
+mod outbox;
 pub mod store;
 mod stored;
 
@@ -71,6 +72,7 @@ pub use ending::{Ends, Forward, Never, Step, Stop};
 pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
 pub use key::Key;
+pub use outbox::Outbox;
 pub use stored::{Map, Value};
 pub use tess_macros::{answer, call, convert, data, init, replaces, stored, timer, upgrade};
 
@@ -83,8 +85,8 @@ pub mod prelude {
     pub use tess_macros::{answer, call, convert, data, init, stored, timer, upgrade};
 
     pub use crate::{
-        Answer, Busy, Call, Caller, CellId, Created, Failure, Family, Map, Never, PublicKey, Raw, Step, Stop,
-        Value, cell, delete_self, store,
+        Answer, Busy, Call, Caller, CellId, Created, Failure, Family, Map, Never, Outbox, PublicKey, Raw,
+        Step, Stop, Value, cell, delete_self, store,
     };
 }
 

@@ -1,9 +1,9 @@
 //! `tess backup`, `tess verify` and `tess restore`.
 
+use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -121,7 +121,7 @@ pub(crate) fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
 
 fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
     let file = network_file(globals)?;
-    let charter: Charter = serde_json::from_slice(&fs::read(&file)?)?;
+    let charter: Charter = serde_json::from_str(&tess_node::read_text(&file)?)?;
     charter.verify().with_context(|| format!("{} is not what a ceremony made", file.display()))?;
     let (fingerprint, nodes) = (charter.fingerprint(), charter.sign_offs.len());
     globals.output().result(

@@ -1,4 +1,3 @@
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -37,7 +36,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         identity_file.display()
     );
     let keys: Keys = secrets::read(&dir.join(secrets::KEYS)).context("run `tess keygen` first")?;
-    let read = || Roster::parse(&fs::read_to_string(&args.roster)?);
+    let read = || Roster::parse(&tess_node::read_text(&args.roster)?);
     let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;
     let me = roster.find(&keys).context("the roster lacks this node; add what `tess keygen` prints")?;
     let address = args.listen.as_ref().or(roster.entry(me).map(|entry| &entry.peer)).context("no address")?;

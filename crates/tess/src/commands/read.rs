@@ -1,11 +1,11 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::{Value, json};
-use tess_client::{CellReading, Keys};
+use serde_json::Value;
+use tess_client::Keys;
 
 use crate::Globals;
-use crate::output::{Exit, certified};
+use crate::output::{self, Exit, certified};
 use crate::session::Session;
 use crate::values::Selection;
 
@@ -55,14 +55,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     };
     session.remember_heights()?;
 
-    let CellReading { certificate, summary, is_stale, .. } = reading;
-    let is_stale = session.output.warn_if_stale(&certificate, is_stale);
-    let (height, time) = (certificate.header.height, certificate.header.time);
-    let json = json!({
-        "value": value, "cell": cell.to_string(),
-        "height": height, "time_us": time, "seq": summary.seq, "certificate": certificate, "is_stale": is_stale,
-    });
-    session.output.result(json, format!("{value:#}"));
-    session.output.remark(format!("({})", certified(&certificate)));
+    session.output.warn_if_stale(&reading.certificate, reading.is_stale);
+    let text = format!("{value:#}");
+    session.output.result(output::reading(cell, &reading, value), text);
+    session.output.remark(format!("({})", certified(&reading.certificate)));
     Ok(Exit::Done)
 }

@@ -17,7 +17,7 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let call = session.home.kept_call(&args.call)?;
-    session.use_pass(call.cell(), args.pass.as_deref())?;
+    session.use_pass(call.cell().tenant, args.pass.as_deref())?;
     let outcome = session.pool.resend(&session.client, call.clone()).await;
     call::report(&session, None, &call, outcome).await
 }

@@ -9,7 +9,7 @@ use serde_json::Value;
 use tess_interface::Handler;
 
 /// Parses JSON in which no object has a field twice.
-pub(super) fn parse_json(text: &str) -> serde_json::Result<Value> {
+pub(crate) fn parse_json(text: &str) -> serde_json::Result<Value> {
     serde_json::from_str::<UniqueFields>(text)?;
     serde_json::from_str(text)
 }

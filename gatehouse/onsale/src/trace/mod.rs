@@ -24,7 +24,7 @@ pub struct Trace {
 impl Trace {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("could not open {}", path.display()))?;
-        Reader::open(BufReader::new(file))
+        Reader::open(BufReader::new(tess_cluster::decode_text(file)))
     }
 
     /// Adds lines, which must be in order among themselves, each after those due no later.

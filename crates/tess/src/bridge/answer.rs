@@ -1,0 +1,46 @@
+//! What the bridge answers a request with.
+
+use std::fmt::Display;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hyper::StatusCode;
+use serde_json::{Value, json};
+use tess_client::Error;
+
+use crate::names::NoSuchName;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Answer {
+    pub(super) status: u16,
+    pub(super) json: String,
+}
+
+impl Answer {
+    pub(super) fn new(status: StatusCode, json: &Value) -> Self {
+        Self { status: status.as_u16(), json: format!("{json}\n") }
+    }
+
+    /// For a request that has changed nothing.
+    pub(super) fn error(status: StatusCode, error: impl Display) -> Self {
+        Self::new(status, &json!({ "error": format!("{error:#}") }))
+    }
+
+    pub(super) fn bad_request(error: impl Display) -> Self {
+        Self::error(StatusCode::BAD_REQUEST, error)
+    }
+}
+
+/// For an error of the network, before any call was signed.
+impl From<anyhow::Error> for Answer {
+    fn from(error: anyhow::Error) -> Self {
+        let is_absent = error.is::<NoSuchName>()
+            || matches!(error.downcast_ref(), Some(Error::UnknownCell { .. } | Error::UnknownSubnet(_)));
+        Self::error(if is_absent { StatusCode::NOT_FOUND } else { StatusCode::SERVICE_UNAVAILABLE }, error)
+    }
+}
+
+impl From<Error> for Answer {
+    fn from(error: Error) -> Self {
+        anyhow::Error::new(error).into()
+    }
+}

@@ -1,0 +1,174 @@
+//! The bridge's HTTP routes.
+
+use std::io;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue, ORIGIN, WWW_AUTHENTICATE};
+use hyper::{Method, Request, StatusCode};
+use percent_encoding::percent_decode_str;
+use serde_json::{Value, json};
+use tess_crypto::Hash;
+use tess_protocol::encode;
+use tess_server::{Reply, reply};
+
+use super::answer::Answer;
+use super::calls::{CallRequest, Calls};
+use super::cells::Cells;
+use super::store::IdempotencyKey;
+use crate::session::Session;
+use crate::values::{self, Selection};
+use crate::{home, output};
+
+/// Arguments have at most 16 KiB, and JSON takes a few times as much.
+const BODY_BYTES_MAX: usize = 256 << 10;
+const KEY_BYTES_MAX: usize = 255;
+const TOKEN_BYTES_MIN: usize = 16;
+const ROUTES: &str =
+    "the bridge has POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]] and GET /methods/CELL";
+
+pub(super) struct Api {
+    pub(super) session: Rc<Session>,
+    pub(super) cells: Rc<Cells>,
+    pub(super) calls: Rc<Calls>,
+    pub(super) token: Option<Token>,
+}
+
+/// Tokens are compared by their hashes, so the time that it takes tells nothing.
+#[derive(PartialEq, Eq)]
+pub(super) struct Token(Hash);
+
+impl Token {
+    /// Makes one if the file is missing.
+    pub(super) fn in_file(file: &Path) -> Result<Self> {
+        let read = || {
+            let text = home::secret_in(file)?;
+            let is_fit = text.len() >= TOKEN_BYTES_MIN && text.bytes().all(|byte| byte.is_ascii_graphic());
+            ensure!(is_fit, "it must have at least {TOKEN_BYTES_MIN} ASCII characters, and no spaces");
+            Ok(Self(Hash::of(text.as_bytes())))
+        };
+        read().with_context(|| format!("cannot use the token in {}", file.display()))
+    }
+
+    fn shown_in(headers: &HeaderMap) -> Option<Self> {
+        let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| Self(Hash::of(token.trim().as_bytes())))
+    }
+}
+
+impl Api {
+    pub(super) async fn answer(&self, request: Request<Incoming>) -> Reply {
+        let (Ok(Answer { status, json }) | Err(Answer { status, json })) = self.route(request).await;
+        let status = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut reply = reply(status, "application/json", json);
+        if status == StatusCode::UNAUTHORIZED {
+            reply.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        reply
+    }
+
+    async fn route(&self, request: Request<Incoming>) -> Result<Answer, Answer> {
+        let (head, body) = request.into_parts();
+        self.authorize(&head.headers)?;
+        if head.uri.query().is_some() {
+            return Err(Answer::bad_request(
+                "the bridge takes no query. Arguments go in the body, and a `?` in a key is %3F",
+            ));
+        }
+        let parts = head.uri.path().split('/').skip(1).map(|part| percent_decode_str(part).decode_utf8());
+        let parts =
+            parts.collect::<Result<Vec<_>, _>>().map_err(|_| Answer::bad_request("the path is not UTF-8"))?;
+        match (&head.method, &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
+            (&Method::POST, ["call", cell, method]) => self.call(cell, method, &head.headers, body).await,
+            (&Method::GET, ["read", cell, rest @ ..]) if rest.len() <= 2 => {
+                self.read(cell, rest.first().copied(), rest.get(1).copied()).await
+            }
+            (&Method::GET, ["methods", cell]) => {
+                self.cells.forget(cell);
+                let methods = values::methods(&self.cells.describe(cell).await?.module.interface);
+                Ok(Answer::new(StatusCode::OK, &json!({ "methods": methods })))
+            }
+            _ => Err(Answer::error(StatusCode::NOT_FOUND, ROUTES)),
+        }
+    }
+
+    fn authorize(&self, headers: &HeaderMap) -> Result<(), Answer> {
+        match &self.token {
+            Some(_) if self.token != Token::shown_in(headers) => Err(Answer::error(
+                StatusCode::UNAUTHORIZED,
+                "send the bridge's token, as `Authorization: Bearer TOKEN`",
+            )),
+            // Any page that the machine's user opens could otherwise post here.
+            None if headers.contains_key(ORIGIN) => Err(Answer::error(
+                StatusCode::FORBIDDEN,
+                "a bridge without a token takes no requests from web pages",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    async fn call(
+        &self,
+        cell: &str,
+        method: &str,
+        headers: &HeaderMap,
+        body: Incoming,
+    ) -> Result<Answer, Answer> {
+        let too_large =
+            |_| Answer::error(StatusCode::PAYLOAD_TOO_LARGE, "the body is cut short, or is over 256 KiB");
+        let body = Limited::new(body, BODY_BYTES_MAX).collect().await.map_err(too_large)?.to_bytes();
+        let args = parse_body(&body)
+            .context("nothing was sent, because the body is not JSON")
+            .map_err(Answer::bad_request)?;
+        let key = headers.get("idempotency-key").map(|key| match key.to_str() {
+            Ok(text) if (1..=KEY_BYTES_MAX).contains(&text.len()) => Ok(IdempotencyKey {
+                text: text.into(),
+                digest: Hash::of(&encode(&(cell, method, args.to_string()))),
+            }),
+            _ => Err(Answer::bad_request("an Idempotency-Key has 1 to 255 ASCII characters")),
+        });
+        self.calls
+            .call(CallRequest { cell: cell.into(), method: method.into(), key: key.transpose()?, args })
+            .await
+    }
+
+    async fn read(&self, name: &str, item: Option<&str>, key: Option<&str>) -> Result<Answer, Answer> {
+        let (Session { pool, client, .. }, began) = (&*self.session, Instant::now());
+        let mut is_fresh = false;
+        loop {
+            let cell = self.cells.describe(name).await?;
+            let read = async {
+                let selection =
+                    Selection::new(&cell.module.interface, item, key).map_err(Answer::bad_request)?;
+                let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
+                // Another module's interface could give the same bytes another meaning.
+                let is_described = reading.summary.module == cell.module.hash;
+                Ok::<_, Answer>(
+                    is_described.then(|| output::reading(cell.id, &reading, selection.show(&reading))),
+                )
+            };
+            match read.await {
+                Ok(Some(json)) => return Ok(Answer::new(StatusCode::OK, &json)),
+                Err(answer) if is_fresh || answer.status >= 500 => return Err(answer),
+                _ if began.elapsed() > pool.timeout() => {
+                    return Err(Answer::error(
+                        StatusCode::SERVICE_UNAVAILABLE,
+                        "the cell keeps being upgraded; try again",
+                    ));
+                }
+                _ => self.cells.forget(name),
+            }
+            is_fresh = true;
+        }
+    }
+}
+
+/// An empty body stands for no arguments.
+fn parse_body(body: &[u8]) -> Result<Value> {
+    let text = io::read_to_string(tess_node::decode_text(body))?;
+    Ok(if text.trim().is_empty() { json!({}) } else { values::parse_json(&text)? })
+}

@@ -1,0 +1,98 @@
+//! What the bridge has lately learned of cells and modules, so that a request costs one round trip.
+//!
+//! A stale entry gives no wrong value: a call names its types, and a read shows its cell's module.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tess_interface::{Interface, Item};
+use tess_protocol::CellId;
+use tokio::sync::OnceCell;
+
+use super::answer::Answer;
+use crate::outcomes::Method;
+use crate::session::Session;
+
+/// How long a name may go on standing for a cell that it no longer names.
+const CELL_LIFETIME: Duration = Duration::from_secs(10);
+const MODULE_LIFETIME: Duration = Duration::from_secs(600);
+
+pub(super) struct Cells {
+    session: Rc<Session>,
+    by_name: Cache<String, Described>,
+    modules: Cache<tess_crypto::Hash, Rc<Module>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Described {
+    pub(super) id: CellId,
+    pub(super) module: Rc<Module>,
+}
+
+pub(super) struct Module {
+    pub(super) hash: tess_crypto::Hash,
+    pub(super) interface: Interface,
+    pub(super) methods: HashMap<String, Rc<Method>>,
+}
+
+impl Cells {
+    pub(super) fn new(session: Rc<Session>) -> Self {
+        Self { session, by_name: Cache::new(CELL_LIFETIME), modules: Cache::new(MODULE_LIFETIME) }
+    }
+
+    pub(super) async fn describe(&self, name_or_id: &str) -> Result<Described, Answer> {
+        let load = async {
+            let id = self.session.cell(name_or_id).await?;
+            Ok(Described { id, module: self.module(id, self.session.module_of(id).await?).await? })
+        };
+        self.by_name.get(name_or_id.into(), load).await
+    }
+
+    /// For when a request shows that the cell may have been upgraded or deleted.
+    pub(super) fn forget(&self, name_or_id: &str) {
+        self.by_name.entries.borrow_mut().remove(name_or_id);
+    }
+
+    pub(super) async fn module(&self, cell: CellId, hash: tess_crypto::Hash) -> Result<Rc<Module>, Answer> {
+        let load = async {
+            let described = self.session.interface_with_names(cell, &hash).await?;
+            let methods = described.0.items.iter().filter_map(|item| match item {
+                Item::Call(handler) => Some((handler.name.clone(), Method::of(&described, &handler.name)?)),
+                _ => None,
+            });
+            Ok(Rc::new(Module { hash, methods: methods.collect(), interface: described.0 }))
+        };
+        self.modules.get(hash, load).await
+    }
+}
+
+type Load<V> = Rc<OnceCell<Result<V, Answer>>>;
+
+/// Requests for one key share one load, and its error, which is then forgotten. All entries lapse together.
+struct Cache<K, V> {
+    entries: RefCell<HashMap<K, Load<V>>>,
+    lifetime: Duration,
+    emptied_at: Cell<Instant>,
+}
+
+impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
+    fn new(lifetime: Duration) -> Self {
+        Self { entries: RefCell::default(), lifetime, emptied_at: Cell::new(Instant::now()) }
+    }
+
+    async fn get(&self, key: K, load: impl Future<Output = Result<V, Answer>>) -> Result<V, Answer> {
+        if self.emptied_at.get().elapsed() > self.lifetime {
+            self.emptied_at.set(Instant::now());
+            self.entries.take();
+        }
+        let entry = self.entries.borrow_mut().entry(key.clone()).or_default().clone();
+        let loaded = entry.get_or_init(|| Box::pin(load)).await.clone();
+        if loaded.is_err() {
+            self.entries.borrow_mut().remove(&key);
+        }
+        loaded
+    }
+}

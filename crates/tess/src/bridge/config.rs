@@ -1,0 +1,131 @@
+//! The bridge's settings.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use hyper::Uri;
+use hyper::header::{HeaderName, HeaderValue};
+use serde::Deserialize;
+use tess_node::Log;
+
+use crate::Globals;
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Config {
+    pub(super) listen: String,
+    token_file: Option<PathBuf>,
+    /// Turning this off spares local scripts a header, and lets anyone who can reach the port act with the bridge's key.
+    require_token: bool,
+    #[serde(rename = "outbox")]
+    pub(super) outboxes: Vec<OutboxConfig>,
+    pub(super) log: Log,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OutboxConfig {
+    pub(super) cell: String,
+    pub(super) name: String,
+    pub(super) url: Url,
+    /// The method that is told the webhook's answer.
+    pub(super) acknowledge: String,
+    #[serde(default)]
+    pub(super) headers: Headers,
+    #[serde(default = "default_posts_at_once")]
+    pub(super) posts_at_once: NonZeroU16,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct Url(pub(super) Uri);
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(try_from = "BTreeMap<String, String>")]
+pub(super) struct Headers(pub(super) hyper::HeaderMap);
+
+fn default_posts_at_once() -> NonZeroU16 {
+    const { NonZeroU16::new(32).unwrap() }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let (token_file, outboxes, log) = Default::default();
+        Self { listen: "127.0.0.1:7300".into(), token_file, require_token: true, outboxes, log }
+    }
+}
+
+impl Config {
+    pub(super) fn read(file: &Path) -> Result<Self> {
+        let text = tess_node::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let parse = || {
+            let config: Self = toml::from_str(&text)?;
+            ensure!(
+                config.require_token || config.token_file.is_none(),
+                "it has a `token_file`, but requires no token"
+            );
+            for (index, OutboxConfig { cell, name, .. }) in config.outboxes.iter().enumerate() {
+                let is_repeated =
+                    config.outboxes[..index].iter().any(|it| (&it.cell, &it.name) == (cell, name));
+                ensure!(
+                    !is_repeated,
+                    "it has the outbox `{name}` of `{cell}` twice, but an entry goes to one webhook"
+                );
+            }
+            Ok(Self { token_file: config.token_file.map(|it| file.with_file_name("").join(it)), ..config })
+        };
+        parse().with_context(|| format!("there is a mistake in {}", file.display()))
+    }
+
+    /// `None` if no token is required.
+    pub(super) fn token_file(&self, globals: &Globals) -> Result<Option<PathBuf>> {
+        let file = || {
+            self.token_file
+                .clone()
+                .map_or_else(|| globals.private_file("bridge.token", "as `token_file`"), Ok)
+        };
+        self.require_token.then(file).transpose()
+    }
+}
+
+impl TryFrom<String> for Url {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let uri = text.parse::<Uri>().map_err(|error| format!("this is no URL: {error}"))?;
+        let (Some("http" | "https"), Some(authority)) = (uri.scheme_str(), uri.authority()) else {
+            return Err("a webhook's URL begins with https:// or http://".into());
+        };
+        if authority.as_str().contains('@') {
+            return Err("give a webhook's password under `headers`, and not in its URL".into());
+        }
+        if authority.host().is_empty()
+            || authority.as_str() != authority.host() && authority.port_u16().is_none()
+        {
+            return Err("a webhook's URL needs a host, and any port must be from 0 to 65535".into());
+        }
+        Ok(Self(uri))
+    }
+}
+
+impl TryFrom<BTreeMap<String, String>> for Headers {
+    type Error = String;
+
+    fn try_from(given: BTreeMap<String, String>) -> Result<Self, String> {
+        let parse = |(name, value): (String, String)| {
+            let parsed = HeaderName::try_from(&name).map_err(|_| format!("`{name}` is no header's name"))?;
+            if ["idempotency-key", "content-type", "content-length", "transfer-encoding"]
+                .contains(&parsed.as_str())
+            {
+                return Err(format!("the bridge sets `{name}` itself"));
+            }
+            Ok((
+                parsed,
+                HeaderValue::try_from(value).map_err(|_| format!("`{name}` has a control character"))?,
+            ))
+        };
+        given.into_iter().map(parse).collect::<Result<_, _>>().map(Self)
+    }
+}

@@ -1,0 +1,101 @@
+//! `tess bridge`: a tenant's own server between its cells and ordinary programs. `docs/bridge.md` is its manual.
+//!
+//! It holds a key and verifies every proof. All of it runs on one thread, but for the writes to its store.
+
+mod answer;
+mod api;
+mod calls;
+mod cells;
+mod config;
+mod outbox;
+mod store;
+mod webhook;
+
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tess_server::{ADMIN_LIMITS, Limits, serve_admin};
+use tokio::runtime::{self, LocalOptions};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task;
+use tokio::time::{sleep, timeout};
+
+use self::api::Api;
+use self::calls::{CALLS_MAX, Calls};
+use self::cells::Cells;
+use self::config::Config;
+use self::outbox::Outbox;
+use self::store::Store;
+use crate::Globals;
+use crate::output::Exit;
+use crate::session::Session;
+
+/// How long a bridge that is told to stop waits for its calls. The next run finishes any others.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
+/// The last answers need a moment to leave.
+const FAREWELL: Duration = Duration::from_millis(50);
+/// For the store, the links and the webhooks.
+const SPARE_FILES: usize = 512;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Settings, with any outboxes. Without them it serves calls and reads on 127.0.0.1:7300
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The tenant's pass for the bridge's key, from `tess passes issue`
+    #[arg(long, env = "TESS_PASS", value_name = "HEX")]
+    pass: Option<String>,
+}
+
+pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
+    let config = args.config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
+    let runtime = runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    tess_node::with_log(&config.log, || runtime.block_on(serve(args, &config, globals)))?;
+    Ok(Exit::Done)
+}
+
+async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let key = globals.key_file_named("bridge.key")?;
+    // As JSON, a session makes no remarks, which would wait for standard error.
+    let session = Rc::new(Session::open(&Globals { key: Some(key), json: true, ..globals.clone() }).await?);
+    session.use_pass(session.tenant, args.pass.as_deref())?;
+    let (token_file, public) = (config.token_file(globals)?, session.client.public());
+    let token = token_file.as_deref().map(api::Token::in_file).transpose()?;
+    let (store, failure) = Store::open(&session.home.path().join(format!("bridge-{public}.redb")))?;
+    let listener = tess_net::Listener::bind(&config.listen).await;
+    let listener = listener
+        .with_context(|| format!("cannot listen on `{}`; `listen` chooses another address", config.listen))?;
+
+    let cells = Rc::new(Cells::new(session.clone()));
+    let calls = Calls::resume(session.clone(), cells.clone(), store)?;
+    let outboxes =
+        config.outboxes.iter().map(|it| Outbox::new(it, session.clone(), cells.clone(), calls.clone()));
+    for outbox in outboxes.collect::<Result<Vec<_>>>()? {
+        task::spawn_local(outbox.run());
+    }
+    let address = listener.addresses()[0];
+    let guard =
+        token_file.as_ref().map_or("no token".into(), |file| format!("the token in {}", file.display()));
+    globals.output().result(
+        json!({ "ready": true, "address": address, "key": public, "token_file": token_file }),
+        format!("Serving http://{address} with {guard}. Cells see the caller {public}"),
+    );
+
+    let mut limits = Limits { connections_max: 2 * CALLS_MAX, memory_bytes_max: 1 << 30, ..ADMIN_LIMITS };
+    let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
+    Limits::fit_into(files.saturating_sub(SPARE_FILES), &mut [&mut limits]);
+    let api = Api { session, cells, calls: calls.clone(), token };
+    tokio::select! {
+        () = serve_admin(listener, limits, async move |request| api.answer(request).await) => {}
+        error = failure => return Err(error?.context("cannot write the bridge's store, so no more calls are sent")),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    _ = timeout(DRAIN_TIME_MAX, calls.drain()).await;
+    sleep(FAREWELL).await;
+    Ok(())
+}

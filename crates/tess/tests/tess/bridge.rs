@@ -1,0 +1,279 @@
+//! `tess bridge` between curl, the example `checkout` and a mock provider of payments.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, thread};
+
+use serde_json::{Value, json};
+use tess_cluster::{Fault, Options};
+
+use crate::desk::Running;
+use crate::net::{eventually, module};
+use crate::site::{Site, options};
+
+struct Shop {
+    site: Site,
+    address: String,
+    provider: Arc<Provider>,
+}
+
+/// Charges once for each idempotency key, and declines 13 pence. It loses or fails some of its answers.
+#[derive(Default)]
+struct Provider {
+    charges: Mutex<BTreeMap<String, Value>>,
+    posts: AtomicU64,
+}
+
+impl Provider {
+    fn serve(self: Arc<Self>, listener: TcpListener) {
+        for socket in listener.incoming().flatten() {
+            let provider = self.clone();
+            thread::spawn(move || provider.answer(socket));
+        }
+    }
+
+    fn answer(&self, socket: TcpStream) -> Option<()> {
+        let mut reader = BufReader::new(&socket);
+        let head =
+            Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        let header = |name: &str| head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
+        let mut body = vec![0; header("content-length")?.parse().unwrap()];
+        reader.read_exact(&mut body).ok()?;
+        assert_eq!((&*head[0], header("authorization")), ("POST /charge HTTP/1.1", Some("Bearer shop")));
+        let charge = serde_json::from_slice::<Value>(&body).unwrap()["value"].take();
+
+        let post = self.posts.fetch_add(1, Ordering::Relaxed);
+        let (status, text) = match () {
+            () if post.is_multiple_of(17) => (503, "later".into()),
+            () if charge["pence"] == 13 => (402, "declined: £0.13".into()),
+            () => {
+                let mut charges = self.charges.lock().unwrap();
+                assert_eq!(
+                    *charges.entry(header("idempotency-key")?.into()).or_insert(charge.clone()),
+                    charge
+                );
+                (200, format!("receipt {}", charge["order"]))
+            }
+        };
+        let reply = format!(
+            "HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{text}",
+            text.len()
+        );
+        (post % 19 != 1).then(|| (&socket).write_all(reply.as_bytes()).ok())?
+    }
+}
+
+impl Shop {
+    async fn new(nodes: u8) -> Self {
+        let site = Site::with_counter(Options { nodes, ..options() }).await;
+        fs::write(site.path("checkout.wasm"), module("examples/checkout")).unwrap();
+        let key = site.json("whoami --key .tess/bridge.key")["key"].take();
+        site.json(&format!("deploy checkout.wasm --name shop {}", key.as_str().unwrap()));
+
+        let (provider, listener) =
+            (Arc::<Provider>::default(), TcpListener::bind(site.free_address()).unwrap());
+        let (address, webhook, serving) =
+            (site.free_address(), listener.local_addr().unwrap(), provider.clone());
+        thread::spawn(|| serving.serve(listener));
+        let settings = format!(
+            "\u{feff}listen = '{address}'\r\n[[outbox]]\r\ncell = 'shop'\r\nname = 'charges'\r\nacknowledge = 'charged'\r\n\
+             url = 'http://{webhook}/charge'\r\nheaders = {{ Authorization = 'Bearer shop' }}\r\n"
+        );
+        fs::write(site.path("bridge.toml"), settings).unwrap();
+        Self { site, address, provider }
+    }
+
+    fn bridge(&self) -> Running {
+        self.site.start("bridge --config bridge.toml")
+    }
+
+    /// The status is 0 if the bridge did not answer.
+    fn curl(&self, path: &str, options: &[&str]) -> (u16, Value) {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}"]).args(options);
+        let output = curl.arg(format!("http://{}{path}", self.address)).output().unwrap();
+        let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
+        match output.status.success() {
+            true => (str::from_utf8(status).unwrap().parse().unwrap(), serde_json::from_slice(body).unwrap()),
+            false => (0, Value::Null),
+        }
+    }
+
+    fn ask(&self, path: &str, options: &[&str]) -> (u16, Value) {
+        let token = fs::read_to_string(self.site.path(".tess/bridge.token")).unwrap();
+        self.curl(path, &[&["--oauth2-bearer", token.trim()], options].concat())
+    }
+
+    fn call(&self, path: &str, key: &str, body: &str) -> (u16, Value) {
+        self.ask(
+            &format!("/call/{path}"),
+            &["--header", &format!("Idempotency-Key: {key}"), "--data-binary", body],
+        )
+    }
+
+    fn read(&self, path: &str) -> Value {
+        self.ask(&format!("/read/{path}"), &[]).1["value"].take()
+    }
+
+    async fn settle(&self) {
+        eventually("an empty outbox", async || (self.read("shop/charges") == json!([])).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn curl_alone_drives_a_purchase_through_the_bridge() {
+    let shop = Shop::new(4).await;
+    let _bridge = shop.bridge();
+
+    let (status, placed) = shop.call("shop/place", "first", r#"{"customer": "Åsa \"=1\"", "pence": 500}"#);
+    assert_eq!((status, &placed["verdict"], &placed["value"]), (200, &json!("replied"), &json!(1)));
+    assert_eq!(shop.call("shop/place", "second", r#"["bob", 13]"#).1["value"], 2);
+    shop.settle().await;
+
+    assert_eq!(shop.read("shop/orders/1"), json!({ "Paid": { "receipt": "receipt 1" } }));
+    assert_eq!(shop.read("shop/orders/2"), json!({ "Declined": { "reason": "declined: £0.13" } }));
+    let charges = Vec::from_iter(shop.provider.charges.lock().unwrap().values().cloned());
+    assert_eq!(charges, [json!({ "order": 1, "customer": "Åsa \"=1\"", "pence": 500 })]);
+    assert_eq!(shop.call("shop/place", "first", r#"{"pence":500,"customer":"Åsa \"=1\""}"#), (200, placed));
+    assert_eq!(shop.read("shop/placed"), 2);
+}
+
+#[tokio::test]
+async fn the_bridge_names_what_is_wrong_with_a_request_and_sends_nothing() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+    assert_eq!(shop.call("shop/place", "used", r#"["ann", 1]"#).0, 200);
+    fs::write(shop.site.path("large"), " ".repeat(300_000)).unwrap();
+    let large = format!("@{}", shop.site.path("large").display());
+
+    for ((status, answer), expected, words) in [
+        (shop.curl("/call/shop/place", &["--data", r#"["ann", 1]"#]), 401, "Bearer"),
+        (shop.curl("/read/shop", &["--oauth2-bearer", "0123456789abcdef"]), 401, "Bearer"),
+        (shop.call("shop/place", "used", r#"["ann", 2]"#), 400, "another request"),
+        (shop.call("shop/place", "a", r#"{"customer": "ann", "pence": 5, "pence": 500}"#), 400, "twice"),
+        (shop.call("shop/place", "a", r#"{"customer": "ann", "pense": 5}"#), 400, "no field `pense`"),
+        (shop.call("shop/place", "a", r#"["ann", -1]"#), 400, "pence"),
+        (shop.call("shop/place", "a", r#"["ann", 1,]"#), 400, "trailing comma"),
+        (shop.call("shop/place", "a", &format!(r#"["{}", 1]"#, "x".repeat(20_000))), 400, "bytes"),
+        (shop.call("shop/place", "a", &large), 413, "256 KiB"),
+        (shop.call("shop/plaice", "a", ""), 404, "place(customer: string, pence: u64)"),
+        (shop.call("shoppe/place", "a", ""), 404, "no cell named `shoppe`"),
+        (shop.ask("/read/0.1.99", &[]), 404, "no cell 0.1.99"),
+        (shop.ask("/read/shop/orders/first", &[]), 400, "no key of `orders`"),
+        (shop.ask("/read/shop/orders?order=1", &[]), 400, "no query"),
+        (shop.ask("/call/shop/place", &[]), 404, "POST /call"),
+    ] {
+        assert!(status == expected && answer["error"].as_str().unwrap().contains(words), "{status} {answer}");
+    }
+
+    assert_eq!(shop.call("shop/place", "a", r#"["ann", 1]"#).1["value"], 2);
+    shop.site.expect("bridge", 1, "another bridge is running with this key");
+}
+
+#[tokio::test]
+async fn the_bridge_tells_refusals_from_failures_and_follows_an_upgrade() {
+    let shop = Shop::new(1).await;
+    fs::write(shop.site.path("open.toml"), format!("listen = '{}'\nrequire_token = false", shop.address))
+        .unwrap();
+    let _bridge = shop.site.start("bridge --config open.toml --key another.key");
+    let post = |path: &str, body: &str| shop.curl(&format!("/call/{path}"), &["--data", body]);
+
+    let (status, answer) = post("shop/place", r#"["ann", 1]"#);
+    assert_eq!((status, &answer["value"]), (409, &json!("NotTheBridge")));
+    assert_eq!(post("counter/add", &format!("[{}]", u64::MAX)).1["value"], u64::MAX);
+    let (status, answer) = post("counter/add", "[1]");
+    assert_eq!((status, &answer["verdict"]), (422, &json!("failed")));
+    assert_eq!(shop.curl("/call/counter/add", &["--data", "[0]", "--header", "Origin: null"]).0, 403);
+
+    shop.site.json("deploy probe.wasm --name empty");
+    assert_eq!(shop.curl("/read/empty", &[]).0, 200);
+    fs::write(shop.site.path("registry.wasm"), &*crate::net::REGISTRY).unwrap();
+    shop.site.json("deploy registry.wasm --name empty");
+    assert_eq!(post("empty/claim", r#"["a/b c"]"#).0, 200);
+    assert!(shop.curl("/read/empty/owners/a%2Fb%20c", &[]).1["value"]["Client"].is_string());
+}
+
+#[tokio::test]
+async fn a_mistake_in_the_bridges_settings_is_refused_with_its_line() {
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    for (line, words) in [
+        ("url = 'pay.example/charge'", "no URL"),
+        ("url = 'ftp://pay.example'", "begins with https://"),
+        ("url = 'https://pay.example:99999'", "port"),
+        ("url = 'https://me:secret@pay.example'", "under `headers`"),
+        ("headers = { Idempotency-Key = '1' }", "sets `Idempotency-Key` itself"),
+        ("posts_at_once = 0", "nonzero"),
+        ("retries = 3", "unknown field"),
+    ] {
+        fs::write(
+            site.path("bridge.toml"),
+            format!("[[outbox]]\ncell = 'a'\nname = 'b'\nacknowledge = 'c'\n{line}"),
+        )
+        .unwrap();
+        assert!(site.expect("bridge --config bridge.toml", 1, words).contains("line 5"));
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_a_killed_bridge_left_open_runs_once_and_its_key_gets_the_verdict() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.site.start("bridge --config bridge.toml --timeout 5");
+    eventually("a first call", async || (shop.call("counter/add", "0", "[0]").0 == 200).then_some(())).await;
+
+    shop.site.suffer(&[0], Fault::Kill);
+    let (status, answer) = shop.call("counter/add", "1", "[5]");
+    assert_eq!((status, &answer["verdict"]), (504, &json!("unknown")));
+    drop(bridge);
+    let _bridge = shop.bridge();
+    shop.site.suffer(&[0], Fault::Start);
+
+    assert_eq!(shop.call("counter/add", "2", "[100]").1["value"], 105);
+    assert_eq!(shop.call("counter/add", "1", "[5]").1["value"], 5);
+}
+
+#[tokio::test]
+async fn a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are_killed() {
+    const ORDERS: u64 = 1000;
+    let shop = Shop::new(4).await;
+    let (mut bridge, next, mut kills) = (shop.bridge(), AtomicU64::new(0), 0);
+    let buy = || {
+        while let customer @ ..ORDERS = next.fetch_add(1, Ordering::Relaxed) {
+            let body = json!([customer.to_string(), 100 + customer]).to_string();
+            loop {
+                match shop.call("shop/place", &customer.to_string(), &body) {
+                    (200, _) => break,
+                    (0 | 503 | 504, _) => thread::sleep(Duration::from_millis(100)),
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+    };
+    let _bridge = thread::scope(|scope| {
+        let buyers = Vec::from_iter((0..16).map(|_| scope.spawn(buy)));
+        while !buyers.iter().all(|buyer| buyer.is_finished()) {
+            thread::sleep(Duration::from_millis(7));
+            if next.load(Ordering::Relaxed) > 83 * (kills + 1) {
+                kills += 1;
+                shop.site.suffer(&[1], if kills % 2 == 1 { Fault::Kill } else { Fault::Start });
+                drop(bridge);
+                bridge = shop.bridge();
+            }
+        }
+        bridge
+    });
+    shop.settle().await;
+
+    assert!(kills >= 10, "{kills}");
+    let mut charged =
+        Vec::from_iter(shop.provider.charges.lock().unwrap().values().map(|it| it["pence"].as_u64()));
+    charged.sort_unstable();
+    assert_eq!(charged, Vec::from_iter((100..100 + ORDERS).map(Some)));
+    let paid =
+        (1..=ORDERS).map(|order| json!([order, { "Paid": { "receipt": format!("receipt {order}") } }]));
+    assert_eq!(shop.read("shop/orders"), Value::from_iter(paid));
+}

@@ -1,0 +1,68 @@
+//! Orders that are paid at an outside provider. `docs/bridge.md` runs it with `tess bridge` and curl.
+
+#![no_std]
+use tess_cell::prelude::*;
+
+/// The only key that may place orders, or say what the provider answered.
+#[stored]
+pub const BRIDGE: Value<PublicKey> = Value::new("bridge");
+#[stored]
+pub const PLACED: Value<u64> = Value::new("placed");
+#[stored]
+pub const ORDERS: Map<u64, Order> = Map::new("orders");
+#[stored]
+pub const CHARGES: Outbox<Charge> = Outbox::new("charges");
+
+#[data]
+#[derive(Debug, PartialEq)]
+pub struct Charge {
+    pub order: u64,
+    pub customer: String,
+    pub pence: u64,
+}
+
+#[data]
+#[derive(Debug, PartialEq)]
+pub enum Order {
+    Unpaid,
+    Paid { receipt: String },
+    Declined { reason: String },
+}
+
+#[data]
+#[derive(Debug, PartialEq)]
+pub enum Refusal {
+    NotTheBridge,
+}
+
+#[init]
+pub fn init(bridge: PublicKey) {
+    BRIDGE.set(&bridge);
+}
+
+/// Replies with the order's number.
+#[call]
+pub fn place(customer: String, pence: u64) -> Result<u64, Refusal> {
+    only_the_bridge()?;
+    let order = PLACED.get().unwrap_or(0) + 1;
+    PLACED.set(&order);
+    ORDERS.insert(&order, &Order::Unpaid);
+    CHARGES.push(&Charge { order, customer, pence });
+    Ok(order)
+}
+
+/// The provider's last word on a charge.
+#[call]
+pub fn charged(id: u128, status: u16, body: String) -> Result<(), Refusal> {
+    only_the_bridge()?;
+    if let Some(Charge { order, .. }) = CHARGES.take(id) {
+        let ended =
+            if status < 300 { Order::Paid { receipt: body } } else { Order::Declined { reason: body } };
+        ORDERS.insert(&order, &ended);
+    }
+    Ok(())
+}
+
+fn only_the_bridge() -> Result<(), Refusal> {
+    if BRIDGE.get().map(Caller::Client) == Some(cell::caller()) { Ok(()) } else { Err(Refusal::NotTheBridge) }
+}
