@@ -1,6 +1,6 @@
 //! What the standard on-sale costs the thread that executes it: routing, the cells and the trie.
 //!
-//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES]]]]`
+//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES [CELL_KIB]]]]]`
 //!
 //! All cells are on one subnet, whose state stays in memory. There are no reads or checkpoints. Each copy of the subnet
 //! runs on a thread of its own. With more copies than cores, every block finds the caches cold, as on a full machine.
@@ -42,10 +42,10 @@ struct Subnet {
 
 fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|word| word.parse::<f64>().ok());
-    let [scale, seconds, block_ms, copies] =
-        [0.125, 30.0, 50.0, 1.0].map(|default| numbers.next().unwrap_or(default));
-    let trace =
-        Standard { scale, subnets: 1, nodes: 1, seconds: seconds as u64, ..Standard::default() }.trace()?;
+    let [scale, seconds, block_ms, copies, cell_kib] =
+        [0.125, 30.0, 50.0, 1.0, 50.0].map(|default| numbers.next().unwrap_or(default));
+    let (seconds, cell_kib) = (seconds as u64, cell_kib as u32);
+    let trace = Standard { scale, subnets: 1, nodes: 1, seconds, cell_kib, ..Standard::default() }.trace()?;
     let home = tempfile::tempdir()?;
     let folder = Folder::create(&home, &Options { subnets: 1, nodes: 1, ..Options::new("tess") })?;
     let shop = Shop::new(&folder, trace.world)?;
@@ -69,7 +69,8 @@ fn main() -> Result<()> {
         let block = |calls: &Vec<_>| {
             thread::yield_now();
             let (time, executed) = subnet.block(calls, Duration::from_micros(block_us));
-            (time, executed.gas_used, executed.messages)
+            let answered = executed.outcomes.iter().filter(|(.., is_last)| *is_last).count();
+            (time, executed.gas_used, executed.messages, answered)
         };
         let played: Vec<_> = blocks.values().map(block).collect();
         start.wait();
@@ -80,13 +81,14 @@ fn main() -> Result<()> {
         threads.into_iter().flat_map(|thread| thread.join().expect("no copy panics")).collect()
     });
 
-    let calls = blocks.values().map(Vec::len).sum::<usize>() as f64 * copies;
+    // A call that a full block turns away costs little, so only those that were answered are counted.
+    let calls = played.iter().map(|block| block.3).sum::<usize>() as f64;
     let (gas, messages) = played.iter().fold((0, 0), |sum, block| (sum.0 + block.1, sum.1 + block.2));
     let mut times: Vec<_> = played.iter().map(|(time, ..)| *time).collect();
     let total: Duration = times.iter().sum();
     times.sort();
     println!(
-        "{:.2} µs of CPU, {:.0} gas and {:.2} messages a call; blocks of {:.0} calls take {:.2?} (p99 {:.2?})",
+        "{:.2} µs of CPU, {:.0} gas and {:.2} messages for each of {calls} calls answered; blocks of {:.0} calls take {:.2?} (p99 {:.2?})",
         total.as_secs_f64() * 1e6 / calls,
         gas as f64 / calls,
         messages as f64 / calls,
