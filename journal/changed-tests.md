@@ -686,3 +686,16 @@ newest version for itself, so three tests commit once more before they expect on
 
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
 keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
+## The allowance for outcomes is gone
+
+[Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
+
+- **Deleted, since they demanded that calls be refused:** execution's `a_tenant_whose_outcomes_fill_its_quota…`, `bursts_of_large_calls_do_not_take…`, `the_authors_parts_add…`, `nor_can_a_liar_pass_its_part…` and
+  `an_early_call_that_finds_the_part_full…`; ingress's `a_call_passes_its_addresses_share…` and `aliases_get_an_address_no_more…`; the gateway's `calls_have_aliases…`; the simulator's `an_address_that_invents_aliases…`.
+  `replies_are_bounded_by_running_time_however_quick_the_blocks_are` tests the bound that replaces them.
+- **Deleted as a copy:** the expected failure `nor_do_three_strangers…`. Without aliases it is `delayed_replies_do_not_shut_out_those_who_share_the_strangers_gateway`, which passes.
+- **Replaced:** routing's `rows_that_version_3_wrote_can_be_read` and `a_mark_may_name_every_author…`, by the two tests in `migrate/outcome_allowance.rs`. A mark no longer names tenants.
+- **Same workload and demands, without aliases, under names that stand alone:** the other tests of large replies in the simulator's `neighbours` and in `tess`'s `gateway`.
+- `a_lying_node_cannot_keep_a_cell_that_gives_large_replies…` no longer demands that outcomes stay under two allowances, and `crowded_restore` no longer that a part is in use. Both demand the rest.
+- `forwards_that_version_6_counted…` writes its rows without the fields that the migration now cuts out, and demands what it did.
+- `a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out` no longer waits for its flood to be refused, only for 2,000 of its calls to be sent. It demands the same of the users.
