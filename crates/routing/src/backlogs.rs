@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, TenantId};
 use tess_state::State;
@@ -15,21 +14,6 @@ use crate::bounds::{
 use crate::held::Kind;
 use crate::layout::{self, Rows, decode_row};
 use crate::{Account, CellRow, Message, Router, Slot, Traffic};
-
-/// A moving average of what a message costs.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct GasEstimate(u32);
-
-impl GasEstimate {
-    pub(crate) fn note(&mut self, gas: u64) {
-        let average = if self.0 == 0 { gas } else { (7 * u64::from(self.0) + gas) / 8 };
-        self.0 = average.try_into().unwrap_or(u32::MAX);
-    }
-
-    pub(crate) fn get(self) -> u64 {
-        self.0.into()
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Backlogs {

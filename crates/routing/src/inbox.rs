@@ -13,7 +13,7 @@ use tess_protocol::{CellId, TenantId, Time};
 use tess_state::Foresight;
 
 use crate::arrivals::Queue;
-use crate::backlogs::GasEstimate;
+use crate::gas_estimates::{CELL_METHODS, GasEstimate, MethodEstimates, MethodTag};
 use crate::layout::{self, Rows, numbered};
 use crate::overtaking::Overtaking;
 use crate::quotas::Unanswered;
@@ -55,6 +55,8 @@ pub struct CellRow {
     pub methods: MethodHistory,
     #[borsh(deserialize_with = "crate::layout::added_field")]
     pub life: Life,
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) method_gas: MethodEstimates<CELL_METHODS>,
 }
 
 impl CellRow {
@@ -132,6 +134,7 @@ impl Traffic {
             own_message_gas: None,
             taken: 0,
             overtaking: None,
+            method_gas: MethodEstimates::default(),
             methods: MethodHistory::default(),
             life: Life::default(),
         };
@@ -274,6 +277,10 @@ impl Traffic {
         }
         row.summary.seq += 1;
         self.runs_anothers_chain = origin.is_some();
+        self.running_method = match &message.body {
+            Body::Client(call) if !message.to.is_manager() => Some(MethodTag::of(call.method())),
+            _ => None,
+        };
         self.free_quota_of(slot, message);
     }
 
@@ -303,6 +310,9 @@ impl Traffic {
     /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be foreseen.
     pub fn note_cost(&mut self, slot: Slot, gas: u64) {
         self.update_overtaking_credit(slot, gas);
+        if let Some(method) = self.running_method {
+            self.note_call_cost(slot, method, gas);
+        }
         let cell = &mut self.cells[slot.0];
         cell.gas_used += gas;
         // Rule I5. The cell's own cheap messages say nothing of what other tenants' cost.

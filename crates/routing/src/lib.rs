@@ -18,6 +18,7 @@ mod contacts;
 mod deferred;
 mod deletion;
 mod early;
+mod gas_estimates;
 mod held;
 mod inbox;
 mod lanes;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use probe::Op;
 use tess_protocol::manager::Quotas;
-use tess_protocol::{Batch, CellId};
+use tess_protocol::{Batch, CellId, encode};
 
 use crate::net::{Net, RIVAL, SHOP};
 
@@ -81,4 +81,20 @@ fn the_reserve_does_not_let_a_liar_store_early_calls_without_limit() {
     net.execute(0, block);
 
     assert_eq!(early.iter().filter(|call| net.rejection(call.id()).is_none()).count(), 8 + 2);
+}
+
+/// As when a shop's cells are loaded before its sale.
+#[test]
+fn costly_calls_of_one_method_do_not_throttle_the_calls_of_another() {
+    let mut net = Net::of(1);
+    let cells = Vec::from_iter((1..=100).map(|number| net.probe(0, SHOP, number)));
+    cells.iter().for_each(|cell| _ = net.run(*cell, &COSTLY));
+    net.call(0, cells[0], "add", &encode(&1u64));
+    net.block(0);
+
+    let calls = cells.iter().flat_map(|cell| (1..=10).map(move |client| (client, *cell)));
+    let calls = Vec::from_iter(calls.map(|(client, cell)| net.call(client, cell, "add", &encode(&1u64))));
+    net.block(0);
+
+    assert_eq!(calls.iter().filter(|call| net.rejection(**call).is_some()).count(), 0);
 }

@@ -139,7 +139,14 @@ fn an_inbox_of_version_8_is_overtaken_too() {
     let row = host.state.get(&key).unwrap().to_vec();
     host.state.put(
         &key,
-        &row[..row.len() - encode(&(Some((0i64, 0u64)), tess_routing::MethodHistory::default())).len()],
+        &row[..row.len()
+            - encode(&(
+                Some((0i64, 0u64)),
+                tess_routing::MethodHistory::default(),
+                tess_routing::Life::default(),
+                [0u8; 24],
+            ))
+            .len()],
     );
     host.twin = None;
 

@@ -11,7 +11,7 @@ use tess_protocol::{CellId, Height, NodeIndex, SubnetId, TenantId, Time};
 use tess_state::State;
 
 use super::Migration;
-use crate::backlogs::GasEstimate;
+use crate::gas_estimates::GasEstimate;
 use crate::layout::{self, Rows};
 use crate::quotas::Unanswered;
 
