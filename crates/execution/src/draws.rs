@@ -3,47 +3,47 @@
 use tess_crypto::Hash;
 use tess_protocol::{CellId, Draw, Height, encode};
 use tess_routing::layout::{self, Rows, numbered};
-use tess_routing::{Answer, Slot, Traffic, WayBack};
+use tess_routing::{Answer, BlockContext, CellHandle, ReturnStack};
 use tess_state::State;
 
 /// When it was asked, of which manager, and by whom.
-type Request = (Height, CellId, WayBack);
+type Request = (Height, CellId, ReturnStack);
 
 pub(crate) fn wanted(state: &mut State) -> Option<Height> {
     state.read(&layout::draw_wanted())
 }
 
-pub(crate) fn ask(traffic: &mut Traffic, slot: Slot, way_back: WayBack) {
-    let (height, manager) = (traffic.height(), traffic.id(slot));
-    let key = numbered(layout::draw_requests(), traffic.ticket());
-    let bytes = traffic.state.write(&key, &(height, manager, way_back));
-    traffic.charge_row(manager.tenant, bytes);
-    if wanted(&mut traffic.state).is_none() {
-        traffic.state.write(&layout::draw_wanted(), &height);
+pub(crate) fn ask(ctx: &mut BlockContext, handle: CellHandle, return_stack: ReturnStack) {
+    let (height, manager) = (ctx.height(), ctx.id(handle));
+    let key = numbered(layout::draw_requests(), ctx.ticket());
+    let bytes = ctx.state.write(&key, &(height, manager, return_stack));
+    ctx.charge_row(manager.tenant, bytes);
+    if wanted(&mut ctx.state).is_none() {
+        ctx.state.write(&layout::draw_wanted(), &height);
     }
 }
 
 /// Answers all that was asked up to the draw's height. Its signature must have been checked.
-pub(crate) fn take(traffic: &mut Traffic, draw: &Draw) {
-    if wanted(&mut traffic.state) != Some(draw.height) {
+pub(crate) fn take(ctx: &mut BlockContext, draw: &Draw) {
+    if wanted(&mut ctx.state) != Some(draw.height) {
         return;
     }
-    traffic.state.delete(&layout::draw_wanted());
+    ctx.state.delete(&layout::draw_wanted());
     let mut position = 0u64;
-    while let Some((key, (asked, manager, way_back))) =
-        traffic.state.first::<Request>(layout::draw_requests())
+    while let Some((key, (asked, manager, return_stack))) =
+        ctx.state.first::<Request>(layout::draw_requests())
     {
         if asked > draw.height {
             // One draw for all the rest. One for each height would fall behind a cell that asks in every block.
-            traffic.state.write(&layout::draw_wanted(), &traffic.height());
+            ctx.state.write(&layout::draw_wanted(), &ctx.height());
             return;
         }
-        traffic.state.delete(&key);
-        traffic.charge_row(manager.tenant, 0);
+        ctx.state.delete(&key);
+        ctx.charge_row(manager.tenant, 0);
         let bytes = Hash::of(&encode(&(b"tess/random", draw.signature, position)));
         position += 1;
-        if let Some(slot) = traffic.open_cell(manager) {
-            traffic.answer(slot, way_back, Answer::Replied(bytes.0.to_vec()));
+        if let Some(handle) = ctx.open_cell(manager) {
+            ctx.answer(handle, return_stack, Answer::Replied(bytes.0.to_vec()));
         }
     }
 }

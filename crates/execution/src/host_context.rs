@@ -7,10 +7,10 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::row_bytes;
-use tess_routing::{Fetch, Need, Request, Shortage, Slot, Traffic, WayBack, timer_bytes};
+use tess_routing::{BlockContext, CellHandle, Fetch, Need, Request, ReturnStack, Shortage, timer_bytes};
 use tess_state::State;
 
-use crate::habits::Habits;
+use crate::predictor::AccessPredictor;
 use crate::sandbox::{Access, Continuation, Ending, Host, Outgoing, Timer, gas};
 use crate::{logs, timers};
 
@@ -18,10 +18,10 @@ use crate::{logs, timers};
 ///
 /// Writes go straight to the state and are undone from a journal, since most handlers commit, and most that
 /// refuse have written nothing. Sends and timers are held back until the end.
-pub(crate) struct World {
-    pub(crate) traffic: Traffic,
+pub(crate) struct HostContext {
+    pub(crate) ctx: BlockContext,
     running: Option<Running>,
-    habits: Habits,
+    predictor: AccessPredictor,
     /// The cell's prefix, followed by the key last asked for.
     key: Vec<u8>,
     /// For each write, where its key and the value that it replaced are in `journal_bytes`.
@@ -51,7 +51,7 @@ pub(crate) enum Fence {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum StorageLimit {
     Quota,
-    /// A timer's handler runs to its end whatever it stores, so that [`World::storage_shortage`] can tell all that it needs.
+    /// A timer's handler runs to its end whatever it stores, so that [`HostContext::storage_shortage`] can tell all that it needs.
     QuotaAtTheEnd,
     HalfTheOverdraft,
     /// It would have been held if the overdraft were spent, so that is passed by one message at most.
@@ -59,7 +59,7 @@ pub(crate) enum StorageLimit {
 }
 
 struct Running {
-    slot: Slot,
+    handle: CellHandle,
     prefix_len: usize,
     limit: StorageLimit,
     added_bytes: i64,
@@ -68,12 +68,12 @@ struct Running {
     refused: Option<SubnetId>,
 }
 
-impl World {
-    pub(crate) fn new(traffic: Traffic) -> Self {
+impl HostContext {
+    pub(crate) fn new(ctx: BlockContext) -> Self {
         Self {
-            traffic,
+            ctx,
             running: None,
-            habits: Habits::default(),
+            predictor: AccessPredictor::default(),
             key: Vec::new(),
             journal: Vec::new(),
             journal_bytes: Vec::new(),
@@ -87,16 +87,16 @@ impl World {
         }
     }
 
-    pub(crate) fn foresee(&mut self, upcoming: impl Iterator<Item = Slot>) {
-        self.habits.foresee(&mut self.traffic, upcoming);
+    pub(crate) fn foresee(&mut self, upcoming: impl Iterator<Item = CellHandle>) {
+        self.predictor.foresee(&mut self.ctx, upcoming);
     }
 
-    pub(crate) fn begin(&mut self, slot: Slot, limit: StorageLimit) {
+    pub(crate) fn begin(&mut self, handle: CellHandle, limit: StorageLimit) {
         self.key.clear();
-        self.key.extend(keys::cell_store(self.traffic.id(slot)));
-        let pays_for_disk = self.traffic.pays_for_disk(self.traffic.id(slot).tenant);
+        self.key.extend(keys::cell_store(self.ctx.id(handle)));
+        let pays_for_disk = self.ctx.pays_for_disk(self.ctx.id(handle).tenant);
         self.running = Some(Running {
-            slot,
+            handle,
             prefix_len: self.key.len(),
             limit,
             added_bytes: 0,
@@ -138,9 +138,9 @@ impl World {
     }
 
     /// What the handler's sends will cost once it commits.
-    pub(crate) fn postage(&mut self) -> u64 {
-        let slot = self.running().slot;
-        self.sends.iter().map(|request| self.traffic.postage(slot, request)).sum()
+    pub(crate) fn send_fee(&mut self) -> u64 {
+        let handle = self.running().handle;
+        self.sends.iter().map(|request| self.ctx.send_fee(handle, request)).sum()
     }
 
     /// The subnet for want of room towards which the handler has ended as busy, if that was its reason.
@@ -150,9 +150,9 @@ impl World {
 
     /// Rule Q2. A cell is told only that there is no room. Whether that is for a subnet in trouble is for routing to say.
     pub(crate) fn explain(&mut self, ending: Ending) -> Ending {
-        let slot = self.running().slot;
+        let handle = self.running().handle;
         self.gave_up_on(&ending)
-            .map_or(ending, |subnet| Ending::Failed(self.traffic.want_of_room(slot, subnet)))
+            .map_or(ending, |subnet| Ending::Failed(self.ctx.want_of_room(handle, subnet)))
     }
 
     /// Rule Q6. The room that a client's call must wait for, if any, given how its handler has ended.
@@ -161,16 +161,16 @@ impl World {
             Ending::Forward(call) => Some(call.to.subnet),
             _ => self.gave_up_on(ending),
         };
-        let (slot, router) = (self.running().slot, self.traffic.router());
+        let (handle, router) = (self.running().handle, self.ctx.router());
         let mut sent = BTreeMap::<_, u32>::new();
         self.sends.iter().for_each(|send| *sent.entry(router.destination(send.to.subnet)).or_default() += 1);
         let awaited = |subnet, counted, more| {
             let need = Need { subnet, calls: counted + more, origin: None };
-            self.traffic.must_wait(slot, need, counted).then_some(need)
+            self.ctx.must_wait(handle, need, counted).then_some(need)
         };
         if let Some(subnet) = last.map(|subnet| router.destination(subnet)) {
             let need = awaited(subnet, sent.remove(&subnet).unwrap_or(0), 1);
-            if need.is_some() || !self.traffic.has_room(slot, subnet) {
+            if need.is_some() || !self.ctx.has_room(handle, subnet) {
                 return need;
             }
         }
@@ -181,59 +181,59 @@ impl World {
 
     /// Rule `timers.defer`. The storage that a timer lacks, given that it has itself taken `own_bytes` until now.
     pub(crate) fn storage_shortage(&mut self, ending: &Ending, own_bytes: u64) -> Option<Shortage> {
-        let Running { slot, added_bytes, .. } = *self.running();
+        let Running { handle, added_bytes, .. } = *self.running();
         let added = u64::try_from(added_bytes).ok().filter(|added| ending.commits() && *added > own_bytes)?;
-        let fits = self.traffic.account(self.traffic.id(slot).tenant).can_store(added);
+        let fits = self.ctx.account(self.ctx.id(handle).tenant).can_store(added);
         (!fits).then_some(Shortage::Storage { bytes: added - own_bytes })
     }
 
     /// Rule `timers.defer`. The room that a handler lacks. One that was told of no room may have given up in any way, such as
     /// by a panic.
     pub(crate) fn room_shortage(&mut self, ending: &Ending, starts_a_chain: bool) -> Option<Shortage> {
-        let Running { slot, refused, .. } = *self.running();
+        let Running { handle, refused, .. } = *self.running();
         let subnet = match ending {
-            Ending::Forward(call) if starts_a_chain && !self.traffic.has_room(slot, call.to.subnet) => {
+            Ending::Forward(call) if starts_a_chain && !self.ctx.has_room(handle, call.to.subnet) => {
                 call.to.subnet
             }
             _ => refused.filter(|_| !ending.commits())?,
         };
-        let destination = |subnet| self.traffic.router().destination(subnet);
+        let destination = |subnet| self.ctx.router().destination(subnet);
         let sent = self.sends.iter().filter(|send| destination(send.to.subnet) == destination(subnet));
         Some(Shortage::Room { subnet, calls: sent.count() as u32 + 1 })
     }
 
     pub(crate) fn commit(&mut self) {
-        let Running { slot, added_bytes, .. } = *self.running();
-        let usage = self.traffic.usage_mut(self.traffic.id(slot).tenant);
+        let Running { handle, added_bytes, .. } = *self.running();
+        let usage = self.ctx.usage_mut(self.ctx.id(handle).tenant);
         usage.storage_bytes = usage.storage_bytes.saturating_add_signed(added_bytes);
         for request in self.sends.drain(..) {
-            self.traffic.call(slot, request, WayBack::default());
+            self.ctx.call(handle, request, ReturnStack::default());
         }
         for timer in self.timers.drain(..) {
-            timers::set(&mut self.traffic, slot, timer);
+            timers::set(&mut self.ctx, handle, timer);
         }
     }
 
     pub(crate) fn undo(&mut self) {
-        let slot = self.running().slot;
+        let handle = self.running().handle;
         for (key, old) in self.journal.drain(..).rev() {
             let key = &self.journal_bytes[key];
             match old {
-                Some(old) => self.traffic.state.put(key, &self.journal_bytes[old]),
-                None => self.traffic.state.delete(key),
+                Some(old) => self.ctx.state.put(key, &self.journal_bytes[old]),
+                None => self.ctx.state.delete(key),
             }
         }
         for request in self.sends.drain(..) {
-            self.traffic.vacate(slot, request.to.subnet, &WayBack::default());
+            self.ctx.vacate(handle, request.to.subnet, &ReturnStack::default());
         }
         self.timers.clear();
     }
 
     /// Whatever the ending: the lines before a trap are the ones most wanted.
     pub(crate) fn keep_logs(&mut self) {
-        let slot = self.running().slot;
+        let handle = self.running().handle;
         for line in self.lines.drain(..) {
-            logs::append(&mut self.traffic, slot, line);
+            logs::append(&mut self.ctx, handle, line);
         }
     }
 
@@ -246,16 +246,16 @@ impl World {
         let prefix_len = self.running().prefix_len;
         self.key.truncate(prefix_len);
         self.key.extend_from_slice(key);
-        self.levels_before = self.traffic.state.levels_descended();
+        self.levels_before = self.ctx.state.levels_descended();
         if let Some(cell) = self.payer() {
-            pay_for_disk(&mut self.traffic, cell.tenant, |it| it.fetch_key(cell, &self.key));
+            pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &self.key));
         }
     }
 
     /// The running cell, if its tenant pays for the disk.
     fn payer(&mut self) -> Option<CellId> {
-        let Running { slot, pays_for_disk, .. } = *self.running();
-        pays_for_disk.then(|| self.traffic.id(slot))
+        let Running { handle, pays_for_disk, .. } = *self.running();
+        pays_for_disk.then(|| self.ctx.id(handle))
     }
 
     /// Notes what is under the key pointed at, and returns the storage that it takes.
@@ -264,7 +264,7 @@ impl World {
             self.journal_bytes.extend_from_slice(bytes);
             self.journal_bytes.len() - bytes.len()..self.journal_bytes.len()
         };
-        let old = self.traffic.state.get(&self.key);
+        let old = self.ctx.state.get(&self.key);
         self.journal.push((note(&self.key), old.map(note)));
         self.replaced_bytes = old.map_or(0, <[u8]>::len);
         old.map_or(0, |old| row_bytes(&self.key, old))
@@ -273,11 +273,11 @@ impl World {
     /// Rule Q5. A tenant over its quota may still do whatever does not make it grow.
     fn resize(&mut self, before: u64, after: u64) -> Result<(), Failure> {
         self.running().added_bytes += after as i64 - before as i64;
-        let Running { slot, limit, added_bytes, .. } = *self.running();
+        let Running { handle, limit, added_bytes, .. } = *self.running();
         if after <= before || added_bytes <= 0 {
             return Ok(());
         }
-        let account = self.traffic.account(self.traffic.id(slot).tenant);
+        let account = self.ctx.account(self.ctx.id(handle).tenant);
         let added = added_bytes as u64;
         let fits = match limit {
             StorageLimit::Quota => account.can_store(added),
@@ -290,42 +290,42 @@ impl World {
 
 /// Rule G10. It is charged apart from the message's own gas, so no ending depends on it.
 pub(crate) fn pay_for_disk(
-    traffic: &mut Traffic,
+    ctx: &mut BlockContext,
     tenant: TenantId,
-    fetch: impl FnOnce(&mut Traffic) -> Fetch,
+    fetch: impl FnOnce(&mut BlockContext) -> Fetch,
 ) {
-    let gas = gas::of_disk(fetch(traffic));
+    let gas = gas::of_disk(fetch(ctx));
     if gas > 0 {
-        traffic.charge(tenant, gas);
+        ctx.charge(tenant, gas);
     }
 }
 
 /// Reads or writes a row that the platform keeps on one of the cell's handlers, and charges for how far away it was.
 pub(crate) fn charge_for_row<T>(
-    traffic: &mut Traffic,
+    ctx: &mut BlockContext,
     cell @ CellId { tenant, .. }: CellId,
     key: &[u8],
     access: impl FnOnce(&mut State) -> T,
 ) -> T {
-    if traffic.pays_for_disk(tenant) {
-        pay_for_disk(traffic, tenant, |it| it.fetch_handler_row(cell, key));
+    if ctx.pays_for_disk(tenant) {
+        pay_for_disk(ctx, tenant, |it| it.fetch_handler_row(cell, key));
     }
-    let levels_before = traffic.state.levels_descended();
-    traffic.state.get(key);
-    traffic.charge(tenant, ROW_GAS + gas::of_write_depth(traffic.state.levels_descended() - levels_before));
-    access(&mut traffic.state)
+    let levels_before = ctx.state.levels_descended();
+    ctx.state.get(key);
+    ctx.charge(tenant, ROW_GAS + gas::of_write_depth(ctx.state.levels_descended() - levels_before));
+    access(&mut ctx.state)
 }
 
 pub(crate) fn storage_is_full() -> Failure {
     Failure::OverQuota("the tenant's storage is full".into())
 }
 
-impl Host for Box<World> {
+impl Host for Box<HostContext> {
     fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
-        let slot = self.running().slot;
-        self.habits.note(&self.traffic.row(slot).summary.module, key);
+        let handle = self.running().handle;
+        self.predictor.note(&self.ctx.row(handle).summary.module, key);
         self.point_at(key);
-        self.traffic.state.get(&self.key)
+        self.ctx.state.get(&self.key)
     }
 
     fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
@@ -333,23 +333,23 @@ impl Host for Box<World> {
         let prefix_len = self.running().prefix_len;
         let end = KeyRange::under(self.key[..prefix_len].to_vec()).end;
         if let Some(cell) = self.payer()
-            && let Some(found) = self.traffic.state.next(&self.key, &end).map(|(key, _)| key.to_vec())
+            && let Some(found) = self.ctx.state.next(&self.key, &end).map(|(key, _)| key.to_vec())
         {
-            pay_for_disk(&mut self.traffic, cell.tenant, |it| it.fetch_key(cell, &found));
+            pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &found));
         }
-        self.levels_before = self.traffic.state.levels_descended();
-        self.traffic.state.next(&self.key, &end).map(|(key, value)| (&key[prefix_len..], value))
+        self.levels_before = self.ctx.state.levels_descended();
+        self.ctx.state.next(&self.key, &end).map(|(key, value)| (&key[prefix_len..], value))
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {
         self.point_at(key);
         let before = self.journal_old_value();
         self.resize(before, row_bytes(&self.key, value))?;
-        self.levels_before = self.traffic.state.levels_descended();
-        self.traffic.state.put(&self.key, value);
+        self.levels_before = self.ctx.state.levels_descended();
+        self.ctx.state.put(&self.key, value);
         // The nodes that a write makes are in memory, and took no read.
         if let Some(cell) = self.payer() {
-            self.traffic.fetch_key(cell, &self.key);
+            self.ctx.fetch_key(cell, &self.key);
         }
         Ok(())
     }
@@ -358,15 +358,15 @@ impl Host for Box<World> {
         self.point_at(key);
         let before = self.journal_old_value();
         self.running().added_bytes -= before as i64;
-        self.levels_before = self.traffic.state.levels_descended();
-        self.traffic.state.delete(&self.key);
+        self.levels_before = self.ctx.state.levels_descended();
+        self.ctx.state.delete(&self.key);
     }
 
     fn send(&mut self, call: Outgoing) -> bool {
         let has_room = self.has_room(call.to.subnet);
         if has_room {
-            let slot = self.running().slot;
-            self.traffic.occupy(slot, call.to.subnet, &WayBack::default());
+            let handle = self.running().handle;
+            self.ctx.occupy(handle, call.to.subnet, &ReturnStack::default());
             self.check_fence(&[]);
             self.callees.push(call.callee);
             self.sends.push(call.into());
@@ -375,8 +375,8 @@ impl Host for Box<World> {
     }
 
     fn has_room(&mut self, subnet: SubnetId) -> bool {
-        let slot = self.running().slot;
-        let has_room = self.traffic.has_room(slot, subnet);
+        let handle = self.running().handle;
+        let has_room = self.ctx.has_room(handle, subnet);
         if !has_room {
             self.running().refused = Some(subnet);
         }
@@ -398,7 +398,7 @@ impl Host for Box<World> {
     }
 
     fn last_access(&self) -> Access {
-        let levels = self.traffic.state.levels_descended() - self.levels_before;
+        let levels = self.ctx.state.levels_descended() - self.levels_before;
         Access { levels, replaced_bytes: self.replaced_bytes }
     }
 }

@@ -2,7 +2,7 @@
 
 use tess_crypto::Hash;
 use tess_protocol::keys;
-use tess_routing::{Slot, Traffic};
+use tess_routing::{BlockContext, CellHandle};
 use tess_state::FORESEEN_KEYS;
 
 const MODULES_MAX: usize = 8;
@@ -10,14 +10,14 @@ const PREFIXES_MAX: usize = 3;
 
 /// Cells that share a module lay out their stores alike, so the keys that one used lead the way in the others.
 #[derive(Default)]
-pub(crate) struct Habits {
+pub(crate) struct AccessPredictor {
     /// For each module, how the keys that it reads start, the newest last.
     modules: Vec<(Hash, Vec<Vec<u8>>)>,
     /// How many cells were guessed for last time. It starts small, since a block begins with no habits known.
     window: usize,
 }
 
-impl Habits {
+impl AccessPredictor {
     /// Keys that agree in half their length are taken for entries of one map, and remembered by what they share.
     pub(crate) fn note(&mut self, module: &Hash, key: &[u8]) {
         let Some((_, prefixes)) = self.modules.iter_mut().find(|(known, _)| known == module) else {
@@ -39,9 +39,9 @@ impl Habits {
     }
 
     /// Guesses for the first few of the cells that are about to run.
-    pub(crate) fn foresee(&mut self, traffic: &mut Traffic, upcoming: impl Iterator<Item = Slot>) {
+    pub(crate) fn foresee(&mut self, ctx: &mut BlockContext, upcoming: impl Iterator<Item = CellHandle>) {
         self.window = (2 * self.window).clamp(2, FORESEEN_KEYS / 2);
-        traffic.foresee(upcoming.take(self.window), |foresight, cell, module| {
+        ctx.foresee(upcoming.take(self.window), |foresight, cell, module| {
             let habit = self.modules.iter().find(|(known, _)| known == module);
             for prefix in habit.into_iter().flat_map(|(_, prefixes)| prefixes) {
                 foresight.expect([&keys::cell_store(cell), prefix]);

@@ -4,21 +4,21 @@ use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::{Caller, Failure, Network, SignedCall, TenantId};
-use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
-use tess_routing::{Answer, Body, Message, Shortage, Slot, Traffic, WayBack, timer_bytes};
+use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
+use tess_routing::{Answer, BlockContext, Body, CellHandle, Message, ReturnStack, Shortage, timer_bytes};
 
+use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
 use crate::typing::{self, Claim};
-use crate::world::{StorageLimit, World, pay_for_disk};
 use crate::{logs, manager, suspension, timers};
 
 /// Runs the messages of one block.
 pub(crate) struct Runner<'a> {
     pub(crate) network: &'a Network,
-    sandbox: &'a mut Sandbox<Box<World>>,
+    sandbox: &'a mut Sandbox<Box<HostContext>>,
     /// Absent only while the sandbox has it.
-    world: Option<Box<World>>,
+    host: Option<Box<HostContext>>,
     resident: &'a mut ResidentModules,
 }
 
@@ -36,94 +36,105 @@ pub(crate) struct Task<'a> {
 impl<'a> Runner<'a> {
     pub(crate) fn new(
         network: &'a Network,
-        sandbox: &'a mut Sandbox<Box<World>>,
+        sandbox: &'a mut Sandbox<Box<HostContext>>,
         resident: &'a mut ResidentModules,
-        traffic: Traffic,
+        ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
-        Self { network, sandbox, world: Some(Box::new(World::new(traffic))), resident }
+        Self { network, sandbox, host: Some(Box::new(HostContext::new(ctx))), resident }
     }
 
-    pub(crate) fn world(&mut self) -> &mut Box<World> {
-        self.world.as_mut().expect("no handler is running")
+    pub(crate) fn host(&mut self) -> &mut Box<HostContext> {
+        self.host.as_mut().expect("no handler is running")
     }
 
-    pub(crate) fn traffic(&mut self) -> &mut Traffic {
-        &mut self.world().traffic
+    pub(crate) fn ctx(&mut self) -> &mut BlockContext {
+        &mut self.host().ctx
     }
 
-    pub(crate) fn into_traffic(self) -> Traffic {
-        self.world.expect("no handler is running").traffic
+    pub(crate) fn into_context(self) -> BlockContext {
+        self.host.expect("no handler is running").ctx
     }
 
-    pub(crate) fn run(&mut self, slot: Slot, mut message: Message) {
+    pub(crate) fn run(&mut self, handle: CellHandle, mut message: Message) {
         if let Some(call) = message.on_trial() {
-            match self.try_out(slot, &message, call) {
-                Ok(way_back) => message.way_back = way_back,
-                Err(why) => return self.traffic().turn_away(call, why),
+            match self.try_out(handle, &message, call) {
+                Ok(return_stack) => message.return_stack = return_stack,
+                Err(why) => return self.ctx().reject(call, why),
             }
         }
-        let Some(message) = self.traffic().wait_behind(message) else { return };
-        let Some(message) = self.traffic().hold(slot, message) else { return };
-        self.traffic().begin(slot, &message);
+        let Some(message) = self.ctx().wait_behind(message) else { return };
+        let Some(message) = self.ctx().hold(handle, message) else { return };
+        self.ctx().begin(handle, &message);
         let can_be_deferred = message.can_be_deferred();
-        let Message { to, body, way_back } = message;
-        let gas_before = self.traffic().gas_used();
-        self.traffic().charge(to.tenant, LOOKUP_GAS);
+        let Message { to, body, return_stack } = message;
+        let gas_before = self.ctx().gas_used();
+        self.ctx().charge(to.tenant, LOOKUP_GAS);
         // The cell's own row had to be read.
-        if self.traffic().pays_for_disk(to.tenant) {
-            pay_for_disk(self.traffic(), to.tenant, |it| it.fetch_cell(to));
+        if self.ctx().pays_for_disk(to.tenant) {
+            pay_for_disk(self.ctx(), to.tenant, |it| it.fetch_cell(to));
         }
-        let refusal = manager::refuse_if_deleted(self.traffic(), slot, &body)
-            .or_else(|| suspension::refusal(self.traffic(), slot, &body));
+        let refusal = manager::refuse_if_deleted(self.ctx(), handle, &body)
+            .or_else(|| suspension::refusal(self.ctx(), handle, &body));
         let is_refused = refusal.is_some();
         if let Some(failure) = refusal {
-            self.traffic().answer(slot, way_back, Answer::Failed(failure));
+            self.ctx().answer(handle, return_stack, Answer::Failed(failure));
         } else if to.is_manager() {
-            self.manage(slot, &body, way_back);
+            self.manage(handle, &body, return_stack);
         } else {
-            self.handle(slot, body, way_back, can_be_deferred);
+            self.handle(handle, body, return_stack, can_be_deferred);
         }
-        let gas = self.traffic().gas_used() - gas_before;
-        self.traffic().note_cost(slot, gas);
+        let gas = self.ctx().gas_used() - gas_before;
+        self.ctx().note_cost(handle, gas);
         // Rule G9. Anyone can send calls that are refused, so those must not use up what is kept for the tenant's chains.
         if !is_refused {
-            let now = self.traffic().time();
-            self.traffic().account(to.tenant).use_grace(gas, now);
+            let now = self.ctx().time();
+            self.ctx().account(to.tenant).use_grace(gas, now);
         }
     }
 
     /// Rule Q7. Runs a call that has not taken its nonce, undoes it, and accepts it unless it would have to wait for room.
-    fn try_out(&mut self, slot: Slot, message: &Message, call: &SignedCall) -> Result<WayBack, Rejection> {
-        let (traffic, tenant) = (self.traffic(), message.to.tenant);
-        let gas_before = traffic.gas_used();
-        traffic.charge(tenant, LOOKUP_GAS);
-        traffic.begin_trial(call)?;
-        traffic.begin(slot, message);
-        let (module, caller) = (traffic.row(slot).summary.module, Caller::Client(call.sender()));
+    fn try_out(
+        &mut self,
+        handle: CellHandle,
+        message: &Message,
+        call: &SignedCall,
+    ) -> Result<ReturnStack, Rejection> {
+        let (ctx, tenant) = (self.ctx(), message.to.tenant);
+        let gas_before = ctx.gas_used();
+        ctx.charge(tenant, LOOKUP_GAS);
+        ctx.begin_trial(call)?;
+        ctx.begin(handle, message);
+        let (module, caller) = (ctx.row(handle).summary.module, Caller::Client(call.sender()));
         let (entry, args, claim) = (Entry::Call(call.method()), call.args(), Claim::of_client(call));
         let ending =
-            self.invoke(slot, Task { module, entry, args, claim, caller, limit: StorageLimit::Quota });
-        let world = self.world();
-        let must_wait = world.awaited_room(&ending).is_some();
-        world.undo();
-        world.traffic.take_back(slot);
-        world.traffic.note_cost(slot, world.traffic.gas_used() - gas_before);
-        if must_wait { Err(Rejection::Overloaded) } else { world.traffic.pass_trial(slot, call) }
+            self.invoke(handle, Task { module, entry, args, claim, caller, limit: StorageLimit::Quota });
+        let host = self.host();
+        let must_wait = host.awaited_room(&ending).is_some();
+        host.undo();
+        host.ctx.take_back(handle);
+        host.ctx.note_cost(handle, host.ctx.gas_used() - gas_before);
+        if must_wait { Err(Rejection::Overloaded) } else { host.ctx.pass_trial(handle, call) }
     }
 
-    fn handle(&mut self, slot: Slot, owned_body: Body, mut way_back: WayBack, can_be_deferred: bool) {
+    fn handle(
+        &mut self,
+        handle: CellHandle,
+        owned_body: Body,
+        mut return_stack: ReturnStack,
+        can_be_deferred: bool,
+    ) {
         let body = &owned_body;
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
             Body::Call { from, method, args } => (Entry::Call(method), &args[..], Caller::Cell(*from)),
             Body::Timer { handler, args } => {
-                (Entry::Timer(handler), &args[..], Caller::Cell(self.traffic().id(slot)))
+                (Entry::Timer(handler), &args[..], Caller::Cell(self.ctx().id(handle)))
             }
             // Only a `send` can name no handler, and nobody waits behind one.
             Body::Answer { from, handler, answer, .. } if handler.is_empty() => {
                 if let Answer::Failed(failure) = answer {
-                    logs::report(self.traffic(), slot, format_args!("a call to {from}"), failure);
+                    logs::report(self.ctx(), handle, format_args!("a call to {from}"), failure);
                 }
                 return;
             }
@@ -131,126 +142,124 @@ impl<'a> Runner<'a> {
                 (Entry::Answer { handler, context, answer: borrow(answer) }, &[][..], Caller::Cell(*from))
             }
         };
-        let module = self.traffic().row(slot).summary.module;
+        let module = self.ctx().row(handle).summary.module;
         // Rule Q5. Another tenant's call does not get to spend this one's overdraft.
         let limit = match body {
             Body::Answer { .. } => StorageLimit::None,
-            Body::Call { from, .. } if from.tenant != self.traffic().id(slot).tenant => StorageLimit::Quota,
-            Body::Call { .. } if way_back.follows_an_answer => StorageLimit::None,
+            Body::Call { from, .. } if from.tenant != self.ctx().id(handle).tenant => StorageLimit::Quota,
+            Body::Call { .. } if return_stack.follows_an_answer => StorageLimit::None,
             Body::Call { .. } => StorageLimit::HalfTheOverdraft,
             Body::Client(_) => StorageLimit::Quota,
             Body::Timer { .. } => StorageLimit::QuotaAtTheEnd,
         };
-        way_back.follows_an_answer = limit == StorageLimit::None;
-        let claim = Claim::of(body, &way_back);
+        return_stack.follows_an_answer = limit == StorageLimit::None;
+        let claim = Claim::of(body, &return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
-        let ending = self.invoke(slot, task);
+        let ending = self.invoke(handle, task);
         if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
             let handler = entry.to_string();
-            let message = Message { to: self.traffic().id(slot), body: owned_body, way_back };
-            return self.defer(slot, &message, &handler, shortage);
+            let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
+            return self.defer(handle, &message, &handler, shortage);
         }
-        let ending = self.clean_up(slot, task, ending);
+        let ending = self.clean_up(handle, task, ending);
         if let Body::Timer { handler, .. } = body {
-            let cell = self.traffic().id(slot);
-            timers::uncount(self.traffic(), cell, handler);
+            let cell = self.ctx().id(handle);
+            timers::uncount(self.ctx(), cell, handler);
         }
 
-        let world = self.world();
-        let tenant = world.traffic.id(slot).tenant;
+        let host = self.host();
+        let tenant = host.ctx.id(handle).tenant;
         let awaited = match (body, &ending) {
-            (Body::Client(_), _) => world.awaited_room(&ending),
+            (Body::Client(_), _) => host.awaited_room(&ending),
             // Rule Q10.
             (Body::Call { from, .. }, Ending::Forward(call)) if from.tenant != tenant => {
-                world.traffic.awaited_turn(slot, call.to.subnet, &way_back)
+                host.ctx.awaited_turn(handle, call.to.subnet, &return_stack)
             }
             _ => None,
         };
         if let Some(need) = awaited {
-            world.undo();
-            world.traffic.take_back(slot);
-            let message = Message { to: world.traffic.id(slot), body: owned_body, way_back };
-            return world.traffic.wait(message, Some(need));
+            host.undo();
+            host.ctx.take_back(handle);
+            let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
+            return host.ctx.wait(message, Some(need));
         }
 
         let starts_a_chain = matches!(body, Body::Client(_) | Body::Timer { .. });
-        let ending = match world.explain(ending) {
+        let ending = match host.explain(ending) {
             // Rules Q2 and Q3.
-            Ending::Forward(call) if starts_a_chain && !self.traffic().has_room(slot, call.to.subnet) => {
-                Ending::Failed(self.traffic().want_of_room(slot, call.to.subnet))
+            Ending::Forward(call) if starts_a_chain && !self.ctx().has_room(handle, call.to.subnet) => {
+                Ending::Failed(self.ctx().want_of_room(handle, call.to.subnet))
             }
-            Ending::Forward(_) if way_back.is_full() => Ending::Failed(Failure::OverQuota(format!(
-                "at most {WAY_BACK_STEPS_MAX} cells may wait for the answer to one call"
+            Ending::Forward(_) if return_stack.is_full() => Ending::Failed(Failure::OverQuota(format!(
+                "at most {RETURN_STACK_STEPS_MAX} cells may wait for the answer to one call"
             ))),
             ending => ending,
         };
 
-        let world = self.world();
+        let host = self.host();
         if ending.commits() {
-            world.commit()
+            host.commit()
         } else {
-            world.undo()
+            host.undo()
         }
-        world.keep_logs();
+        host.keep_logs();
         let mut answer = match ending {
             Ending::Forward(call) => {
-                world.traffic.occupy(slot, call.to.subnet, &way_back);
+                host.ctx.occupy(handle, call.to.subnet, &return_stack);
                 let (callee, mut request, mut gas) = (call.callee, call.into(), 0);
                 typing::name_request(self.sandbox.types(module), callee, &mut request, &mut gas);
                 self.charge_for_types(tenant, gas);
-                return self.traffic().call(slot, request, way_back);
+                return self.ctx().call(handle, request, return_stack);
             }
             Ending::Reply(reply) => Answer::Replied(reply),
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Failed(failure) => Answer::Failed(failure),
         };
-        if let (Answer::Failed(failure), true) = (&answer, way_back.is_empty()) {
-            logs::report(&mut world.traffic, slot, entry, failure);
+        if let (Answer::Failed(failure), true) = (&answer, return_stack.is_empty()) {
+            logs::report(&mut host.ctx, handle, entry, failure);
         }
         // After a failure the module may not even be loaded.
-        if (way_back.ends_a_typed_call() || way_back.wants_answer_type())
+        if (return_stack.ends_a_typed_call() || return_stack.wants_answer_type())
             && !matches!(answer, Answer::Failed(_))
         {
             let mut gas = 0;
-            typing::name_answer(self.sandbox.types(module), entry, &mut answer, &mut way_back, &mut gas);
+            typing::name_answer(self.sandbox.types(module), entry, &mut answer, &mut return_stack, &mut gas);
             self.charge_for_types(tenant, gas);
         }
-        self.traffic().answer(slot, way_back, answer);
+        self.ctx().answer(handle, return_stack, answer);
     }
 
     /// What a timer or a randomness callback lacks, given how its handler has ended.
     fn shortage(&mut self, body: &Body, ending: &Ending) -> Option<Shortage> {
-        let world = self.world();
-        let Body::Timer { handler, args, .. } = body else { return world.room_shortage(ending, false) };
-        world
-            .storage_shortage(ending, timer_bytes(handler, args))
-            .or_else(|| world.room_shortage(ending, true))
+        let host = self.host();
+        let Body::Timer { handler, args, .. } = body else { return host.room_shortage(ending, false) };
+        host.storage_shortage(ending, timer_bytes(handler, args)).or_else(|| host.room_shortage(ending, true))
     }
 
     /// Rule `timers.defer`. The run leaves no trace, but for one line that tells the owner when a queue begins.
-    fn defer(&mut self, slot: Slot, message: &Message, handler: &str, shortage: Shortage) {
-        self.world().undo();
-        let traffic = self.traffic();
-        traffic.take_back(slot);
-        if traffic.defer(slot, message, shortage) {
+    fn defer(&mut self, handle: CellHandle, message: &Message, handler: &str, shortage: Shortage) {
+        self.host().undo();
+        let ctx = self.ctx();
+        ctx.take_back(handle);
+        if ctx.defer(handle, message, shortage) {
             let awaited = match shortage {
                 Shortage::Storage { bytes } => format!("{bytes} bytes of the tenant's storage"),
                 Shortage::Room { subnet, .. } => format!("room for calls to subnet {subnet}"),
             };
-            logs::warn(traffic, slot, format!("{handler} waits for {awaited}"));
+            logs::warn(ctx, handle, format!("{handler} waits for {awaited}"));
         }
     }
 
     /// Only a type with an enum costs anything to name.
     fn charge_for_types(&mut self, tenant: TenantId, gas: u64) {
         if gas > 0 {
-            self.traffic().charge(tenant, gas);
+            self.ctx().charge(tenant, gas);
         }
     }
 
     /// Rule I6. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
     /// handler that fails on a reply or a refusal is run once more, without them.
-    fn clean_up(&mut self, slot: Slot, task: Task, ending: Ending) -> Ending {
+    fn clean_up(&mut self, handle: CellHandle, task: Task, ending: Ending) -> Ending {
         use sandbox::Answer::{Refused, Replied, Unreadable};
         let (
             Ending::Failed(failure @ (Failure::Trapped(_) | Failure::OutOfGas)),
@@ -259,12 +268,12 @@ impl<'a> Runner<'a> {
         else {
             return ending;
         };
-        let world = self.world();
-        world.undo();
-        world.keep_logs();
-        logs::report(&mut world.traffic, slot, format_args!("the first run of {}", task.entry), failure);
+        let host = self.host();
+        host.undo();
+        host.keep_logs();
+        logs::report(&mut host.ctx, handle, format_args!("the first run of {}", task.entry), failure);
         match self
-            .invoke(slot, Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task })
+            .invoke(handle, Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task })
         {
             // The first failure is the cause, and says more.
             Ending::Failed(_) => ending,
@@ -273,51 +282,51 @@ impl<'a> Runner<'a> {
     }
 
     /// Runs a handler and charges for it. The caller then commits or undoes the world.
-    pub(crate) fn invoke(&mut self, slot: Slot, task: Task) -> Ending {
-        self.world().begin(slot, task.limit);
-        self.run_handler(slot, task).0
+    pub(crate) fn invoke(&mut self, handle: CellHandle, task: Task) -> Ending {
+        self.host().begin(handle, task.limit);
+        self.run_handler(handle, task).0
     }
 
     /// The same in a world that has begun already. Also returns the handler's gas.
-    pub(crate) fn run_handler(&mut self, slot: Slot, task: Task) -> (Ending, u64) {
+    pub(crate) fn run_handler(&mut self, handle: CellHandle, task: Task) -> (Ending, u64) {
         let Task { module, entry, args, claim, caller, .. } = task;
-        let (cell, mut types_gas) = (self.traffic().id(slot), 0);
+        let (cell, mut types_gas) = (self.ctx().id(handle), 0);
         if let Err(failure) = self.load(cell.tenant, module) {
             return (Ending::Failed(failure), 0);
         }
-        let methods = &self.world.as_ref().expect("no handler is running").traffic.row(slot).methods;
+        let methods = &self.host.as_ref().expect("no handler is running").ctx.row(handle).methods;
         if !claim.needs_no_check(methods)
             && let Err(failure) =
                 claim.check(self.sandbox.types(module), methods, entry, args, &mut types_gas)
         {
-            self.traffic().charge(cell.tenant, gas::MESSAGE + types_gas);
+            self.ctx().charge(cell.tenant, gas::MESSAGE + types_gas);
             return (Ending::Failed(failure), 0);
         }
-        let traffic = self.traffic();
+        let ctx = self.ctx();
         let invocation = Invocation {
             entry,
             args,
             cell,
             caller,
-            owner: traffic.account(cell.tenant).terms.owner,
-            time: traffic.time(),
-            height: traffic.height(),
-            seq: traffic.row(slot).summary.seq,
+            owner: ctx.account(cell.tenant).terms.owner,
+            time: ctx.time(),
+            height: ctx.height(),
+            seq: ctx.row(handle).summary.seq,
             gas_max: MESSAGE_GAS_MAX,
         };
-        let world = self.world.take().expect("no handler is running");
-        let (world, Run { ending, gas }) = self.sandbox.run(module, &invocation, world);
-        let world = self.world.insert(world);
-        for (callee, request) in world.new_sends() {
+        let host = self.host.take().expect("no handler is running");
+        let (host, Run { ending, gas }) = self.sandbox.run(module, &invocation, host);
+        let host = self.host.insert(host);
+        for (callee, request) in host.new_sends() {
             // Past the limit nothing will be sent.
             if gas + types_gas <= MESSAGE_GAS_MAX {
                 typing::name_request(self.sandbox.types(module), callee, request, &mut types_gas);
             }
         }
         let gas = gas + types_gas;
-        world.traffic.charge(cell.tenant, gas);
+        host.ctx.charge(cell.tenant, gas);
         // Rule G4.
-        if ending.commits() && gas + world.postage() > MESSAGE_GAS_MAX {
+        if ending.commits() && gas + host.send_fee() > MESSAGE_GAS_MAX {
             return (Ending::Failed(Failure::OutOfGas), gas);
         }
         (ending, gas)
@@ -334,14 +343,14 @@ impl<'a> Runner<'a> {
 
     /// Call it when the tenant has deleted the module.
     pub(crate) fn forget_module(&mut self, tenant: TenantId, module: Hash) {
-        let world = self.world.as_mut().expect("no handler is running");
-        self.resident.forget(&mut world.traffic, self.sandbox, tenant, module);
+        let host = self.host.as_mut().expect("no handler is running");
+        self.resident.forget(&mut host.ctx, self.sandbox, tenant, module);
     }
 
     /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.
     pub(crate) fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
-        let world = self.world.as_mut().expect("no handler is running");
-        self.resident.prepare(&mut world.traffic, self.sandbox, tenant, module)
+        let host = self.host.as_mut().expect("no handler is running");
+        self.resident.prepare(&mut host.ctx, self.sandbox, tenant, module)
     }
 }
 

@@ -2,10 +2,10 @@
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};
-use tess_routing::{Body, Message, Name, Slot, Traffic, WayBack, count_timers, timer_bytes};
+use tess_routing::{BlockContext, Body, CellHandle, Message, Name, ReturnStack, count_timers, timer_bytes};
 
+use crate::host_context::charge_for_row;
 use crate::sandbox::Timer;
-use crate::world::charge_for_row;
 
 /// How many of one tenant's timers a block moves into inboxes.
 const RELEASED_MAX: usize = 1_024;
@@ -13,18 +13,18 @@ const RELEASED_MAX: usize = 1_024;
 pub(crate) type TimerRow = (Time, CellId, Name, Vec<u8>);
 
 /// Its storage has been counted already.
-pub(crate) fn set(traffic: &mut Traffic, slot: Slot, Timer { at, handler, args }: Timer) {
-    let cell = traffic.id(slot);
-    count(traffic, cell, &handler, 1, at);
-    let key = layout::timer(cell.tenant, at, traffic.ticket());
-    traffic.state.write(&key, &(at, cell, handler, args));
-    let usage = traffic.usage_mut(cell.tenant);
+pub(crate) fn set(ctx: &mut BlockContext, handle: CellHandle, Timer { at, handler, args }: Timer) {
+    let cell = ctx.id(handle);
+    count(ctx, cell, &handler, 1, at);
+    let key = layout::timer(cell.tenant, at, ctx.ticket());
+    ctx.state.write(&key, &(at, cell, handler, args));
+    let usage = ctx.usage_mut(cell.tenant);
     usage.next_timer = Some(usage.next_timer.map_or(at, |next| next.min(at)));
 }
 
 /// Call it for a timer that has run, or has been dropped.
-pub(crate) fn uncount(traffic: &mut Traffic, cell: CellId, handler: &str) {
-    count(traffic, cell, handler, -1, Time::NEVER);
+pub(crate) fn uncount(ctx: &mut BlockContext, cell: CellId, handler: &str) {
+    count(ctx, cell, handler, -1, Time::NEVER);
 }
 
 pub(crate) fn ticket_in(key: &[u8]) -> u64 {
@@ -32,41 +32,45 @@ pub(crate) fn ticket_in(key: &[u8]) -> u64 {
 }
 
 /// Rule `types.upgrade`.
-fn count(traffic: &mut Traffic, cell: CellId, handler: &str, change: i64, earliest: Time) {
+fn count(ctx: &mut BlockContext, cell: CellId, handler: &str, change: i64, earliest: Time) {
     let key = layout::timer_count(cell, handler);
-    charge_for_row(traffic, cell, &key, |state| count_timers(state, &key, change, earliest));
+    charge_for_row(ctx, cell, &key, |state| count_timers(state, &key, change, earliest));
 }
 
 /// A congested tenant's timers stay where they are from the first whose cell is loaded.
-pub(crate) fn release_due(traffic: &mut Traffic) {
-    let (router, now) = (traffic.router(), traffic.time());
+pub(crate) fn release_due(ctx: &mut BlockContext) {
+    let (router, now) = (ctx.router(), ctx.time());
     let due = router.accounts().filter(|(_, account)| account.usage.next_timer.is_some_and(|at| at <= now));
     let due: Vec<_> = due.filter(|(_, account)| !account.controls.is_suspended).map(|(id, _)| id).collect();
     for tenant in due {
-        traffic.usage_mut(tenant).next_timer = release(traffic, tenant);
+        ctx.usage_mut(tenant).next_timer = release(ctx, tenant);
     }
 }
 
 /// Returns the time of the first timer that is left.
-fn release(traffic: &mut Traffic, tenant: TenantId) -> Option<Time> {
-    let (mut released, is_congested) = (0, traffic.router().is_congested(tenant));
+fn release(ctx: &mut BlockContext, tenant: TenantId) -> Option<Time> {
+    let (mut released, is_congested) = (0, ctx.router().is_congested(tenant));
     loop {
-        let (key, (at, to, handler, args)) = traffic.state.first::<TimerRow>(layout::timers(tenant))?;
+        let (key, (at, to, handler, args)) = ctx.state.first::<TimerRow>(layout::timers(tenant))?;
         let is_loaded =
-            |traffic: &mut Traffic| traffic.open_cell(to).is_some_and(|slot| !traffic.is_light(slot));
-        if at > traffic.time() || released == RELEASED_MAX || (is_congested && is_loaded(traffic)) {
+            |ctx: &mut BlockContext| ctx.open_cell(to).is_some_and(|handle| !ctx.is_light(handle));
+        if at > ctx.time() || released == RELEASED_MAX || (is_congested && is_loaded(ctx)) {
             return Some(at);
         }
         released += 1;
-        traffic.state.delete(&key);
-        traffic.charge_row(tenant, timer_bytes(&handler, &args));
+        ctx.state.delete(&key);
+        ctx.charge_row(tenant, timer_bytes(&handler, &args));
         // The cell has been deleted, and its purge has yet to reach this timer.
-        if traffic.open_cell(to).is_none() {
-            uncount(traffic, to, &handler);
-            let usage = traffic.usage_mut(tenant);
+        if ctx.open_cell(to).is_none() {
+            uncount(ctx, to, &handler);
+            let usage = ctx.usage_mut(tenant);
             usage.storage_bytes = usage.storage_bytes.saturating_sub(timer_bytes(&handler, &args));
             continue;
         }
-        traffic.deliver(Message { to, body: Body::Timer { handler, args }, way_back: WayBack::default() });
+        ctx.deliver(Message {
+            to,
+            body: Body::Timer { handler, args },
+            return_stack: ReturnStack::default(),
+        });
     }
 }

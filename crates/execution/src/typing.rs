@@ -1,7 +1,7 @@
 //! Rules I7, `types.messages` and `types.untyped`: each message names its types, and runs only in a handler that has the same.
 
 use tess_protocol::{Failure, SignedCall, TypeDigest};
-use tess_routing::{Answer, AnswerType, Body, MethodHistory, Request, WayBack};
+use tess_routing::{Answer, AnswerType, Body, MethodHistory, Request, ReturnStack};
 
 use crate::sandbox::{self, Entry, ModuleTypes};
 
@@ -28,12 +28,12 @@ impl Claim {
         call.args_type().map_or(Self::UntypedCall, Self::ClientCall)
     }
 
-    pub(crate) fn of(body: &Body, way_back: &WayBack) -> Self {
+    pub(crate) fn of(body: &Body, return_stack: &ReturnStack) -> Self {
         match body {
             Body::Client(call) => Self::of_client(call),
             Body::Call { method, .. } => method.args_type.map_or(Self::UntypedCall, |args| Self::CellCall {
                 args,
-                awaits_reply: way_back.wants_answer_type(),
+                awaits_reply: return_stack.wants_answer_type(),
             }),
             Body::Answer { handler, .. } => {
                 Self::Answer { context: handler.args_type, answer: handler.answer_type }
@@ -117,7 +117,7 @@ pub(crate) fn name_answer(
     module: ModuleTypes,
     entry: Entry,
     answer: &mut Answer,
-    way_back: &mut WayBack,
+    return_stack: &mut ReturnStack,
     gas: &mut u64,
 ) {
     let Some(types) = module.handler(entry) else { return };
@@ -126,9 +126,9 @@ pub(crate) fn name_answer(
         Answer::Refused(refusal) => (refusal, &types.refusal, types.for_clients.map(|it| it.refusal)),
         Answer::Failed(_) => return,
     };
-    if way_back.ends_a_typed_call() {
+    if return_stack.ends_a_typed_call() {
         value.splice(..0, for_clients.unwrap_or(TypeDigest::UNDESCRIBED).0);
     } else if let Some(digest) = kind.digest(value, gas) {
-        way_back.name_answer(digest);
+        return_stack.name_answer(digest);
     }
 }

@@ -59,7 +59,7 @@ pub const PACED_CALLS_MAX: u64 = 256;
 pub const STUCK_CALLS_MAX: u64 = 256;
 
 /// How many cells of one chain may be waiting for an answer.
-pub const WAY_BACK_STEPS_MAX: usize = 16;
+pub const RETURN_STACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 /// A subnet that owes this one something is in trouble once its newest header that has come here is this old. A subnet

@@ -7,7 +7,7 @@ use compact_str::CompactString;
 use prefetch_index::prefetch_index;
 use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, TypeDigest, Verdict};
 
-use crate::bounds::WAY_BACK_STEPS_MAX;
+use crate::bounds::RETURN_STACK_STEPS_MAX;
 use crate::{AnswerType, TypedName};
 
 /// Of a handler. A short one needs no memory of its own.
@@ -18,7 +18,7 @@ pub struct Message {
     pub to: CellId,
     pub body: Body,
     /// Where the answer to this message goes.
-    pub way_back: WayBack,
+    pub return_stack: ReturnStack,
 }
 
 impl Message {
@@ -29,7 +29,7 @@ impl Message {
             Body::Answer { handler, context, .. } => Some((self.to, handler, context)),
             _ => None,
         };
-        let waiting = self.way_back.steps.iter().map(|step| (step.cell, &step.handler, &step.context));
+        let waiting = self.return_stack.steps.iter().map(|step| (step.cell, &step.handler, &step.context));
         waiting
             .chain(answered)
             .map(|(cell, handler, context)| (cell.tenant, (handler.len() + context.len()) as u64))
@@ -38,7 +38,7 @@ impl Message {
     /// Rule Q7. The call, if this is one that has not taken its nonce yet.
     pub fn on_trial(&self) -> Option<&SignedCall> {
         let Body::Client(call) = &self.body else { return None };
-        self.way_back.client.is_none().then_some(call)
+        self.return_stack.client.is_none().then_some(call)
     }
 
     /// Asks for what running it will read.
@@ -53,7 +53,7 @@ impl Message {
             }
             Body::Answer { context, .. } => fetch(context),
         }
-        prefetch_index(&self.way_back.steps, 0);
+        prefetch_index(&self.return_stack.steps, 0);
     }
 }
 
@@ -97,7 +97,7 @@ pub struct Request {
 ///
 /// The default owes nothing to anybody: it is how a `send` or a timer starts.
 #[derive(Debug, Default)]
-pub struct WayBack {
+pub struct ReturnStack {
     /// The cells that wait for an answer, the latest last.
     pub(crate) steps: Vec<Step>,
     pub(crate) client: Option<Receipt>,
@@ -110,7 +110,7 @@ pub struct WayBack {
 const HAS_CLIENT: u8 = 1;
 const FOLLOWS_AN_ANSWER: u8 = 2;
 
-impl BorshSerialize for WayBack {
+impl BorshSerialize for ReturnStack {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
         let flags = flag(self.client.is_some(), HAS_CLIENT) | flag(self.follows_an_answer, FOLLOWS_AN_ANSWER);
@@ -119,7 +119,7 @@ impl BorshSerialize for WayBack {
     }
 }
 
-impl BorshDeserialize for WayBack {
+impl BorshDeserialize for ReturnStack {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (steps, flags): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
         if flags & !(HAS_CLIENT | FOLLOWS_AN_ANSWER) != 0 {
@@ -130,7 +130,7 @@ impl BorshDeserialize for WayBack {
     }
 }
 
-impl WayBack {
+impl ReturnStack {
     /// Whether nobody waits for an answer.
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.client.is_none()
@@ -157,7 +157,7 @@ impl WayBack {
 
     /// Rule I4.
     pub fn is_full(&self) -> bool {
-        self.steps.len() >= WAY_BACK_STEPS_MAX
+        self.steps.len() >= RETURN_STACK_STEPS_MAX
     }
 }
 

@@ -7,14 +7,14 @@ use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
 use tess_protocol::manager::Create;
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
 use tess_routing::layout::{Rows, row_bytes};
-use tess_routing::{Answer, Slot, Traffic, count_module_users};
+use tess_routing::{Answer, BlockContext, CellHandle, count_module_users};
 
 use super::deletion::is_retired;
 use super::{FIRST_WITH_TYPES, check_name, invalid};
+use crate::host_context::{StorageLimit, storage_is_full};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
 use crate::typing::Claim;
-use crate::world::{StorageLimit, storage_is_full};
 
 /// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
 const DEPLOYMENT_GAS: u64 = 100_000;
@@ -24,16 +24,16 @@ pub(super) const CELL_ROW_BYTES: u64 = 128;
 
 impl Runner<'_> {
     pub(super) fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
-        let traffic = self.traffic();
-        traffic.charge(tenant, DEPLOYMENT_GAS + wasm.len() as u64 * DEPLOYED_BYTE_GAS);
+        let ctx = self.ctx();
+        ctx.charge(tenant, DEPLOYMENT_GAS + wasm.len() as u64 * DEPLOYED_BYTE_GAS);
         let module = Hash::of(wasm);
         let key = keys::module(tenant, &module);
-        if traffic.state.get(&key).is_none() {
+        if ctx.state.get(&key).is_none() {
             sandbox::validate(wasm).map_err(|error| invalid(error.certified_text()))?;
             if let Some(flaw) = Schema::of(wasm).flaw {
                 return Err(invalid(format!("the module is not valid: {flaw}")));
             }
-            let account = traffic.account(tenant);
+            let account = ctx.account(tenant);
             if account.usage.modules >= account.controls.modules {
                 let modules = account.controls.modules;
                 return Err(Failure::OverQuota(format!("the tenant may have {modules} modules")));
@@ -43,27 +43,27 @@ impl Runner<'_> {
             }
             account.usage.storage_bytes += row_bytes(&key, wasm);
             account.usage.modules += 1;
-            traffic.state.put(&key, wasm);
+            ctx.state.put(&key, wasm);
             let entry = ModuleEntry { bytes: wasm.len() as u32, users: 0 };
-            traffic.state.write(&ModuleEntry::key(tenant, &module), &entry);
+            ctx.state.write(&ModuleEntry::key(tenant, &module), &entry);
         }
         Ok(Answer::Replied(module.0.to_vec()))
     }
 
     pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
-        let (cell, traffic) = (CellId { number, ..call.cell() }, self.traffic());
-        if traffic.open_living_cell(cell).is_some() {
+        let (cell, ctx) = (CellId { number, ..call.cell() }, self.ctx());
+        if ctx.open_living_cell(cell).is_some() {
             return Err(invalid(format!("there is a cell {cell} already")));
         }
-        if is_retired(traffic, cell) {
+        if is_retired(ctx, cell) {
             return Err(invalid(format!("cell {cell} has been deleted, and no number is used twice")));
         }
         if let Some(name) = &name {
             check_name(name)?;
             let key = keys::cell_name(cell.tenant, name);
-            pay_for_name(traffic, cell.tenant, &key);
-            if traffic.state.get(&key).is_some() {
+            pay_for_name(ctx, cell.tenant, &key);
+            if ctx.state.get(&key).is_some() {
                 return Err(invalid("the tenant has a cell of that name already"));
             }
         }
@@ -82,7 +82,7 @@ impl Runner<'_> {
     ) -> Result<Answer, Failure> {
         let (name_key, module) = (entry.name.key(cell.tenant), entry.module);
         let bytes = CELL_ROW_BYTES + name_bytes(name_key.as_deref());
-        let account = self.traffic().account(cell.tenant);
+        let account = self.ctx().account(cell.tenant);
         if account.usage.cells >= account.terms.quotas.cells {
             return Err(Failure::OverQuota(format!(
                 "the tenant may have {} cells",
@@ -95,28 +95,28 @@ impl Runner<'_> {
         let task = self.preparation(cell.tenant, caller, module, Entry::Init, args)?;
         let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(task);
 
-        let slot = self.traffic().create_cell(cell, module);
-        self.traffic().row_mut(slot).methods.is_complete = self.traffic().version >= FIRST_WITH_TYPES;
-        self.traffic().usage_mut(cell.tenant).storage_bytes += bytes;
-        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.initialize(slot, task));
-        let traffic = self.traffic();
+        let handle = self.ctx().create_cell(cell, module);
+        self.ctx().row_mut(handle).methods.is_complete = self.ctx().version >= FIRST_WITH_TYPES;
+        self.ctx().usage_mut(cell.tenant).storage_bytes += bytes;
+        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.initialize(handle, task));
+        let ctx = self.ctx();
         if matches!(answer, Answer::Replied(_)) {
-            traffic.usage_mut(cell.tenant).cells += 1;
-            traffic.state.write(&CellEntry::key(cell), &entry);
-            count_module_users(&mut traffic.state, cell.tenant, &module, 1);
+            ctx.usage_mut(cell.tenant).cells += 1;
+            ctx.state.write(&CellEntry::key(cell), &entry);
+            count_module_users(&mut ctx.state, cell.tenant, &module, 1);
             if let Some(key) = name_key {
-                traffic.state.write(&key, &cell.number);
+                ctx.state.write(&key, &cell.number);
             }
         } else {
-            traffic.usage_mut(cell.tenant).storage_bytes -= bytes;
-            traffic.discard_cell(slot);
+            ctx.usage_mut(cell.tenant).storage_bytes -= bytes;
+            ctx.discard_cell(handle);
         }
         Ok(answer)
     }
 
     /// The caller of the `init` or `upgrade` that the owner, or an order, asks for.
     pub(super) fn owner_of(&mut self, tenant: TenantId) -> Caller {
-        Caller::Client(self.traffic().account(tenant).terms.owner)
+        Caller::Client(self.ctx().account(tenant).terms.owner)
     }
 
     /// The task of running the module's `init` or `upgrade`.
@@ -134,27 +134,27 @@ impl Runner<'_> {
                 args.len()
             )));
         }
-        if self.traffic().state.get(&ModuleEntry::key(tenant, &module)).is_none() {
+        if self.ctx().state.get(&ModuleEntry::key(tenant, &module)).is_none() {
             return Err(not_deployed(module));
         }
         Ok(Task { module, entry, args, claim: Claim::Trusted, caller, limit: StorageLimit::Quota })
     }
 
-    fn initialize(&mut self, slot: Slot, task: Task) -> Answer {
-        let ending = self.invoke(slot, task);
+    fn initialize(&mut self, handle: CellHandle, task: Task) -> Answer {
+        let ending = self.invoke(handle, task);
         let answer = self.answer_to_the_owner(ending);
         if matches!(answer, Answer::Replied(_)) {
-            self.world().commit();
-            self.world().keep_logs();
+            self.host().commit();
+            self.host().keep_logs();
         } else {
-            self.world().undo();
+            self.host().undo();
         }
         answer
     }
 
     /// Any ending but a reply undoes a creation or an upgrade: the code that a refusal's writes were meant for will never run.
     pub(super) fn answer_to_the_owner(&mut self, ending: Ending) -> Answer {
-        match self.world().explain(ending) {
+        match self.host().explain(ending) {
             Ending::Reply(reply) => Answer::Replied(reply),
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Forward(_) => Answer::Failed(invalid("`init` and `upgrade` may send, but not forward")),
@@ -169,10 +169,10 @@ pub(super) fn name_bytes(key: Option<&[u8]>) -> u64 {
 }
 
 /// A tenant chooses its names, and so how deep in the trie they lie.
-pub(super) fn pay_for_name(traffic: &mut Traffic, tenant: TenantId, key: &[u8]) {
-    let levels_before = traffic.state.levels_descended();
-    traffic.state.get(key);
-    traffic.charge(tenant, gas::of_write_depth(traffic.state.levels_descended() - levels_before));
+pub(super) fn pay_for_name(ctx: &mut BlockContext, tenant: TenantId, key: &[u8]) {
+    let levels_before = ctx.state.levels_descended();
+    ctx.state.get(key);
+    ctx.charge(tenant, gas::of_write_depth(ctx.state.levels_descended() - levels_before));
 }
 
 pub(super) fn not_deployed(module: Hash) -> Failure {

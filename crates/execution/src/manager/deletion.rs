@@ -5,7 +5,7 @@ use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, ModuleEntry};
 use tess_protocol::{CellId, Failure, TenantId, keys};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::{Rows, row_bytes};
-use tess_routing::{Answer, Body, Slot, Traffic};
+use tess_routing::{Answer, BlockContext, Body, CellHandle};
 
 use super::cells::name_bytes;
 use super::invalid;
@@ -16,28 +16,28 @@ use crate::timers;
 const DELETION_GAS: u64 = 6 * ROW_GAS;
 
 /// Rule `delete.drain`. A deleted cell runs only answers, which may have to finish or undo a step. Anything else fails here.
-pub(crate) fn refuse_if_deleted(traffic: &mut Traffic, slot: Slot, body: &Body) -> Option<Failure> {
-    if !traffic.is_deleted(slot) || matches!(body, Body::Answer { .. }) {
+pub(crate) fn refuse_if_deleted(ctx: &mut BlockContext, handle: CellHandle, body: &Body) -> Option<Failure> {
+    if !ctx.is_deleted(handle) || matches!(body, Body::Answer { .. }) {
         return None;
     }
     if let Body::Timer { handler, .. } = body {
-        timers::uncount(traffic, traffic.id(slot), handler);
+        timers::uncount(ctx, ctx.id(handle), handler);
     }
     Some(Failure::UnknownCell)
 }
 
-pub(super) fn next_member_number(traffic: &mut Traffic, tenant: TenantId) -> u32 {
-    traffic.state.read(&catalog::next_member_number(tenant)).unwrap_or(FIRST_MEMBER_NUMBER)
+pub(super) fn next_member_number(ctx: &mut BlockContext, tenant: TenantId) -> u32 {
+    ctx.state.read(&catalog::next_member_number(tenant)).unwrap_or(FIRST_MEMBER_NUMBER)
 }
 
 /// Rule `delete.numbers`. Calls never expire, and a deleted cell's nonces are freed, so no other cell may ever have its number.
-pub(super) fn is_retired(traffic: &mut Traffic, cell: CellId) -> bool {
-    is_assigned(traffic, cell) || traffic.state.get(&catalog::retired_number(cell)).is_some()
+pub(super) fn is_retired(ctx: &mut BlockContext, cell: CellId) -> bool {
+    is_assigned(ctx, cell) || ctx.state.get(&catalog::retired_number(cell)).is_some()
 }
 
 /// Whether the members' counter has passed the number, so that it needs no row of its own to stay retired.
-fn is_assigned(traffic: &mut Traffic, cell: CellId) -> bool {
-    cell.number >= FIRST_MEMBER_NUMBER && cell.number < next_member_number(traffic, cell.tenant)
+fn is_assigned(ctx: &mut BlockContext, cell: CellId) -> bool {
+    cell.number >= FIRST_MEMBER_NUMBER && cell.number < next_member_number(ctx, cell.tenant)
 }
 
 impl Runner<'_> {
@@ -45,37 +45,37 @@ impl Runner<'_> {
         if cell.is_manager() {
             return Err(invalid("a manager cannot be deleted"));
         }
-        let traffic = self.traffic();
-        let slot = traffic.open_living_cell(cell).ok_or(Failure::UnknownCell)?;
-        let CellEntry { name, .. } = traffic.state.read(&CellEntry::key(cell)).ok_or(Failure::UnknownCell)?;
-        traffic.charge(cell.tenant, DELETION_GAS);
-        traffic.row_mut(slot).life.is_deleted = true;
-        traffic.state.delete(&CellEntry::key(cell));
+        let ctx = self.ctx();
+        let handle = ctx.open_living_cell(cell).ok_or(Failure::UnknownCell)?;
+        let CellEntry { name, .. } = ctx.state.read(&CellEntry::key(cell)).ok_or(Failure::UnknownCell)?;
+        ctx.charge(cell.tenant, DELETION_GAS);
+        ctx.row_mut(handle).life.is_deleted = true;
+        ctx.state.delete(&CellEntry::key(cell));
         let name_key = name.key(cell.tenant);
         if let Some(key) = &name_key {
-            super::cells::pay_for_name(traffic, cell.tenant, key);
-            traffic.state.delete(key);
+            super::cells::pay_for_name(ctx, cell.tenant, key);
+            ctx.state.delete(key);
         }
-        let is_assigned = is_assigned(traffic, cell);
-        let kept = if is_assigned { 0 } else { traffic.state.write(&catalog::retired_number(cell), &()) };
-        let usage = traffic.usage_mut(cell.tenant);
+        let is_assigned = is_assigned(ctx, cell);
+        let kept = if is_assigned { 0 } else { ctx.state.write(&catalog::retired_number(cell), &()) };
+        let usage = ctx.usage_mut(cell.tenant);
         usage.cells = usage.cells.saturating_sub(1);
         usage.storage_bytes = (usage.storage_bytes + kept).saturating_sub(name_bytes(name_key.as_deref()));
         Ok(Answer::Replied(Vec::new()))
     }
 
     pub(super) fn delete_module(&mut self, tenant: TenantId, module: Hash) -> Result<Answer, Failure> {
-        let (traffic, entry_key) = (self.traffic(), ModuleEntry::key(tenant, &module));
-        let entry = traffic.state.read(&entry_key);
+        let (ctx, entry_key) = (self.ctx(), ModuleEntry::key(tenant, &module));
+        let entry = ctx.state.read(&entry_key);
         let ModuleEntry { bytes, users } = entry.ok_or_else(|| super::cells::not_deployed(module))?;
         if users > 0 {
             return Err(invalid(format!("module {module} is in use by {users} cells or families")));
         }
         let key = keys::module(tenant, &module);
-        traffic.charge(tenant, DELETION_GAS + u64::from(bytes));
-        traffic.state.delete(&key);
-        traffic.state.delete(&entry_key);
-        let usage = traffic.usage_mut(tenant);
+        ctx.charge(tenant, DELETION_GAS + u64::from(bytes));
+        ctx.state.delete(&key);
+        ctx.state.delete(&entry_key);
+        let usage = ctx.usage_mut(tenant);
         usage.modules = usage.modules.saturating_sub(1);
         usage.storage_bytes = usage.storage_bytes.saturating_sub(row_bytes(&key, &[]) + u64::from(bytes));
         self.forget_module(tenant, module);

@@ -12,16 +12,16 @@ use tess_protocol::catalog::{
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{CREATE_MEMBER, DELETE_MEMBER, DELETE_SELF, FIND_MEMBER, SetFamily};
 use tess_protocol::{Caller, CellId, Failure, TenantId, decode, encode};
-use tess_routing::bounds::{LOOKUP_GAS, WAY_BACK_STEPS_MAX};
+use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::layout::{Rows, row_bytes};
-use tess_routing::{Answer, Name, Request, Slot, WayBack, count_module_users};
+use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack, count_module_users};
 
 use super::cells::{not_deployed, pay_for_name};
 use super::deletion::next_member_number;
 use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
+use crate::host_context::storage_is_full;
 use crate::logs;
 use crate::runner::Runner;
-use crate::world::storage_is_full;
 
 /// From one of the tenant's managers to another. Takes a [`MemberRequest`].
 const RELAY: &str = "relay";
@@ -65,14 +65,14 @@ impl Runner<'_> {
     /// Answers a call from one of the tenant's cells, now or once the name's home has.
     pub(super) fn serve_cell(
         &mut self,
-        slot: Slot,
+        handle: CellHandle,
         from: CellId,
         method: &str,
         args: &[u8],
-        way_back: WayBack,
+        return_stack: ReturnStack,
     ) {
-        let manager = self.traffic().id(slot);
-        self.traffic().charge(manager.tenant, args.len() as u64 * ARGUMENT_BYTE_GAS);
+        let manager = self.ctx().id(handle);
+        self.ctx().charge(manager.tenant, args.len() as u64 * ARGUMENT_BYTE_GAS);
         let answer = if method == DELETE_SELF {
             self.delete_member_itself(manager, from)
         } else {
@@ -80,52 +80,57 @@ impl Runner<'_> {
                 Ok((family, request)) => match family.home_of(&request.member.name) {
                     home if home == manager.subnet => self.carry_out(manager, &family, request),
                     _ if from.is_manager() => Err(invalid("two subnets have other lists for the family")),
-                    _ if way_back.is_full() => Err(Failure::OverQuota(format!(
-                        "at most {WAY_BACK_STEPS_MAX} cells may wait for the answer to one call"
+                    _ if return_stack.is_full() => Err(Failure::OverQuota(format!(
+                        "at most {RETURN_STACK_STEPS_MAX} cells may wait for the answer to one call"
                     ))),
                     home => {
-                        return self.relay(slot, CellId::manager(home, manager.tenant), &request, way_back);
+                        return self.relay(
+                            handle,
+                            CellId::manager(home, manager.tenant),
+                            &request,
+                            return_stack,
+                        );
                     }
                 },
                 Err(failure) => Err(failure),
             }
         };
-        self.answer_cell(slot, from, manager, answer.unwrap_or_else(Answer::Failed), way_back);
+        self.answer_cell(handle, from, manager, answer.unwrap_or_else(Answer::Failed), return_stack);
     }
 
     /// A cell is told only the kind of a failure, so the reason goes in its log. `by` is the manager that gave the answer.
     pub(super) fn answer_cell(
         &mut self,
-        slot: Slot,
+        handle: CellHandle,
         cell: CellId,
         by: CellId,
         answer: Answer,
-        way_back: WayBack,
+        return_stack: ReturnStack,
     ) {
-        let traffic = self.traffic();
+        let ctx = self.ctx();
         if let Answer::Failed(failure) = &answer
             && *failure != Failure::UnknownMethod
-            && let Some(asker) = traffic.open_cell(cell)
+            && let Some(asker) = ctx.open_cell(cell)
         {
-            logs::report(traffic, asker, format_args!("a request to manager {by}"), failure);
+            logs::report(ctx, asker, format_args!("a request to manager {by}"), failure);
         }
-        traffic.answer(slot, way_back, answer);
+        ctx.answer(handle, return_stack, answer);
     }
 
     /// A later step of the cell's chain (rule Q3), so it needs no room.
-    fn relay(&mut self, slot: Slot, to: CellId, request: &MemberRequest, way_back: WayBack) {
+    fn relay(&mut self, handle: CellHandle, to: CellId, request: &MemberRequest, return_stack: ReturnStack) {
         let (method, args, context) = (Name::from(RELAY).into(), encode(request), encode(&request.from));
         let request = Request { to, method, args, handler: Name::from(RELAY).into(), context };
-        self.traffic().occupy(slot, to.subnet, &way_back);
-        self.traffic().call(slot, request, way_back);
+        self.ctx().occupy(handle, to.subnet, &return_stack);
+        self.ctx().call(handle, request, return_stack);
     }
 
     fn family_for(
         &mut self,
         MemberRequest { from, member, action }: &MemberRequest,
     ) -> Result<Family, Failure> {
-        let (traffic, name) = (self.traffic(), &member.family);
-        let family: Option<Family> = traffic.state.read(&Family::key(from.tenant, name));
+        let (ctx, name) = (self.ctx(), &member.family);
+        let family: Option<Family> = ctx.state.read(&Family::key(from.tenant, name));
         let family = family.ok_or_else(|| no_family(name))?;
         if !matches!(action, Action::Find) && !family.creators.contains(from) {
             return Err(invalid(format!("cell {from} is not among the creators of family {name:?}")));
@@ -140,10 +145,10 @@ impl Runner<'_> {
         request: MemberRequest,
     ) -> Result<Answer, Failure> {
         let MemberRequest { from, member, action } = request;
-        let (traffic, key) = (self.traffic(), member.key(manager.tenant));
-        pay_for_name(traffic, manager.tenant, &key);
-        let found = traffic.state.read(&key).map(|number| CellId { number, ..manager });
-        let height = traffic.height();
+        let (ctx, key) = (self.ctx(), member.key(manager.tenant));
+        pay_for_name(ctx, manager.tenant, &key);
+        let found = ctx.state.read(&key).map(|number| CellId { number, ..manager });
+        let height = ctx.height();
         let reply = match (action, found) {
             (Action::Find, _) => encode(&found),
             (Action::Delete, None) => encode(&false),
@@ -157,7 +162,7 @@ impl Runner<'_> {
                     Answer::Failed(failure) => return Err(failure),
                     refusal @ Answer::Refused(_) => return Ok(refusal),
                 }
-                self.traffic().state.write(&catalog::next_member_number(cell.tenant), &(cell.number + 1));
+                self.ctx().state.write(&catalog::next_member_number(cell.tenant), &(cell.number + 1));
                 encode(&Created { cell, is_new: true, height })
             }
         };
@@ -166,18 +171,16 @@ impl Runner<'_> {
 
     /// Rule `delete.numbers`. The owner may have chosen some of the numbers that the counter comes to.
     fn unused_member_number(&mut self, manager: CellId) -> Result<CellId, Failure> {
-        let (traffic, tenant) = (self.traffic(), manager.tenant);
-        for number in (next_member_number(traffic, tenant)..u32::MAX).take(NUMBERS_SKIPPED_MAX) {
+        let (ctx, tenant) = (self.ctx(), manager.tenant);
+        for number in (next_member_number(ctx, tenant)..u32::MAX).take(NUMBERS_SKIPPED_MAX) {
             let cell = CellId { number, ..manager };
-            traffic.charge(tenant, 2 * LOOKUP_GAS);
-            if traffic.open_cell(cell).is_none()
-                && traffic.state.get(&catalog::retired_number(cell)).is_none()
-            {
+            ctx.charge(tenant, 2 * LOOKUP_GAS);
+            if ctx.open_cell(cell).is_none() && ctx.state.get(&catalog::retired_number(cell)).is_none() {
                 return Ok(cell);
             }
-            traffic.state.write(&catalog::next_member_number(tenant), &(number + 1));
+            ctx.state.write(&catalog::next_member_number(tenant), &(number + 1));
         }
-        Err(match next_member_number(traffic, tenant) {
+        Err(match next_member_number(ctx, tenant) {
             u32::MAX => {
                 Failure::OverQuota("the tenant has used all its members' numbers on this subnet".into())
             }
@@ -189,7 +192,7 @@ impl Runner<'_> {
         if cell.subnet != manager.subnet {
             return Err(invalid("a cell is deleted by the manager of its own subnet"));
         }
-        match self.traffic().state.read(&CellEntry::key(cell)) {
+        match self.ctx().state.read(&CellEntry::key(cell)) {
             Some(CellEntry { name: CellName::Member(_), .. }) => self.delete(cell),
             Some(_) => Err(invalid("only the member of a family may delete itself")),
             // It is draining, so it has been deleted already.
@@ -201,33 +204,33 @@ impl Runner<'_> {
         let (SetFamily { name, family: new }, tenant) = (set, manager.tenant);
         check_name(&name)?;
         let key = Family::key(tenant, &name);
-        let old: Option<Family> = self.traffic().state.read(&key);
+        let old: Option<Family> = self.ctx().state.read(&key);
         match &new {
             Some(new) => self.check_family(manager, &name, old.as_ref(), new)?,
             None => {
                 old.as_ref().ok_or_else(|| no_family(&name))?;
                 let members = KeyRange::under(Member::prefix(tenant, &name));
-                if self.traffic().state.next(&members.start, &members.end).is_some() {
+                if self.ctx().state.next(&members.start, &members.end).is_some() {
                     return Err(invalid(format!("family {name:?} has members. Delete them first")));
                 }
             }
         }
-        let traffic = self.traffic();
+        let ctx = self.ctx();
         let [before, after] = [&old, &new].map(|it| it.as_ref().map_or(0, |it| row_bytes(&key, &encode(it))));
-        if after > before && !traffic.account(tenant).can_store(after - before) {
+        if after > before && !ctx.account(tenant).can_store(after - before) {
             return Err(storage_is_full());
         }
         for (family, change) in [(&old, -1), (&new, 1)] {
             if let Some(family) = family.as_ref().filter(|it| it.subnets.contains(&manager.subnet)) {
-                count_module_users(&mut traffic.state, tenant, &family.module, change);
+                count_module_users(&mut ctx.state, tenant, &family.module, change);
             }
         }
         match &new {
-            Some(new) => _ = traffic.state.write(&key, new),
-            None => traffic.state.delete(&key),
+            Some(new) => _ = ctx.state.write(&key, new),
+            None => ctx.state.delete(&key),
         }
-        traffic.charge_row(tenant, after);
-        let usage = traffic.usage_mut(tenant);
+        ctx.charge_row(tenant, after);
+        let usage = ctx.usage_mut(tenant);
         usage.storage_bytes = (usage.storage_bytes + after).saturating_sub(before);
         Ok(Answer::Replied(Vec::new()))
     }
@@ -260,7 +263,7 @@ impl Runner<'_> {
         if !subnets.contains(&here) {
             return Ok(());
         }
-        if self.traffic().state.get(&catalog::ModuleEntry::key(tenant, module)).is_none() {
+        if self.ctx().state.get(&catalog::ModuleEntry::key(tenant, module)).is_none() {
             return Err(not_deployed(*module));
         }
         let in_use =

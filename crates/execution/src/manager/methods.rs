@@ -4,9 +4,9 @@ use serde_json::json;
 use tess_interface::{Schema, Signature};
 use tess_protocol::TypeDigest;
 use tess_routing::layout::{self, Rows, row_bytes};
-use tess_routing::{Slot, Traffic};
+use tess_routing::{BlockContext, CellHandle};
 
-use crate::world::charge_for_row;
+use crate::host_context::charge_for_row;
 
 /// How an upgrade changes a cell's history of methods.
 #[derive(Default)]
@@ -19,8 +19,8 @@ pub(super) struct MethodChanges {
 }
 
 impl MethodChanges {
-    pub(super) fn find(traffic: &mut Traffic, slot: Slot, old: &Schema, new: &Schema) -> Self {
-        let (cell, history) = (traffic.id(slot), &traffic.row(slot).methods);
+    pub(super) fn find(ctx: &mut BlockContext, handle: CellHandle, old: &Schema, new: &Schema) -> Self {
+        let (cell, history) = (ctx.id(handle), &ctx.row(handle).methods);
         let (is_complete, mut changes, mut kept) = (history.is_complete, Self::default(), Vec::new());
         let typed_only = history.typed_only.clone();
         for ((name, types), number) in old.methods().zip(0..=u8::MAX) {
@@ -34,7 +34,7 @@ impl MethodChanges {
             }
             // A method that takes untyped calls has a row only if it has dropped variants. Callers may still send those, so its
             // enums must not grow in any other way.
-            let has_row = charge_for_row(traffic, cell, &key, |state| state.get(&key).is_some());
+            let has_row = charge_for_row(ctx, cell, &key, |state| state.get(&key).is_some());
             let has_grown = next.is_some_and(|next| next.change_from(types, name).is_none());
             if !has_grown && !has_row {
                 changes.retired.push((key, digest(types)));
@@ -48,7 +48,7 @@ impl MethodChanges {
                 continue;
             }
             let key = layout::former_method(cell, name);
-            let first = charge_for_row(traffic, cell, &key, |state| state.read(&key)).map(TypeDigest);
+            let first = charge_for_row(ctx, cell, &key, |state| state.read(&key)).map(TypeDigest);
             // An undescribed method can take no typed call, and its module promises nothing of its bytes.
             let is_first = || old.method(name).is_none() && (is_complete || types.args.plain.is_none());
             match first {
@@ -67,12 +67,12 @@ impl MethodChanges {
             - self.restored.iter().map(bytes).sum::<i64>()
     }
 
-    pub(super) fn apply(self, traffic: &mut Traffic, slot: Slot) {
+    pub(super) fn apply(self, ctx: &mut BlockContext, handle: CellHandle) {
         for (key, first) in self.retired {
-            charge_for_row(traffic, traffic.id(slot), &key, |state| state.put(&key, &first.0));
+            charge_for_row(ctx, ctx.id(handle), &key, |state| state.put(&key, &first.0));
         }
-        self.restored.iter().for_each(|key| traffic.state.delete(key));
-        traffic.row_mut(slot).methods.typed_only = self.typed_only;
+        self.restored.iter().for_each(|key| ctx.state.delete(key));
+        ctx.row_mut(handle).methods.typed_only = self.typed_only;
     }
 }
 

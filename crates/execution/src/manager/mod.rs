@@ -20,7 +20,7 @@ use tess_protocol::manager::{
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, Body, Slot, WayBack};
+use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
 pub(crate) use self::deletion::refuse_if_deleted;
 pub(crate) use self::orders::signers;
@@ -37,25 +37,25 @@ const MANAGER_GAS: u64 = 20_000;
 const ARGUMENT_BYTE_GAS: u64 = 1;
 
 impl Runner<'_> {
-    pub(crate) fn manage(&mut self, slot: Slot, body: &Body, way_back: WayBack) {
-        let tenant = self.traffic().id(slot).tenant;
-        self.traffic().charge(tenant, MANAGER_GAS);
+    pub(crate) fn manage(&mut self, handle: CellHandle, body: &Body, return_stack: ReturnStack) {
+        let tenant = self.ctx().id(handle).tenant;
+        self.ctx().charge(tenant, MANAGER_GAS);
         let answer = match body {
             Body::Client(call) => self.obey(call),
             Body::Call { from, method, .. } if method.name == RANDOM && from.tenant == tenant => {
-                return draws::ask(self.traffic(), slot, way_back);
+                return draws::ask(self.ctx(), handle, return_stack);
             }
             Body::Call { from, method, args } if from.tenant == tenant => {
-                return self.serve_cell(slot, *from, &method.name, args, way_back);
+                return self.serve_cell(handle, *from, &method.name, args, return_stack);
             }
             // A manager calls only other managers, to relay a cell's request.
             Body::Answer { from, context, answer, .. } => {
                 let asker = decode(context).unwrap_or(*from);
-                return self.answer_cell(slot, asker, *from, answer.clone(), way_back);
+                return self.answer_cell(handle, asker, *from, answer.clone(), return_stack);
             }
             _ => Err(Failure::UnknownMethod),
         };
-        self.traffic().answer(slot, way_back, answer.unwrap_or_else(Answer::Failed));
+        self.ctx().answer(handle, return_stack, answer.unwrap_or_else(Answer::Failed));
     }
 
     fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
@@ -65,7 +65,7 @@ impl Runner<'_> {
         if call.args_type().is_some() {
             return Err(Failure::other_types());
         }
-        self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
+        self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
                 if tenant != TenantId::OPERATOR =>
@@ -105,9 +105,9 @@ impl Runner<'_> {
     fn check_sender(&mut self, call: &SignedCall) -> Result<(), Failure> {
         let (tenant, sender, method) = (call.cell().tenant, call.sender(), call.method());
         let signs = |ownership: Ownership| ownership.signers.keys.contains(&sender);
-        if sender == self.traffic().account(tenant).terms.owner {
+        if sender == self.ctx().account(tenant).terms.owner {
             Ok(())
-        } else if !self.traffic().state.read(&Ownership::key(tenant)).is_some_and(signs) {
+        } else if !self.ctx().state.read(&Ownership::key(tenant)).is_some_and(signs) {
             Err(invalid("the tenant has a new owner"))
         } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | BARRIER) {
             Ok(())
@@ -120,7 +120,7 @@ impl Runner<'_> {
         if policy.is_some_and(|policy| policy.issuer.has_small_order()) {
             return Err(invalid("the issuer's key has small order"));
         }
-        self.traffic().set_pass_policy(tenant, policy);
+        self.ctx().set_pass_policy(tenant, policy);
         Ok(Answer::Replied(Vec::new()))
     }
 }

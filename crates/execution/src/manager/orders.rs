@@ -35,17 +35,17 @@ impl Runner<'_> {
     /// Rule `orders.chain`. A valid order takes its number even if what it asks fails here. That may differ between subnets,
     /// and their chains must not.
     pub(super) fn take_order(&mut self, call: &SignedCall, signed: SignedOrder) -> Result<Answer, Failure> {
-        let (tenant, traffic) = (call.cell().tenant, self.traffic());
+        let (tenant, ctx) = (call.cell().tenant, self.ctx());
         let signatures = signed.approvals.len().min(2 * SIGNERS_MAX) as u64;
-        traffic.charge(tenant, signatures * SIGNATURE_GAS + call.args().len() as u64 * ORDER_BYTE_GAS);
-        let sole = Ownership::sole(traffic.account(tenant).terms.owner);
-        let mut ownership = traffic.state.read(&Ownership::key(tenant)).unwrap_or(sole);
+        ctx.charge(tenant, signatures * SIGNATURE_GAS + call.args().len() as u64 * ORDER_BYTE_GAS);
+        let sole = Ownership::sole(ctx.account(tenant).terms.owner);
+        let mut ownership = ctx.state.read(&Ownership::key(tenant)).unwrap_or(sole);
         // A batch is valid only if its calls name this network.
         signed.check(call.network(), tenant, &ownership).map_err(|why| invalid(why.to_string()))?;
 
         if tenant == TenantId::OPERATOR {
-            let bytes = traffic.state.write(&SignedOrder::key(signed.order.number), &signed);
-            traffic.charge_row(tenant, bytes);
+            let bytes = ctx.state.write(&SignedOrder::key(signed.order.number), &signed);
+            ctx.charge_row(tenant, bytes);
         }
         let (hash, Order { number, action, .. }) = (signed.order.hash(), signed.order);
         let outcome = match action {
@@ -95,12 +95,12 @@ impl Runner<'_> {
     }
 
     pub(super) fn set_ownership(&mut self, tenant: TenantId, ownership: &Ownership) {
-        let bytes = self.traffic().state.write(&Ownership::key(tenant), ownership);
-        self.traffic().charge_row(tenant, bytes);
+        let bytes = self.ctx().state.write(&Ownership::key(tenant), ownership);
+        self.ctx().charge_row(tenant, bytes);
     }
 
     pub(super) fn set_delegate(&mut self, tenant: TenantId, owner: PublicKey) {
-        let terms = Tenant { owner, ..self.traffic().account(tenant).terms.clone() };
-        self.traffic().admit_tenant(tenant, terms);
+        let terms = Tenant { owner, ..self.ctx().account(tenant).terms.clone() };
+        self.ctx().admit_tenant(tenant, terms);
     }
 }

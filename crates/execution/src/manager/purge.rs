@@ -6,12 +6,12 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, TenantId, Time, catalog, decode};
 use tess_routing::bounds::{LOOKUP_GAS, ROW_GAS};
 use tess_routing::layout::{self, Rows, row_bytes};
-use tess_routing::{GuestNonces, TimerCount, Traffic, timer_bytes};
+use tess_routing::{BlockContext, GuestNonces, TimerCount, timer_bytes};
 use tess_state::State;
 
 use super::cells::CELL_ROW_BYTES;
+use crate::host_context::pay_for_disk;
 use crate::timers::{self, TimerRow};
-use crate::world::pay_for_disk;
 
 /// All purges together take this part of a block's gas at most, since its replies wait for them.
 const BLOCK_PART: u64 = 8;
@@ -28,31 +28,31 @@ pub(crate) fn has_purges(state: &mut State) -> bool {
 }
 
 /// Gives the deleted cells turns, going round from where the last block stopped.
-pub(crate) fn purge(traffic: &mut Traffic, block_gas: u64) {
-    if !has_purges(&mut traffic.state) {
+pub(crate) fn purge(ctx: &mut BlockContext, block_gas: u64) {
+    if !has_purges(&mut ctx.state) {
         return;
     }
-    let (all, gas_max) = (KeyRange::under(catalog::deletions()), traffic.gas_used() + block_gas / BLOCK_PART);
-    let mut from: Vec<u8> = traffic.state.read(&layout::next_purge()).unwrap_or_else(|| all.start.clone());
-    while traffic.gas_used() < gas_max {
-        let mut next = |from: &[u8]| traffic.state.next(from, &all.end).map(|(key, _)| key.to_vec());
+    let (all, gas_max) = (KeyRange::under(catalog::deletions()), ctx.gas_used() + block_gas / BLOCK_PART);
+    let mut from: Vec<u8> = ctx.state.read(&layout::next_purge()).unwrap_or_else(|| all.start.clone());
+    while ctx.gas_used() < gas_max {
+        let mut next = |from: &[u8]| ctx.state.next(from, &all.end).map(|(key, _)| key.to_vec());
         let Some(key) = next(&from).or_else(|| next(&all.start)) else { break };
-        let Some(nonces) = traffic.state.read(&key) else { break };
+        let Some(nonces) = ctx.state.read(&key) else { break };
         let tenant = TenantId(u16::from_be_bytes([key[all.start.len()], key[all.start.len() + 1]]));
-        let cell = CellId { subnet: traffic.router().here(), tenant, number: catalog::number_in(&key) };
-        let gas_max = gas_max.min(traffic.gas_used() + TURN_GAS);
-        Turn { traffic, cell, nonces, gas_max }.run();
+        let cell = CellId { subnet: ctx.router().here(), tenant, number: catalog::number_in(&key) };
+        let gas_max = gas_max.min(ctx.gas_used() + TURN_GAS);
+        Turn { ctx, cell, nonces, gas_max }.run();
         from = KeyRange::only(key).end;
     }
-    if has_purges(&mut traffic.state) {
-        traffic.state.write(&layout::next_purge(), &from);
+    if has_purges(&mut ctx.state) {
+        ctx.state.write(&layout::next_purge(), &from);
     } else {
-        traffic.state.delete(&layout::next_purge());
+        ctx.state.delete(&layout::next_purge());
     }
 }
 
 struct Turn<'a> {
-    traffic: &'a mut Traffic,
+    ctx: &'a mut BlockContext,
     cell: CellId,
     nonces: GuestNonces,
     gas_max: u64,
@@ -68,18 +68,18 @@ impl Turn<'_> {
             && self.free_rows(keys::cell_logs(cell), stored)
             && self.free_rows(layout::former_method(cell, ""), stored)
             && self.free_rows(layout::former_modules(cell), stored);
-        self.traffic.charge(cell.tenant, TURN_OVERHEAD_GAS);
+        self.ctx.charge(cell.tenant, TURN_OVERHEAD_GAS);
         if is_done {
             self.give_back(CELL_ROW_BYTES);
-            self.traffic.release_guest_nonces(cell, self.nonces);
-            self.traffic.state.delete(&key);
+            self.ctx.release_guest_nonces(cell, self.nonces);
+            self.ctx.state.delete(&key);
         } else {
-            self.traffic.state.write(&key, &self.nonces);
+            self.ctx.state.write(&key, &self.nonces);
         }
     }
 
     fn has_gas(&self) -> bool {
-        self.traffic.gas_used() < self.gas_max
+        self.ctx.gas_used() < self.gas_max
     }
 
     /// Returns whether none is left. `counted` says what a row of that size counted for in the tenant's storage.
@@ -88,11 +88,11 @@ impl Turn<'_> {
         loop {
             let (mut keys, mut freed, mut gas) = (Vec::new(), 0, 0);
             // The price of the disk is known only afterwards, so a tenant that pays it frees a few rows at a time.
-            let pays_for_disk = self.traffic.pays_for_disk(cell.tenant);
-            let gas_left = self.gas_max.saturating_sub(self.traffic.gas_used());
+            let pays_for_disk = self.ctx.pays_for_disk(cell.tenant);
+            let gas_left = self.gas_max.saturating_sub(self.ctx.gas_used());
             let gas_max = if pays_for_disk { gas_left.min(32 * PURGED_ROW_GAS) } else { gas_left };
             let mut is_cut_short = false;
-            self.traffic.state.scan(&rows.start, &rows.end, |key, value| {
+            self.ctx.state.scan(&rows.start, &rows.end, |key, value| {
                 is_cut_short = gas >= gas_max;
                 if !is_cut_short {
                     gas += PURGED_ROW_GAS + (key.len() + value.len()) as u64;
@@ -102,11 +102,11 @@ impl Turn<'_> {
                 !is_cut_short
             });
             for key in keys.iter().filter(|_| pays_for_disk) {
-                pay_for_disk(self.traffic, cell.tenant, |it| it.fetch_key(cell, key));
+                pay_for_disk(self.ctx, cell.tenant, |it| it.fetch_key(cell, key));
             }
             if let Some(last) = keys.pop() {
-                self.traffic.state.delete_range(&rows.start, &KeyRange::only(last).end);
-                self.traffic.charge(cell.tenant, gas);
+                self.ctx.state.delete_range(&rows.start, &KeyRange::only(last).end);
+                self.ctx.charge(cell.tenant, gas);
                 self.give_back(freed);
             }
             if !is_cut_short || !self.has_gas() {
@@ -120,30 +120,30 @@ impl Turn<'_> {
     fn free_timers(&mut self) -> bool {
         let (cell, counts) = (self.cell, layout::timer_count(self.cell, ""));
         let end = KeyRange::under(layout::timers(cell.tenant)).end;
-        while let Some((key, mut left)) = self.traffic.state.first::<TimerCount>(counts.clone()) {
+        while let Some((key, mut left)) = self.ctx.state.first::<TimerCount>(counts.clone()) {
             while left.count > 0 && self.has_gas() {
                 let from = layout::timer(cell.tenant, left.from.0, left.from.1);
-                let Some((found, row)) = self.traffic.state.next(&from, &end) else {
+                let Some((found, row)) = self.ctx.state.next(&from, &end) else {
                     left.count = 0;
                     break;
                 };
                 let (found, bytes) = (found.to_vec(), row.len() as u64);
                 let (at, to, handler, args): TimerRow = decode(row).expect("only this code writes timers");
                 left.from = (at, timers::ticket_in(&found) + 1);
-                self.traffic.charge(cell.tenant, PURGED_ROW_GAS + bytes);
+                self.ctx.charge(cell.tenant, PURGED_ROW_GAS + bytes);
                 if to == cell && key[counts.len()..] == *handler.as_bytes() {
-                    self.traffic.state.delete(&found);
-                    self.traffic.charge(cell.tenant, ROW_GAS);
+                    self.ctx.state.delete(&found);
+                    self.ctx.charge(cell.tenant, ROW_GAS);
                     self.give_back(timer_bytes(&handler, &args));
                     self.note_timer_gone(at);
                     left.count -= 1;
                 }
             }
             if left.count > 0 {
-                self.traffic.state.write(&key, &left);
+                self.ctx.state.write(&key, &left);
                 return false;
             }
-            self.traffic.state.delete(&key);
+            self.ctx.state.delete(&key);
         }
         true
     }
@@ -151,14 +151,14 @@ impl Turn<'_> {
     /// Otherwise the subnet would make a block for a timer that is no longer there.
     fn note_timer_gone(&mut self, at: Time) {
         let tenant = self.cell.tenant;
-        if self.traffic.usage_mut(tenant).next_timer == Some(at) {
-            let first = self.traffic.state.first::<TimerRow>(layout::timers(tenant));
-            self.traffic.usage_mut(tenant).next_timer = first.map(|(_, (at, ..))| at);
+        if self.ctx.usage_mut(tenant).next_timer == Some(at) {
+            let first = self.ctx.state.first::<TimerRow>(layout::timers(tenant));
+            self.ctx.usage_mut(tenant).next_timer = first.map(|(_, (at, ..))| at);
         }
     }
 
     fn give_back(&mut self, bytes: u64) {
-        let usage = self.traffic.usage_mut(self.cell.tenant);
+        let usage = self.ctx.usage_mut(self.cell.tenant);
         usage.storage_bytes = usage.storage_bytes.saturating_sub(bytes);
     }
 }

@@ -6,7 +6,7 @@ use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Ownership, RECOVERY_DELAY, Recovery};
 use tess_protocol::{Block, Failure, TenantId, keys};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, Traffic};
+use tess_routing::{Answer, BlockContext};
 
 use super::invalid;
 use crate::runner::Runner;
@@ -15,16 +15,14 @@ use crate::runner::Runner;
 const BLOCK_GAP_MAX: Duration = Duration::from_mins(10);
 
 /// Rule `recovery.delay`. Nobody can veto while the subnet is down, or in a jump of its clock, so such time does not count.
-pub(crate) fn postpone_after_a_gap(traffic: &mut Traffic) {
-    let Some(last) = traffic.state.read::<Block>(&keys::last_block()) else { return };
-    let (gap, mut recoveries) = (traffic.time().since(last.time), Vec::new());
+pub(crate) fn postpone_after_a_gap(ctx: &mut BlockContext) {
+    let Some(last) = ctx.state.read::<Block>(&keys::last_block()) else { return };
+    let (gap, mut recoveries) = (ctx.time().since(last.time), Vec::new());
     if gap > BLOCK_GAP_MAX {
-        traffic.state.read_all(Recovery::PREFIX.into(), |_, recovery: Recovery| recoveries.push(recovery));
+        ctx.state.read_all(Recovery::PREFIX.into(), |_, recovery: Recovery| recoveries.push(recovery));
     }
     for recovery in recoveries {
-        traffic
-            .state
-            .write(&Recovery::key(recovery.tenant), &Recovery { due: recovery.due + gap, ..recovery });
+        ctx.state.write(&Recovery::key(recovery.tenant), &Recovery { due: recovery.due + gap, ..recovery });
     }
 }
 
@@ -35,25 +33,24 @@ impl Runner<'_> {
         owner: PublicKey,
         order: Hash,
     ) -> Result<(), String> {
-        let traffic = self.traffic();
-        traffic.router().account(tenant).ok_or(format!("there is no tenant {tenant}"))?;
-        let recovery = Recovery { tenant, owner, order, due: traffic.time() + RECOVERY_DELAY };
-        traffic.state.write(&Recovery::key(tenant), &recovery);
+        let ctx = self.ctx();
+        ctx.router().account(tenant).ok_or(format!("there is no tenant {tenant}"))?;
+        let recovery = Recovery { tenant, owner, order, due: ctx.time() + RECOVERY_DELAY };
+        ctx.state.write(&Recovery::key(tenant), &recovery);
         Ok(())
     }
 
     pub(super) fn end_recovery(&mut self, tenant: TenantId) -> Option<Recovery> {
-        let recovery = self.traffic().state.read(&Recovery::key(tenant))?;
-        self.traffic().state.delete(&Recovery::key(tenant));
+        let recovery = self.ctx().state.read(&Recovery::key(tenant))?;
+        self.ctx().state.delete(&Recovery::key(tenant));
         Some(recovery)
     }
 
     pub(super) fn complete_recovery(&mut self, tenant: TenantId) -> Result<Answer, Failure> {
-        let Some(Recovery { owner, order, due, .. }) = self.traffic().state.read(&Recovery::key(tenant))
-        else {
+        let Some(Recovery { owner, order, due, .. }) = self.ctx().state.read(&Recovery::key(tenant)) else {
             return Err(invalid(format!("tenant {tenant} is not being recovered")));
         };
-        let left = due.since(self.traffic().time());
+        let left = due.since(self.ctx().time());
         if !left.is_zero() {
             let minutes = left.as_micros().div_ceil(60_000_000);
             let left = format!("{} h {} min", minutes / 60, minutes % 60);

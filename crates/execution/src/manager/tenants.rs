@@ -13,7 +13,7 @@ const PROOF_GAS: u64 = 3_000_000;
 impl Runner<'_> {
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
-        let owner = self.traffic().router().account(id).map(|account| account.terms.owner);
+        let owner = self.ctx().router().account(id).map(|account| account.terms.owner);
         if owner != Some(tenant.owner) {
             tenant.owner.refuse_small_order().map_err(|_| invalid("the owner's key has small order"))?;
             // An owner changes only by the owners' own order, or by a recovery that they could have vetoed.
@@ -21,7 +21,7 @@ impl Runner<'_> {
                 return Err(invalid(format!("tenant {id} has another owner, which `admit` cannot change")));
             }
         }
-        self.traffic().admit_tenant(id, tenant);
+        self.ctx().admit_tenant(id, tenant);
         Ok(Answer::Replied(Vec::new()))
     }
 
@@ -31,8 +31,8 @@ impl Runner<'_> {
             return Err(invalid("the operator cannot be suspended"));
         }
         let answer = self.control(id, |controls| controls.is_suspended = true)?;
-        let now = self.traffic().time();
-        let usage = self.traffic().usage_mut(id);
+        let now = self.ctx().time();
+        let usage = self.ctx().usage_mut(id);
         (usage.grace_gas, usage.renewed_at) = (grace_gas, now);
         Ok(answer)
     }
@@ -42,11 +42,11 @@ impl Runner<'_> {
         id: TenantId,
         change: impl FnOnce(&mut Controls),
     ) -> Result<Answer, Failure> {
-        let traffic = self.traffic();
-        let account = traffic.router().account(id);
+        let ctx = self.ctx();
+        let account = ctx.router().account(id);
         let mut controls = account.ok_or_else(|| invalid(format!("there is no tenant {id}")))?.controls;
         change(&mut controls);
-        traffic.set_controls(id, controls);
+        ctx.set_controls(id, controls);
         Ok(Answer::Replied(Vec::new()))
     }
 
@@ -56,22 +56,22 @@ impl Runner<'_> {
         if !(least..=most).contains(&mib) {
             return Err(invalid(format!("a subnet's memory is {least} to {most} MiB, not {mib}")));
         }
-        self.traffic().set_memory(memory);
+        self.ctx().set_memory(memory);
         Ok(Answer::Replied(Vec::new()))
     }
 
     pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
         let network = self.network;
-        let traffic = self.traffic();
-        if traffic.router().destination(peer) == traffic.router().here() {
+        let ctx = self.ctx();
+        if ctx.router().destination(peer) == ctx.router().here() {
             return Err(invalid(format!("subnet {peer} is not a peer of this one")));
         }
         let Some(proof) = head else {
-            traffic.begin_realigning(peer);
+            ctx.begin_realigning(peer);
             return Ok(Answer::Replied(encode(&false)));
         };
-        traffic.charge(TenantId::OPERATOR, PROOF_GAS);
-        let has_moved = traffic.finish_realigning(network, peer, &proof).map_err(invalid)?;
+        ctx.charge(TenantId::OPERATOR, PROOF_GAS);
+        let has_moved = ctx.finish_realigning(network, peer, &proof).map_err(invalid)?;
         Ok(Answer::Replied(encode(&has_moved)))
     }
 }

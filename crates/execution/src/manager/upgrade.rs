@@ -8,13 +8,13 @@ use tess_protocol::limits::{CELL_KEY_BYTES_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::Upgrade;
 use tess_protocol::{CellId, Failure, SignedCall, TenantId};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, Slot, count_module_users, layout};
+use tess_routing::{Answer, CellHandle, count_module_users, layout};
 
 use super::methods::MethodChanges;
 use super::{FIRST_WITH_TYPES, invalid};
+use crate::host_context::{Fence, StorageLimit, charge_for_row};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{Entry, Host, gas};
-use crate::world::{Fence, StorageLimit, charge_for_row};
 
 /// Parsing and comparing a byte of a module's descriptions, and reading a byte of the module.
 const DESCRIBED_BYTE_GAS: u64 = 16;
@@ -30,7 +30,7 @@ pub(super) enum Mode {
 /// One upgrade under way. Its handlers share one journal, so they are kept or undone together, and one message's gas.
 struct Upgrading<'a, 'b> {
     runner: &'a mut Runner<'b>,
-    slot: Slot,
+    handle: CellHandle,
     /// That of the module's `upgrade`, from which those of its conversions are made.
     task: Task<'a>,
     gas: u64,
@@ -53,8 +53,8 @@ impl Runner<'_> {
         if cell.is_manager() {
             return Err(invalid("a manager cannot be upgraded"));
         }
-        let slot = self.traffic().open_cell(cell).ok_or(Failure::UnknownCell)?;
-        let before = self.traffic().row(slot).summary;
+        let handle = self.ctx().open_cell(cell).ok_or(Failure::UnknownCell)?;
+        let before = self.ctx().row(handle).summary;
         if let Some(from) = from {
             if before.module == module {
                 return Err(invalid(format!("cell {cell} runs module {module} already")));
@@ -66,38 +66,38 @@ impl Runner<'_> {
         let task = self.preparation(cell.tenant, owner, module, Entry::Upgrade, &args)?;
         let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
         // An older block has made this upgrade already, and compared no types. But it may have refused to run a handler twice.
-        let was_made = self.traffic().version < FIRST_WITH_TYPES && !(has_handler && from.is_some());
+        let was_made = self.ctx().version < FIRST_WITH_TYPES && !(has_handler && from.is_some());
         let schema = |module| if was_made { Schema::of(&[]) } else { self.schema(cell.tenant, module) };
         let [old, new] = [before.module, module].map(schema);
         let plan = Plan::new(&old, &before.module.to_string(), &new).map_err(|why| refused(cell, &why))?;
-        let methods = MethodChanges::find(self.traffic(), slot, &old, &new);
+        let methods = MethodChanges::find(self.ctx(), handle, &old, &new);
 
         let seq = before.seq + u64::from(has_handler || !plan.conversions.is_empty());
-        self.traffic().row_mut(slot).summary = CellSummary { seq, module };
-        self.world().begin(slot, StorageLimit::Quota);
-        let mut upgrading = Upgrading { runner: self, slot, task, gas: 0 };
+        self.ctx().row_mut(handle).summary = CellSummary { seq, module };
+        self.host().begin(handle, StorageLimit::Quota);
+        let mut upgrading = Upgrading { runner: self, handle, task, gas: 0 };
         let answer = upgrading.run(&plan, methods.added_bytes(), has_handler).unwrap_or_else(Answer::Failed);
         if matches!(answer, Answer::Replied(_)) && mode == Mode::Apply {
-            self.world().commit();
-            self.world().keep_logs();
-            methods.apply(self.traffic(), slot);
+            self.host().commit();
+            self.host().keep_logs();
+            methods.apply(self.ctx(), handle);
             self.note_in_catalog(cell, before.module, module);
-            if self.traffic().version == 9 {
+            if self.ctx().version == 9 {
                 self.note_former_module(cell, before.module);
             }
         } else {
-            self.world().undo();
+            self.host().undo();
             if !matches!(answer, Answer::Replied(_)) {
-                self.world().keep_logs();
+                self.host().keep_logs();
             }
-            self.traffic().row_mut(slot).summary = before;
+            self.ctx().row_mut(handle).summary = before;
         }
         Ok(answer)
     }
 
     /// A deleted cell that is draining has no entry, but can be upgraded, which is how its owner ends an endless chain.
     fn note_in_catalog(&mut self, cell: CellId, old: Hash, module: Hash) {
-        let state = &mut self.traffic().state;
+        let state = &mut self.ctx().state;
         count_module_users(state, cell.tenant, &old, -1);
         count_module_users(state, cell.tenant, &module, 1);
         if let Some(entry) = state.read(&CellEntry::key(cell)) {
@@ -108,19 +108,19 @@ impl Runner<'_> {
     /// Version 9 alone wrote these rows, and its clients could read them.
     fn note_former_module(&mut self, cell: CellId, module: Hash) {
         let key = [&layout::former_modules(cell)[..], &module.0].concat();
-        let traffic = self.traffic();
-        if traffic.state.get(&key).is_none() {
-            let bytes = traffic.state.write(&key, &traffic.height());
-            traffic.usage_mut(cell.tenant).storage_bytes += bytes;
+        let ctx = self.ctx();
+        if ctx.state.get(&key).is_none() {
+            let bytes = ctx.state.write(&key, &ctx.height());
+            ctx.usage_mut(cell.tenant).storage_bytes += bytes;
         }
     }
 
     pub(super) fn schema(&mut self, tenant: TenantId, module: Hash) -> Schema {
-        let traffic = self.traffic();
-        let wasm = traffic.state.get(&keys::module(tenant, &module)).unwrap_or_default();
+        let ctx = self.ctx();
+        let wasm = ctx.state.get(&keys::module(tenant, &module)).unwrap_or_default();
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;
         let schema = Schema::of(wasm);
-        traffic.charge(tenant, gas);
+        ctx.charge(tenant, gas);
         schema
     }
 }
@@ -147,7 +147,7 @@ impl Upgrading<'_, '_> {
         }
         if matches!(answer, Answer::Replied(_)) {
             self.require_none(plan.leftovers())?;
-            self.runner.world().reserve(history_bytes)?;
+            self.runner.host().reserve(history_bytes)?;
         }
         Ok(answer)
     }
@@ -156,15 +156,15 @@ impl Upgrading<'_, '_> {
         &mut self,
         obstacles: impl Iterator<Item = (Obstacle<'a>, String)>,
     ) -> Result<(), Failure> {
-        let cell = self.runner.traffic().id(self.slot);
+        let cell = self.runner.ctx().id(self.handle);
         for (obstacle, why) in obstacles {
             let is_there = match obstacle {
                 Obstacle::Rows(item) => self.next_row(item, item.as_bytes())?.is_some(),
                 Obstacle::Timers(handler) => {
                     let key = layout::timer_count(cell, handler);
-                    charge_for_row(self.runner.traffic(), cell, &key, |state| state.get(&key).is_some())
+                    charge_for_row(self.runner.ctx(), cell, &key, |state| state.get(&key).is_some())
                 }
-                Obstacle::UnansweredCalls => self.runner.traffic().awaits_answers(self.slot),
+                Obstacle::UnansweredCalls => self.runner.ctx().awaits_answers(self.handle),
             };
             if is_there {
                 return Err(refused(cell, &why));
@@ -181,8 +181,8 @@ impl Upgrading<'_, '_> {
             let answer =
                 self.invoke(Entry::Row { handler, key: &key[item.len()..] }, &old, Fence::Everything)?;
             let Answer::Replied(new) = answer else { return Ok(answer) };
-            self.runner.world().put(&key, &new)?;
-            let levels = self.runner.world().last_access().levels;
+            self.runner.host().put(&key, &new)?;
+            let levels = self.runner.host().last_access().levels;
             self.spend(gas::of_write(key.len() + new.len().max(old.len()), levels))?;
             from = [&key[..], &[0]].concat();
         }
@@ -194,24 +194,24 @@ impl Upgrading<'_, '_> {
         if item.len() > CELL_KEY_BYTES_MAX {
             return Ok(None);
         }
-        let row = self.runner.world().next(from).map(|(key, value)| (key.to_vec(), value.to_vec()));
-        let levels = self.runner.world().last_access().levels;
+        let row = self.runner.host().next(from).map(|(key, value)| (key.to_vec(), value.to_vec()));
+        let levels = self.runner.host().last_access().levels;
         self.spend(gas::of_read(row.as_ref().map_or(0, |(key, value)| key.len() + value.len()), levels))?;
         Ok(row.filter(|(key, _)| tess_interface::is_in_item(key, item)))
     }
 
     fn invoke(&mut self, entry: Entry, args: &[u8], fence: Fence) -> Result<Answer, Failure> {
-        let cell = self.runner.traffic().id(self.slot);
+        let cell = self.runner.ctx().id(self.handle);
         // A handler that has grown its memory needs a new instance, which must not be free for each row.
-        let gas_before = self.runner.traffic().gas_used();
+        let gas_before = self.runner.ctx().gas_used();
         self.runner.load(cell.tenant, self.task.module)?;
-        self.gas += self.runner.traffic().gas_used() - gas_before;
+        self.gas += self.runner.ctx().gas_used() - gas_before;
         self.spend(0)?;
 
-        self.runner.world().raise_fence(fence);
-        let (ending, gas) = self.runner.run_handler(self.slot, Task { entry, args, ..self.task });
+        self.runner.host().raise_fence(fence);
+        let (ending, gas) = self.runner.run_handler(self.handle, Task { entry, args, ..self.task });
         self.gas += gas;
-        match (self.runner.world().lower_fence(), entry) {
+        match (self.runner.host().lower_fence(), entry) {
             (false, _) => Ok(self.runner.answer_to_the_owner(ending)),
             (true, Entry::Row { .. }) => Err(refused(
                 cell,
@@ -230,8 +230,8 @@ impl Upgrading<'_, '_> {
     }
 
     fn spend(&mut self, gas: u64) -> Result<(), Failure> {
-        let cell = self.runner.traffic().id(self.slot);
-        self.runner.traffic().charge(cell.tenant, gas);
+        let cell = self.runner.ctx().id(self.handle);
+        self.runner.ctx().charge(cell.tenant, gas);
         self.gas += gas;
         let why = "its conversions need more gas than one message has.\nKeep the large map as it is, add one with another name, \
                    and move its entries some hundreds at a time, in a timer that sets itself again";

@@ -4,7 +4,7 @@ use probe::Op;
 use tess_crypto::Hash;
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{Block, CellId, Failure, SubnetId, TenantId, Verdict, encode, keys};
-use tess_routing::{Body, Message, Request, Router, Traffic, WayBack};
+use tess_routing::{BlockContext, Body, Message, Request, ReturnStack, Router};
 use tess_state::{Download, State, VALUE_BYTES_MAX};
 
 use crate::net::*;
@@ -72,12 +72,12 @@ fn replace_twin_by_snapshot_and_roll_it_back(net: &mut Net) {
 }
 
 /// One block of routing alone, on subnet 0 of two, by a router that knows only what the state holds.
-fn route(mut state: State, height: u64, work: impl FnOnce(&mut Traffic)) -> State {
+fn route(mut state: State, height: u64, work: impl FnOnce(&mut BlockContext)) -> State {
     let router = Router::load(&mut state, SubnetId(0), 2);
     let block = Block { height: tess_protocol::Height(height), ..Block::default() };
-    let mut traffic = Traffic::open(router, state, &block);
-    work(&mut traffic);
-    let (_, mut state, _) = traffic.close();
+    let mut ctx = BlockContext::open(router, state, &block);
+    work(&mut ctx);
+    let (_, mut state, _) = ctx.close();
     state.commit(height).unwrap();
     state
 }
@@ -95,22 +95,22 @@ fn has_rests(state: &mut State) -> bool {
 fn a_cell_may_have_messages_waiting_from_every_tenant() {
     let to = CellId { number: 1, ..manager(0, SHOP) };
     let senders = || (2..=u16::MAX).map(|tenant| CellId { number: 1, ..manager(1, TenantId(tenant)) });
-    let mut state = route(State::in_memory(), 1, |traffic| {
-        traffic.admit_tenant(SHOP, terms());
-        traffic.create_cell(to, Hash::default());
+    let mut state = route(State::in_memory(), 1, |ctx| {
+        ctx.admit_tenant(SHOP, terms());
+        ctx.create_cell(to, Hash::default());
         for from in senders() {
             let body = Body::Call { from, method: "run".into(), args: Vec::new() };
-            traffic.deliver(Message { to, body, way_back: WayBack::default() });
+            ctx.deliver(Message { to, body, return_stack: ReturnStack::default() });
         }
     });
     assert!(has_rests(&mut state));
 
-    let mut state = route(state, 2, |traffic| {
-        let slot = traffic.open_cell(to).unwrap();
+    let mut state = route(state, 2, |ctx| {
+        let handle = ctx.open_cell(to).unwrap();
         for sender in senders() {
-            assert!(matches!(traffic.take(slot).unwrap().body, Body::Call { from, .. } if from == sender));
+            assert!(matches!(ctx.take(handle).unwrap().body, Body::Call { from, .. } if from == sender));
         }
-        assert!(traffic.take(slot).is_none());
+        assert!(ctx.take(handle).is_none());
     });
     assert!(!has_rests(&mut state));
 }
@@ -118,23 +118,23 @@ fn a_cell_may_have_messages_waiting_from_every_tenant() {
 #[test]
 fn every_tenant_may_have_messages_in_one_stream() {
     let tenants = || (1..=u16::MAX).map(TenantId);
-    let state = route(State::in_memory(), 1, |traffic| {
+    let state = route(State::in_memory(), 1, |ctx| {
         for tenant in tenants() {
-            traffic.admit_tenant(tenant, terms());
-            let slot = traffic.create_cell(CellId { number: 1, ..manager(0, tenant) }, Hash::default());
+            ctx.admit_tenant(tenant, terms());
+            let handle = ctx.create_cell(CellId { number: 1, ..manager(0, tenant) }, Hash::default());
             let (to, [method, handler], [args, context]) =
                 (manager(1, tenant), Default::default(), Default::default());
-            traffic.call(slot, Request { to, method, args, handler, context }, WayBack::default());
+            ctx.call(handle, Request { to, method, args, handler, context }, ReturnStack::default());
         }
     });
     let mut state = route(state, 2, |_| {});
     assert!(has_rests(&mut state));
 
     // Realigning frees every slice, and gives each lane back just what it had.
-    let mut state = route(state, 3, |traffic| {
-        let (peer, ours) = traffic.router().streams().next().unwrap();
+    let mut state = route(state, 3, |ctx| {
+        let (peer, ours) = ctx.router().streams().next().unwrap();
         let (received, received_stamp) = (ours.sent + 1, ours.sent_stamp);
-        assert!(traffic.realign(peer, &tess_routing::StreamHead { received, received_stamp, ..ours }));
+        assert!(ctx.realign(peer, &tess_routing::StreamHead { received, received_stamp, ..ours }));
     });
     assert!(!has_rests(&mut state));
     assert_eq!(state.get(&[keys::PRIVATE, 10, 0, 1, 0]), None);

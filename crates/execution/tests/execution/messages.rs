@@ -4,7 +4,7 @@ use probe::Op::{self, *};
 use probe::{Event, Message};
 use tess_cell::Failure::{OutOfGas, Trapped, UnknownCell, UnknownMethod};
 use tess_protocol::{CellId, Failure, SubnetId, Verdict, keys};
-use tess_routing::bounds::WAY_BACK_STEPS_MAX;
+use tess_routing::bounds::RETURN_STACK_STEPS_MAX;
 
 use crate::net::*;
 
@@ -123,8 +123,8 @@ fn the_way_back_is_only_so_long() {
                 .fold(vec![Reply(vec![7])], |ops, step| vec![Forward(ask(next(step), &ops, 0))])
         };
 
-        assert_eq!(net.run(caller, &chain(WAY_BACK_STEPS_MAX)), Verdict::Replied(vec![7]));
-        assert!(matches!(net.run(caller, &chain(WAY_BACK_STEPS_MAX + 1)), Verdict::Refused(_)));
+        assert_eq!(net.run(caller, &chain(RETURN_STACK_STEPS_MAX)), Verdict::Replied(vec![7]));
+        assert!(matches!(net.run(caller, &chain(RETURN_STACK_STEPS_MAX + 1)), Verdict::Refused(_)));
         assert!(net.records(callee).iter().any(|record| matches!(record.event, Event::Failed(_))));
     });
 }

@@ -178,7 +178,7 @@ fn a_callee_does_not_pay_for_its_callers_context() {
         net.run(caller, &[Forward(call)]);
         let strain = |subnet: usize| {
             let router = Router::load(&mut net.subnets[subnet].state, SubnetId(subnet as u16), 2);
-            [SHOP, RIVAL].map(|tenant| router.account(tenant).unwrap().strain())
+            [SHOP, RIVAL].map(|tenant| router.account(tenant).unwrap().utilization())
         };
         [0, 1].map(strain)
     };

@@ -11,7 +11,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::{CallId, CellId, Nonce, SignedCall, TenantId, Time, keys};
 use tess_state::State;
 
-use crate::Traffic;
+use crate::BlockContext;
 use crate::bounds::{
     CLIENT_EARLY_BYTES_MAX, EARLY_LIFETIME, EARLY_OVERHEAD_BYTES, OWNER_EARLY_BYTES_MAX,
     TENANT_EARLY_BYTES_MAX,
@@ -91,9 +91,9 @@ impl EarlyCalls {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     pub(crate) fn keep_early_call(&mut self, call: &SignedCall, next: Nonce) -> Result<(), Rejection> {
-        let early = Early::new(call, self.router.ledger.running + EARLY_LIFETIME);
+        let early = Early::new(call, self.router.counters.running + EARLY_LIFETIME);
         let Turn { cell, client, .. } = early.turn;
         let calls = self.router.early.entry(cell.tenant).or_default();
         if let Some(kept) = calls.tickets.get(&early.turn).and_then(|ticket| calls.queue.get(ticket)) {
@@ -132,7 +132,7 @@ impl Traffic {
         let mut dropped = Vec::new();
         for (tenant, calls) in &mut self.router.early {
             let mut last = None;
-            while let Some((ticket, Early { call, turn, .. })) = calls.evict(self.router.ledger.running) {
+            while let Some((ticket, Early { call, turn, .. })) = calls.evict(self.router.counters.running) {
                 let next = self.state.read(&keys::nonce(turn.cell, &turn.client)).unwrap_or_default();
                 dropped.push((call, Rejection::NonceEarly { next }));
                 last = Some(ticket);

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Slot, Traffic};
+use crate::{BlockContext, CellHandle};
 
 /// How many methods a cell remembers, and how many a tenant does.
 pub(crate) const CELL_METHODS: usize = 3;
@@ -59,20 +59,20 @@ impl<const N: usize> MethodEstimates<N> {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// What a client's call of that method is expected to take. A cell that has not run the method goes by the tenant's other
     /// cells, if they have found it cheaper than its own average. So costly calls that load a cell do not throttle it afterwards.
-    pub(crate) fn call_gas(&self, slot: Slot, method: &str) -> u64 {
-        let (row, method) = (self.row(slot), MethodTag::of(method));
+    pub(crate) fn call_gas(&self, handle: CellHandle, method: &str) -> u64 {
+        let (row, method) = (self.row(handle), MethodTag::of(method));
         row.method_gas.get(method).unwrap_or_else(|| {
-            row.call_gas().min(self.account_of(slot).usage.method_gas.get(method).unwrap_or(u64::MAX))
+            row.call_gas().min(self.account_of(handle).usage.method_gas.get(method).unwrap_or(u64::MAX))
         })
     }
 
     /// Notes what a client's call has cost in all.
-    pub(crate) fn note_call_cost(&mut self, slot: Slot, method: MethodTag, gas: u64) {
-        let tenant = self.id(slot).tenant;
-        self.row_mut(slot).method_gas.note(method, gas);
+    pub(crate) fn note_call_cost(&mut self, handle: CellHandle, method: MethodTag, gas: u64) {
+        let tenant = self.id(handle).tenant;
+        self.row_mut(handle).method_gas.note(method, gas);
         self.usage_mut(tenant).method_gas.note(method, gas);
     }
 }

@@ -6,14 +6,14 @@ use tess_failpoints::Failpoint;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::Ownership;
 use tess_protocol::limits::NONCES_AHEAD_MAX;
-use tess_protocol::{Caller, NodeIndex, Nonce, SignedCall, Subnet, TenantId, keys};
+use tess_protocol::{NodeIndex, Nonce, SignedCall, Subnet, TenantId, keys};
 use tess_state::FORESEEN_KEYS;
 
-use crate::author_shares::AuthorShares;
+use crate::accept::author_shares::AuthorShares;
+use crate::accept::passes::{Author, NONCE_ROW_BYTES};
 use crate::bounds::{CELL_INBOX_MAX, LOOKUP_GAS, RESERVE_GAS, ROW_GAS, TENANT_INBOX_MAX};
 use crate::layout::Rows;
-use crate::passes::{Author, NONCE_ROW_BYTES};
-use crate::{Account, Body, Message, Slot, Traffic, WayBack};
+use crate::{Account, BlockContext, Body, CellHandle, Message, ReturnStack};
 
 /// Which limits on load a call is held to.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,7 +23,7 @@ enum Limits {
     OfCell,
 }
 
-impl Traffic {
+impl BlockContext {
     /// Takes a block's calls, each batch with its author. Their signatures must have been checked. Nothing else about
     /// them is trusted.
     ///
@@ -60,22 +60,24 @@ impl Traffic {
     /// Otherwise whoever loads one cell would shut out the callers of all the others.
     fn take_from_reserve(&mut self, subnet: &Subnet, mut calls: Vec<(Author, &SignedCall)>) {
         // The cheapest go first, or one call to each of a few costly cells would use the reserve up.
-        calls
-            .sort_by_cached_key(|(_, call)| self.open_cell(call.cell()).map(|slot| self.row(slot).own_gas()));
+        calls.sort_by_cached_key(|(_, call)| {
+            self.open_cell(call.cell()).map(|handle| self.row(handle).own_gas())
+        });
         let (reserve, mut taken) = (subnet.author_share(RESERVE_GAS, []), BTreeMap::<_, u64>::new());
         for (author, call) in calls {
             // Early calls leave their cell lightly loaded, so they need a reserve of their own to bound them.
             let is_early = self.is_early(call);
             let taken = taken.entry((call.cell().tenant, author.index, is_early)).or_default();
-            let slot = self.open_cell(call.cell()).filter(|slot| *taken < reserve && self.is_light(*slot));
-            let Some(slot) = slot else {
-                self.turned_away.push((call.id(), Rejection::Overloaded));
+            let handle =
+                self.open_cell(call.cell()).filter(|handle| *taken < reserve && self.is_light(*handle));
+            let Some(handle) = handle else {
+                self.acceptance.rejected.push((call.id(), Rejection::Overloaded));
                 continue;
             };
-            let (accepted_before, gas) = (self.calls_queued, self.row(slot).own_gas());
+            let (accepted_before, gas) = (self.acceptance.calls_queued, self.row(handle).own_gas());
             match self.try_call(call, author, Limits::OfCell) {
-                Ok(_) => *taken += gas * (self.calls_queued - accepted_before).max(1),
-                Err(rejection) => self.turned_away.push((call.id(), rejection)),
+                Ok(_) => *taken += gas * (self.acceptance.calls_queued - accepted_before).max(1),
+                Err(rejection) => self.acceptance.rejected.push((call.id(), rejection)),
             }
         }
     }
@@ -86,8 +88,8 @@ impl Traffic {
 
     fn count_call(&mut self, call: &SignedCall) {
         // Not charged to the tenant, or a faulty maker could spend its share by replaying old calls.
-        self.gas_used += LOOKUP_GAS;
-        let load = self.loads.entry(call.cell().tenant).or_default();
+        self.meter.gas_used += LOOKUP_GAS;
+        let load = self.meter.loads.entry(call.cell().tenant).or_default();
         load.calls += 1;
         load.call_bytes += call.bytes().len() as u64;
         load.gas += LOOKUP_GAS;
@@ -100,26 +102,31 @@ impl Traffic {
         if !is_exempt && shares.is_used_up(cell.tenant, author.index, || self.is_early(call)) {
             return false;
         }
-        let accepted_before = self.calls_queued;
+        let accepted_before = self.acceptance.calls_queued;
         match self.try_call(call, author, Limits::OfTenant) {
             Ok(_) if is_exempt => {}
-            Ok(slot) => {
-                let is_accepted = self.calls_queued > accepted_before;
-                shares.charge(cell.tenant, author.index, self.call_gas(slot, call.method()), is_accepted);
+            Ok(handle) => {
+                let is_accepted = self.acceptance.calls_queued > accepted_before;
+                shares.charge(cell.tenant, author.index, self.call_gas(handle, call.method()), is_accepted);
             }
             Err(Rejection::Overloaded) if !is_exempt => return false,
-            Err(rejection) => self.turned_away.push((call.id(), rejection)),
+            Err(rejection) => self.acceptance.rejected.push((call.id(), rejection)),
         }
         true
     }
 
     /// Rules U1 to U3. An error leaves the state as it was.
-    fn try_call(&mut self, call: &SignedCall, author: Author, limits: Limits) -> Result<Slot, Rejection> {
+    fn try_call(
+        &mut self,
+        call: &SignedCall,
+        author: Author,
+        limits: Limits,
+    ) -> Result<CellHandle, Rejection> {
         let (cell, client) = (call.cell(), call.sender());
         if cell.subnet != self.router.here {
             return Err(Rejection::WrongSubnet(self.router.here));
         }
-        let slot = self.open_living_cell(cell).ok_or(Rejection::UnknownCell(cell))?;
+        let handle = self.open_living_cell(cell).ok_or(Rejection::UnknownCell(cell))?;
         let key = keys::nonce(cell, &client);
         let stored: Option<Nonce> = self.state.read(&key);
         let next = stored.unwrap_or_default();
@@ -149,11 +156,11 @@ impl Traffic {
             return Err(Rejection::NonceEarly { next });
         }
         if call.nonce() > next {
-            return self.keep_early_call(call, next).map(|()| slot);
+            return self.keep_early_call(call, next).map(|()| handle);
         }
         // No load on its tenant keeps an owner from its manager.
         let needs_tenants_room = limits == Limits::OfTenant && !cell.is_manager();
-        if self.cells[slot.0].waiting() >= CELL_INBOX_MAX
+        if self.cells[handle].waiting() >= CELL_INBOX_MAX
             || (needs_tenants_room && !self.tenant_has_room(cell.tenant, account))
         {
             return Err(Rejection::Overloaded);
@@ -161,94 +168,56 @@ impl Traffic {
 
         if self.has_many_waiting(cell) {
             if stored.is_none() {
-                self.first_calls_on_trial.insert(call.id(), author);
+                self.acceptance.first_calls_on_trial.insert(call.id(), author);
             }
-            self.queue(slot, call.clone(), WayBack::default());
-            return Ok(slot);
+            self.queue(handle, call.clone(), ReturnStack::default());
+            return Ok(handle);
         }
         if stored.is_none() {
             self.store_first_nonce(call, author)?;
         }
         let (mut turn, mut next) = (Some(call.clone()), next);
         while let Some(call) = turn {
-            let way_back = self.accept(slot, &call);
-            self.queue(slot, call, way_back);
+            let return_stack = self.accept(handle, &call);
+            self.queue(handle, call, return_stack);
             next = next.next();
             turn = self.release_early_call(cell, client, next);
         }
         self.state.put(&key, &next.0.to_le_bytes());
-        Ok(slot)
+        Ok(handle)
     }
 
     /// Counts the row of a client's first nonce for the cell.
-    fn store_first_nonce(&mut self, call: &SignedCall, author: Author) -> Result<(), Rejection> {
+    pub(super) fn store_first_nonce(&mut self, call: &SignedCall, author: Author) -> Result<(), Rejection> {
         let bytes = self.reserve_guest_nonce(call, author)?;
         self.usage_mut(call.cell().tenant).storage_bytes += bytes;
         Ok(())
     }
 
-    /// Rule Q7. Whether a call that is on trial may be run, now that its turn has come. Much can have changed since it was queued.
-    pub fn begin_trial(&mut self, call: &SignedCall) -> Result<(), Rejection> {
-        let (cell, client) = (call.cell(), call.sender());
-        let next: Nonce = self.state.read(&keys::nonce(cell, &client)).unwrap_or_default();
-        if call.nonce() < next {
-            Err(Rejection::NonceUsed { next })
-        } else if self.account(cell.tenant).controls.is_suspended {
-            Err(Rejection::Suspended)
-        } else if self.router.waiting.is_behind(cell, Caller::Client(client)) {
-            Err(Rejection::Overloaded)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Accepts a call whose trial has shown that it need not wait. It must be run at once, while that is still true.
-    pub fn pass_trial(&mut self, slot: Slot, call: &SignedCall) -> Result<WayBack, Rejection> {
-        let (cell, client, next) = (call.cell(), call.sender(), call.nonce().next());
-        let (key, value) = (keys::nonce(cell, &client), next.0.to_le_bytes());
-        if let Some(author) = self.first_calls_on_trial.get(&call.id()).copied() {
-            if !self.account(cell.tenant).can_store(NONCE_ROW_BYTES) {
-                return Err(Rejection::TenantFull);
-            }
-            self.store_first_nonce(call, author)?;
-        }
-        self.state.put(&key, &value);
-        if let Some(early) = self.release_early_call(cell, client, next) {
-            self.early_on_trial.insert(early.id());
-            self.queue(slot, early, WayBack::default());
-        }
-        Ok(self.accept(slot, call))
-    }
-
-    /// Ends the trial of a call that has not passed it.
-    pub fn turn_away(&mut self, call: &SignedCall, why: Rejection) {
-        self.turned_away.push((call.id(), why));
-    }
-
     /// Rule U2.
     fn tenant_has_room(&self, tenant: TenantId, account: &Account) -> bool {
-        let gas_accepted = self.gas_accepted.get(&tenant).copied().unwrap_or(0);
+        let gas_accepted = self.acceptance.gas_accepted.get(&tenant).copied().unwrap_or(0);
         account.usage.waiting < TENANT_INBOX_MAX
             && (gas_accepted < self.router.gas_accepted_max(tenant)
                 || Failpoint::UnboundedAcceptance.is_set())
     }
 
-    fn accept(&mut self, slot: Slot, call: &SignedCall) -> WayBack {
-        let tenant = self.id(slot).tenant;
+    pub(super) fn accept(&mut self, handle: CellHandle, call: &SignedCall) -> ReturnStack {
+        let tenant = self.id(handle).tenant;
         self.charge(tenant, ROW_GAS);
-        let receipt = self.outcomes.accept(call.id(), self.row(slot).summary.seq);
-        self.router.ledger.calls_accepted += 1;
-        WayBack { client: Some(receipt.typed_if(call.args_type().is_some())), ..WayBack::default() }
+        let receipt = self.outcomes.accept(call.id(), self.row(handle).summary.seq);
+        self.router.counters.calls_accepted += 1;
+        ReturnStack { client: Some(receipt.typed_if(call.args_type().is_some())), ..ReturnStack::default() }
     }
 
-    /// With an empty way back, the call is on trial.
-    fn queue(&mut self, slot: Slot, call: SignedCall, way_back: WayBack) {
-        let to = self.id(slot);
+    /// With an empty return stack, the call is on trial.
+    pub(super) fn queue(&mut self, handle: CellHandle, call: SignedCall, return_stack: ReturnStack) {
+        let to = self.id(handle);
         if !to.is_manager() {
-            let gas = self.call_gas(slot, call.method());
-            *self.gas_accepted.entry(to.tenant).or_default() += gas;
+            let gas = self.call_gas(handle, call.method());
+            *self.acceptance.gas_accepted.entry(to.tenant).or_default() += gas;
         }
-        self.calls_queued += 1;
-        self.enqueue(slot, Message { to, body: Body::Client(call), way_back });
+        self.acceptance.calls_queued += 1;
+        self.enqueue(handle, Message { to, body: Body::Client(call), return_stack });
     }
 }

@@ -10,7 +10,7 @@ use tess_protocol::limits::{
 use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
 use tess_state::{State, VALUE_BYTES_MAX};
 
-use crate::Traffic;
+use crate::BlockContext;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::message::Receipt;
 
@@ -71,7 +71,7 @@ impl Outcomes {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Rule `outcomes.bytes`. Whether the block may start another turn.
     pub fn has_room_for_replies(&self) -> bool {
         self.outcomes.reply_room > 0
@@ -89,7 +89,7 @@ impl Traffic {
         while outcomes.peek().is_some() {
             // An `OutcomeChunk`, encoded as it fills. Its count is the last field of the header.
             bytes.clear();
-            append(&OutcomeChunk { time: self.router.ledger.time, outcomes: Vec::new() }, &mut bytes);
+            append(&OutcomeChunk { time: self.router.counters.time, outcomes: Vec::new() }, &mut bytes);
             let (header_bytes, mut count) = (bytes.len(), 0u32);
             while let Some(outcome) = outcomes.next_if(|_| bytes.len() < OUTCOME_CHUNK_BYTES) {
                 append(outcome, &mut bytes);
@@ -108,7 +108,7 @@ impl Traffic {
         }
 
         if chunk > 0 {
-            let due = (self.router.ledger.running + OUTCOME_LIFETIME).0;
+            let due = (self.router.counters.running + OUTCOME_LIFETIME).0;
             let due = due.next_multiple_of(PRUNING_STEP.as_micros() as u64);
             self.state.write(&numbered(layout::outcome_marks(), due), &self.height);
         }
@@ -119,13 +119,13 @@ impl Traffic {
     /// Rule O3. A mark says: at this running time, the outcomes up to that height may go.
     fn prune_outcomes(&mut self) {
         while let Some((mark, height)) = self.state.first::<Height>(layout::outcome_marks())
-            && Time(number_of(&mark)) <= self.router.ledger.running
+            && Time(number_of(&mark)) <= self.router.counters.running
         {
             self.state.delete_range(&keys::outcomes(), &keys::outcome_chunk(height.next(), 0));
             self.state
                 .delete_range(&layout::outcome_lists(), &numbered(layout::outcome_lists(), height.next().0));
             self.state.delete(&mark);
-            self.router.ledger.outcomes_from = height.next();
+            self.router.counters.outcomes_from = height.next();
         }
     }
 }

@@ -8,7 +8,7 @@ use tess_protocol::{NodeIndex, PassPolicy, SignedCall, TenantId, Time, keys};
 use tess_state::State;
 
 use crate::layout::{self, Rows};
-use crate::{Account, Traffic};
+use crate::{Account, BlockContext};
 
 /// What one nonce counts for in its tenant's storage.
 pub(crate) const NONCE_ROW_BYTES: u64 = 64;
@@ -45,7 +45,7 @@ impl Trickles {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// The nonces that guests already have stay counted, because they stay in the state.
     pub fn set_pass_policy(&mut self, tenant: TenantId, policy: Option<PassPolicy>) {
         self.account(tenant).pass_policy = policy;
@@ -74,14 +74,14 @@ impl Traffic {
     /// must not be told, as if for good, that its pass is wrong.
     pub(crate) fn forget_copies_without_a_pass<'a>(&mut self, calls: impl Iterator<Item = &'a SignedCall>) {
         let is_about_the_pass = |why: &Rejection| matches!(why, Rejection::BadPass | Rejection::PassRequired);
-        if !self.turned_away.iter().any(|(_, why)| is_about_the_pass(why)) {
+        if !self.acceptance.rejected.iter().any(|(_, why)| is_about_the_pass(why)) {
             return;
         }
         let is_holders = |call: &&SignedCall| {
             self.router.account(call.cell().tenant).is_some_and(|it| !self.is_guest(it, call))
         };
         let of_holders: BTreeSet<_> = calls.filter(is_holders).map(SignedCall::id).collect();
-        self.turned_away.retain(|(call, why)| !(is_about_the_pass(why) && of_holders.contains(call)));
+        self.acceptance.rejected.retain(|(call, why)| !(is_about_the_pass(why) && of_holders.contains(call)));
     }
 
     /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count

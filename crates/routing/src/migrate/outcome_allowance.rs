@@ -11,9 +11,9 @@ use tess_protocol::{CellId, Height, NodeIndex, SubnetId, TenantId, Time};
 use tess_state::State;
 
 use super::Migration;
-use crate::gas_estimates::GasEstimate;
+use crate::accept::gas_estimates::GasEstimate;
 use crate::layout::{self, Rows};
-use crate::quotas::Unanswered;
+use crate::quotas::in_flight::InFlight;
 
 pub(super) fn forget(Migration { state, here, .. }: &mut Migration<'_>) {
     shorten_marks(state);
@@ -44,7 +44,7 @@ fn shorten_marks(state: &mut State) {
 }
 
 fn shorten_usage(row: &mut Cutter<'_>) {
-    row.keep::<(u32, u32, u64, Option<Time>, u32, u64, u64, Unanswered, GasEstimate, u64, u64, Height, Time)>();
+    row.keep::<(u32, u32, u64, Option<Time>, u32, u64, u64, InFlight, GasEstimate, u64, u64, Height, Time)>();
     row.keep::<u64>();
     row.cut::<u64>();
     row.keep::<u64>();
@@ -55,7 +55,7 @@ fn shorten_usage(row: &mut Cutter<'_>) {
 }
 
 fn shorten_cell(row: &mut Cutter<'_>) {
-    row.keep::<(CellSummary, u64, u64, u64, GasEstimate, Unanswered)>();
+    row.keep::<(CellSummary, u64, u64, u64, GasEstimate, InFlight)>();
     row.cut::<Time>();
     // Only version 6 used this one.
     row.cut::<BTreeMap<SubnetId, (Time, u32)>>();
@@ -115,7 +115,7 @@ mod tests {
 
     #[test]
     fn a_usage_row_of_any_earlier_version_keeps_all_but_its_outcomes() {
-        let start = (1u32, 0u32, 0u64, None::<Time>, 0u32, 0u64, 3u64, Unanswered::default());
+        let start = (1u32, 0u32, 0u64, None::<Time>, 0u32, 0u64, 3u64, InFlight::default());
         let fields = [
             encode(&(start, GasEstimate::default(), 0u64, 0u64, Height(0), Time(0))),
             encode(&4u64),

@@ -30,7 +30,7 @@ mod tests {
 
     use super::*;
     use crate::layout::numbered;
-    use crate::{TimerCount, WayBack};
+    use crate::{ReturnStack, TimerCount};
 
     #[test]
     fn timers_are_counted_whether_they_are_set_or_due_or_held() {
@@ -39,7 +39,7 @@ mod tests {
         state.write(&layout::timer(to.tenant, Time(5), 1), &(Time(5), to, "pay", vec![0u8; 8]));
         for queue in [layout::inbox(to), numbered(layout::held(to.tenant, 1), 1)] {
             let body = Body::Timer { handler: "pay".into(), args: vec![0; 8] };
-            state.write(&numbered(queue, 0), &Message { to, body, way_back: WayBack::default() });
+            state.write(&numbered(queue, 0), &Message { to, body, return_stack: ReturnStack::default() });
         }
 
         count(&mut state);

@@ -6,7 +6,8 @@ use tess_protocol::TenantId;
 use tess_state::State;
 
 use crate::layout::{self, Rows};
-use crate::{Body, Message, Usage, deferred};
+use crate::queues::deferred;
+use crate::{Body, Message, Usage};
 
 pub(super) fn count_due_timers(state: &mut State) {
     let mut uncounted = BTreeMap::<TenantId, u64>::new();
@@ -29,7 +30,7 @@ mod tests {
 
     use super::*;
     use crate::layout::numbered;
-    use crate::{WayBack, timer_bytes};
+    use crate::{ReturnStack, timer_bytes};
 
     #[test]
     fn timers_in_inboxes_and_held_timers_are_added_to_their_tenants_storage() {
@@ -38,7 +39,7 @@ mod tests {
         state.write(&layout::usage(to.tenant), &Usage { storage_bytes: 1_000, ..Usage::default() });
         for queue in [layout::inbox(to), numbered(layout::held(to.tenant, 1), 1)] {
             let body = Body::Timer { handler: "pay".into(), args: vec![0; 8] };
-            state.write(&numbered(queue, 0), &Message { to, body, way_back: WayBack::default() });
+            state.write(&numbered(queue, 0), &Message { to, body, return_stack: ReturnStack::default() });
         }
 
         count_due_timers(&mut state);

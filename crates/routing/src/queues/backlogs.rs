@@ -11,9 +11,9 @@ use crate::bounds::{
     ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS,
     LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
-use crate::held::Kind;
 use crate::layout::{self, Rows, decode_row};
-use crate::{Account, CellRow, Message, Router, Slot, Traffic};
+use crate::queues::held::Kind;
+use crate::{Account, BlockContext, CellHandle, CellRow, Message, Router};
 
 #[derive(Default)]
 pub(crate) struct Backlogs {
@@ -60,7 +60,7 @@ impl Router {
     pub fn has_backlog(&self) -> bool {
         !self.backlogs.cells.is_empty()
             || self.released().any(|(_, kind)| kind == Kind::Step)
-            || self.ledger.may_have_room
+            || self.counters.may_have_room
     }
 
     /// The first of these cells of the tenant that has a backlog.
@@ -95,27 +95,28 @@ impl Router {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// The first of these cells of the tenant that earlier blocks left with work: a backlog, or what was held or waited.
     pub fn first_with_work(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
         let cell = |number| CellId { subnet: self.router.here, tenant, number };
-        let due = self.due.range(cell(*numbers.start())..).next().filter(|it| **it <= cell(*numbers.end()));
+        let due =
+            self.queues.due.range(cell(*numbers.start())..).next().filter(|it| **it <= cell(*numbers.end()));
         due.copied().into_iter().chain(self.router.first_backlog(tenant, numbers)).min()
     }
 
     /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
-    pub fn is_light(&self, slot: Slot) -> bool {
-        let cell = &self.cells[slot.0];
+    pub fn is_light(&self, handle: CellHandle) -> bool {
+        let cell = &self.cells[handle];
         let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
         own < LIGHT_MESSAGES && own * cell.row.own_gas() < LIGHT_GAS
     }
 
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
-        let refuses = |slot: &Slot| {
-            let cell = self.id(*slot);
-            !cell.is_manager() && !self.is_light(*slot) && self.router.is_overloaded(cell.tenant)
+        let refuses = |handle: &CellHandle| {
+            let cell = self.id(*handle);
+            !cell.is_manager() && !self.is_light(*handle) && self.router.is_overloaded(cell.tenant)
         };
-        (0..self.cells.len()).map(Slot).filter(refuses).map(|slot| self.id(slot)).collect()
+        self.cells.handles().filter(refuses).map(|handle| self.id(handle)).collect()
     }
 }

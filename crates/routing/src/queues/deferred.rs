@@ -11,10 +11,10 @@ use tess_protocol::{CellId, SubnetId, TenantId, Time};
 use crate::bounds::{
     DEFERRED_CELLS_SKIPPED_MAX, FORCED_RETRY_INTERVAL, HELD_CELLS_WOKEN_MAX, LOOKUP_GAS, TIMER_ROW_BYTES,
 };
-use crate::held::Kind;
 use crate::layout::{self, Rows};
-use crate::waiting::Source;
-use crate::{Answer, Body, Message, Slot, Traffic};
+use crate::queues::held::Kind;
+use crate::queues::waiting::Source;
+use crate::{Answer, BlockContext, Body, CellHandle, Message};
 
 /// What a handler needed, and its tenant did not have.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -61,7 +61,7 @@ pub(crate) fn queue_of(message: &Message) -> Option<Kind> {
         Body::Timer { .. } => Some(Kind::Timer),
         // Randomness, or a manager's reply about the member of a family. Neither can be asked for again to the same effect.
         Body::Answer { from, answer: Answer::Replied(_), .. } => {
-            (from.is_manager() && message.way_back.is_empty()).then_some(Kind::Draw)
+            (from.is_manager() && message.return_stack.is_empty()).then_some(Kind::Draw)
         }
         _ => None,
     }
@@ -73,12 +73,12 @@ impl Message {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Keeps the message that was last begun, and whose run has been undone and taken back, until that shortage has passed.
     /// Returns whether its queue is a new one.
-    pub fn defer(&mut self, slot: Slot, message: &Message, shortage: Shortage) -> bool {
+    pub fn defer(&mut self, handle: CellHandle, message: &Message, shortage: Shortage) -> bool {
         let kind = queue_of(message).expect("the message can be deferred");
-        let module = self.row(slot).summary.module;
+        let module = self.row(handle).summary.module;
         let bytes = self.state.write(&layout::shortage(message.to, kind as u8), &(shortage, module));
         self.charge_row(message.to.tenant, bytes);
         let old_ticket = self.ticket_in(kind);
@@ -89,15 +89,15 @@ impl Traffic {
 
     /// Defers a message that has just been taken, if an earlier one is deferred, or it is a suspended tenant's timer.
     /// Otherwise gives it back.
-    pub(crate) fn defer_behind(&mut self, slot: Slot, message: Message) -> Option<Message> {
+    pub(crate) fn defer_behind(&mut self, handle: CellHandle, message: Message) -> Option<Message> {
         let Some(kind) = queue_of(&message).filter(|kind| self.ticket_in(*kind).is_none()) else {
             return Some(message);
         };
-        let is_suspended = kind == Kind::Timer && self.account_of(slot).controls.is_suspended;
+        let is_suspended = kind == Kind::Timer && self.account_of(handle).controls.is_suspended;
         if !is_suspended && !self.holds(message.to, kind) {
             return Some(message);
         }
-        self.free_quota_of(slot, &message);
+        self.free_quota_of(handle, &message);
         let ticket = self.ticket();
         self.push_deferred(kind, ticket, &message);
         None
@@ -105,7 +105,7 @@ impl Traffic {
 
     /// The ticket of the message that was last taken, if it came from a queue of that kind.
     fn ticket_in(&self, queue: Kind) -> Option<u64> {
-        match self.source {
+        match self.queues.running.source {
             Source::Held { kind, ticket } if kind == queue => Some(ticket),
             _ => None,
         }
@@ -117,35 +117,35 @@ impl Traffic {
     }
 
     /// Counts a message that has left its queue as it was counted in the inbox.
-    pub(crate) fn resume(&mut self, slot: Slot, kind: Kind, message: &Message) {
+    pub(crate) fn resume(&mut self, handle: CellHandle, kind: Kind, message: &Message) {
         self.state.delete(&layout::shortage(message.to, kind as u8));
-        self.retries.insert((message.to, kind), Retry::Used);
+        self.queues.retries.insert((message.to, kind), Retry::Used);
         if let Body::Answer { from, .. } = message.body {
             let usage = self.usage_mut(message.to.tenant);
             usage.storage_bytes = usage.storage_bytes.saturating_sub(storage_bytes(message));
-            self.occupy(slot, from.subnet, &message.way_back);
+            self.occupy(handle, from.subnet, &message.return_stack);
         }
     }
 
     /// Whether the first message of the cell's queue must go on waiting for what it lacked.
-    pub(crate) fn is_blocked(&mut self, slot: Slot, kind: Kind) -> bool {
-        match self.retries.get(&(self.id(slot), kind)) {
+    pub(crate) fn is_blocked(&mut self, handle: CellHandle, kind: Kind) -> bool {
+        match self.queues.retries.get(&(self.id(handle), kind)) {
             Some(Retry::Forced) => false,
-            Some(Retry::IfShortageHasPassed) => self.is_short(slot, kind),
+            Some(Retry::IfShortageHasPassed) => self.is_short(handle, kind),
             Some(Retry::Used) | None => {
-                self.state.get(&layout::shortage(self.id(slot), kind as u8)).is_some()
+                self.state.get(&layout::shortage(self.id(handle), kind as u8)).is_some()
             }
         }
     }
 
     /// A shortage that another module met says nothing of this one.
-    fn is_short(&mut self, slot: Slot, kind: Kind) -> bool {
-        let row = self.state.read::<(Shortage, Hash)>(&layout::shortage(self.id(slot), kind as u8));
+    fn is_short(&mut self, handle: CellHandle, kind: Kind) -> bool {
+        let row = self.state.read::<(Shortage, Hash)>(&layout::shortage(self.id(handle), kind as u8));
         // A deleted cell only drops its timers, which needs nothing.
-        let is_dropped = kind == Kind::Timer && self.is_deleted(slot);
-        match row.filter(|(_, module)| *module == self.row(slot).summary.module && !is_dropped) {
-            Some((Shortage::Storage { bytes }, _)) => !self.account_of(slot).can_store(bytes),
-            Some((Shortage::Room { subnet, calls }, _)) => !self.has_room_for(slot, subnet, calls),
+        let is_dropped = kind == Kind::Timer && self.is_deleted(handle);
+        match row.filter(|(_, module)| *module == self.row(handle).summary.module && !is_dropped) {
+            Some((Shortage::Storage { bytes }, _)) => !self.account_of(handle).can_store(bytes),
+            Some((Shortage::Room { subnet, calls }, _)) => !self.has_room_for(handle, subnet, calls),
             None => false,
         }
     }
@@ -155,7 +155,7 @@ impl Traffic {
     /// What a handler needs may change with its store or with the time, so now and then one cell is retried whatever it lacked.
     /// It is then the only one, so no other can keep taking the room that it waits for.
     pub(crate) fn wake_deferred(&mut self, tenant: TenantId, kind: Kind) {
-        let (key, now) = (layout::sweep(tenant, kind as u8), self.router.ledger.running);
+        let (key, now) = (layout::sweep(tenant, kind as u8), self.router.counters.running);
         let (stored, forces_at) = (self.state.read(&key), now + FORCED_RETRY_INTERVAL);
         let mut sweep = stored.unwrap_or(Sweep { last_checked: 0, last_forced: 0, forces_at });
         if now < sweep.forces_at {
@@ -178,7 +178,7 @@ impl Traffic {
         {
             (first, last) = (first.or(Some(cell)), cell.number);
             self.charge(tenant, LOOKUP_GAS);
-            if self.open_cell(cell).is_none_or(|slot| self.is_short(slot, kind)) {
+            if self.open_cell(cell).is_none_or(|handle| self.is_short(handle, kind)) {
                 skipped += 1;
             } else {
                 woken += 1;
@@ -189,7 +189,7 @@ impl Traffic {
     }
 
     fn offer_retry(&mut self, cell: CellId, kind: Kind, retry: Retry) {
-        self.retries.insert((cell, kind), retry);
-        self.open_cell(cell).into_iter().for_each(|slot| self.wake_as_backlog(slot));
+        self.queues.retries.insert((cell, kind), retry);
+        self.open_cell(cell).into_iter().for_each(|handle| self.wake_as_backlog(handle));
     }
 }

@@ -12,8 +12,8 @@ use tess_state::State;
 
 use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
 use crate::layout::{self, Rows, numbered};
-use crate::waiting::Source;
-use crate::{Account, Body, Message, Router, Slot, Traffic};
+use crate::queues::waiting::Source;
+use crate::{Account, BlockContext, Body, CellHandle, Message, Router};
 
 /// Each cell has one queue of each kind, since a suspended tenant may still have gas for steps while its timers wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,11 +90,11 @@ impl Router {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Holds a message that has just been taken, if it must wait. Otherwise gives it back.
-    pub fn hold(&mut self, slot: Slot, message: Message) -> Option<Message> {
+    pub fn hold(&mut self, handle: CellHandle, message: Message) -> Option<Message> {
         if !is_step(&message) || Kind::Step.may_run(self.account(message.to.tenant)) {
-            return self.defer_behind(slot, message);
+            return self.defer_behind(handle, message);
         }
         let ticket = self.ticket();
         self.push_held(Kind::Step, ticket, &message);
@@ -108,8 +108,8 @@ impl Traffic {
     }
 
     /// Whether an answer to the cell, or a call from its own tenant, is being held.
-    pub fn holds_steps(&mut self, slot: Slot) -> bool {
-        self.holds(self.id(slot), Kind::Step)
+    pub fn holds_steps(&mut self, handle: CellHandle) -> bool {
+        self.holds(self.id(handle), Kind::Step)
     }
 
     pub(crate) fn holds(&mut self, cell: CellId, kind: Kind) -> bool {
@@ -121,7 +121,7 @@ impl Traffic {
         let now = self.time();
         for (tenant, _) in Vec::from_iter(self.router.renewals().filter(|(_, at)| *at <= now)) {
             self.account(tenant).renew(now);
-            self.renewed.push(tenant);
+            self.queues.renewed.push(tenant);
         }
         for (tenant, kind) in Vec::from_iter(self.router.released()) {
             if kind != Kind::Step {
@@ -133,7 +133,7 @@ impl Traffic {
                 let Some(cell) = self.first_holding(tenant, kind, from) else { break };
                 from = u64::from(cell.number) + 1;
                 self.charge(tenant, LOOKUP_GAS);
-                self.open_cell(cell).into_iter().for_each(|slot| self.wake_as_backlog(slot));
+                self.open_cell(cell).into_iter().for_each(|handle| self.wake_as_backlog(handle));
             }
         }
     }
@@ -155,7 +155,7 @@ impl Traffic {
     /// Rule Q9. The next cell that is to have the first use of its tenant's renewal. The cells that have held steps take
     /// turns at that, since one step can use a renewal up, and a chain that never ends would otherwise have them all.
     pub fn next_renewed(&mut self) -> Option<CellId> {
-        while let Some(tenant) = self.renewed.pop() {
+        while let Some(tenant) = self.queues.renewed.pop() {
             if self.router.is_released(tenant, Kind::Step) && !self.is_in_debt(tenant) {
                 let last = self.usage_mut(tenant).last_renewed;
                 let cell = self.next_holding(tenant, Kind::Step, last)?;
@@ -167,23 +167,23 @@ impl Traffic {
     }
 
     /// Which of the cell's queues has a message that may run now.
-    pub(crate) fn released_kind(&mut self, slot: Slot) -> Option<Kind> {
-        let cell = self.id(slot);
+    pub(crate) fn released_kind(&mut self, handle: CellHandle) -> Option<Kind> {
+        let cell = self.id(handle);
         Kind::ALL.into_iter().find(|kind| {
             self.router.is_released(cell.tenant, *kind)
                 && self.holds(cell, *kind)
-                && (*kind == Kind::Step || !self.is_blocked(slot, *kind))
+                && (*kind == Kind::Step || !self.is_blocked(handle, *kind))
         })
     }
 
-    pub(crate) fn take_released(&mut self, slot: Slot) -> Option<Message> {
-        let (kind, cell) = (self.released_kind(slot)?, self.id(slot));
+    pub(crate) fn take_released(&mut self, handle: CellHandle) -> Option<Message> {
+        let (kind, cell) = (self.released_kind(handle)?, self.id(handle));
         let (key, message) = self.state.first(kind.of_cell(cell))?;
-        self.source = Source::Held { kind, ticket: layout::number_of(&key) };
+        self.queues.running.source = Source::Held { kind, ticket: layout::number_of(&key) };
         self.state.delete(&key);
         self.charge_row(cell.tenant, 0);
         if kind != Kind::Step {
-            self.resume(slot, kind, &message);
+            self.resume(handle, kind, &message);
         }
         if !has_rows(&mut self.state, kind.of_tenant(cell.tenant)) {
             self.router.held.0.remove(&(cell.tenant, kind));

@@ -8,10 +8,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bounds::{OVERTAKEN_AT_ONCE_MAX, OVERTAKING_GAS_MAX, ROW_GAS};
-use crate::inbox::is_for_another;
 use crate::layout::{self, Rows, number_of, numbered};
-use crate::waiting::Source;
-use crate::{Body, Message, Slot, Traffic};
+use crate::queues::inbox::is_for_another;
+use crate::queues::waiting::Source;
+use crate::{BlockContext, Body, CellHandle, Message};
 
 /// Part of a cell's row while its inbox has messages of other tenants' chains, or any that have been overtaken.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -29,10 +29,10 @@ fn last_overtaken_key(message: &Message) -> Option<Vec<u8>> {
     Some(layout::last_overtaken(message.to, from))
 }
 
-impl Traffic {
+impl BlockContext {
     /// Takes the first stored message that may overtake, unless none stands ahead of it or the credit is spent.
-    pub(crate) fn take_overtaking(&mut self, slot: Slot) -> Option<Message> {
-        let cell = &self.cells[slot.0];
+    pub(crate) fn take_overtaking(&mut self, handle: CellHandle) -> Option<Message> {
+        let cell = &self.cells[handle];
         let has_both_kinds = (1..cell.waiting()).contains(&cell.row.waiting_for_others.into());
         let mut overtaking = cell.row.overtaking.filter(|it| it.credit > 0 && has_both_kinds)?;
         let (id, numbers) = (cell.id, cell.row.front..cell.row.back);
@@ -47,25 +47,25 @@ impl Traffic {
                 let bytes = last_key.map_or(0, |key| self.state.write(&key, &number));
                 self.charge_row(id.tenant, bytes);
                 overtaking.overtaken += 1;
-                self.row_mut(slot).front += 1;
+                self.row_mut(handle).front += 1;
                 continue;
             }
             if overtaking.overtaken > 0 {
                 self.state.delete(&key);
-                self.row_mut(slot).front += 1;
+                self.row_mut(handle).front += 1;
                 // It may go on to wait, or be held, without running.
                 overtaking.credit -= ROW_GAS.cast_signed();
                 taken = Some(message);
             }
             break;
         }
-        self.row_mut(slot).overtaking = Some(overtaking);
+        self.row_mut(handle).overtaking = Some(overtaking);
         taken
     }
 
     /// Takes the oldest message that has been overtaken, if there is one.
-    pub(crate) fn take_overtaken(&mut self, slot: Slot) -> Option<Message> {
-        let cell = &mut self.cells[slot.0];
+    pub(crate) fn take_overtaken(&mut self, handle: CellHandle) -> Option<Message> {
+        let cell = &mut self.cells[handle];
         cell.row.overtaking.as_mut().filter(|it| it.overtaken > 0)?.overtaken -= 1;
         let (key, message) = self.state.first::<Message>(layout::inbox(cell.id))?;
         self.state.delete(&key);
@@ -78,13 +78,13 @@ impl Traffic {
     }
 
     /// Counts the gas of the message that was last begun for or against the cell's credit.
-    pub(crate) fn update_overtaking_credit(&mut self, slot: Slot, gas: u64) {
-        let (row, gas) = (&mut self.cells[slot.0].row, gas.cast_signed());
-        if self.runs_anothers_chain && row.waiting_for_others > 0 {
+    pub(crate) fn update_overtaking_credit(&mut self, handle: CellHandle, gas: u64) {
+        let (row, gas) = (&mut self.cells[handle].row, gas.cast_signed());
+        if self.queues.running.is_for_another && row.waiting_for_others > 0 {
             let credit = &mut row.overtaking.get_or_insert_default().credit;
             *credit = (*credit + gas).min(OVERTAKING_GAS_MAX.cast_signed());
         } else if let (Source::Inbox { has_overtaken: true }, Some(overtaking)) =
-            (self.source, &mut row.overtaking)
+            (self.queues.running.source, &mut row.overtaking)
         {
             overtaking.credit -= gas;
         }

@@ -8,7 +8,7 @@ use tess_protocol::TenantId;
 
 use crate::bounds::{VISITOR_GAS, VISITOR_MESSAGES};
 use crate::layout::{self, Rows, numbered};
-use crate::{Body, Message, Slot, Traffic};
+use crate::{BlockContext, Body, CellHandle, Message};
 
 /// More than the calls that an owner's tools keep under way.
 const MANAGER_INBOX_LONG: u64 = 256;
@@ -35,15 +35,15 @@ fn visiting_tenant(message: &Message) -> Option<TenantId> {
     (from.tenant != message.to.tenant || message.to.is_manager()).then_some(from.tenant)
 }
 
-impl Traffic {
+impl BlockContext {
     /// Puts a message in its cell's inbox, or in its sender's queue for that.
-    pub(crate) fn receive(&mut self, slot: Slot, message: Message) {
-        let Some(tenant) = visiting_tenant(&message) else { return self.enqueue(slot, message) };
-        let row = self.row_mut(slot);
+    pub(crate) fn receive(&mut self, handle: CellHandle, message: Message) {
+        let Some(tenant) = visiting_tenant(&message) else { return self.enqueue(handle, message) };
+        let row = self.row_mut(handle);
         let visitor = row.visitors.entry(tenant).or_default();
         if visitor.front == visitor.back && visitor.has_room(row.message_gas.get()) {
             visitor.in_inbox += 1;
-            return self.enqueue(slot, message);
+            return self.enqueue(handle, message);
         }
         let key = numbered(layout::visitor_queue(message.to, tenant), visitor.back);
         visitor.back += 1;
@@ -53,8 +53,8 @@ impl Traffic {
 
     /// Rule Q10. Whether another tenant's message that has waited may run ahead of the inbox. Such messages have left their
     /// queue, and get about the part of the cell's turns that it would have given them.
-    pub(crate) fn is_visitors_turn(&self, slot: Slot) -> bool {
-        let (waiting, row) = (self.cells[slot.0].waiting(), self.row(slot));
+    pub(crate) fn is_visitors_turn(&self, handle: CellHandle) -> bool {
+        let (waiting, row) = (self.cells[handle].waiting(), self.row(handle));
         let places = (VISITOR_GAS / row.message_gas.get().max(1)).clamp(1, VISITOR_MESSAGES);
         // A power of two, so that no changes in the inbox's length can make every turn be missed. The cell's `seq`
         // would not do, since it stands still while the inbox's messages only join those that wait.
@@ -62,24 +62,24 @@ impl Traffic {
     }
 
     /// Gives the place of a message that has left the inbox to the next of the same tenant's.
-    pub(crate) fn refill(&mut self, slot: Slot, taken: &Message) {
-        let (visiting, waiting) = (visiting_tenant(taken), self.cells[slot.0].waiting());
+    pub(crate) fn refill(&mut self, handle: CellHandle, taken: &Message) {
+        let (visiting, waiting) = (visiting_tenant(taken), self.cells[handle].waiting());
         let Some(tenant) = visiting.or(taken.to.is_manager().then_some(taken.to.tenant)) else { return };
         // A message that an earlier version put in the inbox was never counted.
-        let Some(mut visitor) = self.row_mut(slot).visitors.remove(&tenant) else { return };
+        let Some(mut visitor) = self.row_mut(handle).visitors.remove(&tenant) else { return };
         // Version 7 may have left a manager thousands of requests, and each would make room for a new one. So in a long inbox
         // none does, and the count is set right as that empties.
         let makes_room = visiting.is_some() && !(taken.to.is_manager() && waiting > MANAGER_INBOX_LONG);
         visitor.in_inbox = (visitor.in_inbox - u64::from(makes_room)).min(waiting);
-        while visitor.front < visitor.back && visitor.has_room(self.row(slot).message_gas.get()) {
+        while visitor.front < visitor.back && visitor.has_room(self.row(handle).message_gas.get()) {
             let key = numbered(layout::visitor_queue(taken.to, tenant), visitor.front);
             let Some(message) = self.state.read(&key) else { break };
             self.state.delete(&key);
             (visitor.front, visitor.in_inbox) = (visitor.front + 1, visitor.in_inbox + 1);
-            self.enqueue(slot, message);
+            self.enqueue(handle, message);
         }
         if visitor.in_inbox > 0 {
-            self.row_mut(slot).visitors.insert(tenant, visitor);
+            self.row_mut(handle).visitors.insert(tenant, visitor);
         }
     }
 }

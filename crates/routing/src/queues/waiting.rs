@@ -13,9 +13,9 @@ use crate::bounds::{
     CELL_WAITING_CALLS_MAX, LOOKUP_GAS, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX,
     WAITING_MAX, WAITING_RECHECK,
 };
-use crate::held::Kind;
 use crate::layout::{self, Rows, number_of, numbered};
-use crate::{Body, Message, Router, Slot, Traffic, WayBack};
+use crate::queues::held::Kind;
+use crate::{BlockContext, Body, CellHandle, Message, ReturnStack, Router};
 
 /// The room that a handler asked for.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -203,13 +203,13 @@ impl Router {
     /// subnet is in trouble, or bring a retry.
     pub fn next_recheck(&self) -> Option<Time> {
         let has_deferred = self.released().any(|(_, kind)| kind != Kind::Step);
-        (has_deferred || !self.waiting.cells.is_empty()).then(|| self.ledger.time + WAITING_RECHECK)
+        (has_deferred || !self.waiting.cells.is_empty()).then(|| self.counters.time + WAITING_RECHECK)
     }
 
     /// The cells that have calls in the line, going round from the one that last had a turn.
     fn turns(&self, tenant: TenantId, line: Line) -> impl Iterator<Item = CellId> {
         let turn = |number| (tenant, line, CellId { subnet: self.here, tenant, number });
-        let last = self.ledger.last_turns.get(&(tenant, line)).copied().unwrap_or(u32::MAX);
+        let last = self.counters.last_turns.get(&(tenant, line)).copied().unwrap_or(u32::MAX);
         let later = self.waiting.turns.range((Excluded(turn(last)), Included(turn(u32::MAX))));
         later.chain(self.waiting.turns.range(turn(0)..=turn(last))).map(|(_, _, cell)| *cell)
     }
@@ -247,6 +247,12 @@ pub(crate) enum Source {
     },
 }
 
+impl Default for Source {
+    fn default() -> Self {
+        Self::Inbox { has_overtaken: false }
+    }
+}
+
 impl Source {
     fn place(self) -> Option<(u64, Place)> {
         if let Self::Waiting(number, place) = self { Some((number, place)) } else { None }
@@ -258,7 +264,7 @@ impl Source {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Rule Q7. Whether so many calls wait that a new one to this cell is accepted only if it need not.
     pub(crate) fn has_many_waiting(&self, cell: CellId) -> bool {
         let waiting = &self.router.waiting;
@@ -276,7 +282,8 @@ impl Traffic {
     /// Keeps a message that has just left the inbox, if an earlier one of its sender's waits. Otherwise gives it back.
     pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
         let waiting = &self.router.waiting;
-        let may_be_behind = matches!(self.source, Source::Inbox { .. }) && !waiting.cells.is_empty();
+        let may_be_behind =
+            matches!(self.queues.running.source, Source::Inbox { .. }) && !waiting.cells.is_empty();
         if !may_be_behind || !sender(&message).is_some_and(|sender| waiting.is_behind(message.to, sender)) {
             return Some(message);
         }
@@ -285,36 +292,41 @@ impl Traffic {
     }
 
     /// Rule Q10. What another tenant's call that is running must wait for, if it may not be forwarded to that subnet now.
-    pub fn awaited_turn(&mut self, slot: Slot, subnet: SubnetId, way_back: &WayBack) -> Option<Need> {
-        let (tenant, subnet) = (self.id(slot).tenant, self.router.destination(subnet));
-        let origin = way_back.origin_other_than(tenant)?;
-        let rank = (self.is_late(tenant, way_back, subnet), self.source.turn());
-        self.is_paced(slot, origin, subnet, rank).then_some(Need { subnet, calls: 1, origin: Some(origin) })
+    pub fn awaited_turn(
+        &mut self,
+        handle: CellHandle,
+        subnet: SubnetId,
+        return_stack: &ReturnStack,
+    ) -> Option<Need> {
+        let (tenant, subnet) = (self.id(handle).tenant, self.router.destination(subnet));
+        let origin = return_stack.origin_other_than(tenant)?;
+        let rank = (self.is_late(tenant, return_stack, subnet), self.queues.running.source.turn());
+        self.is_paced(handle, origin, subnet, rank).then_some(Need { subnet, calls: 1, origin: Some(origin) })
     }
 
     /// Whether the client's call that is running must wait for that room, rather than take it or fail. `counted` of those calls
-    /// have been given to [`Traffic::occupy`] already.
-    pub fn must_wait(&self, slot: Slot, need: Need, counted: u32) -> bool {
-        self.lacks(slot, need, counted, self.source.place())
+    /// have been given to [`BlockContext::occupy`] already.
+    pub fn must_wait(&self, handle: CellHandle, need: Need, counted: u32) -> bool {
+        self.lacks(handle, need, counted, self.queues.running.source.place())
     }
 
     /// `waited` is the call's number and place, unless it is new.
-    fn lacks(&self, slot: Slot, need: Need, counted: u32, waited: Option<(u64, Place)>) -> bool {
+    fn lacks(&self, handle: CellHandle, need: Need, counted: u32, waited: Option<(u64, Place)>) -> bool {
         let (number, place) = (waited.map_or(u64::MAX, |it| it.0), waited.map(|it| it.1));
         let subnet = self.router.destination(need.subnet);
         if let Some((origin, place)) = need.origin.zip(place) {
-            return self.is_paced(slot, origin, subnet, place.rank(number));
+            return self.is_paced(handle, origin, subnet, place.rank(number));
         }
-        let is_long_ago = |time| self.router.ledger.running.since(time) >= WAITING_MAX;
+        let is_long_ago = |time| self.router.counters.running.since(time) >= WAITING_MAX;
         if place.is_some_and(|it| is_long_ago(it.since)) {
             // Rule `waiting.outage`. An outage may cost time, but must not fail a call that does not need that subnet.
-            return !is_long_ago(self.account_of(slot).usage.stuck_at)
-                && self.waits_for_room(slot, need, counted, None);
+            return !is_long_ago(self.account_of(handle).usage.stuck_at)
+                && self.waits_for_room(handle, need, counted, None);
         }
         let has_lost_its_turn = place.is_some_and(|it| {
             if it.waits_for_another_than(subnet) { it.has_changed_lines } else { it.is_overtaken }
         });
-        self.waits_for_room(slot, need, counted, (!has_lost_its_turn).then_some(number))
+        self.waits_for_room(handle, need, counted, (!has_lost_its_turn).then_some(number))
     }
 
     /// Rule Q6. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
@@ -344,19 +356,19 @@ impl Traffic {
     /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
     pub fn wait(&mut self, message: Message, need: Option<Need>) {
         let sender = sender(&message).expect("a tenant's own messages do not wait");
-        let (number, before) = self.source.place().unzip();
+        let (number, before) = self.queues.running.source.place().unzip();
         let number = number.unwrap_or_else(|| self.ticket());
         let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
         let changes_lines = need.zip(before).is_some_and(|(need, it)| it.waits_for_another_than(need.subnet));
         let paced = need.filter(|need| need.origin.is_some()).map_or(Rank::default(), |need| {
-            (self.is_late(message.to.tenant, &message.way_back, need.subnet), self.ticket())
+            (self.is_late(message.to.tenant, &message.return_stack, need.subnet), self.ticket())
         });
         let place = Place {
             paced,
             cell: message.to,
             sender,
             need,
-            since: before.map_or(self.router.ledger.running, |it| it.since),
+            since: before.map_or(self.router.counters.running, |it| it.since),
             has_changed_lines: changes_lines || before.is_some_and(|it| it.has_changed_lines),
             is_overtaken: !changes_lines && before.is_some_and(|it| it.is_overtaken),
         };
@@ -367,29 +379,29 @@ impl Traffic {
     }
 
     /// The cell's oldest call that is first in a line, and need wait no longer.
-    fn first_ready(&self, slot: Slot, takes_visitors: bool) -> Option<(u64, Place)> {
-        let cell = self.router.waiting.cells.get(&self.id(slot))?;
+    fn first_ready(&self, handle: CellHandle, takes_visitors: bool) -> Option<(u64, Place)> {
+        let cell = self.router.waiting.cells.get(&self.id(handle))?;
         let firsts = cell.lines.keys().flat_map(|line| cell.heads(*line));
         let is_ready = |(number, place): &(u64, Place)| {
             (takes_visitors || !place.is_visitors())
-                && (self.is_deleted(slot)
-                    || place.need.is_none_or(|need| !self.lacks(slot, need, 0, Some((*number, *place)))))
+                && (self.is_deleted(handle)
+                    || place.need.is_none_or(|need| !self.lacks(handle, need, 0, Some((*number, *place)))))
         };
         firsts.filter(is_ready).min_by_key(|(number, _)| *number)
     }
 
-    pub(crate) fn has_ready(&self, slot: Slot) -> bool {
-        self.first_ready(slot, true).is_some()
+    pub(crate) fn has_ready(&self, handle: CellHandle) -> bool {
+        self.first_ready(handle, true).is_some()
     }
 
-    pub(crate) fn take_ready(&mut self, slot: Slot) -> Option<Message> {
+    pub(crate) fn take_ready(&mut self, handle: CellHandle) -> Option<Message> {
         if self.router.waiting.cells.is_empty() {
             return None;
         }
-        let (number, place) = self.first_ready(slot, self.is_visitors_turn(slot))?;
+        let (number, place) = self.first_ready(handle, self.is_visitors_turn(handle))?;
         self.router.waiting.remove(number, place);
-        self.source = Source::Waiting(number, place);
-        let row = self.row_mut(slot);
+        self.queues.running.source = Source::Waiting(number, place);
+        let row = self.row_mut(handle);
         row.taken = row.taken.wrapping_add(1);
         let key = numbered(layout::waiting_calls(), number);
         let message = self.state.read(&key);
@@ -401,16 +413,16 @@ impl Traffic {
 
     /// Offers the room that the last message freed to the next cell in turn. Otherwise a cell that has calls in flight
     /// would take back each place that it frees, and one that has none could wait for ever.
-    pub fn pass_room_on(&mut self) -> Option<(Slot, Message)> {
-        let (tenant, room) = self.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
+    pub fn pass_room_on(&mut self) -> Option<(CellHandle, Message)> {
+        let (tenant, room) = self.queues.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
         let cell = self.router.turns(tenant, Some(room)).next()?;
-        self.router.ledger.last_turns.insert((tenant, Some(room)), cell.number);
+        self.router.counters.last_turns.insert((tenant, Some(room)), cell.number);
         // What was held for the cell comes first (rule Q8).
-        let slot = self.open_cell(cell).filter(|slot| self.released_kind(*slot).is_none())?;
-        let message = self.take_ready(slot)?;
+        let handle = self.open_cell(cell).filter(|handle| self.released_kind(*handle).is_none())?;
+        let message = self.take_ready(handle)?;
         // Its sender's next call may be behind it.
-        self.wake(slot);
-        Some((slot, message))
+        self.wake(handle);
+        Some((handle, message))
     }
 
     /// Gives a turn to the cells whose calls need wait no longer. Any other cell that gets a turn takes its own first.
@@ -419,8 +431,8 @@ impl Traffic {
     /// the scheduler's lap could miss each other for ever.
     pub fn wake_waiting(&mut self) {
         let lines = self.router.waiting.lines();
-        self.router.ledger.last_turns.retain(|line, _| lines.binary_search(line).is_ok());
-        self.router.ledger.may_have_room = false;
+        self.router.counters.last_turns.retain(|line, _| lines.binary_search(line).is_ok());
+        self.router.counters.may_have_room = false;
         let mut lines_of_tenant = BTreeMap::<_, usize>::new();
         lines.iter().for_each(|(tenant, _)| *lines_of_tenant.entry(*tenant).or_default() += 1);
         for (tenant, line) in lines {
@@ -428,27 +440,27 @@ impl Traffic {
             let most = WAITING_CELLS_WOKEN_MAX.div_ceil(lines_of_tenant[&tenant]);
             let mut cells = Vec::from_iter(self.router.turns(tenant, line).take(most));
             if let Some(last) = cells.get(most - 1) {
-                self.router.ledger.last_turns.insert((tenant, line), last.number);
-                self.partly_woken.push((line, cells.clone()));
+                self.router.counters.last_turns.insert((tenant, line), last.number);
+                self.queues.partly_woken.push((line, cells.clone()));
             }
             // Rule Q10. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
             if let (Some((subnet, Some(origin))), Some(cell)) =
                 (line, self.router.longest_paced(tenant, line))
             {
-                self.free_turns.insert((cell, origin, subnet));
+                self.queues.free_turns.insert((cell, origin, subnet));
                 if !cells.contains(&cell) {
                     cells.push(cell);
                 }
             }
             if cells.iter().any(|cell| self.has_waited_long(*cell, line)) && self.probe_all() {
-                self.usage_mut(tenant).stuck_at = self.router.ledger.running;
+                self.usage_mut(tenant).stuck_at = self.router.counters.running;
             }
             for cell in cells {
                 self.charge(tenant, LOOKUP_GAS);
-                let Some(slot) = self.open_cell(cell) else { continue };
-                if self.has_ready(slot) {
-                    self.router.ledger.may_have_room = true;
-                    self.wake_as_backlog(slot);
+                let Some(handle) = self.open_cell(cell) else { continue };
+                if self.has_ready(handle) {
+                    self.router.counters.may_have_room = true;
+                    self.wake_as_backlog(handle);
                 }
             }
         }
@@ -457,21 +469,25 @@ impl Traffic {
     /// Whether a client's call is half way to the limit on its wait in that line.
     fn has_waited_long(&self, cell: CellId, line: Line) -> bool {
         let mut heads = self.router.waiting.cells.get(&cell).into_iter().flat_map(|it| it.heads(line));
-        heads
-            .any(|(_, it)| !it.is_visitors() && self.router.ledger.running.since(it.since) >= WAITING_MAX / 2)
+        heads.any(|(_, it)| {
+            !it.is_visitors() && self.router.counters.running.since(it.since) >= WAITING_MAX / 2
+        })
     }
 
     /// Asks for another block if this one may have made room that no call has been offered. In a line that is too long to
     /// be looked at whole, that block begins with the first cell that this one woke and did not run.
     pub(crate) fn close_waiting(&mut self, messages_run: u64) {
-        for (line, cells) in std::mem::take(&mut self.partly_woken) {
-            let is_left = |cell: &CellId| self.due.contains(cell) && self.gas_of(self.slots[cell]) == 0;
+        for (line, cells) in std::mem::take(&mut self.queues.partly_woken) {
+            let is_left = |cell: &CellId| {
+                self.queues.due.contains(cell)
+                    && self.cells.find(*cell).is_some_and(|it| self.gas_of(it) == 0)
+            };
             if let Some(cell) = cells.into_iter().find(is_left) {
-                self.router.ledger.last_turns.insert((cell.tenant, line), cell.number.wrapping_sub(1));
+                self.router.counters.last_turns.insert((cell.tenant, line), cell.number.wrapping_sub(1));
             }
         }
-        let may_have_room = self.router.ledger.may_have_room || messages_run > 0;
-        self.router.ledger.may_have_room =
-            (may_have_room && !self.router.waiting.cells.is_empty()) || !self.retries.is_empty();
+        let may_have_room = self.router.counters.may_have_room || messages_run > 0;
+        self.router.counters.may_have_room =
+            (may_have_room && !self.router.waiting.cells.is_empty()) || !self.queues.retries.is_empty();
     }
 }

@@ -7,13 +7,13 @@ use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::{Controls, Tenant};
 use tess_protocol::{Height, PassPolicy, SubnetId, Time};
 
+use crate::accept::gas_estimates::{GasEstimate, MethodEstimates, TENANT_METHODS};
 use crate::bounds::{
     ASSURED_GAS_PERIOD, GAS_MEMORY_PERIODS, RENEWAL_INTERVAL, RENEWED_GRACE_GAS, RENEWED_STORAGE_BYTES,
     RENEWED_STORAGE_HALVING_BYTES, REPAYMENT_GAS_MIN, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR,
     STREAM_BLOCK_BYTES,
 };
-use crate::gas_estimates::{GasEstimate, MethodEstimates, TENANT_METHODS};
-use crate::quotas::Unanswered;
+use crate::quotas::in_flight::InFlight;
 
 #[derive(Debug)]
 pub struct Account {
@@ -25,7 +25,7 @@ pub struct Account {
     pub pass_policy: Option<PassPolicy>,
     pub controls: Controls,
     pub usage: Usage,
-    /// Whether it began this block under [`Account::FULL_STRAIN`].
+    /// Whether it began this block under [`Account::FULL_UTILIZATION`].
     pub began_rested: bool,
     /// Its `recent_gas` when this block began.
     earlier_gas: u64,
@@ -46,7 +46,7 @@ pub struct Usage {
     pub grace_gas: u64,
     /// In all of the tenant's inboxes.
     pub(crate) waiting: u64,
-    pub(crate) unanswered: Unanswered,
+    pub(crate) in_flight: InFlight,
     /// Of the messages in its own chains. Stands in for the estimate of a cell that has yet to run.
     pub(crate) message_gas: GasEstimate,
     /// Fades with running time.
@@ -86,8 +86,8 @@ pub struct Usage {
 }
 
 impl Account {
-    /// [`Account::strain`] of a tenant that has used exactly its assured gas for a long time.
-    pub const FULL_STRAIN: u64 = 1 << 20;
+    /// [`Account::utilization`] of a tenant that has used exactly its assured gas for a long time.
+    pub const FULL_UTILIZATION: u64 = 1 << 20;
 
     pub(crate) fn new(terms: Tenant, controls: Controls, usage: Usage) -> Self {
         Self {
@@ -107,8 +107,8 @@ impl Account {
     }
 
     /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.
-    pub fn strain(&self) -> u64 {
-        self.usage.recent_gas.saturating_mul(Self::FULL_STRAIN) / self.recent_gas_max()
+    pub fn utilization(&self) -> u64 {
+        self.usage.recent_gas.saturating_mul(Self::FULL_UTILIZATION) / self.recent_gas_max()
     }
 
     fn recent_gas_max(&self) -> u64 {
@@ -119,7 +119,7 @@ impl Account {
     /// test, a tenant that had been idle could spend a second's worth in one block, while others waited for its end.
     pub fn is_over_assurance(&self) -> bool {
         let in_this_block = self.usage.recent_gas - self.earlier_gas;
-        self.strain() >= Self::FULL_STRAIN || in_this_block >= self.terms.quotas.assured_gas
+        self.utilization() >= Self::FULL_UTILIZATION || in_this_block >= self.terms.quotas.assured_gas
     }
 
     /// Rule G11. A message is never stopped for the price of the disk, so a tenant pays for a long one afterwards, by
@@ -215,7 +215,7 @@ impl Account {
     /// A single message that overshot it is, since nobody could be asked once it had started.
     ///
     /// Over a time `t`, gas fades to `memory / (memory + t)` of itself. With that factor a steady rate of use comes
-    /// to the same strain however fast blocks come. A slow block counts as one period, because a memory of only
+    /// to the same utilization however fast blocks come. A slow block counts as one period, because a memory of only
     /// a block or two could not even out messages of different sizes.
     pub(crate) fn wake(&mut self, height: Height, running: Time) {
         let memory = (ASSURED_GAS_PERIOD * GAS_MEMORY_PERIODS).as_micros();
@@ -232,6 +232,6 @@ impl Account {
         self.usage.renewed_bytes = self.usage.renewed_bytes.min(past_quota);
         self.earlier_gas = self.usage.recent_gas;
         self.streamed_bytes.clear();
-        self.began_rested = self.strain() < Self::FULL_STRAIN;
+        self.began_rested = self.utilization() < Self::FULL_UTILIZATION;
     }
 }

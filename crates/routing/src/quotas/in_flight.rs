@@ -4,13 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
 use crate::bounds::{CELL_RESERVE_DIVISOR, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR};
-use crate::{Account, Need, Slot, Traffic, WayBack};
+use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Unanswered(Vec<(SubnetId, u32)>);
+pub(crate) struct InFlight(Vec<(SubnetId, u32)>);
 
-impl Unanswered {
+impl InFlight {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -60,7 +60,7 @@ impl Unanswered {
     }
 }
 
-impl WayBack {
+impl ReturnStack {
     /// Rule Q1. The tenant that began the chain, unless that is `tenant` itself.
     pub fn origin_other_than(&self, tenant: TenantId) -> Option<TenantId> {
         self.first_cell_outside(tenant).map(|cell| cell.tenant)
@@ -72,32 +72,32 @@ impl WayBack {
     }
 }
 
-impl Traffic {
-    pub(crate) fn account_of(&self, slot: Slot) -> &Account {
-        self.router.account(self.id(slot).tenant).expect("only admitted tenants' cells are opened")
+impl BlockContext {
+    pub(crate) fn account_of(&self, handle: CellHandle) -> &Account {
+        self.router.account(self.id(handle).tenant).expect("only admitted tenants' cells are opened")
     }
 
     /// Whether the cell may start a chain with a call to that subnet.
-    pub fn has_room(&self, slot: Slot, subnet: SubnetId) -> bool {
-        self.has_room_for(slot, subnet, 1)
+    pub fn has_room(&self, handle: CellHandle, subnet: SubnetId) -> bool {
+        self.has_room_for(handle, subnet, 1)
     }
 
-    pub(crate) fn has_room_for(&self, slot: Slot, subnet: SubnetId, calls: u32) -> bool {
-        let (subnet, account) = (self.router.destination(subnet), self.account_of(slot));
+    pub(crate) fn has_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
         !account.controls.is_suspended
             && account.can_store_for_new_chain()
-            && self.is_within_quotas(slot, subnet, calls)
+            && self.is_within_quotas(handle, subnet, calls)
     }
 
-    fn is_within_quotas(&self, slot: Slot, subnet: SubnetId, calls: u32) -> bool {
-        let Account { terms, usage, .. } = self.account_of(slot);
-        self.row(slot).unanswered.has_room(subnet, calls, terms.quotas.cell_calls_in_flight)
-            && usage.unanswered.has_room(subnet, calls, terms.quotas.calls_in_flight)
+    fn is_within_quotas(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let Account { terms, usage, .. } = self.account_of(handle);
+        self.row(handle).in_flight.has_room(subnet, calls, terms.quotas.cell_calls_in_flight)
+            && usage.in_flight.has_room(subnet, calls, terms.quotas.calls_in_flight)
     }
 
     /// Rule Q2. How a handler fails that has found no room, and does not wait for it.
-    pub fn want_of_room(&self, slot: Slot, subnet: SubnetId) -> Failure {
-        let (subnet, account) = (self.router.destination(subnet), self.account_of(slot));
+    pub fn want_of_room(&self, handle: CellHandle, subnet: SubnetId) -> Failure {
+        let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
         if account.controls.is_suspended {
             Failure::Invalid("the operator has suspended the tenant".into())
         } else if !account.can_store_for_new_chain() {
@@ -107,17 +107,23 @@ impl Traffic {
         } else {
             let quotas = account.terms.quotas;
             let of_cell =
-                self.row(slot).unanswered.limit_reached("cell", subnet, quotas.cell_calls_in_flight);
+                self.row(handle).in_flight.limit_reached("cell", subnet, quotas.cell_calls_in_flight);
             let of_tenant =
-                || account.usage.unanswered.limit_reached("tenant", subnet, quotas.calls_in_flight);
+                || account.usage.in_flight.limit_reached("tenant", subnet, quotas.calls_in_flight);
             Failure::OverQuota(of_cell.or_else(of_tenant).unwrap_or_default())
         }
     }
 
-    /// Rule Q6. [`Traffic::must_wait`] for a client's call, which has that number among those that wait. Without
+    /// Rule Q6. [`BlockContext::must_wait`] for a client's call, which has that number among those that wait. Without
     /// one it has had its turn, and keeps only to the quotas themselves.
-    pub(crate) fn waits_for_room(&self, slot: Slot, need: Need, counted: u32, number: Option<u64>) -> bool {
-        let (subnet, account) = (self.router.destination(need.subnet), self.account_of(slot));
+    pub(crate) fn waits_for_room(
+        &self,
+        handle: CellHandle,
+        need: Need,
+        counted: u32,
+        number: Option<u64>,
+    ) -> bool {
+        let (subnet, account) = (self.router.destination(need.subnet), self.account_of(handle));
         let (of_cell, of_tenant) =
             (account.terms.quotas.cell_calls_in_flight, account.terms.quotas.calls_in_flight);
         let is_in_vain = account.controls.is_suspended
@@ -127,13 +133,13 @@ impl Traffic {
         if is_in_vain {
             return false;
         }
-        if !self.is_within_quotas(slot, subnet, need.calls - counted) {
+        if !self.is_within_quotas(handle, subnet, need.calls - counted) {
             return true;
         }
         let Some(number) = number else { return false };
 
-        let (own, all) = (&self.row(slot).unanswered, &account.usage.unanswered);
-        let before = |calls: &Unanswered| calls.towards(subnet).saturating_sub(counted.into());
+        let (own, all) = (&self.row(handle).in_flight, &account.usage.in_flight);
+        let before = |calls: &InFlight| calls.towards(subnet).saturating_sub(counted.into());
         let is_in_reserve = |calls, quota: u32, divisor| before(calls) >= u64::from(quota - quota / divisor);
         // The tenant's reserve is shared equally, so that cells whose chains are stuck leave the others some room.
         let share = u64::from((of_tenant / TENANT_RESERVE_DIVISOR / account.usage.cells.max(1)).max(1));
@@ -148,35 +154,35 @@ impl Traffic {
         is_in_reserve(own, of_cell, CELL_RESERVE_DIVISOR)
             || (is_in_reserve(all, of_tenant, TENANT_RESERVE_DIVISOR) && before(own) >= share)
             || has_overdrawn()
-            || self.router.waiting.has_earlier(self.id(slot), (subnet, None), number)
+            || self.router.waiting.has_earlier(self.id(handle), (subnet, None), number)
     }
 
-    /// Rule Q1. Counts a call that the cell is about to make with that way back, whether there is room or not.
-    pub fn occupy(&mut self, slot: Slot, subnet: SubnetId, way_back: &WayBack) {
-        let (subnet, tenant) = (self.router.destination(subnet), self.id(slot).tenant);
-        if let Some(first) = way_back.first_cell_outside(tenant) {
-            self.note_forward(slot, first, subnet);
-            return self.row_mut(slot).unanswered_for_others.add(subnet);
+    /// Rule Q1. Counts a call that the cell is about to make with that return stack, whether there is room or not.
+    pub fn occupy(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
+        let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
+        if let Some(first) = return_stack.first_cell_outside(tenant) {
+            self.note_forward(handle, first, subnet);
+            return self.row_mut(handle).in_flight_for_others.add(subnet);
         }
-        self.usage_mut(tenant).unanswered.add(subnet);
-        self.row_mut(slot).unanswered.add(subnet);
+        self.usage_mut(tenant).in_flight.add(subnet);
+        self.row_mut(handle).in_flight.add(subnet);
     }
 
-    /// The call that was made with that way back has its answer, or was undone.
-    pub fn vacate(&mut self, slot: Slot, subnet: SubnetId, way_back: &WayBack) {
-        let (subnet, tenant) = (self.router.destination(subnet), self.id(slot).tenant);
-        if let Some(first) = way_back.first_cell_outside(tenant) {
+    /// The call that was made with that return stack has its answer, or was undone.
+    pub fn vacate(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
+        let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
+        if let Some(first) = return_stack.first_cell_outside(tenant) {
             if self.note_answer(tenant, first, subnet)
-                && let Some(caller) = way_back.steps.last()
+                && let Some(caller) = return_stack.steps.last()
             {
-                self.note_caught_up(self.id(slot), caller.cell, (subnet, Some(first.tenant)));
+                self.note_caught_up(self.id(handle), caller.cell, (subnet, Some(first.tenant)));
             }
             // Version 6 counted such a call as the tenant's own.
-            if self.row(slot).unanswered_for_others.towards(subnet) > 0 {
-                return self.row_mut(slot).unanswered_for_others.remove(subnet);
+            if self.row(handle).in_flight_for_others.towards(subnet) > 0 {
+                return self.row_mut(handle).in_flight_for_others.remove(subnet);
             }
         }
-        self.usage_mut(tenant).unanswered.remove(subnet);
-        self.row_mut(slot).unanswered.remove(subnet);
+        self.usage_mut(tenant).in_flight.remove(subnet);
+        self.row_mut(handle).in_flight.remove(subnet);
     }
 }

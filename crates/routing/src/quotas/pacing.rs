@@ -12,8 +12,8 @@ use tess_protocol::{CellId, SubnetId, TenantId, Time};
 
 use crate::bounds::{PACED_CALLS_MAX, PACING_PERIOD, STUCK_CALLS_MAX, VISITOR_MESSAGES};
 use crate::layout::{self, Rows};
-use crate::waiting::Rank;
-use crate::{Router, Slot, Traffic, WayBack};
+use crate::queues::waiting::Rank;
+use crate::{BlockContext, CellHandle, ReturnStack, Router};
 
 /// The tenant that forwards, the one that began the chains, and the subnet that is called.
 pub(crate) type PaceId = (TenantId, TenantId, SubnetId);
@@ -76,10 +76,10 @@ impl CellPace {
 impl Router {
     /// Whether the pace has room for a call of a cell that is late, or of one that is not.
     fn has_pace_for(&self, id: PaceId, is_late: bool) -> bool {
-        let running = self.ledger.running;
-        let Some(pace) = self.ledger.paces.get(&id) else { return true };
-        let recent = self.ledger.recent_forwards.get(&id).map_or(0, |it| it.sum(running));
-        let placed = self.ledger.placed_forwards.get(&id).copied().unwrap_or(0);
+        let running = self.counters.running;
+        let Some(pace) = self.counters.paces.get(&id) else { return true };
+        let recent = self.counters.recent_forwards.get(&id).map_or(0, |it| it.sum(running));
+        let placed = self.counters.placed_forwards.get(&id).copied().unwrap_or(0);
         let shared = recent.max(placed.saturating_sub(STUCK_CALLS_MAX));
         let [latest, before] = pace.answers.at(running);
         (if is_late { pace.in_flight } else { shared })
@@ -87,18 +87,24 @@ impl Router {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Whether the cell that began this chain has old forwards in flight, of those that `tenant` has made to that subnet.
-    pub(crate) fn is_late(&mut self, tenant: TenantId, way_back: &WayBack, subnet: SubnetId) -> bool {
-        let key = way_back.steps.first().map(|first| layout::cell_pace(tenant, subnet, first.cell));
+    pub(crate) fn is_late(&mut self, tenant: TenantId, return_stack: &ReturnStack, subnet: SubnetId) -> bool {
+        let key = return_stack.steps.first().map(|first| layout::cell_pace(tenant, subnet, first.cell));
         key.and_then(|key| self.state.read::<CellPace>(&key))
-            .is_some_and(|it| it.is_late(self.router.ledger.running))
+            .is_some_and(|it| it.is_late(self.router.counters.running))
     }
 
     /// Whether a call in a chain that `origin` began waits, rather than be forwarded to that subnet now.
-    pub(crate) fn is_paced(&self, slot: Slot, origin: TenantId, subnet: SubnetId, rank: Rank) -> bool {
-        let (cell, router, (is_late, turn)) = (self.id(slot), &self.router, rank);
-        if self.account_of(slot).controls.is_suspended || router.is_in_trouble(subnet) {
+    pub(crate) fn is_paced(
+        &self,
+        handle: CellHandle,
+        origin: TenantId,
+        subnet: SubnetId,
+        rank: Rank,
+    ) -> bool {
+        let (cell, router, (is_late, turn)) = (self.id(handle), &self.router, rank);
+        if self.account_of(handle).controls.is_suspended || router.is_in_trouble(subnet) {
             return false;
         }
         let (room, has_room) =
@@ -106,45 +112,49 @@ impl Traffic {
         if router.waiting.has_earlier(cell, room, turn) {
             return is_late || !has_room || router.waiting.has_better(cell, room, rank);
         }
-        !(has_room || self.free_turns.contains(&(cell, origin, subnet)))
+        !(has_room || self.queues.free_turns.contains(&(cell, origin, subnet)))
     }
 
     /// `first` is the cell that began the chain.
-    pub(crate) fn note_forward(&mut self, slot: Slot, first: CellId, subnet: SubnetId) {
-        let (cell, running) = (self.id(slot), self.router.ledger.running);
+    pub(crate) fn note_forward(&mut self, handle: CellHandle, first: CellId, subnet: SubnetId) {
+        let (cell, running) = (self.id(handle), self.router.counters.running);
         let (id, key) = ((cell.tenant, first.tenant, subnet), layout::cell_pace(cell.tenant, subnet, first));
         // The free turn is for the call that has waited longest, and not for one that goes past it.
-        if !self.router.waiting.has_earlier(cell, (subnet, Some(first.tenant)), self.source.turn()) {
-            self.free_turns.remove(&(cell, first.tenant, subnet));
+        if !self.router.waiting.has_earlier(
+            cell,
+            (subnet, Some(first.tenant)),
+            self.queues.running.source.turn(),
+        ) {
+            self.queues.free_turns.remove(&(cell, first.tenant, subnet));
         }
         let mut own: CellPace = self.state.read(&key).unwrap_or_default();
         // A late cell has a free turn in each block, and those alone could fill the other cells' room.
         if !own.is_late(running) || self.router.has_pace_for(id, true) {
             own.counted.at_mut(running)[0] += 1;
-            self.router.ledger.recent_forwards.entry(id).or_default().at_mut(running)[0] += 1;
+            self.router.counters.recent_forwards.entry(id).or_default().at_mut(running)[0] += 1;
             if own.placed < STUCK_CALLS_MAX {
                 own.placed += 1;
-                *self.router.ledger.placed_forwards.entry(id).or_default() += 1;
+                *self.router.counters.placed_forwards.entry(id).or_default() += 1;
             }
         }
         own.forwards.at_mut(running)[0] += 1;
         own.in_flight += 1;
-        self.router.ledger.paces.entry(id).or_default().in_flight += 1;
+        self.router.counters.paces.entry(id).or_default().in_flight += 1;
         let bytes = self.state.write(&key, &own);
         self.charge_row(cell.tenant, bytes);
     }
 
     /// Returns whether `first`, the cell that began the chain, has ceased to be late.
     pub(crate) fn note_answer(&mut self, tenant: TenantId, first: CellId, subnet: SubnetId) -> bool {
-        let (id, ledger) = ((tenant, first.tenant, subnet), &mut self.router.ledger);
-        let (key, running) = (layout::cell_pace(tenant, subnet, first), ledger.running);
-        if let Some(pace) = ledger.paces.get_mut(&id) {
+        let (id, counters) = ((tenant, first.tenant, subnet), &mut self.router.counters);
+        let (key, running) = (layout::cell_pace(tenant, subnet, first), counters.running);
+        if let Some(pace) = counters.paces.get_mut(&id) {
             pace.answers.at_mut(running)[0] += 1;
             pace.in_flight -= 1;
             if pace.in_flight == 0 {
-                ledger.paces.remove(&id);
-                ledger.recent_forwards.remove(&id);
-                ledger.placed_forwards.remove(&id);
+                counters.paces.remove(&id);
+                counters.recent_forwards.remove(&id);
+                counters.placed_forwards.remove(&id);
             }
         }
         // Versions before 8 kept no such row.
@@ -154,14 +164,14 @@ impl Traffic {
         // Nothing says which of the cell's forwards has been answered, so it is taken to be the oldest.
         if own.counted.sum(running) > own.in_flight {
             let oldest = usize::from(own.counted.at(running)[1] > 0);
-            for recent in std::iter::once(&mut own.counted).chain(ledger.recent_forwards.get_mut(&id)) {
+            for recent in std::iter::once(&mut own.counted).chain(counters.recent_forwards.get_mut(&id)) {
                 let count = &mut recent.at_mut(running)[oldest];
                 *count = count.saturating_sub(1);
             }
         }
         if own.placed > own.in_flight {
             own.placed -= 1;
-            ledger.placed_forwards.entry(id).and_modify(|placed| *placed = placed.saturating_sub(1));
+            counters.placed_forwards.entry(id).and_modify(|placed| *placed = placed.saturating_sub(1));
         }
         if own.in_flight == 0 {
             self.state.delete(&key);

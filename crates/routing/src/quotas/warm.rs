@@ -17,7 +17,7 @@ use tess_state::{NodeName, State};
 use self::cell::WarmCell;
 use crate::bounds::WARM_MEMORY_DIVISOR;
 use crate::layout::{self, Rows, numbered};
-use crate::{Account, Router, Traffic};
+use crate::{Account, BlockContext, Router};
 
 /// A row lists so many nodes, and they leave the list together.
 const ROW_NODES: usize = 120;
@@ -120,7 +120,7 @@ impl Router {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// It counts from the next block on.
     pub fn set_memory(&mut self, memory: Memory) {
         self.state.write(&keys::memory(), &memory);
@@ -129,7 +129,7 @@ impl Traffic {
 
     /// Whether the tenant stores more than its share of memory, and so has a list.
     pub fn pays_for_disk(&self, tenant: TenantId) -> bool {
-        self.router.account(tenant).is_some_and(|account| account.usage.storage_bytes > self.warm_share)
+        self.router.account(tenant).is_some_and(|account| account.usage.storage_bytes > self.meter.warm_share)
     }
 
     /// Lists what had to be read to open the cell.
@@ -168,7 +168,7 @@ impl Traffic {
                 let key = numbered(layout::warm_nodes(tenant), self.ticket());
                 self.state.write(&key, &row);
             }
-            let bytes_max = if self.pays_for_disk(tenant) { self.warm_share } else { 0 };
+            let bytes_max = if self.pays_for_disk(tenant) { self.meter.warm_share } else { 0 };
             while nodes.bytes > bytes_max
                 && let Some((key, row)) = self.state.first(layout::warm_nodes(tenant))
             {

@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::Time;
 use tess_state::State;
 
-use crate::held::Kind;
 use crate::layout::Rows;
-use crate::{Slot, Traffic};
+use crate::queues::held::Kind;
+use crate::{BlockContext, CellHandle};
 
 /// Which of a cell's methods take only calls that name their types.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -21,13 +21,13 @@ pub struct MethodHistory {
     pub typed_only: Vec<u8>,
 }
 
-impl Traffic {
+impl BlockContext {
     /// Whether the cell has made any call whose answer has yet to run.
-    pub fn awaits_answers(&mut self, slot: Slot) -> bool {
-        let row = self.row(slot);
-        !row.unanswered.is_empty()
-            || !row.unanswered_for_others.is_empty()
-            || self.holds(self.id(slot), Kind::Draw)
+    pub fn awaits_answers(&mut self, handle: CellHandle) -> bool {
+        let row = self.row(handle);
+        !row.in_flight.is_empty()
+            || !row.in_flight_for_others.is_empty()
+            || self.holds(self.id(handle), Kind::Draw)
     }
 }
 

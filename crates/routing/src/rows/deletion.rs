@@ -6,10 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, catalog, keys};
 
-use crate::held::Kind;
+use crate::accept::passes::NONCE_ROW_BYTES;
 use crate::layout::{self, Rows};
-use crate::passes::NONCE_ROW_BYTES;
-use crate::{Slot, Traffic, count_module_users};
+use crate::queues::held::Kind;
+use crate::{BlockContext, CellHandle, count_module_users};
 
 /// The part of a cell's row that its deletion needs.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -38,19 +38,19 @@ impl GuestNonces {
     }
 }
 
-impl Traffic {
-    pub fn is_deleted(&self, slot: Slot) -> bool {
-        self.row(slot).life.is_deleted
+impl BlockContext {
+    pub fn is_deleted(&self, handle: CellHandle) -> bool {
+        self.row(handle).life.is_deleted
     }
 
-    /// The same as [`Traffic::open_cell`], but `None` for a cell that has been deleted and is draining.
-    pub fn open_living_cell(&mut self, id: CellId) -> Option<Slot> {
-        self.open_cell(id).filter(|slot| !self.is_deleted(*slot))
+    /// The same as [`BlockContext::open_cell`], but `None` for a cell that has been deleted and is draining.
+    pub fn open_living_cell(&mut self, id: CellId) -> Option<CellHandle> {
+        self.open_cell(id).filter(|handle| !self.is_deleted(*handle))
     }
 
     pub(crate) fn count_guest_nonce(&mut self, cell: CellId, is_trickled: bool, is_under_policy: bool) {
-        let Some(slot) = self.open_cell(cell) else { return };
-        let counts = &mut self.row_mut(slot).life.guest_nonces;
+        let Some(handle) = self.open_cell(cell) else { return };
+        let counts = &mut self.row_mut(handle).life.guest_nonces;
         counts.trickled = counts.trickled.saturating_add(is_trickled.into());
         counts.within_cap = counts.within_cap.saturating_add((!is_trickled).into());
         counts.under_policy = counts.under_policy.saturating_add(is_under_policy.into());
@@ -71,10 +71,10 @@ impl Traffic {
     }
 
     /// Call it at the end of a block, once the cell is saved. Only a block that opens a cell can leave it idle.
-    pub(crate) fn remove_if_drained(&mut self, slot: Slot) {
-        let cell = self.id(slot);
-        if self.is_deleted(slot) && self.is_idle(slot) {
-            let (module, nonces) = (self.row(slot).summary.module, self.row(slot).life.guest_nonces);
+    pub(crate) fn remove_if_drained(&mut self, handle: CellHandle) {
+        let cell = self.id(handle);
+        if self.is_deleted(handle) && self.is_idle(handle) {
+            let (module, nonces) = (self.row(handle).summary.module, self.row(handle).life.guest_nonces);
             self.state.delete_long(&keys::cell(cell));
             count_module_users(&mut self.state, cell.tenant, &module, -1);
             self.state.write(&catalog::deletion(cell), &nonces);
@@ -82,11 +82,11 @@ impl Traffic {
     }
 
     /// Whether no queue has a message for the cell, and no answer is on its way.
-    fn is_idle(&mut self, slot: Slot) -> bool {
-        let cell = self.id(slot);
-        self.row(slot).stored() == 0
-            && self.row(slot).visitors.is_empty()
-            && !self.awaits_answers(slot)
+    fn is_idle(&mut self, handle: CellHandle) -> bool {
+        let cell = self.id(handle);
+        self.row(handle).stored() == 0
+            && self.row(handle).visitors.is_empty()
+            && !self.awaits_answers(handle)
             && !self.router.waiting.has_calls_for(cell)
             && !Kind::ALL.into_iter().any(|kind| self.holds(cell, kind))
     }

@@ -7,8 +7,8 @@ use tess_protocol::keys::{self, KeyRange, PRIVATE};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
 use tess_state::{State, VALUE_BYTES_MAX};
 
+use crate::accept::outcomes::append;
 use crate::bounds::ROW_OVERHEAD_BYTES;
-use crate::outcomes::append;
 
 // Tag 0 is that of `keys::ledger`.
 const USAGE: u8 = 1;

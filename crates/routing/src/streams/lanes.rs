@@ -11,10 +11,10 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::{BLOCK_GAS_MAX, SLICE_BYTES_MAX};
 use tess_protocol::{SubnetId, TenantId, encode};
 
+use crate::accept::outcomes::append;
 use crate::bounds::{FOREIGN_WINDOW_BYTES_MAX, WINDOW_BYTES, WINDOW_BYTES_MIN};
 use crate::layout::{self, Rows, number_of, numbered};
-use crate::outcomes::append;
-use crate::{Body, Message, Router, Traffic};
+use crate::{BlockContext, Body, Message, Router};
 
 /// Messages that share a window, and keep their order. All that one cell sends to another is in one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -70,11 +70,11 @@ impl Router {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Puts a message in the stream, or else in its lane's queue. Returns its size.
     pub(crate) fn enter_lane(&mut self, peer: SubnetId, message: &Message) -> u64 {
         let lane = self.router.lane_of(message);
-        let (window, outbox) = (self.router.window(lane), self.outboxes.entry(peer).or_default());
+        let (window, outbox) = (self.router.window(lane), self.streams.outboxes.entry(peer).or_default());
         let used = self.router.lanes.entry(peer).or_default().entry(lane).or_default();
         if used.queued == 0 && used.unacknowledged < window {
             let bytes = outbox.push(lane, |slice| append(message, slice));
@@ -101,7 +101,8 @@ impl Traffic {
             while used.unacknowledged < window
                 && let Some((key, message)) = self.state.next(&queue.start, &queue.end)
             {
-                let bytes = self.outboxes.entry(peer).or_default().push(lane, |slice| slice.extend(message));
+                let bytes =
+                    self.streams.outboxes.entry(peer).or_default().push(lane, |slice| slice.extend(message));
                 (used.unacknowledged, used.queued) = (used.unacknowledged + bytes, used.queued - bytes);
                 let key = key.to_vec();
                 self.state.delete(&key);

@@ -4,11 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{SubnetId, Time};
 
 use crate::bounds::{PROBE_AFTER, SILENCE_MAX};
-use crate::{Router, Traffic};
+use crate::{BlockContext, Router};
 
 /// What has lately come from one subnet.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Contact {
+pub(crate) struct SubnetLiveness {
     /// The time of its newest header that moved a stream, or when an idle stream to it was next used. A subnet that
     /// is slow falls behind by this measure, though it never falls silent.
     heard_at: Time,
@@ -18,7 +18,7 @@ pub(crate) struct Contact {
 
 impl Router {
     fn heard_at(&self, subnet: SubnetId) -> Time {
-        self.ledger.contacts.get(&subnet).map_or(Time::default(), |contact| contact.heard_at)
+        self.counters.liveness.get(&subnet).map_or(Time::default(), |liveness| liveness.heard_at)
     }
 
     fn has_acknowledged_all(&self, subnet: SubnetId) -> bool {
@@ -27,24 +27,24 @@ impl Router {
 
     /// Whether it has slices to acknowledge, and has long not been heard from.
     pub(crate) fn is_in_trouble(&self, subnet: SubnetId) -> bool {
-        !self.has_acknowledged_all(subnet) && self.ledger.time.since(self.heard_at(subnet)) >= SILENCE_MAX
+        !self.has_acknowledged_all(subnet) && self.counters.time.since(self.heard_at(subnet)) >= SILENCE_MAX
     }
 
     /// `time` is that of the subnet's header.
     pub(crate) fn note_heard(&mut self, subnet: SubnetId, time: Time) {
-        let heard_at = self.heard_at(subnet).max(time.min(self.ledger.time));
-        self.ledger.contacts.entry(subnet).or_default().heard_at = heard_at;
+        let heard_at = self.heard_at(subnet).max(time.min(self.counters.time));
+        self.counters.liveness.entry(subnet).or_default().heard_at = heard_at;
     }
 
     /// Call it before slices are added to the stream. A subnet that owed nothing is given time to answer.
     pub(crate) fn note_sending(&mut self, subnet: SubnetId) {
         if self.has_acknowledged_all(subnet) {
-            self.ledger.contacts.entry(subnet).or_default().heard_at = self.ledger.time;
+            self.counters.liveness.entry(subnet).or_default().heard_at = self.counters.time;
         }
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// Rule `waiting.outage`. Probes every subnet, and returns whether any is in trouble. A chain may have gone on to any of them.
     pub(crate) fn probe_all(&mut self) -> bool {
         let mut subnets = (0..=u16::MAX).take(self.router.subnets).map(SubnetId);
@@ -56,9 +56,9 @@ impl Traffic {
     /// quota of calls would otherwise be sent nothing more, and never be found in trouble.
     pub(crate) fn probe(&mut self, subnet: SubnetId) {
         let router = &self.router;
-        let is_silent = router.ledger.time.since(router.heard_at(subnet)) >= PROBE_AFTER;
+        let is_silent = router.counters.time.since(router.heard_at(subnet)) >= PROBE_AFTER;
         if subnet != router.here && is_silent && router.has_acknowledged_all(subnet) {
-            self.outboxes.entry(subnet).or_default().begin_slice();
+            self.streams.outboxes.entry(subnet).or_default().begin_slice();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Numbered, gap-free streams of messages between this subnet and each other one.
+//! Takes the peers' slices, and cuts a block's messages into this subnet's own.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
@@ -7,10 +7,10 @@ use tess_protocol::{CertifiedSlice, SubnetId, Time, keys};
 use tess_state::{FORESEEN_KEYS, Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
-use crate::certified_slice::Contents;
-use crate::lanes::{Lane, SliceBytes};
 use crate::layout::{self, Rows, numbered};
-use crate::{Body, Message, Stamps, Traffic};
+use crate::streams::certified_slice::Contents;
+use crate::streams::lanes::{Lane, SliceBytes};
+use crate::{BlockContext, Body, Message, Stamps};
 
 /// How far both streams between this subnet and one peer have got. The first three count slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,12 +57,12 @@ impl Outbox {
     }
 }
 
-impl Traffic {
+impl BlockContext {
     /// The parcel's endorsement, and its witness's root, must have been checked. It may still be old, out of
     /// order, or meant for another subnet.
     pub fn take_parcel(&mut self, parcel: &CertifiedSlice) {
         let (source, here) = (parcel.endorsement.header.subnet, self.router.here);
-        self.gas_used += LOOKUP_GAS;
+        self.meter.gas_used += LOOKUP_GAS;
         if self.router.destination(source) == here {
             return;
         }
@@ -73,20 +73,20 @@ impl Traffic {
         let mut head = before;
         // Rule S8. Its slices are refused too, since they may answer calls that this subnet no longer knows of.
         if self.has_forgotten(source, &head, &contents.head) {
-            return self.out_of_line.push(source);
+            return self.streams.out_of_line.push(source);
         }
         for (number, slice) in contents.slices {
             // Rule S3.
             if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
-                self.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
+                self.meter.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
                 let (stamps, slice) = Stamps::split(slice);
                 if number == head.received && !stamps.follows(&head) {
-                    self.out_of_line.push(source);
+                    self.streams.out_of_line.push(source);
                     break;
                 }
                 // Rule S6.
                 let Some(messages) = decode_slice(slice, source, here) else {
-                    self.undecodable.push((source, number));
+                    self.streams.undecodable.push((source, number));
                     break;
                 };
                 if number == head.received {
@@ -103,7 +103,7 @@ impl Traffic {
         if head != before {
             self.router.note_heard(source, parcel.endorsement.header.time);
             self.router.streams.insert(source, head);
-            self.outboxes.entry(source).or_default();
+            self.streams.outboxes.entry(source).or_default();
         }
     }
 
@@ -120,7 +120,7 @@ impl Traffic {
             self.state
                 .foresee(|foresight| next.for_each(|message| foresight.expect([&keys::cell(message.to)])));
             for message in messages.by_ref().take(FORESEEN_KEYS) {
-                self.gas_used += LOOKUP_GAS;
+                self.meter.gas_used += LOOKUP_GAS;
                 self.deliver(message);
             }
         }
@@ -128,7 +128,7 @@ impl Traffic {
 
     pub(crate) fn close_streams(&mut self) {
         self.drain_lanes();
-        for (peer, outbox) in std::mem::take(&mut self.outboxes) {
+        for (peer, outbox) in std::mem::take(&mut self.streams.outboxes) {
             self.append_slices(peer, outbox);
             self.save_lanes(peer);
         }
@@ -141,7 +141,7 @@ impl Traffic {
         let head = self.router.streams.entry(peer).or_default();
         for (slice, lanes) in outbox.slices {
             self.state.write(&numbered(layout::slice_bytes(peer), head.sent), &lanes);
-            let own = self.router.ledger.time.max(Time(head.sent_stamp.0.saturating_add(1)));
+            let own = self.router.counters.time.max(Time(head.sent_stamp.0.saturating_add(1)));
             let slice = Stamps { previous: head.sent_stamp, own }.join(&slice);
             self.state.put(&numbered(layout::slices(peer), head.sent), &slice);
             (head.sent, head.sent_stamp) = (head.sent + 1, own);

@@ -10,7 +10,7 @@ use tess_state::Witness;
 
 use crate::bounds::{REALIGNING_MAX, ROW_BYTE_GAS};
 use crate::layout::{self, numbered};
-use crate::{StreamHead, Traffic};
+use crate::{BlockContext, StreamHead};
 
 /// Begins a slice that has stamps. A slice from before there were any begins with its subnet's number, which is lower.
 const STAMPED: [u8; 2] = [0xff; 2];
@@ -53,7 +53,7 @@ fn proven_head(network: &Network, peer: SubnetId, here: SubnetId, proof: &Proof)
     witness.get(&layout::stream_head(here)).ok()?.map_or(Some(StreamHead::default()), |row| decode(row).ok())
 }
 
-impl Traffic {
+impl BlockContext {
     /// Whether `theirs`, the peer's head, acknowledges a slice that this subnet does not remember having sent.
     pub(crate) fn has_forgotten(&mut self, peer: SubnetId, ours: &StreamHead, theirs: &StreamHead) -> bool {
         theirs.received > ours.acknowledged
@@ -62,7 +62,7 @@ impl Traffic {
 
     /// Rule `realign.proof`. The operator's first step after a restore.
     pub fn begin_realigning(&mut self, peer: SubnetId) {
-        self.router.ledger.contacts.entry(peer).or_default().realigning_since = self.time();
+        self.router.counters.liveness.entry(peer).or_default().realigning_since = self.time();
     }
 
     /// Rule `realign.proof`. The second step. A genuine head may still be from a time that the peer has since lost, so it must be
@@ -73,9 +73,9 @@ impl Traffic {
         peer: SubnetId,
         proof: &Proof,
     ) -> Result<bool, &'static str> {
-        let contact = self.router.ledger.contacts.get_mut(&peer);
-        let since = contact
-            .map(|contact| std::mem::take(&mut contact.realigning_since))
+        let liveness = self.router.counters.liveness.get_mut(&peer);
+        let since = liveness
+            .map(|liveness| std::mem::take(&mut liveness.realigning_since))
             .filter(|since| *since != Time::default() && self.time().since(*since) <= REALIGNING_MAX)
             .ok_or("`realign` must first be called without a proof, at most a minute earlier")?;
         let head = proven_head(network, peer, self.router.here, proof)
@@ -105,7 +105,7 @@ impl Traffic {
         }
         if head != before {
             self.router.streams.insert(peer, head);
-            self.outboxes.entry(peer).or_default();
+            self.streams.outboxes.entry(peer).or_default();
         }
         head != before
     }
@@ -124,7 +124,7 @@ impl Traffic {
             for table in [layout::slices(peer), layout::slice_bytes(peer)] {
                 let key = numbered(table.clone(), number);
                 let Some(row) = self.state.get(&key).map(<[u8]>::to_vec) else { continue };
-                self.gas_used += row.len() as u64 * ROW_BYTE_GAS;
+                self.meter.gas_used += row.len() as u64 * ROW_BYTE_GAS;
                 self.state.delete(&key);
                 self.state.put(&numbered(table, number + shift), &row);
             }

@@ -1,0 +1,38 @@
+//! Which of a block's calls are accepted, and what their clients are told.
+
+pub(crate) mod author_shares;
+pub(crate) mod early;
+pub(crate) mod gas_estimates;
+pub(crate) mod nonces;
+pub(crate) mod outcomes;
+pub(crate) mod passes;
+pub(crate) mod trials;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tess_protocol::api::Rejection;
+use tess_protocol::{CallId, TenantId};
+
+use self::passes::Author;
+
+/// What one block has done with its calls so far.
+#[derive(Default)]
+pub(crate) struct Acceptance {
+    pub(crate) rejected: Vec<(CallId, Rejection)>,
+    /// The gas that each tenant's calls are expected to take, of those accepted in this block.
+    gas_accepted: BTreeMap<TenantId, u64>,
+    /// How many calls this block has put in inboxes, accepted or on trial.
+    calls_queued: u64,
+    /// The early calls that it has put on trial (rule Q7).
+    early_on_trial: BTreeSet<CallId>,
+    /// The authors of the calls on trial whose clients have no nonce for their cells yet.
+    first_calls_on_trial: BTreeMap<CallId, Author>,
+}
+
+impl Acceptance {
+    /// Call it once the cells are saved. Returns every call that was turned away, and the early ones among those.
+    pub(crate) fn close(&mut self, mut dropped: Vec<(CallId, Rejection)>) -> [Vec<(CallId, Rejection)>; 2] {
+        dropped.extend(self.rejected.iter().filter(|(call, _)| self.early_on_trial.contains(call)).cloned());
+        [std::mem::take(&mut self.rejected), dropped]
+    }
+}

@@ -1,0 +1,114 @@
+//! Takes what cells send to its inbox or its stream, and each answer back to whoever waits for it.
+
+use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict};
+
+use crate::bounds::{CERTIFIED_BYTE_GAS, EXCESS_BYTE_GAS, FOREIGN_CALL_GAS};
+use crate::message::Step;
+use crate::{Answer, BlockContext, Body, CellHandle, Message, Request, ReturnStack};
+
+impl BlockContext {
+    /// The part of what [`BlockContext::call`] will charge that the caller chooses (rule G4).
+    pub fn send_fee(&self, handle: CellHandle, request: &Request) -> u64 {
+        let is_remote = self.router.destination(request.to.subnet) != self.router.here;
+        let bytes = if is_remote { request.args.len() + request.context.len() } else { 0 };
+        self.cross_tenant_fee(handle, request.to) + bytes as u64 * CERTIFIED_BYTE_GAS
+    }
+
+    fn cross_tenant_fee(&self, handle: CellHandle, to: CellId) -> u64 {
+        if to.tenant == self.id(handle).tenant { 0 } else { FOREIGN_CALL_GAS }
+    }
+
+    /// Sends a call for which the cell has been counted by [`BlockContext::occupy`]. The handler for its answer
+    /// takes over the duty in `return_stack`.
+    pub fn call(&mut self, handle: CellHandle, request: Request, mut return_stack: ReturnStack) {
+        let (from, Request { to, method, args, handler, context }) = (self.id(handle), request);
+        if let (Some(receipt), true) = (return_stack.client, return_stack.steps.is_empty()) {
+            self.outcomes.note_progress(receipt, self.row(handle).summary.seq);
+        }
+        if self.queues.running.is_for_another && return_stack.is_empty() {
+            self.note_overtaking(from, to.subnet);
+        }
+        self.charge(from.tenant, self.cross_tenant_fee(handle, to));
+        return_stack.steps.push(Step { cell: from, handler, context });
+        self.send(from.tenant, Message { to, body: Body::Call { from, method, args }, return_stack });
+    }
+
+    /// Rule I3. Discharges the duty: to the cell that waits, or else to the client, or else to nobody.
+    pub fn answer(&mut self, handle: CellHandle, mut return_stack: ReturnStack, answer: Answer) {
+        let from = self.id(handle);
+        if let Some(step) = return_stack.steps.pop() {
+            self.send(from.tenant, step.answered(from, answer, return_stack));
+        } else if let Some(receipt) = return_stack.client {
+            let verdict = Verdict::from(answer);
+            let bytes = verdict.chosen_bytes();
+            self.charge(from.tenant, bytes as u64 * CERTIFIED_BYTE_GAS);
+            self.outcomes.conclude(receipt, self.row(handle).summary.seq, verdict);
+        }
+    }
+
+    /// Rule G4. In a stream, each step of the return stack is paid for by the tenant that pushed it, and the rest of the
+    /// message by `sender`. Otherwise a caller could run up its callee's bill with a large context.
+    fn send(&mut self, sender: TenantId, message: Message) {
+        let to = self.router.destination(message.to.subnet);
+        if to == self.router.here {
+            return self.deliver(message);
+        }
+        let mut others_bytes = 0;
+        for (tenant, bytes) in message.step_bytes().filter(|(tenant, _)| *tenant != sender) {
+            others_bytes += bytes;
+            self.charge_stream(tenant, to, bytes);
+        }
+        let bytes = self.route(message);
+        self.charge_stream(sender, to, bytes - others_bytes);
+    }
+
+    /// A tenant without an account here has paid for the same bytes on their way in, so only the block is charged.
+    fn charge_stream(&mut self, tenant: TenantId, to: SubnetId, bytes: u64) {
+        if self.router.account(tenant).is_some() {
+            let excess = self.account(tenant).stream(to, bytes);
+            self.charge(tenant, bytes * CERTIFIED_BYTE_GAS + excess * EXCESS_BYTE_GAS);
+        } else {
+            self.meter.gas_used += bytes * CERTIFIED_BYTE_GAS;
+        }
+    }
+
+    /// Returns how many bytes went into a stream.
+    fn route(&mut self, message: Message) -> u64 {
+        let subnet = self.router.destination(message.to.subnet);
+        if subnet == self.router.here {
+            self.deliver(message);
+            return 0;
+        }
+        self.enter_lane(subnet, &message)
+    }
+
+    /// Puts a message for this subnet in line for its cell, however long that is (rule S4).
+    pub fn deliver(&mut self, message: Message) {
+        // A manager has nothing for another tenant's cells. If their calls waited in its inbox, they could hold up
+        // its owner's, and the operator's among them.
+        let is_intrusion = message.to.is_manager()
+            && matches!(message.body, Body::Call { from, .. } if from.tenant != message.to.tenant);
+        let failure = match self.open_cell(message.to) {
+            Some(_) if is_intrusion => Failure::UnknownMethod,
+            Some(handle) if self.is_deleted(handle) && matches!(message.body, Body::Call { .. }) => {
+                Failure::UnknownCell
+            }
+            Some(handle) => return self.receive(handle, message),
+            None => Failure::UnknownCell,
+        };
+        // A cell is removed only once it awaits no answer (rule `delete.drain`), so only a call can find nobody there.
+        if let Message { to, body: Body::Call { .. }, mut return_stack } = message
+            && let Some(step) = return_stack.steps.pop()
+        {
+            let bytes = self.route(step.answered(to, Answer::Failed(failure), return_stack));
+            self.meter.gas_used += bytes * CERTIFIED_BYTE_GAS;
+        }
+    }
+}
+
+impl Step {
+    fn answered(self, from: CellId, answer: Answer, return_stack: ReturnStack) -> Message {
+        let Self { cell, handler, context } = self;
+        Message { to: cell, body: Body::Answer { from, handler, context, answer }, return_stack }
+    }
+}

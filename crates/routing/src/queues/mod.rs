@@ -1,0 +1,52 @@
+//! Where messages wait for their cells, and in which order they leave.
+
+pub(crate) mod arrivals;
+pub(crate) mod backlogs;
+pub(crate) mod deferred;
+pub(crate) mod delivery;
+pub(crate) mod held;
+pub(crate) mod inbox;
+pub(crate) mod overtaking;
+pub(crate) mod turns;
+pub(crate) mod visitors;
+pub(crate) mod waiting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tess_protocol::{CellId, SubnetId, TenantId};
+
+use self::arrivals::Arrivals;
+use self::deferred::Retry;
+use self::held::Kind;
+use self::turns::Running;
+use self::waiting::{Line, Room};
+use crate::CellHandle;
+
+/// What one block knows of the queues, beyond their rows and the router's indexes.
+#[derive(Default)]
+pub(crate) struct Queues {
+    pub(crate) arrivals: Arrivals,
+    pub(crate) woken: VecDeque<CellHandle>,
+    /// The cells that have yet to have a turn with those that have backlogs, though their work is not in their inboxes (rule G2).
+    pub(crate) due: BTreeSet<CellId>,
+    /// The lines of waiting calls that may have more cells than this block has looked at, with the cells that it has.
+    pub(crate) partly_woken: Vec<(Line, Vec<CellId>)>,
+    /// The room that the last answer has freed, until it has been offered to a call that waits.
+    pub(crate) freed: Option<(TenantId, Room)>,
+    /// The cells that may forward one call for that tenant to that subnet, whatever its pace (rule Q10).
+    pub(crate) free_turns: BTreeSet<(CellId, TenantId, SubnetId)>,
+    /// The tenants that this block has given more for their held messages (rule Q9).
+    pub(crate) renewed: Vec<TenantId>,
+    /// The queues of deferred messages that this block has offered a turn, or taken from.
+    pub(crate) retries: BTreeMap<(CellId, Kind), Retry>,
+    pub(crate) running: Running,
+}
+
+impl Queues {
+    /// Keeps only the memory of the large buffers, for the next block.
+    pub(crate) fn emptied(Self { mut arrivals, mut woken, .. }: Self) -> Self {
+        arrivals.clear();
+        woken.clear();
+        Self { arrivals, woken, ..Self::default() }
+    }
+}
