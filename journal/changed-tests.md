@@ -677,15 +677,6 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
 
-## Counted versions
-
-Tests that released versions by height now drop handles; the state's own do so through `Keeper`. They demand what they did. The state keeps its
-newest version for itself, so three tests commit once more before they expect one to be gone: `a_version_that_nobody_holds_is_gone_and_cannot_be_finished`,
-`the_deepest_path_that_keys_can_make_fits_a_small_stack` and `each_version_keeps_its_contents_and_a_root_that_owes_nothing_to_history`.
-## The stated memory
-
-A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
-keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
 ## The allowance for outcomes is gone
 
 [Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
@@ -699,3 +690,12 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 - `a_lying_node_cannot_keep_a_cell_that_gives_large_replies…` no longer demands that outcomes stay under two allowances, and `crowded_restore` no longer that a part is in use. Both demand the rest.
 - `forwards_that_version_6_counted…` writes its rows without the fields that the migration now cuts out, and demands what it did.
 - `a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out` no longer waits for its flood to be refused, only for 2,000 of its calls to be sent. It demands the same of the users.
+## Counted versions
+
+Tests that released versions by height now drop handles; the state's own do so through `Keeper`. They demand what they did. The state keeps its
+newest version for itself, so three tests commit once more before they expect one to be gone: `a_version_that_nobody_holds_is_gone_and_cannot_be_finished`,
+`the_deepest_path_that_keys_can_make_fits_a_small_stack` and `each_version_keeps_its_contents_and_a_root_that_owes_nothing_to_history`.
+## The stated memory
+
+A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
+keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
