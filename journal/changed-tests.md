@@ -705,3 +705,4 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
+`a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.

@@ -144,6 +144,7 @@ fn an_inbox_of_version_8_is_overtaken_too() {
                 Some((0i64, 0u64)),
                 tess_routing::MethodHistory::default(),
                 tess_routing::Life::default(),
+                [0u8; 24],
             ))
             .len()],
     );

@@ -16,3 +16,22 @@ pub(super) fn drop_lists(state: &mut State) {
     state.delete_range(&lists.start, &lists.end);
     state.write(&keys::memory(), &OLD_MEMORY);
 }
+
+#[cfg(test)]
+mod tests {
+    use tess_protocol::TenantId;
+
+    use super::*;
+    use crate::layout::numbered;
+
+    #[test]
+    fn old_lists_go_and_the_old_memory_is_stated() {
+        let (mut state, key) = (State::in_memory(), numbered(layout::warm_nodes(TenantId(1)), 5));
+        state.write(&key, &vec![u64::MAX; 120]);
+
+        drop_lists(&mut state);
+
+        assert_eq!(state.get(&key), None);
+        assert_eq!(state.read(&keys::memory()), Some(Memory { mib: 512 }));
+    }
+}

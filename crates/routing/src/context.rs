@@ -1,0 +1,142 @@
+//! Opens a block for routing, and closes it. Each part of the work between has a folder, with that part's state and methods.
+
+use std::collections::BTreeMap;
+
+use tess_crypto::Hash;
+use tess_protocol::api::Rejection;
+use tess_protocol::{Block, BlockHash, CallId, CellId, Height, SubnetId, TenantId, TenantLoad, Time, keys};
+use tess_state::State;
+
+use crate::Router;
+use crate::accept::Acceptance;
+use crate::accept::outcomes::Outcomes;
+use crate::bounds::RUNNING_STEP_MAX;
+use crate::layout::Rows;
+use crate::queues::Queues;
+use crate::quotas::Meter;
+use crate::quotas::warm::warm_share;
+use crate::rows::cells::OpenCells;
+use crate::streams::Streams;
+
+/// Owns the state and the router until it is closed, because a sandbox cannot hold what is borrowed.
+pub struct BlockContext {
+    pub state: State,
+    pub(crate) router: Router,
+    pub(crate) height: Height,
+    /// The block's protocol version. It is an older one only while `tess up` upgrades a folder, since no node votes for such a block.
+    pub version: u16,
+    pub(crate) cells: OpenCells,
+    pub(crate) acceptance: Acceptance,
+    pub(crate) outcomes: Outcomes,
+    pub(crate) queues: Queues,
+    pub(crate) meter: Meter,
+    pub(crate) streams: Streams,
+}
+
+/// The last block's buffers. New ones would be memory that is cold, or not yet mapped.
+#[derive(Default)]
+pub(crate) struct BufferPool {
+    cells: OpenCells,
+    queues: Queues,
+}
+
+/// What came of a block.
+#[derive(Debug, Default)]
+pub struct BlockOutput {
+    /// Each outcome's call, its chunk, and whether it is the last verdict.
+    pub outcomes: Vec<(CallId, u32, bool)>,
+    pub rejected: Vec<(CallId, Rejection)>,
+    /// The early calls that it dropped (rule U5).
+    pub dropped: Vec<(CallId, Rejection)>,
+    /// The cells that it dealt with, and whose next calls should not be ordered (rule G5).
+    pub refusing: Vec<CellId>,
+    /// The source and number of each slice that could not be decoded (rule S6).
+    pub undecodable: Vec<(SubnetId, u64)>,
+    /// The source of each parcel that was refused because one of the two subnets has been restored (rule S8).
+    pub out_of_line: Vec<SubnetId>,
+    pub gas_used: u64,
+    pub loads: BTreeMap<TenantId, TenantLoad>,
+    pub messages: u64,
+    /// The cells that ran most messages, and how many.
+    pub busiest: Vec<(CellId, u64)>,
+}
+
+impl BlockContext {
+    pub fn open(mut router: Router, state: State, block: &Block) -> Self {
+        let counters = &mut router.counters;
+        let running_before = counters.running;
+        // Rule O3. A subnet that cannot certify makes only empty blocks (rule M4), and its outcomes must outlast that.
+        if !block.payload.is_empty() {
+            counters.running = counters.running + block.time.since(counters.time).min(RUNNING_STEP_MAX);
+        }
+        counters.time = counters.time.max(block.time);
+        let BlockHash(Hash(hash)) = block.hash();
+        let BufferPool { mut cells, queues } = std::mem::take(&mut router.buffers);
+        let outcomes =
+            Outcomes::after(counters.calls_accepted, cells.len(), counters.running.since(running_before));
+        cells.reset(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+        Self {
+            meter: Meter { warm_share: warm_share(&router.accounts, router.memory), ..Meter::default() },
+            state,
+            router,
+            height: block.height,
+            version: block.version,
+            cells,
+            acceptance: Acceptance::default(),
+            outcomes,
+            queues,
+            streams: Streams::default(),
+        }
+    }
+
+    pub fn router(&self) -> &Router {
+        &self.router
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn time(&self) -> Time {
+        self.router.counters.time
+    }
+
+    /// A number above all that were given out before, for keeping rows in order of arrival.
+    pub fn ticket(&mut self) -> u64 {
+        self.router.counters.tickets += 1;
+        self.router.counters.tickets
+    }
+
+    /// Writes all that was kept in memory during the block. The caller commits.
+    pub fn close(mut self) -> (Router, State, BlockOutput) {
+        let (messages, busiest) = self.cells.activity();
+        let expired = self.expire_early_calls();
+        self.acceptance.rejected.extend(expired.iter().cloned());
+        self.close_cells();
+        let [rejected, dropped] = self.acceptance.close(expired);
+        self.close_streams();
+        self.close_warm_nodes();
+        let outcomes = self.close_outcomes();
+        self.close_waiting(messages);
+        let refusing = self.refusing_cells();
+        self.close_accounts();
+        self.state.write_long(&keys::ledger(), &self.router.counters);
+
+        let Self { mut router, state, cells, queues, meter, streams, .. } = self;
+        let (Meter { gas_used, loads, .. }, Streams { undecodable, out_of_line, .. }) = (meter, streams);
+        router.buffers = BufferPool { cells, queues: Queues::emptied(queues) };
+        let output = BlockOutput {
+            outcomes,
+            rejected,
+            dropped,
+            refusing,
+            undecodable,
+            out_of_line,
+            gas_used,
+            loads,
+            messages,
+            busiest,
+        };
+        (router, state, output)
+    }
+}
