@@ -73,7 +73,7 @@ impl Shop {
         let site = Site::with_counter(Options { nodes, ..options() }).await;
         fs::write(site.path("checkout.wasm"), module("examples/checkout")).unwrap();
         let key = site.json("whoami --key .tess/bridge.key")["key"].take();
-        site.json(&format!("deploy checkout.wasm --name shop {}", key.as_str().unwrap()));
+        site.json(&format!("deploy checkout.wasm --name shop --init {}", key.as_str().unwrap()));
 
         let (provider, listener) =
             (Arc::<Provider>::default(), TcpListener::bind(site.free_address()).unwrap());
