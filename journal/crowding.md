@@ -6,7 +6,7 @@ figures are from the 32-core Xeon VM, and waits are the worst window's p99 of a 
 **Read them with care.** The VM's speed moves with its host's other tenants: one build gave 412 and 1,431 ms at `--scale 0.5`, a minute
 apart. So we compared the replicas' CPU with the driver's, which did not change, and believed no gain in waits from one pair of runs.
 
-**Where it ended.** The Xeon now runs that load on 16 cores, with holds at 312 ms. The EPYC is [still full](../docs/benchmarks.md#104-nodes), and
+**Where it ended.** The Xeon now runs that load on 16 cores, with holds at 312 ms. The EPYC is [still full](earlier-benchmarks.md#104-nodes), and
 we have no profile of it. Every choice below was made on the Xeon's evidence.
 
 ## The slow window was a stampede

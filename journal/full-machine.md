@@ -37,7 +37,7 @@ which then passed its share of a block (U7). So a pool now uses one replica for 
 
 It does so only while blocks are over 100 ms apart. With quick blocks there is CPU to spare, and spreading the calls keeps the share that meets faulty replicas steady.
 An overdue request used to widen a pool to f + 1 replicas at once. A crowded machine always has some, so a pool of several now widens only for one that has waited twice
-its time with no later one answered. It applies at a round trip of 150 ms too. Its cost under faults has not been compared: [two runs with faults](../docs/benchmarks.md#the-last-runs-before-the-fixes) are all that we have. The driver's timing and counting did not change.
+its time with no later one answered. It applies at a round trip of 150 ms too. Its cost under faults has not been compared: [two runs with faults](earlier-benchmarks.md#the-last-runs-before-the-fixes) are all that we have. The driver's timing and counting did not change.
 
 **Optimising the program as one unit.** Three builds ran side by side in one sale, each on a third of the nodes. Cores are scaled to 104 nodes.
 
@@ -76,4 +76,4 @@ With the disks in memory, `--scale 0.8` gave 360 and 689 against 494 and 988, so
 are opened in the same moment. At `--scale 0.4` blocks take over 100 ms to finalize for half a second, and the pace then overshoots to 120 ms and takes 2 s to come back.
 At `--scale 1` the backlog of that start lasts 5 s.
 
-Runs of 60 s with the full state are [worse](../docs/benchmarks.md#the-last-runs-before-the-fixes) than these short ones, and at `--scale 1` they get slower after half a minute. We have no profile of that yet.
+Runs of 60 s with the full state are [worse](earlier-benchmarks.md#the-last-runs-before-the-fixes) than these short ones, and at `--scale 1` they get slower after half a minute. We have no profile of that yet.

@@ -75,7 +75,7 @@ parcels; resting lanes were measured at 063d2d0. Every run is 10 s of the standa
 work was using too.
 
 With 120 calls/s a subnet and rounds paced at 300 ms, nearly all runs fitted the machine. They are
-[plotted](../docs/benchmarks.md#growth). Each cell is CPU µs, messages and bytes for a call and a replica, then buy's worst p99.
+[plotted](earlier-benchmarks.md#growth). Each cell is CPU µs, messages and bytes for a call and a replica, then buy's worst p99.
 
 | Subnets of 13 | Certificates | Endorsements | And resting |
 |---|---|---|---|

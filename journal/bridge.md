@@ -1,0 +1,34 @@
+# The bridge
+
+A new user's auction house needed a server of its own for every payment, e-mail and login. JSON sent to a node got "the call is cut short", and from Python even a nonce could be had only by
+verifying a witness. HTTP from cells was ruled out, since thirteen nodes would hold the payment secret. So the tenant runs [one program](../docs/bridge.md), and the protocol does not change.
+
+## What a crash may do to a call
+
+The bridge has one key, so its calls to a cell share one line of nonces. Only the third of these was built.
+
+| Option | What goes wrong |
+|---|---|
+| Keep nothing, and read the nonce again at each start, as `tess call` does | Calls that the last run sent can still be on their way, or waiting in the state behind a gap. They then take the nonces of new calls, which end as unknown though they never ran |
+| Keep only the calls that have idempotency keys | The others still leave such gaps |
+| **Sync every call before it is sent, and send the open ones again at each start** | It costs a sync for each group of calls |
+
+The calls and the answers are in `redb`. One thread commits everything that came during its last sync. A store that cannot be written ends the bridge, because a call that is signed and never
+sent would hold up all later ones to its cell.
+
+A key keeps one signed call for good. If the replicas turn that call away, the key's answer is "unknown", and the bridge does not sign again: their word is no proof that it never ran.
+
+## The outbox
+
+It is a plain map in the cell, so replicas guard its types, `#[convert]` works on it, and the bridge needs no record of what it has delivered.
+
+- **Ids.** A counter would be a second stored item. The message's `seq` is unique, but a subnet that is restored from a backup gives the same values out again, and the provider would take a new charge for
+  a repeat. Hashing the entry into the idempotency key would fix that, and then charge twice if an upgrade converted the entry between two posts. So an id is the block's time, `seq` and a count within the message.
+- **The tenant writes the acknowledging method.** One that the SDK exported could only delete the entry. A shop has to learn whether the card was declined.
+- **Only 2xx, 400, 402, 410 and 422 are a last word.** With every 4xx as one, an expired secret (401) or a mistyped path (404) would have declined every order.
+- **It polls, ten times a second.** A subscription is limited to one page, and a backlog is larger.
+
+## Tests
+
+`a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are_killed` places its orders with curl. The bridge is killed a dozen times, and the mock provider fails or drops a ninth of its answers.
+A webhook over TLS has no test yet.
