@@ -706,3 +706,9 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 - `a_height_stays_retained_when_the_node_finds_its_state_damaged` (bug 210) and `that_node_serves_within_10_s` (bug 149, now `a_node_beside_a_busy_writer_serves_within_10_s`) were expected to fail, and pass unchanged.
 - A handle now keeps its version through a roll-back or a reset. So `a_handle_never_reads_another_version_that_has_taken_its_height` demands its own contents, where it demanded an error.
   `a_version_can_be_read_after_a_reset_and_after_its_files_have_been_replaced` replaces `a_handle_holds_its_version_again_once_a_replay_has_reached_it`. The tests' `Keeper` drops the handles that a roll-back withdraws, as the state worker does.
+## A cell's life
+
+- **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
+  The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
+`a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.

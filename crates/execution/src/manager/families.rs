@@ -1,0 +1,287 @@
+//! Rule `family.one-home`. Cells that the owner has allowed create, find and delete the members of a family by name.
+//!
+//! A cell asks its own subnet's manager, which relays the request to the name's home. One manager thus decides all that
+//! happens to a name, one request at a time, so racers get one cell.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::catalog::{
+    self, CREATORS_MAX, CellEntry, CellName, Created, FAMILY_SUBNETS_MAX, Family, Member,
+};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::manager::{CREATE_MEMBER, DELETE_MEMBER, DELETE_SELF, FIND_MEMBER, SetFamily};
+use tess_protocol::{Caller, CellId, Failure, TenantId, decode, encode};
+use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
+use tess_routing::layout::{Rows, row_bytes};
+use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack, count_module_users};
+
+use super::cells::{not_deployed, pay_for_name};
+use super::deletion::next_member_number;
+use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
+use crate::host_context::storage_is_full;
+use crate::logs;
+use crate::runner::Runner;
+
+/// From one of the tenant's managers to another. Takes a [`MemberRequest`].
+const RELAY: &str = "relay";
+/// How many numbers that the owner has taken one request skips, before it ends as busy.
+const NUMBERS_SKIPPED_MAX: usize = 1_024;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct MemberRequest {
+    from: CellId,
+    member: Member,
+    action: Action,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Action {
+    Create { args: Vec<u8> },
+    Find,
+    Delete,
+}
+
+impl MemberRequest {
+    fn parse(from: CellId, method: &str, args: &[u8]) -> Result<Self, Failure> {
+        let new = |member, action| Self { from, member, action };
+        let request = match method {
+            CREATE_MEMBER => decode(args).map(|(member, args)| new(member, Action::Create { args })),
+            FIND_MEMBER => decode(args).map(|member| new(member, Action::Find)),
+            DELETE_MEMBER => decode(args).map(|member| new(member, Action::Delete)),
+            RELAY if from.is_manager() => decode(args),
+            _ => return Err(Failure::UnknownMethod),
+        };
+        // The tenant may have another owner on some subnet, whose manager must not speak for this one's cells.
+        let request =
+            request.ok().filter(|it| (it.from.subnet, it.from.tenant) == (from.subnet, from.tenant));
+        let request = request.ok_or_else(|| invalid(format!("those are not the arguments of `{method}`")))?;
+        check_name(&request.member.family).and(check_name(&request.member.name))?;
+        Ok(request)
+    }
+}
+
+impl Runner<'_> {
+    /// Answers a call from one of the tenant's cells, now or once the name's home has.
+    pub(super) fn serve_cell(
+        &mut self,
+        handle: CellHandle,
+        from: CellId,
+        method: &str,
+        args: &[u8],
+        return_stack: ReturnStack,
+    ) {
+        let manager = self.ctx().id(handle);
+        self.ctx().charge(manager.tenant, args.len() as u64 * ARGUMENT_BYTE_GAS);
+        let answer = if method == DELETE_SELF {
+            self.delete_member_itself(manager, from)
+        } else {
+            match MemberRequest::parse(from, method, args).and_then(|it| Ok((self.family_for(&it)?, it))) {
+                Ok((family, request)) => match family.home_of(&request.member.name) {
+                    home if home == manager.subnet => self.carry_out(manager, &family, request),
+                    _ if from.is_manager() => Err(invalid("two subnets have other lists for the family")),
+                    _ if return_stack.is_full() => Err(Failure::OverQuota(format!(
+                        "at most {RETURN_STACK_STEPS_MAX} cells may wait for the answer to one call"
+                    ))),
+                    home => {
+                        return self.relay(
+                            handle,
+                            CellId::manager(home, manager.tenant),
+                            &request,
+                            return_stack,
+                        );
+                    }
+                },
+                Err(failure) => Err(failure),
+            }
+        };
+        self.answer_cell(handle, from, manager, answer.unwrap_or_else(Answer::Failed), return_stack);
+    }
+
+    /// A cell is told only the kind of a failure, so the reason goes in its log. `by` is the manager that gave the answer.
+    pub(super) fn answer_cell(
+        &mut self,
+        handle: CellHandle,
+        cell: CellId,
+        by: CellId,
+        answer: Answer,
+        return_stack: ReturnStack,
+    ) {
+        let ctx = self.ctx();
+        if let Answer::Failed(failure) = &answer
+            && *failure != Failure::UnknownMethod
+            && let Some(asker) = ctx.open_cell(cell)
+        {
+            logs::report(ctx, asker, format_args!("a request to manager {by}"), failure);
+        }
+        ctx.answer(handle, return_stack, answer);
+    }
+
+    /// A later step of the cell's chain (rule Q3), so it needs no room.
+    fn relay(&mut self, handle: CellHandle, to: CellId, request: &MemberRequest, return_stack: ReturnStack) {
+        let (method, args, context) = (Name::from(RELAY).into(), encode(request), encode(&request.from));
+        let request = Request { to, method, args, handler: Name::from(RELAY).into(), context };
+        self.ctx().occupy(handle, to.subnet, &return_stack);
+        self.ctx().call(handle, request, return_stack);
+    }
+
+    fn family_for(
+        &mut self,
+        MemberRequest { from, member, action }: &MemberRequest,
+    ) -> Result<Family, Failure> {
+        let (ctx, name) = (self.ctx(), &member.family);
+        let family: Option<Family> = ctx.state.read(&Family::key(from.tenant, name));
+        let family = family.ok_or_else(|| no_family(name))?;
+        if !matches!(action, Action::Find) && !family.creators.contains(from) {
+            return Err(invalid(format!("cell {from} is not among the creators of family {name:?}")));
+        }
+        Ok(family)
+    }
+
+    fn carry_out(
+        &mut self,
+        manager: CellId,
+        family: &Family,
+        request: MemberRequest,
+    ) -> Result<Answer, Failure> {
+        let MemberRequest { from, member, action } = request;
+        let (ctx, key) = (self.ctx(), member.key(manager.tenant));
+        pay_for_name(ctx, manager.tenant, &key);
+        let found = ctx.state.read(&key).map(|number| CellId { number, ..manager });
+        let height = ctx.height();
+        let reply = match (action, found) {
+            (Action::Find, _) => encode(&found),
+            (Action::Delete, None) => encode(&false),
+            (Action::Delete, Some(cell)) => self.delete(cell).map(|_| encode(&true))?,
+            (Action::Create { .. }, Some(cell)) => encode(&Created { cell, is_new: false, height }),
+            (Action::Create { args }, None) => {
+                let cell = self.unused_member_number(manager)?;
+                let entry = CellEntry { module: family.module, name: CellName::Member(member) };
+                match self.create_cell(cell, entry, &args, Caller::Cell(from))? {
+                    Answer::Replied(_) => {}
+                    Answer::Failed(failure) => return Err(failure),
+                    refusal @ Answer::Refused(_) => return Ok(refusal),
+                }
+                self.ctx().state.write(&catalog::next_member_number(cell.tenant), &(cell.number + 1));
+                encode(&Created { cell, is_new: true, height })
+            }
+        };
+        Ok(Answer::Replied(reply))
+    }
+
+    /// Rule `delete.numbers`. The owner may have chosen some of the numbers that the counter comes to.
+    fn unused_member_number(&mut self, manager: CellId) -> Result<CellId, Failure> {
+        let (ctx, tenant) = (self.ctx(), manager.tenant);
+        for number in (next_member_number(ctx, tenant)..u32::MAX).take(NUMBERS_SKIPPED_MAX) {
+            let cell = CellId { number, ..manager };
+            ctx.charge(tenant, 2 * LOOKUP_GAS);
+            if ctx.open_cell(cell).is_none() && ctx.state.get(&catalog::retired_number(cell)).is_none() {
+                return Ok(cell);
+            }
+            ctx.state.write(&catalog::next_member_number(tenant), &(number + 1));
+        }
+        Err(match next_member_number(ctx, tenant) {
+            u32::MAX => {
+                Failure::OverQuota("the tenant has used all its members' numbers on this subnet".into())
+            }
+            _ => Failure::Busy,
+        })
+    }
+
+    fn delete_member_itself(&mut self, manager: CellId, cell: CellId) -> Result<Answer, Failure> {
+        if cell.subnet != manager.subnet {
+            return Err(invalid("a cell is deleted by the manager of its own subnet"));
+        }
+        match self.ctx().state.read(&CellEntry::key(cell)) {
+            Some(CellEntry { name: CellName::Member(_), .. }) => self.delete(cell),
+            Some(_) => Err(invalid("only the member of a family may delete itself")),
+            // It is draining, so it has been deleted already.
+            None => Ok(Answer::Replied(Vec::new())),
+        }
+    }
+
+    pub(super) fn set_family(&mut self, manager: CellId, set: SetFamily) -> Result<Answer, Failure> {
+        let (SetFamily { name, family: new }, tenant) = (set, manager.tenant);
+        check_name(&name)?;
+        let key = Family::key(tenant, &name);
+        let old: Option<Family> = self.ctx().state.read(&key);
+        match &new {
+            Some(new) => self.check_family(manager, &name, old.as_ref(), new)?,
+            None => {
+                old.as_ref().ok_or_else(|| no_family(&name))?;
+                let members = KeyRange::under(Member::prefix(tenant, &name));
+                if self.ctx().state.next(&members.start, &members.end).is_some() {
+                    return Err(invalid(format!("family {name:?} has members. Delete them first")));
+                }
+            }
+        }
+        let ctx = self.ctx();
+        let [before, after] = [&old, &new].map(|it| it.as_ref().map_or(0, |it| row_bytes(&key, &encode(it))));
+        if after > before && !ctx.account(tenant).can_store(after - before) {
+            return Err(storage_is_full());
+        }
+        for (family, change) in [(&old, -1), (&new, 1)] {
+            if let Some(family) = family.as_ref().filter(|it| it.subnets.contains(&manager.subnet)) {
+                count_module_users(&mut ctx.state, tenant, &family.module, change);
+            }
+        }
+        match &new {
+            Some(new) => _ = ctx.state.write(&key, new),
+            None => ctx.state.delete(&key),
+        }
+        ctx.charge_row(tenant, after);
+        let usage = ctx.usage_mut(tenant);
+        usage.storage_bytes = (usage.storage_bytes + after).saturating_sub(before);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    fn check_family(
+        &mut self,
+        CellId { subnet: here, tenant, .. }: CellId,
+        name: &str,
+        old: Option<&Family>,
+        new: &Family,
+    ) -> Result<(), Failure> {
+        let require = |holds: bool, why: String| if holds { Ok(()) } else { Err(invalid(why)) };
+        let Family { subnets, module, creators } = new;
+        require(!name.contains('/'), "a family's name cannot have a `/`".into())?;
+        require(
+            (1..=FAMILY_SUBNETS_MAX).contains(&subnets.len())
+                && BTreeSet::from_iter(subnets).len() == subnets.len()
+                && subnets.iter().all(|subnet| self.network.subnet(*subnet).is_some()),
+            format!("name 1 to {FAMILY_SUBNETS_MAX} different subnets of this network"),
+        )?;
+        require(
+            creators.len() <= CREATORS_MAX
+                && creators.iter().all(|it| it.tenant == tenant && !it.is_manager()),
+            format!("name at most {CREATORS_MAX} creators, each a cell of this tenant"),
+        )?;
+        require(
+            old.is_none_or(|old| old.subnets == *subnets),
+            format!("the subnets of family {name:?} cannot change, since a name would then have two homes"),
+        )?;
+        if !subnets.contains(&here) {
+            return Ok(());
+        }
+        if self.ctx().state.get(&catalog::ModuleEntry::key(tenant, module)).is_none() {
+            return Err(not_deployed(*module));
+        }
+        let in_use =
+            old.filter(|old| old.module != *module && !old.creators.is_empty() && !creators.is_empty());
+        require(
+            in_use.is_none_or(|old| self.have_one_init(tenant, old, new)),
+            "the new module's `init` takes other types than the creators send. \
+             Set it with no creators, upgrade them, and then allow them again"
+                .into(),
+        )
+    }
+
+    fn have_one_init(&mut self, tenant: TenantId, old: &Family, new: &Family) -> bool {
+        let [old, new] = [old.module, new.module].map(|module| self.schema(tenant, module));
+        old.handlers.get("init").map(|it| &it.args) == new.handlers.get("init").map(|it| &it.args)
+    }
+}
+
+fn no_family(name: &str) -> Failure {
+    invalid(format!("the tenant has no family {name:?} on this subnet"))
+}
