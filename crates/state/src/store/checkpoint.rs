@@ -269,9 +269,10 @@ impl State {
         let unrecorded = store.repair.as_mut().filter(|repair| !repair.is_recorded);
         let first_repair_record = unrecorded.map(|repair| Box::new(repair.advance(&store.manifest)));
         let ending = job.pending.is_empty().then(|| Box::new(store.end(&job.goal, &mut self.trie)));
+        let moved_bytes_max = job.moved_bytes_max;
         (store.job, store.writing) = (Some(job), true);
         let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
-        Ok(Checkpoint { disk, first_repair_record, segments, appends, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, appends, moved_bytes_max, ending })
     }
 }
 
