@@ -1,7 +1,6 @@
 //! Lets a backup fetch a snapshot from this node as a peer would. The node puts the questions to its replica in
 //! its own name, and catches the answers on their way out.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -9,8 +8,10 @@ use bytes::Bytes;
 use tess_protocol::{NodeId, NodeSet, SubnetId, decode, encode};
 use tess_replica::{Input, PeerMessage};
 use tokio::sync::{Mutex, MutexGuard, oneshot};
+use tokio::time;
 
-use crate::shell::Shell;
+use crate::lock;
+use crate::mailbox::ShellHandle;
 
 const WAIT_MAX: Duration = Duration::from_secs(10);
 
@@ -19,7 +20,7 @@ pub(crate) struct Export {
     me: NodeId,
     /// How many questions there have been. It is locked from a question until its answer, since the replica queues only a few.
     asked: Mutex<u64>,
-    awaited: RefCell<Option<(Awaited, oneshot::Sender<Bytes>)>>,
+    awaited: std::sync::Mutex<Option<(Awaited, oneshot::Sender<Bytes>)>>,
 }
 
 enum Awaited {
@@ -31,14 +32,14 @@ enum Awaited {
 
 impl Export {
     pub(crate) fn new(me: NodeId) -> Self {
-        Self { me, asked: Mutex::new(0), awaited: RefCell::new(None) }
+        Self { me, asked: Mutex::new(0), awaited: Default::default() }
     }
 
     pub(crate) fn catch(&self, subnet: SubnetId, to: NodeSet, message: &PeerMessage) {
         if subnet != self.me.subnet || !to.contains(self.me.index) {
             return;
         }
-        let mut awaited = self.awaited.borrow_mut();
+        let mut awaited = lock(&self.awaited);
         let answer = match (awaited.as_ref().map(|(awaited, _)| awaited), message) {
             (Some(Awaited::Offers), PeerMessage::Snapshots(_)) => encode(message),
             (Some(Awaited::Piece { number, askers_number }), PeerMessage::Piece(piece))
@@ -55,7 +56,7 @@ impl Export {
         }
     }
 
-    pub(crate) async fn ask(&self, shell: &Shell, question: &[u8]) -> Result<Bytes> {
+    pub(crate) async fn ask(&self, shell: &ShellHandle, question: &[u8]) -> Result<Bytes> {
         let mut question = decode(question).context("the question is of another version, or no question")?;
         let mut turn = self.asked.lock().await;
         // The replica does not answer this one, but its offers then show what it keeps.
@@ -64,7 +65,7 @@ impl Export {
         }
         let answer = self.expect_answer(&mut turn, &mut question)?;
         shell.feed(Input::Peer(self.me, question));
-        shell.clock.within(WAIT_MAX, answer).await.and_then(Result::ok).context("the replica did not answer")
+        time::timeout(WAIT_MAX, answer).await.ok().and_then(Result::ok).context("the replica did not answer")
     }
 
     /// Makes `question` the one to put to the replica, and the only one whose answer is caught.
@@ -82,7 +83,7 @@ impl Export {
             _ => bail!("only snapshots can be asked for"),
         };
         let (asker, answer) = oneshot::channel();
-        self.awaited.replace(Some((awaited, asker)));
+        *lock(&self.awaited) = Some((awaited, asker));
         Ok(answer)
     }
 }

@@ -1,35 +1,39 @@
 //! The real shell of a replica: sockets, disks, threads, HTTP and metrics. It knows no protocol rules.
 //!
-//! One thread runs the links to peers and the replica's core. Tasks that read a link hand what they get straight to the
-//! core, which is polled once after all of them have run. A second thread runs the clients' sockets and makes their
-//! proofs, and each worker has one more.
+//! One thread runs the replica's core and its established links (`shell`). A second runs the clients' sockets and makes their
+//! proofs (`api`), and each worker has one more. The main thread does what is rare: handshakes, signals and the admin port.
 
 mod admin;
 mod api;
 mod clock;
 mod config;
 mod cpu_time;
+mod emulator;
 mod export;
 mod folder;
 mod founding;
 mod link;
 mod listen;
+mod mailbox;
 mod orders;
 mod process;
-mod queue;
 mod shell;
-mod wire;
 mod workers;
 
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};
 pub use folder::DataFolder;
 pub use founding::{FoundingPermit, found};
-pub use link::{Greeter, Stream};
+pub use link::{Handshaker, Stream};
 // For the fuzzer.
 #[doc(hidden)]
-pub use link::{handshake::read_hello, pieces::Joiner};
+pub use link::{frames::FrameDecoder, handshake::read_hello};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{
     Args, Build, Opened, PURGE_DELAY_MS, exit_on_panic, raise_open_files, run, run_build, serve,
     start_logging, start_tls,
 };
+
+/// A panic ends the process, so a poisoned lock has nothing to add.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,39 +1,31 @@
-//! The core, what every task shares in order to feed it, and the loop that carries out its effects.
+//! The replica's thread. One loop reads the links, feeds and polls the core, and carries out its effects.
+//!
+//! A wake-up costs several times as much as the message that it is for, and votes come in bursts. So the loop works in ticks:
+//! after a message that completes nothing, it ignores its sockets for [`Core::tick`], and then reads all that has come.
 
-use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::io;
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use futures_util::FutureExt;
-use tess_protocol::NodeId;
+use anyhow::{Context, Result, bail};
 use tess_protocol::api::Status;
-use tess_replica::{Core, Done, Effect, Input, POLL_DELAY_MAX};
-use tokio::sync::Notify;
-use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::task;
+use tess_protocol::{NodeId, Time};
+use tess_replica::{Core, Effect, Input, POLL_DELAY_MAX};
+use tokio::sync::oneshot;
 
-use crate::admin::Counters;
 use crate::api::{ApiLink, ForClients};
-use crate::clock::Clock;
+use crate::clock;
 use crate::cpu_time::CpuTimer;
 use crate::export::Export;
 use crate::link::Links;
-use crate::wire::Wire;
+use crate::mailbox::{Mail, Mailbox, ShellHandle};
 use crate::workers::Workers;
 
 /// Bounds how long a jump of the wall clock goes unnoticed.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
-/// How much one socket may feed the core before every other gets a turn.
-const TURN_BYTES: usize = 64 << 10;
-
-/// A peer that is over its budget is read at most this often, since each wake-up costs as much as several messages.
-const PAUSE_MIN: Duration = Duration::from_millis(5);
-
-/// Strangers must not be able to fill the log.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
+const STACK_BYTES: usize = 8 << 20;
 
 /// How the replica's life has ended, if not in an error.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,161 +35,169 @@ pub(crate) enum Ended {
     ToRestart,
 }
 
+/// All that belongs to the replica's thread.
 pub(crate) struct Shell {
-    pub(crate) clock: Clock,
-    pub(crate) wire: Arc<Wire>,
+    pub(crate) core: ScheduledCore,
+    pub(crate) links: Links,
     pub(crate) api: ApiLink,
-    pub(crate) counters: Counters,
-    pub(crate) export: Export,
-    core: RefCell<Box<dyn Core>>,
-    fed: Notify,
-    /// Like `fed`, for inputs that can wait.
-    fed_routine: Notify,
-    quiet_until: Cell<Instant>,
+    pub(crate) export: Arc<Export>,
+    pub(crate) workers: Workers,
 }
 
-impl Shell {
-    pub(crate) fn new(me: NodeId, clock: Clock, wire: Arc<Wire>, api: ApiLink, core: Box<dyn Core>) -> Self {
-        Self {
-            clock,
-            wire,
-            api,
-            counters: Counters::default(),
-            export: Export::new(me),
-            core: RefCell::new(core),
-            fed: Notify::new(),
-            fed_routine: Notify::new(),
-            quiet_until: Cell::new(Instant::now()),
-        }
+/// The core, and when it must next be polled.
+pub(crate) struct ScheduledCore {
+    core: Box<dyn Core + Send>,
+    poll_at: Time,
+    /// Whether an input that can wait has been fed since the last sleep.
+    has_routine_input: bool,
+    polls: u64,
+    wake_ups: u64,
+}
+
+/// Dropping it stops the replica, and waits for that.
+pub(crate) struct ShellThread {
+    handle: ShellHandle,
+    ended: oneshot::Receiver<Result<Ended>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl ScheduledCore {
+    pub(crate) fn new(core: Box<dyn Core + Send>) -> Self {
+        Self { core, poll_at: Time(0), has_routine_input: false, polls: 0, wake_ups: 0 }
     }
 
     /// There is no queue in front of the core, so a sender that outruns it is held back by its own socket.
-    /// The poll joins the end of the run queue, behind every socket that was ready with this one.
-    pub(crate) fn feed(&self, input: Input) {
-        let mut core = self.core.borrow_mut();
-        let fed = if core.can_wait(&input) { &self.fed_routine } else { &self.fed };
-        core.handle(self.clock.now(), input);
-        fed.notify_one();
+    pub(crate) fn feed(&mut self, input: Input) {
+        let (now, can_wait) = (clock::now(), self.core.can_wait(&input));
+        self.poll_at = self.poll_at.min(if can_wait { now + POLL_DELAY_MAX } else { now });
+        self.has_routine_input |= can_wait;
+        self.core.handle(now, input);
     }
 
-    async fn routine_input_is_due(&self) {
-        self.fed_routine.notified().await;
-        self.clock.sleep(POLL_DELAY_MAX).await;
-    }
-
-    /// Waits until the core will take more from `peer`. Meanwhile the peer is held back by its own socket.
-    /// Returns whether there was a wait.
-    pub(crate) async fn ready_for(&self, peer: NodeId) -> bool {
-        let wait = self.core.borrow().ready_for(peer).since(self.clock.now());
-        if !wait.is_zero() {
-            self.clock.sleep(wait.max(PAUSE_MIN)).await;
-        }
-        !wait.is_zero()
+    /// Rule A4. How long it is until the core will take more from `peer`.
+    pub(crate) fn wait_for(&self, peer: NodeId) -> Duration {
+        self.core.ready_for(peer).since(clock::now())
     }
 
     pub(crate) fn status(&self) -> Status {
-        self.core.borrow().status(self.clock.now())
+        self.core.status(clock::now())
     }
 
-    /// Logs trouble that others can cause at will.
-    pub(crate) fn complain(&self, trouble: &anyhow::Error) {
-        if self.quiet_until.get() <= Instant::now() {
-            self.quiet_until.set(Instant::now() + COMPLAINT_INTERVAL);
-            tracing::warn!("{trouble:#}");
+    fn time_to_poll(&self) -> Duration {
+        self.poll_at.since(clock::now())
+    }
+
+    fn poll(&mut self, cpu_timer: &mut CpuTimer) -> Vec<Effect> {
+        self.polls += 1;
+        if let Some(time) = cpu_timer.take() {
+            self.core.handle(clock::now(), Input::CpuTime(time));
         }
+        let (wall, now) = (clock::wall(), clock::now());
+        self.core.handle(now, Input::WallClock(wall));
+        let effects = self.core.poll(now);
+        self.poll_at = self.core.deadline().min(now + SLEEP_MAX);
+        effects
+    }
+}
+
+impl Shell {
+    pub(crate) fn start(self, handle: ShellHandle, mailbox: Mailbox) -> io::Result<ShellThread> {
+        let (report, ended) = oneshot::channel();
+        let thread = thread::Builder::new().name("replica".into()).stack_size(STACK_BYTES);
+        let thread = thread.spawn(move || _ = report.send(self.run(mailbox)))?;
+        Ok(ShellThread { handle, ended, thread: Some(thread) })
     }
 
-    /// Polls the core until `stop` is signalled, or the replica cannot go on.
-    pub(crate) async fn drive(
-        self: Rc<Self>,
-        links: Links,
-        mut workers: Workers,
-        mut reports: UnboundedReceiver<Vec<Done>>,
-        stop: Rc<Notify>,
-    ) -> Result<Ended> {
-        let mut cpu_timer = CpuTimer::new();
-        let ended = loop {
-            if let Some(time) = cpu_timer.take() {
-                self.core.borrow_mut().handle(self.clock.now(), Input::CpuTime(time));
+    pub(crate) fn samples(&self) -> Vec<(&'static str, u64)> {
+        let own = [("tess_polls_total", self.core.polls), ("tess_wake_ups_total", self.core.wake_ups)];
+        own.into_iter().chain(self.links.samples()).collect()
+    }
+
+    /// Runs until it is told to stop, or the replica cannot go on.
+    fn run(mut self, mut mailbox: Mailbox) -> Result<Ended> {
+        let (mut cpu_timer, mut mail) = (CpuTimer::new(), Vec::new());
+        let mut wake_at = Instant::now();
+        let knob = |name: &str| std::env::var(name).ok().and_then(|it| it.parse::<u64>().ok());
+        let (tick_us, mode) = (knob("TICK_US").map(Duration::from_micros), knob("TICK_MODE").unwrap_or(0));
+        let mut received = 0;
+        let ended = 'life: loop {
+            let any = std::mem::replace(&mut received, self.links.received()) != received;
+            if std::mem::take(&mut self.core.has_routine_input) || mode == 1 && any {
+                let tick = tick_us.unwrap_or(self.core.core.tick());
+                wake_at = wake_at.min(Instant::now() + if tick.is_zero() { SLEEP_MAX } else { tick });
+                if !tick.is_zero() {
+                    mailbox.ignore_sockets(wake_at);
+                    wake_at = Instant::now();
+                }
             }
-            if let Some(ended) = self.poll(&links, &mut workers)? {
-                break ended;
+            self.links.note_ready(mailbox.watch_sockets(wake_at, &mut mail)?);
+            self.core.wake_ups += 1;
+
+            let mut has_requests = self.api.next_look().is_some_and(|at| at <= Instant::now());
+            for mail in mail.drain(..) {
+                match mail {
+                    Mail::Done(done) => done.into_iter().for_each(|done| self.core.feed(Input::Done(done))),
+                    Mail::Requests => has_requests = true,
+                    Mail::Visit(visit) => visit(&mut self),
+                    Mail::Stop => break 'life Ended::Stopped,
+                }
             }
-            let wait = self
-                .core
-                .borrow()
-                .deadline()
-                .since(self.clock.now())
-                .min(SLEEP_MAX)
-                .min(self.api.sleep_max());
-            tokio::select! {
-                biased;
-                () = stop.notified() => break Ended::Stopped,
-                Some(done) = reports.recv() => self.collect(done),
-                () = self.fed.notified() => {}
-                () = self.routine_input_is_due() => {}
-                () = self.api.has_input() => {}
-                () = self.clock.sleep(wait), if !wait.is_zero() => {}
-                () = task::yield_now(), if wait.is_zero() => {}
+            let mut links_due = self.links.run(&mut self.core);
+            if has_requests || self.core.time_to_poll().is_zero() {
+                self.api.take_inputs().into_iter().for_each(|input| self.core.feed(input));
             }
-            while let Ok(done) = reports.try_recv() {
-                self.collect(done);
+            if self.core.time_to_poll().is_zero() {
+                let effects = self.core.poll(&mut cpu_timer);
+                if let Some(ended) = self.carry_out(effects)? {
+                    break ended;
+                }
+                links_due = self.links.run(&mut self.core);
             }
-            self.api.take_inputs().into_iter().for_each(|input| self.feed(input));
-            // The coming poll covers all that has been fed so far.
-            self.fed.notified().now_or_never();
-            self.fed_routine.notified().now_or_never();
+            let others = [links_due, self.api.next_look()].into_iter().flatten();
+            wake_at = others.fold(Instant::now() + self.core.time_to_poll(), Instant::min);
         };
-        drop(reports);
-        workers.finish();
+        drop(mailbox);
+        self.workers.finish();
         Ok(ended)
     }
 
-    fn collect(&self, done: Vec<Done>) {
-        let (now, mut core) = (self.clock.now(), self.core.borrow_mut());
-        done.into_iter().for_each(|done| core.handle(now, Input::Done(done)));
-    }
-
-    fn poll(&self, links: &Links, workers: &mut Workers) -> Result<Option<Ended>> {
-        self.counters.polls.add(1);
-        let (wall, now) = (Clock::wall(), self.clock.now());
-        self.core.borrow_mut().handle(now, Input::WallClock(wall));
-        let effects = self.core.borrow_mut().poll(now);
-        let departure = self.wire.departure();
-        let mut for_clients = Vec::new();
+    fn carry_out(&mut self, effects: Vec<Effect>) -> Result<Option<Ended>> {
+        let (now, mut for_clients) = (Instant::now(), Vec::new());
         for effect in effects {
             match effect {
                 Effect::Send { subnet, to, message } => {
                     self.export.catch(subnet, to, &message);
-                    links.send(departure, subnet, to, &message);
+                    self.links.send(now, subnet, to, &message);
                 }
                 Effect::Respond(connection, response) => {
                     for_clients.push(ForClients::Response(connection, response))
                 }
                 Effect::Notice(notice) => for_clients.push(ForClients::Notice(notice)),
-                Effect::Work(job) => workers.assign(job),
+                Effect::Work(job) => self.workers.assign(job),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
                 Effect::Restart => return Ok(Some(Ended::ToRestart)),
             }
         }
+        self.workers.dispatch();
         self.api.send(for_clients);
-        workers.dispatch();
         Ok(None)
     }
 }
 
-/// Keeps a socket that is always readable from starving the others.
-#[derive(Default)]
-pub(crate) struct Turn {
-    bytes: usize,
+impl ShellThread {
+    pub(crate) fn stop(&self) {
+        self.handle.post(Mail::Stop);
+    }
+
+    /// Waits until the replica has ended, and its workers have finished the jobs in hand.
+    pub(crate) async fn ended(&mut self) -> Result<Ended> {
+        (&mut self.ended).await.context("the replica's thread has died")?
+    }
 }
 
-impl Turn {
-    pub(crate) async fn spend(&mut self, bytes: usize) {
-        self.bytes += bytes;
-        if self.bytes >= TURN_BYTES {
-            self.bytes = 0;
-            task::yield_now().await;
-        }
+impl Drop for ShellThread {
+    fn drop(&mut self) {
+        self.stop();
+        let _ = self.thread.take().map(JoinHandle::join);
     }
 }

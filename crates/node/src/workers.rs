@@ -4,8 +4,9 @@ use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
-use tess_replica::{Done, Job, Lane, Worker};
-use tokio::sync::mpsc::UnboundedSender;
+use tess_replica::{Job, Lane, Worker};
+
+use crate::mailbox::{Mail, ShellHandle};
 
 /// A third of the usual share of a contended core: out of the way of calls, but never starved.
 const CHECKPOINT_NICENESS: i32 = 5;
@@ -29,14 +30,11 @@ struct WorkerThread {
 struct WorkerContext {
     worker: Box<dyn Worker>,
     inbox: mpsc::Receiver<Vec<Job>>,
-    reports: UnboundedSender<Vec<Done>>,
+    reports: ShellHandle,
 }
 
 impl Workers {
-    pub(crate) fn start(
-        workers: Vec<(Lane, Box<dyn Worker>)>,
-        reports: &UnboundedSender<Vec<Done>>,
-    ) -> io::Result<Self> {
+    pub(crate) fn start(workers: Vec<(Lane, Box<dyn Worker>)>, reports: &ShellHandle) -> io::Result<Self> {
         let start = |(lane, worker)| {
             let (jobs, inbox) = mpsc::channel();
             let context = WorkerContext { worker, inbox, reports: reports.clone() };
@@ -79,7 +77,7 @@ impl WorkerContext {
         while let Ok(mut jobs) = self.inbox.recv() {
             jobs.extend(self.inbox.try_iter().flatten());
             let done = self.worker.run(jobs);
-            if !done.is_empty() && self.reports.send(done).is_err() {
+            if !done.is_empty() && !self.reports.post(Mail::Done(done)) {
                 return;
             }
         }

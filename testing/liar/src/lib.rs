@@ -60,7 +60,7 @@ pub struct CostlyCall {
 }
 
 /// Stands between an honest replica and its shell.
-trait Tamper {
+trait Tamper: Send {
     /// What the honest replica gets to see of an input, if anything.
     fn input(&mut self, input: Input, effects: &mut Vec<Effect>) -> Option<Input>;
 
@@ -127,6 +127,10 @@ impl<C> Liar<C> {
 impl<C: Core> Core for Liar<C> {
     fn can_wait(&self, input: &Input) -> bool {
         self.tamper.is_none() && self.core.can_wait(input)
+    }
+
+    fn tick(&self) -> std::time::Duration {
+        self.core.tick()
     }
 
     fn handle(&mut self, now: Time, input: Input) {

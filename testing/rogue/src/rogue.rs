@@ -1,9 +1,8 @@
 //! What goes inside the shell: the real replica, on a frail disk, behind a liar that is honest until ordered.
 
 use std::cell::Cell;
-use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use tess_disk::Disk;
@@ -17,7 +16,7 @@ use crate::FrailDisk;
 
 #[derive(Default)]
 pub struct Rogue {
-    lie: Rc<Cell<Option<Lie>>>,
+    lie: Arc<Mutex<Option<Lie>>>,
     fail_syncs: Arc<AtomicBool>,
     miscompute: Cell<bool>,
     other_rules: Cell<bool>,
@@ -46,7 +45,7 @@ impl Build for Rogue {
         self.other_rules.set(sabotage.other_rules);
         let adaptive =
             |strategy| Lie::Adaptive(Coalition { members: sabotage.coalition, strategy, costly_call: None });
-        self.lie.set(sabotage.lie.map(|lie| match lie {
+        *self.lie.lock().expect("a panic ends the process") = sabotage.lie.map(|lie| match lie {
             tess_node::Lie::Equivocate => Lie::Equivocate,
             tess_node::Lie::Mute => Lie::Mute,
             tess_node::Lie::Corrupt => Lie::Corrupt,
@@ -67,7 +66,7 @@ impl Build for Rogue {
             tess_node::Lie::Bulk => adaptive(Strategy::BULK),
             tess_node::Lie::Starve => adaptive(Strategy::STARVE),
             tess_node::Lie::Brim => adaptive(Strategy::BRIM),
-        }));
+        });
         Ok(())
     }
 }
@@ -75,13 +74,13 @@ impl Build for Rogue {
 /// A liar that looks at its latest orders before each move.
 struct Ordered {
     liar: Liar<Replica>,
-    lie: Rc<Cell<Option<Lie>>>,
+    lie: Arc<Mutex<Option<Lie>>>,
     costly_call: CostlyCall,
 }
 
 impl Ordered {
     fn obey(&mut self) {
-        let mut lie = self.lie.get();
+        let mut lie = *self.lie.lock().expect("a panic ends the process");
         if let Some(Lie::Adaptive(coalition)) = &mut lie {
             coalition.costly_call = Some(self.costly_call);
         }
@@ -92,6 +91,10 @@ impl Ordered {
 impl Core for Ordered {
     fn can_wait(&self, input: &Input) -> bool {
         self.liar.can_wait(input)
+    }
+
+    fn tick(&self) -> std::time::Duration {
+        self.liar.tick()
     }
 
     fn handle(&mut self, now: Time, input: Input) {

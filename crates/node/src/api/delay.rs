@@ -1,18 +1,22 @@
-//! The two queues between the sockets and the router. They hold messages for the delay that [`Wire`] imposes, if any.
+//! The two queues between the sockets and the router. They hold messages for the delay that the [`NetworkEmulator`] imposes.
+//! Without one, a request only waits for the router's turn, and a response goes straight to its socket's queue.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Instant;
 
 use tess_protocol::api::{Request, Response};
 use tess_replica::{Clients, ConnectionId, Room};
 use tess_server::{Server, Service, SessionId};
-use tokio::sync::Notify;
 
 use super::inbox::{REQUEST_BYTES, queued_bytes};
-use crate::wire::Wire;
+use crate::emulator::NetworkEmulator;
+
+/// Past this much in either queue, nothing more is read or proved.
+const DELAYED_BYTES_MAX: usize = 32 << 20;
 
 /// A connection has no room while this much is on its way to it, as with a TCP window.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -25,22 +29,26 @@ pub(super) enum Arrival {
 
 /// What comes from the sockets, in order.
 pub(super) struct Arrivals {
-    wire: Arc<Wire>,
+    emulator: Arc<NetworkEmulator>,
     queue: RefCell<VecDeque<(Instant, ConnectionId, Arrival, usize)>>,
     bytes: Cell<usize>,
     drained: RefCell<Vec<ConnectionId>>,
-    /// Tells the router that its next deadline may have changed.
-    pub(super) changed: Notify,
+    /// It is woken when its next deadline may have changed.
+    router: RefCell<Waker>,
 }
 
 impl Arrivals {
-    pub(super) fn new(wire: Arc<Wire>) -> Self {
-        let (queue, bytes, drained, changed) = Default::default();
-        Self { wire, queue, bytes, drained, changed }
+    pub(super) fn new(emulator: Arc<NetworkEmulator>) -> Self {
+        let (queue, bytes, drained) = Default::default();
+        Self { emulator, queue, bytes, drained, router: RefCell::new(Waker::noop().clone()) }
     }
 
-    pub(super) fn bytes(&self) -> usize {
-        self.bytes.get()
+    pub(super) fn wake_on_change(&self, router: &Waker) {
+        self.router.borrow_mut().clone_from(router);
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.bytes.get() > DELAYED_BYTES_MAX
     }
 
     pub(super) fn next_due(&self) -> Option<Instant> {
@@ -58,36 +66,42 @@ impl Arrivals {
         self.drained.take()
     }
 
-    fn push(&self, session: SessionId, arrival: Arrival, bytes: usize) {
-        self.queue.borrow_mut().push_back((self.wire.arrival(), session, arrival, bytes));
+    fn push(&self, session: SessionId, arrival: Arrival) {
+        let (due, bytes) = match (self.emulator.request_due(), &arrival) {
+            (None, _) => (Instant::now(), 0),
+            (Some(due), Arrival::Requests(requests)) => (due, queued_bytes(requests)),
+            (Some(due), Arrival::Closed) => (due, REQUEST_BYTES),
+        };
         self.bytes.update(|total| total + bytes);
-        self.changed.notify_one();
+        if self.queue.borrow().is_empty() || self.is_full() {
+            self.router.borrow().wake_by_ref();
+        }
+        self.queue.borrow_mut().push_back((due, session, arrival, bytes));
     }
 }
 
 impl Service for Arrivals {
     fn requests(&self, session: SessionId, requests: Vec<Request>) {
-        let bytes = queued_bytes(&requests);
-        self.push(session, Arrival::Requests(requests), bytes);
+        self.push(session, Arrival::Requests(requests));
     }
 
     fn drained(&self, session: SessionId) {
         self.drained.borrow_mut().push(session);
-        self.changed.notify_one();
+        self.router.borrow().wake_by_ref();
     }
 
     /// What the client sent before it left still arrives, as on a real network.
     fn closed(&self, session: SessionId) {
-        self.push(session, Arrival::Closed, REQUEST_BYTES);
+        self.push(session, Arrival::Closed);
     }
 }
 
 /// What goes to the sockets, in order.
 pub(super) struct Departures {
     server: Rc<Server>,
-    wire: Arc<Wire>,
+    emulator: Arc<NetworkEmulator>,
     /// When a response that is made now is due. It is set once for many, so that they share a frame.
-    due: Instant,
+    due: Option<Instant>,
     queue: VecDeque<Departure>,
     bytes: usize,
     /// Only for the connections that have something in the queue.
@@ -112,12 +126,12 @@ struct Window {
 }
 
 impl Departures {
-    pub(super) fn new(server: Rc<Server>, wire: Arc<Wire>) -> Self {
-        Self { server, wire, due: Instant::now(), queue: VecDeque::new(), bytes: 0, windows: HashMap::new() }
+    pub(super) fn new(server: Rc<Server>, emulator: Arc<NetworkEmulator>) -> Self {
+        Self { server, emulator, due: None, queue: VecDeque::new(), bytes: 0, windows: HashMap::new() }
     }
 
-    pub(super) fn bytes(&self) -> usize {
-        self.bytes
+    pub(super) fn is_full(&self) -> bool {
+        self.bytes > DELAYED_BYTES_MAX
     }
 
     pub(super) fn next_due(&self) -> Option<Instant> {
@@ -126,7 +140,8 @@ impl Departures {
 
     /// Starts the delay of the responses that follow.
     pub(super) fn begin_group(&mut self) {
-        self.due = self.wire.departure();
+        // What is still held from an earlier delay must not be overtaken.
+        self.due = self.emulator.response_due().or(self.next_due());
     }
 
     /// Hands the server what is due, and calls `drained` for each connection that has room again because of that.
@@ -134,7 +149,7 @@ impl Departures {
         let now = Instant::now();
         while let Some(first) = self.queue.front_mut().filter(|first| first.due <= now) {
             if !std::mem::replace(&mut first.is_carried, true) {
-                first.due = self.wire.reserve(first.bytes).unwrap_or(first.due);
+                first.due = self.emulator.reserve(first.bytes).unwrap_or(first.due);
                 continue;
             }
             let Departure { connection, response, bytes, .. } =
@@ -168,10 +183,11 @@ impl Clients for Departures {
     }
 
     fn respond(&mut self, connection: ConnectionId, response: Response) {
+        let Some(due) = self.due else { return self.server.respond(connection, &response) };
         let bytes = borsh::object_length(&response).unwrap_or(0).max(size_of::<Departure>());
         self.bytes += bytes;
         self.windows.entry(connection).or_default().bytes += bytes;
-        self.queue.push_back(Departure { due: self.due, is_carried: false, connection, response, bytes });
+        self.queue.push_back(Departure { due, is_carried: false, connection, response, bytes });
     }
 
     fn close(&mut self, connection: ConnectionId, reason: &str) {

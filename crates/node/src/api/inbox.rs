@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
+use std::task::Waker;
 
-use futures_util::FutureExt;
 use tess_protocol::api::Request;
 use tess_replica::Input;
-use tokio::sync::Notify;
 
-use crate::wire::lock;
+use crate::lock;
+use crate::mailbox::{Mail, ShellHandle};
 
 /// What a request counts for besides its own bytes, so that a bound on bytes also bounds the work of tiny requests.
 pub(super) const REQUEST_BYTES: usize = 256;
@@ -20,13 +20,9 @@ const TAKE_BYTES: usize = 256 << 10;
 const FULL_BYTES: usize = 2 << 20;
 
 /// Inputs for the core, each with what it counts for.
-#[derive(Default)]
 pub(super) struct Inbox {
     queue: Mutex<Queue>,
-    /// Wakes the core's thread.
-    pub(super) filled: Notify,
-    /// Wakes the API's thread, when the inbox is no longer full.
-    pub(super) has_room: Notify,
+    shell: ShellHandle,
 }
 
 #[derive(Default)]
@@ -35,6 +31,8 @@ struct Queue {
     bytes: usize,
     /// Whether the core's thread has promised to look again soon, so that calls need not wake it.
     is_watched: bool,
+    /// The API's thread, while it waits for room.
+    pusher: Option<Waker>,
 }
 
 /// What requests count for in a queue.
@@ -43,11 +41,15 @@ pub(super) fn queued_bytes(requests: &[Request]) -> usize {
 }
 
 impl Inbox {
-    /// Moves `inputs` into the inbox, and returns whether it is full.
-    pub(super) fn push(&self, inputs: &mut Vec<Input>) -> bool {
+    pub(super) fn new(shell: ShellHandle) -> Self {
+        Self { queue: Mutex::default(), shell }
+    }
+
+    /// Moves `inputs` into the inbox, and returns whether it is full. If so, `waker` is woken when it no longer is.
+    pub(super) fn push(&self, inputs: &mut Vec<Input>, waker: &Waker) -> bool {
         let mut queue = lock(&self.queue);
-        let mut wakes_core =
-            !inputs.is_empty() && !queue.is_watched || inputs.iter().any(is_answered_at_once);
+        let (bytes_before, mut wakes_core) =
+            (queue.bytes, !inputs.is_empty() && !queue.is_watched || inputs.iter().any(is_answered_at_once));
         for input in inputs.drain(..) {
             let bytes = match &input {
                 Input::Requests(_, requests) => queued_bytes(requests),
@@ -57,17 +59,17 @@ impl Inbox {
             queue.inputs.push_back((input, bytes));
         }
         let is_full = queue.bytes >= FULL_BYTES;
-        wakes_core |= queue.bytes >= TAKE_BYTES;
+        queue.pusher = is_full.then(|| waker.clone());
+        wakes_core |= bytes_before < TAKE_BYTES && queue.bytes >= TAKE_BYTES;
         drop(queue);
         if wakes_core {
-            self.filled.notify_one();
+            self.shell.post(Mail::Requests);
         }
         is_full
     }
 
     /// The next inputs, and whether there are more. `is_watched` promises that this will soon be called again.
     pub(super) fn take(&self, is_watched: impl FnOnce(&[Input]) -> bool) -> (Vec<Input>, bool) {
-        self.filled.notified().now_or_never();
         let (mut queue, mut inputs) = (lock(&self.queue), Vec::new());
         let before = queue.bytes;
         while before - queue.bytes < TAKE_BYTES
@@ -76,8 +78,8 @@ impl Inbox {
             queue.bytes -= bytes;
             inputs.push(input);
         }
-        if before >= FULL_BYTES && queue.bytes < FULL_BYTES {
-            self.has_room.notify_one();
+        if queue.bytes < FULL_BYTES {
+            queue.pusher.take().into_iter().for_each(Waker::wake);
         }
         queue.is_watched = is_watched(&inputs);
         (inputs, !queue.inputs.is_empty())

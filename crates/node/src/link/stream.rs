@@ -8,12 +8,9 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
-
-/// Rustls reads 4 KiB at a time, which would be a system call for each without this.
-const READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// How many bytes of whole records may have held no data. A handshake takes a third of this, and its price covers the rest.
 const OVERHEAD_BYTES_MAX: usize = 2 << 10;
@@ -31,9 +28,14 @@ pub struct Stream {
     unconsumed: usize,
 }
 
-/// The socket beneath TLS. It follows the records' lengths, which are in the clear.
+/// The socket beneath TLS.
 pub(super) struct MeteredSocket {
-    socket: BufReader<TcpStream>,
+    socket: TcpStream,
+    meter: RecordMeter,
+}
+
+/// Follows the lengths of the records that TLS is given, which are in the clear.
+pub(super) struct RecordMeter {
     /// The header of the unfinished record, and how many of that record's bytes have been read.
     header: [u8; 5],
     record_bytes: usize,
@@ -46,22 +48,42 @@ pub(super) struct MeteredSocket {
 
 impl Stream {
     pub(super) fn new(mut tls: TlsStream<MeteredSocket>) -> Self {
-        tls.get_mut().0.handshake_reads = None;
+        tls.get_mut().0.meter.handshake_reads = None;
         Self { tls, unconsumed: 0 }
     }
 
-    pub(super) fn socket(&self) -> &TcpStream {
-        self.tls.get_ref().0.socket.get_ref()
+    /// Takes the connection out of its runtime. TLS may hold data already.
+    pub(super) fn into_parts(self) -> io::Result<(std::net::TcpStream, rustls::Connection, RecordMeter)> {
+        let (MeteredSocket { socket, meter }, tls) = match self.tls {
+            TlsStream::Client(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into())
+            }
+            TlsStream::Server(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into())
+            }
+        };
+        Ok((socket.into_std()?, tls, meter))
     }
 }
 
 impl MeteredSocket {
     pub(super) fn new(socket: TcpStream) -> Self {
-        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        Self { socket, header: [0; 5], record_bytes: 0, overhead_bytes: 0, handshake_reads: Some(0) }
+        let meter =
+            RecordMeter { header: [0; 5], record_bytes: 0, overhead_bytes: 0, handshake_reads: Some(0) };
+        Self { socket, meter }
+    }
+}
+
+impl RecordMeter {
+    /// So many bytes of a record's data have been consumed.
+    pub(super) fn consumed(&mut self, bytes: usize, ends_record: bool) {
+        let allowance = if ends_record { RECORD_ALLOWANCE_BYTES } else { 0 };
+        self.overhead_bytes = self.overhead_bytes.saturating_sub(bytes + allowance);
     }
 
-    fn check(&self) -> io::Result<()> {
+    pub(super) fn check(&self) -> io::Result<()> {
         let fault = if self.overhead_bytes > OVERHEAD_BYTES_MAX {
             "it sent TLS records that hold no data"
         } else if self.handshake_reads > Some(HANDSHAKE_READS_MAX) {
@@ -72,7 +94,7 @@ impl MeteredSocket {
         Err(io::Error::new(io::ErrorKind::InvalidData, fault))
     }
 
-    fn count(&mut self, mut bytes: &[u8]) {
+    pub(super) fn count(&mut self, mut bytes: &[u8]) {
         self.handshake_reads = self.handshake_reads.map(|reads| reads + 1);
         while let Some(&byte) = bytes.first() {
             let taken = match self.header.get_mut(self.record_bytes) {
@@ -97,10 +119,10 @@ impl MeteredSocket {
 
 impl AsyncRead for MeteredSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.check()?;
+        self.meter.check()?;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        self.count(&buffer.filled()[before..]);
+        self.meter.count(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }
@@ -112,16 +134,15 @@ impl AsyncBufRead for Stream {
         this.unconsumed = ready!(Pin::new(&mut this.tls).poll_fill_buf(cx))?.len();
         if this.unconsumed == 0 {
             // A peer must not get away with its last record by saying goodbye straight after it.
-            return Poll::Ready(this.tls.get_ref().0.check().map(|()| &[][..]));
+            return Poll::Ready(this.tls.get_ref().0.meter.check().map(|()| &[][..]));
         }
         Pin::new(&mut this.tls).poll_fill_buf(cx)
     }
 
     fn consume(mut self: Pin<&mut Self>, bytes: usize) {
-        let allowance = if bytes > 0 && bytes == self.unconsumed { RECORD_ALLOWANCE_BYTES } else { 0 };
         self.unconsumed -= bytes;
-        let socket = self.tls.get_mut().0;
-        socket.overhead_bytes = socket.overhead_bytes.saturating_sub(bytes + allowance);
+        let ends_record = bytes > 0 && self.unconsumed == 0;
+        self.tls.get_mut().0.meter.consumed(bytes, ends_record);
         Pin::new(&mut self.tls).consume(bytes);
     }
 }

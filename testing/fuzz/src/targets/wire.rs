@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_client::Verifier;
-use tess_node::{Joiner, read_hello};
+use tess_node::{FrameDecoder, read_hello};
 use tess_protocol::PROTOCOL_VERSION;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::keys::{self, KeyRange};
@@ -122,12 +122,12 @@ pub(super) fn link_pieces() -> Box<dyn Target> {
         vec![(bulk, full), (0, full), (last, 4), (bulk, full), (bulk | last, 300)],
     ];
     let join = |input: &[u8], run_bytes| {
-        let (mut joiner, mut messages) = (Joiner::new(FRAME_BYTES_MAX), Vec::new());
+        let (mut decoder, mut messages) = (FrameDecoder::new(FRAME_BYTES_MAX), Vec::new());
         let mut deliver = |message: &[u8]| {
             messages.push(message.to_vec());
             Ok(())
         };
-        let is_sound = input.chunks(run_bytes).all(|run| joiner.feed(run, &mut deliver).is_ok());
+        let is_sound = input.chunks(run_bytes).all(|run| decoder.feed(run, &mut deliver).is_ok());
         (is_sound, messages)
     };
     fixed(samples.map(|pieces| pieces.into_iter().flat_map(piece).collect()).into(), move |input| {

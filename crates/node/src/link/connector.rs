@@ -1,0 +1,163 @@
+//! Dials and accepts connections, and hands those whose other end has proved who it is to the replica's thread.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tess_crypto::SecretKey;
+use tess_protocol::{Network, NodeId};
+use tess_replica::{Input, LinkWork};
+use tess_server::{ConnectionTable, Limits};
+use tokio::net::TcpListener as Listener;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::{task, time};
+
+use super::connection::Connection;
+use super::{Handshaker, Stream, misuses_tls};
+use crate::mailbox::ShellHandle;
+
+/// Past this the kernel would back off, and be slow to notice that a partition has ended.
+const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
+const HANDSHAKES_MAX: usize = 512;
+
+/// The limits of the handshakes at the peer port.
+pub(crate) fn limits(network: &Network) -> Limits {
+    let members = network.subnets.iter().flat_map(|subnet| &subnet.members);
+    let addresses = members.filter_map(|member| member.addresses.peer.parse::<SocketAddr>().ok());
+    Limits {
+        connections_max: HANDSHAKES_MAX,
+        memory_bytes_max: usize::MAX,
+        idle_before_eviction: Duration::ZERO,
+        reserved: addresses.map(|address| address.ip()).collect(),
+        reserved_places: Limits::RESERVED_PLACES,
+        queues_handshakes: true,
+    }
+}
+
+pub(crate) struct Connector {
+    shell: ShellHandle,
+    network: Arc<Network>,
+    me: NodeId,
+    handshaker: Handshaker,
+    /// Why each peer could not be reached, since it was last linked. Only a new reason is logged.
+    failures: RefCell<BTreeMap<NodeId, String>>,
+}
+
+impl Connector {
+    pub(crate) fn new(
+        shell: ShellHandle,
+        network: Arc<Network>,
+        me: NodeId,
+        link_key: &SecretKey,
+    ) -> Result<Rc<Self>> {
+        let listed = network.clone();
+        let handshaker =
+            Handshaker::new(network.id, me, link_key, move |node| Some(listed.member(node)?.link))?;
+        Ok(Rc::new(Self { shell, network, me, handshaker, failures: RefCell::default() }))
+    }
+
+    pub(crate) async fn dial_each(self: Rc<Self>, mut peers: UnboundedReceiver<NodeId>) {
+        while let Some(id) = peers.recv().await {
+            let connector = self.clone();
+            task::spawn_local(async move {
+                let failure = connector.dial(id).await.err();
+                connector.shell.tell(move |shell| {
+                    shell.links.with_peer(id, |peer, common| {
+                        if let Some(error) = failure {
+                            // Whatever answers at a peer's address can keep the link down anyway, so the peer may as well pay for it.
+                            shell.core.feed(Input::LinkWork(id, LinkWork::Handshake));
+                            if misuses_tls(&error) {
+                                peer.pause();
+                            }
+                            common.complain(&error);
+                        }
+                        peer.dial_ended(common.me);
+                    });
+                });
+            });
+        }
+    }
+
+    /// Fails only if something has answered, and made a bad handshake.
+    async fn dial(&self, id: NodeId) -> Result<()> {
+        let address = &self.network.member(id).context("it is no peer of ours")?.addresses.peer;
+        let socket = match connect(address, CONNECT_TIME_MAX).await {
+            Ok(socket) => socket,
+            Err(error) => {
+                if self.failures.borrow_mut().insert(id, error.to_string()) != Some(error.to_string()) {
+                    tracing::info!("cannot reach node {id} at {address}: {error}");
+                }
+                return Ok(());
+            }
+        };
+        // The peer may have dialled us during a slow look-up.
+        let is_linked = self.shell.ask(move |shell| shell.links.with_peer(id, |peer, _| peer.is_linked()));
+        if is_linked.await.flatten() == Some(false)
+            && let Ok(called) = time::timeout(HANDSHAKE_TIME_MAX, self.handshaker.call(socket, id)).await
+        {
+            self.hand_over(id, called.with_context(|| format!("no link to {address}"))?, self.me);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn accept(self: Rc<Self>, listener: Listener, limits: Limits) {
+        let handshake = move |connection: Rc<tess_server::Connection>, socket| {
+            let (connector, from) = (self.clone(), connection.address());
+            async move {
+                if let Err(error) = connector.answer(socket).await {
+                    let refusal = connector.shell.ask(move |shell| {
+                        shell.links.common.counters.refused_connections += 1;
+                        shell
+                            .links
+                            .common
+                            .complain(&error.context(format!("refused {from} on the peer port")));
+                    });
+                    refusal.await;
+                }
+            }
+        };
+        ConnectionTable::new(limits).accept(listener, handshake).await;
+    }
+
+    async fn answer(&self, socket: TcpStream) -> Result<()> {
+        // Rule A4. A peer is charged only once it has proved who it is, so a stranger cannot use up its budget.
+        let within_budget = async |peer| {
+            let wait = self.shell.ask(move |shell| shell.core.wait_for(peer)).await.unwrap_or_default();
+            if !wait.is_zero() {
+                time::sleep(wait).await;
+            }
+        };
+        let answered = time::timeout(HANDSHAKE_TIME_MAX, self.handshaker.answer(socket, within_budget));
+        let (id, stream) = answered.await.ok().context("its handshake took too long")??;
+        self.hand_over(id, stream, id);
+        Ok(())
+    }
+
+    fn hand_over(&self, id: NodeId, stream: Stream, dialler: NodeId) {
+        self.failures.borrow_mut().remove(&id);
+        let connection = Connection::new(stream, id, id.subnet == self.me.subnet).map(Box::new);
+        self.shell.tell(move |shell| {
+            shell.core.feed(Input::LinkWork(id, LinkWork::Handshake));
+            match connection {
+                Ok(connection) => {
+                    _ = shell.links.with_peer(id, |peer, common| peer.adopt(connection, dialler, common))
+                }
+                Err(error) => tracing::debug!(peer = %id, %error, "a connection ended"),
+            }
+        });
+    }
+}
+
+async fn connect(address: &str, limit: Duration) -> Result<TcpStream> {
+    let socket = time::timeout(limit, TcpStream::connect(address)).await??;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
