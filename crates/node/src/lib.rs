@@ -14,6 +14,7 @@ mod folder;
 mod founding;
 mod link;
 mod listen;
+mod logging;
 mod mailbox;
 mod orders;
 mod process;
@@ -27,11 +28,10 @@ pub use link::{Handshaker, Stream};
 // For the fuzzer.
 #[doc(hidden)]
 pub use link::{frames::FrameDecoder, handshake::read_hello};
+pub use listen::listen;
+pub use logging::{dropped_log_lines, exit_on_panic, with_log};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
-pub use process::{
-    Args, Build, Opened, PURGE_DELAY_MS, exit_on_panic, raise_open_files, run, run_build, serve,
-    start_logging, start_tls,
-};
+pub use process::{Args, Build, Opened, PURGE_DELAY_MS, raise_open_files, run, run_build, serve, start_tls};
 
 /// A panic ends the process, so a poisoned lock has nothing to add.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tess_crypto::SecretKey;
+use tess_net::Listener;
 use tess_protocol::{Network, NodeId};
 use tess_replica::{Input, LinkWork};
 use tess_server::{ConnectionTable, Limits};
-use tokio::net::TcpListener as Listener;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::{task, time};
@@ -89,7 +89,7 @@ impl Connector {
     /// Fails only if something has answered, and made a bad handshake.
     async fn dial(&self, id: NodeId) -> Result<()> {
         let address = &self.network.member(id).context("it is no peer of ours")?.addresses.peer;
-        let socket = match connect(address, CONNECT_TIME_MAX).await {
+        let socket = match tess_net::connect(address, CONNECT_TIME_MAX).await {
             Ok(socket) => socket,
             Err(error) => {
                 if self.failures.borrow_mut().insert(id, error.to_string()) != Some(error.to_string()) {
@@ -154,10 +154,4 @@ impl Connector {
             }
         });
     }
-}
-
-async fn connect(address: &str, limit: Duration) -> Result<TcpStream> {
-    let socket = time::timeout(limit, TcpStream::connect(address)).await??;
-    socket.set_nodelay(true)?;
-    Ok(socket)
 }

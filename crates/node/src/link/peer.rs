@@ -28,9 +28,8 @@ pub(super) struct Peer {
     place: usize,
     is_neighbour: bool,
     pub(super) queue: SendQueue,
-    /// When it next needs a turn. [`Self::known_since`] stands for at once.
+    /// When it next needs a turn.
     pub(super) due: Option<Instant>,
-    pub(super) known_since: Instant,
     /// The connection that is written to, and the one before it, which may still have something to read.
     connections: [Option<Box<Connection>>; Self::TOKENS],
     current: Option<Current>,
@@ -63,7 +62,6 @@ impl Peer {
             is_neighbour: id.subnet == me.subnet,
             queue: SendQueue::default(),
             due: None,
-            known_since: now,
             connections: Default::default(),
             current: None,
             paused_until: now,

@@ -3,7 +3,7 @@
 
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
-use tess_protocol::manager::{Admit, Create, LimitModules, Quotas, Suspend, Tenant, Upgrade};
+use tess_protocol::manager::{Admit, Create, LimitModules, Memory, Quotas, Suspend, Tenant, Upgrade};
 use tess_protocol::{PassPolicy, TenantId, Time};
 
 use crate::output::count;
@@ -90,6 +90,9 @@ fn task(task: &Task) -> String {
             )
         }
         Task::Resume(id) => format!("End the suspension of tenant {id}."),
+        Task::SetMemory(Memory { mib }) => {
+            format!("Price the disk as if each node kept {mib} MiB of the state in memory.")
+        }
         Task::Deploy(wasm) => format!("Store module {}, of {} bytes.", Hash::of(wasm), wasm.len()),
         Task::Create(Create { number, name, module, args }) => {
             let name = name.as_ref().map_or("no name".into(), |name| format!("the name {name:?}"));
