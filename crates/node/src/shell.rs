@@ -120,6 +120,9 @@ impl Shell {
         let knob = |name: &str| std::env::var(name).ok().and_then(|it| it.parse::<u64>().ok());
         let (tick_us, mode) = (knob("TICK_US").map(Duration::from_micros), knob("TICK_MODE").unwrap_or(0));
         let mut received = 0;
+        if let Some(wait_for) = knob("URING") {
+            mailbox.use_uring(wait_for as usize)?;
+        }
         let ended = 'life: loop {
             let any = std::mem::replace(&mut received, self.links.received()) != received;
             if std::mem::take(&mut self.core.has_routine_input) || mode == 1 && any {
