@@ -19,7 +19,6 @@ mod mailbox;
 mod orders;
 mod process;
 mod shell;
-mod uring;
 mod workers;
 
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};

@@ -1,5 +1,4 @@
 //! How the other threads reach the replica's, and how that one sleeps.
-#![allow(unsafe_code)]
 
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
@@ -45,7 +44,6 @@ struct Shared {
     state: Mutex<State>,
     ends_watch: Waker,
     ends_tick: Condvar,
-    eventfd: std::sync::OnceLock<std::fs::File>,
 }
 
 struct State {
@@ -69,7 +67,6 @@ pub(crate) fn open() -> io::Result<(ShellHandle, Mailbox)> {
         state: Mutex::new(State { mail: Vec::new(), reader: Reader::Awake }),
         ends_watch: Waker::new(poll.registry(), WAKE_UP)?,
         ends_tick: Condvar::new(),
-        eventfd: Default::default(),
     });
     Ok((
         ShellHandle(shared.clone()),
@@ -88,9 +85,6 @@ impl ShellHandle {
         let reader = mem::replace(&mut state.reader, Reader::Awake);
         drop(state);
         match reader {
-            Reader::WatchingSockets if self.0.eventfd.get().is_some() => {
-                _ = io::Write::write(&mut self.0.eventfd.get().unwrap(), &1u64.to_ne_bytes())
-            }
             Reader::WatchingSockets => self.0.ends_watch.wake().expect("an open eventfd can be written"),
             Reader::IgnoringSockets => self.0.ends_tick.notify_one(),
             Reader::Awake | Reader::Gone => {}
@@ -119,15 +113,6 @@ impl ShellHandle {
 }
 
 impl Mailbox {
-    pub(crate) fn use_uring(&self, wait_for: usize) -> io::Result<()> {
-        use std::os::fd::FromRawFd;
-        unsafe extern "C" {
-            fn eventfd(initial: u32, flags: i32) -> i32;
-        }
-        let file = unsafe { std::fs::File::from_raw_fd(eventfd(0, 0)) };
-        crate::uring::start(wait_for, self.shared.eventfd.get_or_init(|| file).as_raw_fd())
-    }
-
     pub(crate) fn registry(&self) -> io::Result<Registry> {
         self.poll.registry().try_clone()
     }
@@ -135,18 +120,7 @@ impl Mailbox {
     /// Sleeps until mail comes or `until`, whatever arrives on the sockets. So their senders wake nobody.
     pub(crate) fn ignore_sockets(&self, until: Instant) {
         let (mut state, wait) = (lock(&self.shared.state), until.saturating_duration_since(Instant::now()));
-        let wait_for = crate::uring::with(|ring| ring.wait_for).unwrap_or(0);
-        if state.mail.is_empty() && !wait.is_zero() && wait_for > 0 {
-            state.reader = Reader::WatchingSockets;
-            drop(state);
-            crate::uring::with(|ring| ring.wait(wait_for, until));
-        } else if state.mail.is_empty() && !wait.is_zero() {
-            drop(state);
-            crate::uring::with(|ring| ring.submit());
-            state = lock(&self.shared.state);
-            if !state.mail.is_empty() {
-                return;
-            }
+        if state.mail.is_empty() && !wait.is_zero() {
             state.reader = Reader::IgnoringSockets;
             let waited = self.shared.ends_tick.wait_timeout(state, wait);
             waited.unwrap_or_else(PoisonError::into_inner).0.reader = Reader::Awake;
@@ -162,12 +136,6 @@ impl Mailbox {
             state.reader = Reader::WatchingSockets;
         }
         drop(state);
-        if crate::uring::with(|ring| ring.wait(sleeps.into(), until)).is_some() {
-            let mut state = lock(&self.shared.state);
-            state.reader = Reader::Awake;
-            mem::swap(&mut state.mail, mail);
-            return Ok(&self.events);
-        }
         if sleeps {
             self.alarm.set(until);
         }

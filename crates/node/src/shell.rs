@@ -83,6 +83,11 @@ impl ScheduledCore {
         self.core.status(clock::now())
     }
 
+    /// How long to ignore the sockets for, if more of a burst may be on its way.
+    fn take_tick(&mut self) -> Option<Duration> {
+        std::mem::take(&mut self.has_routine_input).then(|| self.core.tick()).filter(|tick| !tick.is_zero())
+    }
+
     fn time_to_poll(&self) -> Duration {
         self.poll_at.since(clock::now())
     }
@@ -117,21 +122,10 @@ impl Shell {
     fn run(mut self, mut mailbox: Mailbox) -> Result<Ended> {
         let (mut cpu_timer, mut mail) = (CpuTimer::new(), Vec::new());
         let mut wake_at = Instant::now();
-        let knob = |name: &str| std::env::var(name).ok().and_then(|it| it.parse::<u64>().ok());
-        let (tick_us, mode) = (knob("TICK_US").map(Duration::from_micros), knob("TICK_MODE").unwrap_or(0));
-        let mut received = 0;
-        if let Some(wait_for) = knob("URING") {
-            mailbox.use_uring(wait_for as usize)?;
-        }
         let ended = 'life: loop {
-            let any = std::mem::replace(&mut received, self.links.received()) != received;
-            if std::mem::take(&mut self.core.has_routine_input) || mode == 1 && any {
-                let tick = tick_us.unwrap_or(self.core.core.tick());
-                wake_at = wake_at.min(Instant::now() + if tick.is_zero() { SLEEP_MAX } else { tick });
-                if !tick.is_zero() {
-                    mailbox.ignore_sockets(wake_at);
-                    wake_at = Instant::now();
-                }
+            if let Some(tick) = self.core.take_tick() {
+                mailbox.ignore_sockets(wake_at.min(Instant::now() + tick));
+                wake_at = Instant::now();
             }
             self.links.note_ready(mailbox.watch_sockets(wake_at, &mut mail)?);
             self.core.wake_ups += 1;

@@ -3,7 +3,6 @@
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -60,7 +59,7 @@ pub(super) struct Connection {
     encoder: FrameEncoder,
     decoder: FrameDecoder,
     /// Readiness is edge-triggered, so these stay true until the socket has shown otherwise.
-    pub(super) is_readable: bool,
+    is_readable: bool,
     is_writable: bool,
     has_hung_up: bool,
     /// Since the last whole message.
@@ -109,9 +108,6 @@ impl Connection {
         opens_at: Instant,
     ) -> io::Result<()> {
         (self.held_back, self.write_at) = (opens_at..opens_at, opens_at);
-        if crate::uring::with(|ring| ring.register(self.socket.as_raw_fd(), token.0)).is_some() {
-            return Ok(());
-        }
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
@@ -171,17 +167,12 @@ impl Connection {
     }
 
     fn read(&mut self, common: &mut Common, core: &mut ScheduledCore) -> Result<bool> {
-        let by_ring = crate::uring::with(|ring| ring.read(self.socket.as_raw_fd(), &mut common.read_buffer));
-        let length = match by_ring {
-            Some((length, _)) => length,
-            None => match self.socket.read(&mut common.read_buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => None,
-                read => Some(read?),
-            },
+        let length = match self.socket.read(&mut common.read_buffer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => None,
+            read => Some(read?),
         };
         self.is_readable =
             length.is_some_and(|length| length == common.read_buffer.len() || self.has_hung_up);
-        self.is_readable |= by_ring.is_some_and(|(_, has_more)| has_more);
         let mut bytes = &common.read_buffer[..length.unwrap_or(0)];
         let is_heard = common.emulator.delay_to(self.peer).is_some();
         // A read counts even if it brings only a part of a record. The first record is then not counted again.
@@ -242,12 +233,6 @@ impl Connection {
             self.write_at = emulator.reserve(write_buffer.len()).unwrap_or(now);
         }
         while self.write_at <= now && self.tls.wants_write() {
-            if crate::uring::with(|_| ()).is_some() {
-                let mut bytes = Vec::new();
-                self.tls.write_tls(&mut bytes)?;
-                crate::uring::with(|ring| ring.send(self.socket.as_raw_fd(), bytes));
-                continue;
-            }
             match self.tls.write_tls(&mut Sender(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.is_writable = false;

@@ -76,10 +76,6 @@ impl Peer {
         self.current.is_some()
     }
 
-    pub(super) fn note_readable(&mut self, slot: usize) {
-        self.connections[slot].iter_mut().for_each(|connection| connection.is_readable = true);
-    }
-
     pub(super) fn note_ready(&mut self, event: &Event) {
         if let Some(connection) = &mut self.connections[event.token().0 % Self::TOKENS] {
             connection.note_ready(event);
