@@ -8,7 +8,7 @@ side, so compare within a row and not between rows.
 
 ## What we built
 
-Clients have since moved to [a thread of their own](proof-thread.md), with [new budgets](connections.md).
+Clients have since moved to [a thread of their own](proof-thread.md), with [new budgets](connections.md). The links' tasks have become [one loop that works in ticks](ticks.md).
 
 One thread runs every socket and the core, and each of the four workers has its own: five threads a node. A task that
 reads a socket hands its messages straight to the core. The poll is queued behind all the sockets that were ready, and
