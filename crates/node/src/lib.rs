@@ -19,6 +19,7 @@ mod mailbox;
 mod orders;
 mod process;
 mod shell;
+mod text;
 mod workers;
 
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};
@@ -32,6 +33,7 @@ pub use listen::listen;
 pub use logging::{dropped_log_lines, exit_on_panic, with_log};
 pub use orders::{Conditions, Lie, Orders, Sabotage};
 pub use process::{Args, Build, Opened, PURGE_DELAY_MS, raise_open_files, run, run_build, serve, start_tls};
+pub use text::{decode_text, read_text};
 
 /// A panic ends the process, so a poisoned lock has nothing to add.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
-use crate::manager::{Admit, Create, LimitModules, Memory, Suspend, Upgrade};
+use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
@@ -96,6 +96,9 @@ pub enum Task {
     UpgradeFrom(Hash, Upgrade),
     SetPassPolicy(Option<PassPolicy>),
     SetMemory(Memory),
+    Delete(u32),
+    DeleteModule(Hash),
+    SetFamily(SetFamily),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -1,9 +1,11 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
+mod bridge;
 mod commands;
 mod conversions_lock;
 mod home;
 mod names;
+mod outcomes;
 mod output;
 mod secrets;
 mod session;
@@ -16,8 +18,8 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, deploy, dev, found, govern, keygen, logs, manifests,
-    memory, new, passes, read, realign, resend, status, suspend, up, whoami,
+    admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
+    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -55,7 +57,7 @@ struct Cli {
     globals: Globals,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Options for every command")]
 struct Globals {
     /// The folder with network.json and your key [default: the nearest .tess, here or above]
@@ -93,6 +95,16 @@ enum Command {
     Build(build::Args),
     /// Create a cell from a crate or a module, or upgrade the one that has its name
     Deploy(deploy::Args),
+    /// Let some of your cells create and delete others by name
+    Family(family::Args),
+    /// List your cells, with proof
+    Cells(list::Cells),
+    /// List your modules, and how many cells and families use each
+    Modules(list::Args),
+    /// List your families, as each subnet has them
+    Families(list::Args),
+    /// Delete a cell, a family or unused modules
+    Delete(delete::Args),
     /// Sign a call, and wait for its certified outcome
     Call(call::Args),
     /// Send a pending or unknown call again, to learn its outcome
@@ -101,6 +113,8 @@ enum Command {
     Read(read::Args),
     /// Show a cell's newest log lines, with proof
     Logs(logs::Args),
+    /// Serve calls and reads as JSON over HTTP, and post cells' outboxes to webhooks
+    Bridge(bridge::Args),
     /// Require passes of your cells' callers, or issue one
     #[command(subcommand)]
     Passes(passes::Action),
@@ -156,10 +170,16 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::New(args) => new::run(args, globals),
         Command::Build(args) => build::run(args, globals),
         Command::Deploy(args) => block_on(deploy::run(args, globals)),
+        Command::Family(args) => block_on(family::run(args, globals)),
+        Command::Cells(args) => block_on(list::cells(args, globals)),
+        Command::Modules(args) => block_on(list::modules(args, globals)),
+        Command::Families(args) => block_on(list::families(args, globals)),
+        Command::Delete(args) => block_on(delete::run(args, globals)),
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
+        Command::Bridge(args) => bridge::run(&args, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
         Command::Whoami => whoami::run(globals),
