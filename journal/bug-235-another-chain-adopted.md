@@ -28,4 +28,4 @@ A restore that an older release carried out left no gap in the list.
 **Tests.** `a_node_stops_with_its_state_intact_if_its_peers_are_on_another_chain` has 16 forks, restored or founded again, from 1 s to 2,000 s old. It and `one_peer_with_a_lost_chain_neither_stops_a_restored_node_nor_leads_it_away` fail without the rule.
 `the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` follows the manual on real processes.
 
-With this change, `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` once missed its probe: the node returned in 21 s instead of 32, too soon to need its spool. Other changes to the timing brought it back to 33 s. The test is unchanged, and rests on that chance.
+With this change, `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` once missed its probe: the node returned in 21 s instead of 32, too soon to need its spool. Other changes to the timing brought it back to 33 s. The test now also withholds the first pieces for 10 s, and so no longer rests on that chance.

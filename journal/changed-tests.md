@@ -706,3 +706,10 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
+
+## After the attempts on bugs 190 and 235
+
+- `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
+  `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
+  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
