@@ -2,7 +2,7 @@
 //!
 //! | Question | Type |
 //! |---|---|
-//! | How long should I wait? | [`RoundTrip`], from a [`RoundTripEstimator`] |
+//! | How long should I wait? | [`RoundTrip`] |
 //! | Whom should I rely on? | [`PeerHealth`] |
 //! | How do I get something that I lack? | [`Fetcher`] |
 //! | How much may someone make me do? | [`RateLimiter`] |
@@ -17,30 +17,29 @@ mod health;
 mod rate_limiter;
 mod round_trip;
 
-use tess_protocol::{NodeIndex, Subnet};
-
 pub use fetcher::{Fetcher, FirstTry};
 pub use health::PeerHealth;
 pub use rate_limiter::RateLimiter;
-pub use round_trip::{RoundTrip, RoundTripEstimator};
+pub use round_trip::RoundTrip;
 
 /// What a node has learned of the other nodes of its subnet. A replica has one, which all its layers share.
+///
+/// Every peer starts healthy, and at a default distance.
+#[derive(Default)]
 pub struct Peers {
     /// Who has failed this node lately.
     pub health: PeerHealth,
-    /// How far away they are. Consensus feeds it.
-    pub round_trips: RoundTripEstimator,
+    round_trip: RoundTrip,
 }
 
 impl Peers {
-    /// Every peer starts healthy, and at a default distance.
-    pub fn new(subnet: &Subnet, me: NodeIndex) -> Self {
-        let round_trips = RoundTripEstimator::new(subnet.everyone().without(me), subnet.faults());
-        Self { health: PeerHealth::default(), round_trips }
-    }
-
     /// The estimate that timers follow.
     pub fn round_trip(&self) -> RoundTrip {
-        self.round_trips.estimate()
+        self.round_trip
+    }
+
+    /// Consensus measures it.
+    pub fn set_round_trip(&mut self, round_trip: RoundTrip) {
+        self.round_trip = round_trip;
     }
 }

@@ -1,9 +1,6 @@
-//! The round-trip time to a quorum, smoothed as in TCP (RFC 6298).
+//! A round-trip time, smoothed as in TCP (RFC 6298).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
-
-use tess_protocol::{NodeIndex, NodeSet};
 
 /// A timeout allows this much for the peer's own work, however steady the network is.
 const PROCESSING: Duration = Duration::from_millis(10);
@@ -43,56 +40,18 @@ impl RoundTrip {
         backoff(self.timeout(), tries)
     }
 
+    /// Takes a question that was answered after `took`. `previous` is the sample before it.
+    ///
     /// A sample counts for at most two timeouts, so one pause of many seconds teaches little. A network that stays
     /// slow is still learned quickly, because each such sample more than doubles the timeout.
-    fn update(&mut self, sample: Duration) {
-        let sample = sample.min(2 * self.timeout());
+    pub fn sample(&mut self, took: Duration, previous: Option<Duration>) {
+        let sample = took.min(2 * self.timeout());
         self.deviation = (3 * self.deviation + sample.abs_diff(self.mean)) / 4;
         self.mean = (3 * self.mean + sample) / 4;
-    }
-}
-
-/// Keeps a [`RoundTrip`] for each peer, and reports that of the slowest peer in the quickest quorum.
-///
-/// The f slowest peers are left out. So f liars cannot raise the estimate above that of some honest peer.
-pub struct RoundTripEstimator {
-    peers: BTreeMap<NodeIndex, RoundTrip>,
-    last_samples: BTreeMap<NodeIndex, Duration>,
-    faults: usize,
-    estimate: RoundTrip,
-}
-
-impl RoundTripEstimator {
-    /// Up to `faults` of `peers` may lie.
-    pub fn new(peers: NodeSet, faults: usize) -> Self {
-        let peers = peers.iter().map(|peer| (peer, RoundTrip::default())).collect();
-        Self { peers, last_samples: BTreeMap::new(), faults, estimate: RoundTrip::default() }
-    }
-
-    /// Records that one question to `peer` was answered after `took`.
-    pub fn sample(&mut self, peer: NodeIndex, took: Duration) {
-        let Some(round_trip) = self.peers.get_mut(&peer) else { return };
-        round_trip.update(took);
         // Long timers make samples rare, so smoothing would take many seconds to forget a slow spell that has ended.
-        let recent = self.last_samples.insert(peer, took).unwrap_or(took).max(took).max(PROCESSING);
-        if 6 * recent < round_trip.timeout() {
-            *round_trip = RoundTrip { mean: recent, deviation: recent / 2 };
+        let recent = previous.unwrap_or(took).max(took).max(PROCESSING);
+        if 6 * recent < self.timeout() {
+            *self = Self { mean: recent, deviation: recent / 2 };
         }
-        self.estimate = RoundTrip {
-            mean: self.greatest_honest(|peer| peer.mean),
-            deviation: self.greatest_honest(|peer| peer.deviation),
-        };
-    }
-
-    /// The estimate that timers follow.
-    pub fn estimate(&self) -> RoundTrip {
-        self.estimate
-    }
-
-    /// The greatest value that is left once the f greatest are dropped.
-    fn greatest_honest(&self, value: fn(&RoundTrip) -> Duration) -> Duration {
-        let mut values: Vec<_> = self.peers.values().map(value).collect();
-        let place = values.len().saturating_sub(self.faults + 1);
-        *values.select_nth_unstable(place).1
     }
 }

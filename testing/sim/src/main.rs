@@ -1,11 +1,14 @@
 //! What `cargo xtask sim` runs.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::process::ExitCode;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
+use tess_crypto::Hash;
+use tess_protocol::encode;
 use tess_sim::{
     Contest, Control, Coverage, Evolution, Finding, Passed, Score, Strategy, Unscripted, describe, search,
     search_ordeals, search_uneven, search_unscripted,
@@ -132,6 +135,9 @@ fn main() -> ExitCode {
         passed.len(),
         start.elapsed()
     );
+    // A change that only moves code leaves this as it is.
+    let digests: Vec<_> = passed.iter().map(|(seed, trial)| (*seed, trial.digest)).collect();
+    println!("digest of all their messages: {}", Hash::of(&encode(&BTreeMap::from_iter(digests))));
     show_spread("the longest pause in finalizing", &passed, |trial| trial.longest_pause);
     show_spread("until all serve and are answered", &passed, |trial| trial.recovered_in);
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -9,6 +9,7 @@ use tess_failpoints::probe;
 use tess_protocol::{Block, BlockHash, NodeIndex, NodeSet, Time};
 
 use super::Consensus;
+use crate::pacemaker::failed_rounds;
 use crate::tree::parent_of;
 
 /// How far a block's time may be ahead of the subnet's time, as a voter has it.
@@ -29,8 +30,8 @@ impl Consensus {
     /// the slowest honest node, and the others would not wait for so late a date. So while rounds fail, makers try nearer
     /// dates too, down to one that no liar can have raised.
     pub(super) fn date_after(&self, parent: &Block) -> Time {
-        let time_to_reach = |nodes| self.lags.time_to_reach(self.now, nodes);
-        let divisor = DIVISORS[self.failed_rounds() as usize % DIVISORS.len()];
+        let time_to_reach = |nodes| self.pacemaker.peers().time_to_reach(self.now, nodes);
+        let divisor = DIVISORS[failed_rounds(self.unfinalized_rounds()) as usize % DIVISORS.len()];
         let travel =
             (time_to_reach(self.committee.quorum()) / divisor).max(time_to_reach(self.committee.faults + 1));
         let lead = travel.saturating_sub(AGE_ON_ARRIVAL);

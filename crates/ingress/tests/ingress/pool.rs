@@ -28,7 +28,7 @@ fn dealt() -> &'static (Network, Vec<Identity>) {
 
 pub(crate) fn node() -> (Pool, Peers) {
     let subnet = &dealt().0.subnets[0];
-    (Pool::new(ME, subnet, 0), Peers::new(subnet, ME))
+    (Pool::new(ME, subnet, 0), Peers::default())
 }
 
 pub(crate) fn signed(author: NodeIndex, salt: u64, calls: &[SignedCall]) -> Arc<Batch> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_peers::{Fetcher, FirstTry, PeerHealth, RateLimiter, RoundTripEstimator};
+use tess_peers::{Fetcher, FirstTry, PeerHealth, RateLimiter};
 use tess_protocol::{NodeIndex, NodeSet, Time};
 
 const START: Time = Time(1_000_000_000);
@@ -14,47 +14,6 @@ const fn ms(millis: u64) -> Duration {
 
 fn nodes(indices: impl IntoIterator<Item = u8>) -> NodeSet {
     indices.into_iter().map(NodeIndex).collect()
-}
-
-/// Twenty samples from each peer.
-fn measure(estimator: &mut RoundTripEstimator, took: impl Fn(u8, u64) -> Duration) {
-    for (turn, peer) in (0..20).flat_map(|turn| (0..12).map(move |peer| (turn, peer))) {
-        estimator.sample(NodeIndex(peer), took(peer, turn));
-    }
-}
-
-/// Seed 1275 of 0a81d84. Rounds took half a second for long after the network was quick again.
-#[test]
-fn a_slow_spell_is_forgotten_after_two_quick_samples() {
-    let mut estimator = RoundTripEstimator::new(nodes(0..12), 4);
-    measure(&mut estimator, |_, _| ms(1400));
-
-    (0..24).for_each(|peer| estimator.sample(NodeIndex(peer % 12), ms(30)));
-
-    assert!(estimator.estimate().timeout() <= ms(100));
-}
-
-#[test]
-fn four_liars_cannot_raise_the_estimate_but_five_slow_peers_do() {
-    let timeout_with = |slow: u8| {
-        let mut estimator = RoundTripEstimator::new(nodes(0..12), 4);
-        measure(&mut estimator, |peer, turn| if peer < slow { ms(900 * (turn % 2)) } else { ms(30) });
-        estimator.estimate().timeout()
-    };
-
-    assert_eq!(timeout_with(4), timeout_with(0));
-    assert!(timeout_with(5) > ms(500));
-}
-
-#[test]
-fn a_slow_network_is_learned_and_one_long_pause_is_not() {
-    let mut estimator = RoundTripEstimator::new(nodes(0..12), 4);
-    measure(&mut estimator, |_, _| ms(150));
-    assert!(estimator.estimate().mean.abs_diff(ms(150)) < ms(2));
-
-    (0..12).for_each(|peer| estimator.sample(NodeIndex(peer), ms(60_000)));
-
-    assert!(estimator.estimate().timeout() < ms(500));
 }
 
 #[test]

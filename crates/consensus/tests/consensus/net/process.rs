@@ -99,7 +99,7 @@ impl Process {
         if self.consensus.is_none() {
             self.state = self.disk.checkpoint.clone();
             let (base, records) = (self.state.block.clone(), self.disk.log.clone());
-            self.peers = Some(Peers::new(&network.subnets[0], self.node));
+            self.peers = Some(Peers::default());
             let identity = &identities[usize::from(self.node.0)];
             let signer = Signer::new(network, identity, records.iter().filter_map(Record::mark).max(), now);
             let proof = prove_final(&base, signer.committee(), identities);

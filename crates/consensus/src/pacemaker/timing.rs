@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use tess_peers::RoundTrip;
-
-/// Rule T1. The usual rank delay follows the smoothed round trip up to this, so that four failing makers cost two seconds
-/// at most. Only a lag that lasts takes the delay further (T4).
-pub(crate) const RANK_DELAY_MAX: Duration = Duration::from_millis(500);
+/// Beyond the idle pace, a node that is up sends a heartbeat at least once a second (C3). It is absent after this.
+const ABSENT_AFTER: Duration = Duration::from_millis(2500);
 
 /// The busy pace of a subnet with CPU to spare, which is about as long as a round takes.
-pub(crate) const USUAL_PACE: Duration = Duration::from_millis(50);
+pub(super) const USUAL_PACE: Duration = Duration::from_millis(50);
 
 /// The settings that an operator can change. All nodes of a subnet should have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,11 +33,8 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// Rule T1. How long each rank waits for the one before it, while blocks are being finalized.
-    ///
-    /// An honest maker's block takes one sync and half a round trip to arrive. Liars can add one round trip by hiding
-    /// its parent from the maker, and one by hiding its batches from the voters. They cannot add more.
-    pub(crate) fn rank_delay_for(&self, round_trip: RoundTrip, sync: Duration) -> Duration {
-        (sync + round_trip.mean * 3 / 2 + round_trip.timeout()).min(RANK_DELAY_MAX).max(self.rank_delay)
+    /// For how long a peer must be unheard to count as absent.
+    pub(crate) fn absent_after(&self) -> Duration {
+        self.idle_pace + ABSENT_AFTER
     }
 }
