@@ -676,3 +676,8 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 - **As strict or stricter:** execution's tests of bugs 42, 227 and 229, its `typed_calls::` and `managers::`; `zip215`; the gateway's; the simulator's `staleness::`, which now measures real reads; and both clients' long reads.
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
+
+## The pacemaker and flow control
+
+The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
+probes, whose names now begin with `flow:`.

@@ -11,8 +11,8 @@ use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, Time, TimeG
 use tess_state::{State, Witness};
 
 use crate::PeerMessage;
+use crate::block_store::BlockStore;
 use crate::certifier::Certifier;
-use crate::ledger::Ledger;
 use crate::outbox::Outbox;
 
 /// Peers are asked for their offers several times within this.
@@ -43,14 +43,14 @@ impl AncestryCheck {
         &mut self,
         now: Time,
         offers: &mut BTreeMap<NodeIndex, (Time, Vec<Certificate>)>,
-        ledger: &Ledger,
+        store: &BlockStore,
         certifier: &mut Certifier,
         faults: usize,
         out: &mut Outbox,
     ) {
-        let Some(tip) = ledger.newest_block() else { return };
+        let Some(tip) = store.newest_block() else { return };
         let contradicts = |Certificate { header, .. }: &Certificate| {
-            let own = ledger.block(header.height).unwrap_or(tip);
+            let own = store.block(header.height).unwrap_or(tip);
             header.height.cmp(&own.height) != header.time.cmp(&own.time)
                 || self.refuted.values().any(|it| it == header)
         };
@@ -79,11 +79,9 @@ impl AncestryCheck {
     }
 
     /// Asks the sources of a state to prove its ancestry, unless that is known. [`Self::remove_forked`] has judged one that is
-    /// no higher than the ledger.
-    pub(crate) fn ask(&mut self, header: Header, sources: NodeSet, ledger: &Ledger, out: &mut Outbox) {
-        if ledger
-            .newest_block()
-            .is_none_or(|tip| tip.height == Height::GENESIS || tip.height >= header.height)
+    /// no higher than the block store.
+    pub(crate) fn ask(&mut self, header: Header, sources: NodeSet, store: &BlockStore, out: &mut Outbox) {
+        if store.newest_block().is_none_or(|tip| tip.height == Height::GENESIS || tip.height >= header.height)
         {
             self.proven = Some(header);
         } else if !self.allows(&header) {
@@ -93,12 +91,12 @@ impl AncestryCheck {
     }
 
     /// Takes a source's answer about the state with this header.
-    pub(crate) fn receive(&mut self, from: NodeIndex, header: Header, witness: &[u8], ledger: &Ledger) {
+    pub(crate) fn receive(&mut self, from: NodeIndex, header: Header, witness: &[u8], store: &BlockStore) {
         if self.allows(&header) || !self.asked.contains(from) {
             return;
         }
         self.asked = self.asked.without(from);
-        match (verify_time_gaps(&header, witness), ledger.newest_block()) {
+        match (verify_time_gaps(&header, witness), store.newest_block()) {
             (None, _) => {}
             (Some(gaps), Some(tip)) if gaps.contains(tip.time) => _ = self.refuted.insert(from, header),
             (Some(_), _) => self.proven = Some(header),

@@ -36,12 +36,12 @@ impl Replica {
             probe!("catch-up: consensus goes ahead of a download");
             self.lacks_state_of = self.lacks_state_of.map(|_| block.height);
             self.jump(now, block, certificate);
-            self.ledger.finalized(block.clone());
+            self.store.finalized(block.clone());
             self.retention.expect(certificate);
             self.retention.need_checkpoint(block.height, &mut self.out);
         }
-        self.ledger.fill_gap(blocks.clone());
-        self.ledger.fill_gap_with_skip_blocks(now, from, &blocks);
+        self.store.fill_gap(blocks.clone());
+        self.store.fill_gap_with_skip_blocks(now, from, &blocks);
     }
 
     /// Has consensus go on from a certified block, unless it is past that. The log's later records join that block.
@@ -66,11 +66,11 @@ impl Replica {
     /// To be called while the replica is not current.
     pub(super) fn run_catch_up(&mut self, now: Time) {
         self.retention.retry_damage(now, &mut self.out);
-        self.ledger.keep_batches(now, self.catch_up.target(), &mut self.batches.pool, &mut self.out);
+        self.store.keep_batches(now, self.catch_up.target(), &mut self.batches.pool, &mut self.out);
         let finalized = self.consensus.finalized();
         let ahead = self.catch_up.poll(
             now,
-            &self.ledger,
+            (&self.store, &self.flow),
             finalized,
             &mut self.certifier,
             &mut self.peers,
@@ -107,11 +107,11 @@ impl Replica {
         }
         self.certified_at = None;
         self.catch_up.finished();
-        self.ledger.restart_from(now, &summary.block);
+        self.store.restart_from(&summary.block);
         self.certifier.restart_from(*certificate);
-        self.uncertified_blocks.clear();
+        self.flow.restart(now);
         // Blocks that fill a gap come from peers, and are not logged.
-        let log_from = self.ledger.unbroken_from().max(height);
+        let log_from = self.store.unbroken_from().max(height);
         probe!(
             "recovery: the log has a gap above the checkpoint",
             matches!(origin, Origin::Checkpoint) && log_from > height

@@ -21,7 +21,7 @@ impl Replica {
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
                 PeerMessage::Acknowledge(_) => true,
-                PeerMessage::Attest(_) => self.ledger.executed_height() == self.consensus.finalized(),
+                PeerMessage::Attest(_) => self.store.executed_height() == self.consensus.finalized(),
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
                 _ => false,
             }
@@ -29,7 +29,7 @@ impl Replica {
 
     /// Rule H10. A replica that has stopped executing goes on as far as any genuine certificate ahead of it.
     fn on_certificate(&mut self, now: Time, from: NodeIndex, certificate: Certificate) {
-        if certificate.header.height <= self.ledger.executed_height() {
+        if certificate.header.height <= self.store.executed_height() {
             self.certifier.receive_certificate(from, certificate);
         } else if self.is_too_far_past_certificate()
             && self.certifier.verify(now, NodeSet::only(from), &certificate)
@@ -78,7 +78,7 @@ impl Replica {
             PeerMessage::Certificate(certificate) => self.on_certificate(now, from, certificate),
             PeerMessage::DrawShare(height, share) => self.draws.receive(from, height, share),
             PeerMessage::FetchBlocks(height) => {
-                out.tell(from, PeerMessage::Blocks(self.ledger.blocks_to_serve_below(height)))
+                out.tell(from, PeerMessage::Blocks(self.store.blocks_to_serve_below(height)))
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
@@ -92,7 +92,7 @@ impl Replica {
                 }
             }
             PeerMessage::Stalled => self.catch_up.receive_stalled(now, from),
-            PeerMessage::Slowed(rate) => self.slow_checkpoints.receive(now, from, rate),
+            PeerMessage::Slowed(rate) => self.flow.receive_call_rate(now, from, rate),
             PeerMessage::Snapshots(offers) => {
                 self.retention
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
@@ -117,7 +117,7 @@ impl Replica {
                 }
             }
             PeerMessage::TimeGaps(witness) => {
-                self.catch_up.receive_time_gaps(now, from, &witness, &self.ledger, out)
+                self.catch_up.receive_time_gaps(now, from, &witness, &self.store, out)
             }
             PeerMessage::Stream(_) => {}
         }

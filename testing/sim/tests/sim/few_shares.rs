@@ -204,7 +204,7 @@ fn nodes_that_must_replay_more_than_the_limit_still_come_back() {
 
         comes_back(&mut sim, 0, 5 * SECOND);
         assert_eq!(add(&mut sim, cell, 1), 2);
-        assert_reached(&["ledger: execution waits for a certificate"]);
+        assert_reached(&["flow: execution waits for a certificate"]);
     }
 }
 
@@ -215,7 +215,7 @@ fn a_node_that_has_stopped_executing_can_still_make_up_the_quorum() {
         sim.slow(0..4, Lane::Checkpoint, 6_000 * SECOND);
         sim.meddle(starve_wholly);
         load(&mut sim, cell, 300, BUSY, |_| {});
-        assert_reached(&["ledger: execution waits for a certificate"]);
+        assert_reached(&["flow: execution waits for a certificate"]);
 
         sim.kill([LIAR]);
         sim.power_off([0, 2].into_iter().filter(|_| is_power_cut));

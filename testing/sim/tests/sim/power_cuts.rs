@@ -201,7 +201,7 @@ fn the_replay_is_as_short_when_checkpoints_are_slow() {
         sim.run_for(SECOND / 10);
         assert_eq!(sim.status(0).unwrap().phase, Phase::Serving, "{}", sim.describe());
     }
-    crate::stories::assert_reached(&["ledger: execution is slowed for a checkpoint"]);
+    crate::stories::assert_reached(&["flow: execution is slowed for a checkpoint"]);
     let reached = sim.status(0).unwrap().executed;
     sim.power_off(0..4);
     sim.start(0..4);
@@ -222,7 +222,7 @@ fn busy_with_slow_checkpoints(checkpoint_s: &[u32], seconds: usize) -> (Sim, Cel
         }
         sim.run_for(SECOND / 10);
     }
-    crate::stories::assert_reached(&["ledger: execution is slowed for a checkpoint"]);
+    crate::stories::assert_reached(&["flow: execution is slowed for a checkpoint"]);
     (sim, cell)
 }
 
@@ -409,7 +409,7 @@ fn an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain() {
     sim.slow(0..4, Lane::Checkpoint, 60 * SECOND);
     begin_endless_chain(&mut sim, cheap);
     sim.run_for(12 * SECOND);
-    crate::stories::assert_reached(&["ledger: calls are held back for slow checkpoints"]);
+    crate::stories::assert_reached(&["flow: calls are held back for slow checkpoints"]);
 
     let mut calls = Vec::new();
     for _ in 0..400 {

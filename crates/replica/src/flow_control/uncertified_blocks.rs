@@ -8,7 +8,7 @@ use tess_protocol::{FinalizedBlock, Height};
 const BLOCK_BYTES: usize = 4 << 10;
 
 /// Counts the bytes of the blocks that were handed to execution after the newest certified state that is held.
-pub(crate) struct UncertifiedBlocks {
+pub(super) struct UncertifiedBlocks {
     /// Oldest first.
     blocks: VecDeque<(Height, usize)>,
     bytes: usize,
@@ -16,26 +16,26 @@ pub(crate) struct UncertifiedBlocks {
 }
 
 impl UncertifiedBlocks {
-    pub(crate) fn new(bytes_max: usize) -> Self {
+    pub(super) fn new(bytes_max: usize) -> Self {
         Self { blocks: VecDeque::new(), bytes: 0, bytes_max }
     }
 
-    pub(crate) fn add(&mut self, finalized: &FinalizedBlock) {
+    pub(super) fn add(&mut self, finalized: &FinalizedBlock) {
         let bytes = BLOCK_BYTES + finalized.batches.iter().map(|batch| batch.size()).sum::<usize>();
         self.blocks.push_back((finalized.block.height, bytes));
         self.bytes += bytes;
     }
 
-    pub(crate) fn forget_through(&mut self, held: Height) {
+    pub(super) fn forget_through(&mut self, held: Height) {
         let covered = self.blocks.partition_point(|(height, _)| *height <= held);
         self.bytes -= self.blocks.drain(..covered).map(|(_, bytes)| bytes).sum::<usize>();
     }
 
-    pub(crate) fn clear(&mut self) {
+    pub(super) fn clear(&mut self) {
         *self = Self::new(self.bytes_max);
     }
 
-    pub(crate) fn is_over_limit(&self) -> bool {
+    pub(super) fn is_over_limit(&self) -> bool {
         self.bytes > self.bytes_max
     }
 }

@@ -16,7 +16,7 @@ const LIFETIME: Duration = Duration::from_secs(2);
 /// Tells peers the rate that this node's replay allows, and finds the rate that f + 1 nodes ask for.
 ///
 /// A restart needs n - f nodes, so f may have long replays. And f liars cannot lower the rate below an honest node's.
-pub(crate) struct SlowCheckpoints {
+pub(super) struct SlowCheckpoints {
     me: NodeIndex,
     faults: usize,
     own: Option<u64>,
@@ -25,16 +25,16 @@ pub(crate) struct SlowCheckpoints {
 }
 
 impl SlowCheckpoints {
-    pub(crate) fn new(me: NodeIndex, subnet: &Subnet) -> Self {
+    pub(super) fn new(me: NodeIndex, subnet: &Subnet) -> Self {
         Self { me, faults: subnet.faults(), own: None, rates: BTreeMap::new() }
     }
 
-    pub(crate) fn set_own(&mut self, gas_per_s: Option<u64>) {
+    pub(super) fn set_own(&mut self, gas_per_s: Option<u64>) {
         self.own = gas_per_s;
     }
 
     /// What comes in this node's own name is from a backup, which has no say.
-    pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, gas_per_s: Option<u64>) {
+    pub(super) fn receive(&mut self, now: Time, from: NodeIndex, gas_per_s: Option<u64>) {
         if from != self.me {
             self.note(now, from, gas_per_s);
         }
@@ -46,7 +46,7 @@ impl SlowCheckpoints {
     }
 
     /// Returns the subnet's rate, if it has one. A node that is catching up asks for none, since its replay is long anyway.
-    pub(crate) fn poll(&mut self, now: Time, is_serving: bool, out: &mut Outbox) -> Option<u64> {
+    pub(super) fn poll(&mut self, now: Time, is_serving: bool, out: &mut Outbox) -> Option<u64> {
         let own = self.own.filter(|_| is_serving);
         if own != self.rates.get(&self.me).map(|(rate, _)| *rate) || now >= self.deadline() {
             self.note(now, self.me, own);
@@ -55,11 +55,11 @@ impl SlowCheckpoints {
         self.rates.retain(|_, (_, at)| now.since(*at) < LIFETIME);
         let mut rates = Vec::from_iter(self.rates.values().map(|(rate, _)| *rate));
         rates.sort_unstable();
-        probe!("ledger: calls are held back for slow checkpoints", rates.len() > self.faults);
+        probe!("flow: calls are held back for slow checkpoints", rates.len() > self.faults);
         rates.get(self.faults).copied()
     }
 
-    pub(crate) fn deadline(&self) -> Time {
+    pub(super) fn deadline(&self) -> Time {
         self.rates.get(&self.me).map_or(Time::NEVER, |(_, at)| *at + REPEAT_INTERVAL)
     }
 }

@@ -1,0 +1,349 @@
+//! How far each stage of a replica may run ahead of the next, and what is held back when it does.
+//!
+//! A block is voted for, logged, finalized, executed, certified and checkpointed. Each gap has a bound:
+//!
+//! | Gap | Bound | What waits | Rule |
+//! |---|---|---|---|
+//! | taken in, not logged | the memory budget, or 64 MiB | all that peers send but questions | H11 |
+//! | logged, not finalized | 64 MiB of batches | payloads | M4 |
+//! | finalized, not executed | two heights | payloads | M4 |
+//! | the same, during a download | the memory budget, or 256 MiB | every vote for a payload | J10 |
+//! | executed, not certified | four heights | payloads | M4 |
+//! | the same | the memory budget, or 256 MiB | every vote for a payload, and execution | H10 |
+//! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | H6, H9 |
+
+mod slow_checkpoints;
+mod uncertified_blocks;
+
+use std::time::Duration;
+
+use tess_consensus::UNFINALIZED_PAYLOADS_MAX;
+use tess_failpoints::probe;
+use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
+use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
+
+use self::slow_checkpoints::SlowCheckpoints;
+use self::uncertified_blocks::UncertifiedBlocks;
+use crate::Rigging;
+use crate::block_store::BlockStore;
+use crate::job::Hold;
+use crate::outbox::Outbox;
+
+/// Rule H11. This much may wait for the log, or the memory budget if that is more. Rule M4 lets a node vote for as much.
+const UNWRITTEN_BYTES_MIN: usize = 64 << 20;
+/// Rule M4. M3 bounds the payloads of one chain, but a vote's batches are kept even if its block loses.
+const UNFINALIZED_BYTES_MAX: usize = 2 * UNFINALIZED_PAYLOADS_MAX * BLOCK_BYTES_MAX;
+/// Rule M4. A block may carry a payload once those this many heights below it have been executed. One block is then
+/// being agreed on while the one before it runs, so execution is kept busy and nothing queues in front of it.
+const EXECUTION_WINDOW: u64 = 2;
+/// Rule M4. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
+const UNSIGNED_HEIGHTS_MAX: u64 = 4;
+/// Rules J10 and H10. A replica votes for this much of batches while it is catching up, and executes this much without a
+/// certificate, or its memory budget if that is more.
+const KEPT_BYTES_MIN: usize = 256 << 20;
+/// Rule H10. A subnet that has finalized no payload for this long may be waiting for a certificate (M4).
+const NO_PAYLOADS_FOR: Duration = Duration::from_secs(2);
+
+/// Few enough that reads get their turn on the state worker during a long replay.
+const EXECUTING_MAX: usize = 4;
+/// The same for empty blocks while thousands wait, as they do after a long outage. Each takes next to no time.
+const EXECUTING_EMPTY_MAX: usize = 16;
+/// The same while blocks are over half full. The worker reports only when it has run all that it took.
+const EXECUTING_COSTLY_MAX: usize = 2;
+
+/// Rule H6. Rule M4 lets the others get six blocks ahead of a slowed node whose share they need. It runs those in four
+/// seconds, so certificates stay fresh (H5) however slow the disks are.
+pub(crate) const SLOWED_GAS_PER_S: u64 = BLOCK_GAS_MAX * 3 / 2;
+/// Rule H6. A slowed node that the subnet has left behind keeps this close to it.
+const SLOWED_LAG_MAX: Duration = Duration::from_millis(1500);
+/// The same in heights below a quorum's execution. A node stops serving at 12 (H5), however quick the rounds are.
+const SLOWED_HEIGHTS_MAX: u64 = 5;
+
+/// Rule J13. Blocks of this much gas take about as long as the quickest round, so they can fill execution.
+const FILLING_GAS: u64 = BLOCK_GAS_MAX / 4;
+/// Rule J13. The rest after a costly block is this part of its time, up to a limit.
+const SLACK_DIVISOR: u32 = 8;
+const SLACK_MAX: Duration = Duration::from_millis(50);
+/// Rule J3. Blocks are worth waiting for only while they bring execution forward this many times as fast as time passes.
+const WORTHWHILE_SPEED: u32 = 8;
+/// Waits count up to this, so that a long outage is not held against the blocks that follow it.
+const WAITED_MAX: Duration = Duration::from_millis(1500);
+
+/// Decides whether the replica takes on more: from peers, in its votes, into execution and at admission.
+pub(crate) struct FlowControl {
+    unwritten_bytes_max: usize,
+    voted_bytes_max: usize,
+    uncertified: UncertifiedBlocks,
+    /// Rule H10. When a payload was last finalized, by the monotonic clock, since blocks' dates can be far ahead.
+    payload_finalized_at: Time,
+    /// Rule H10. Nothing is handed to execution meanwhile.
+    awaits_certificate: bool,
+    hold: Hold,
+    slow_checkpoints: SlowCheckpoints,
+
+    /// When the last block came back from execution, and how long the rests after it are (H6, J13).
+    executed_at: Time,
+    slowed_rest: Duration,
+    slack: Duration,
+    /// When execution may go on, if it is resting.
+    rests_until: Time,
+    /// Rule J3. Whether the replay was paused at the last poll.
+    is_paused: bool,
+    /// The mean gas of the last few blocks.
+    block_gas: u64,
+    /// When execution last had a block, or a reason not to.
+    progress_at: Time,
+    /// See [`FlowControl::starved_for`].
+    waited: Duration,
+}
+
+/// What the rest of the replica has found in one poll.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    pub(crate) subnet_time: Time,
+    /// The height that a quorum says it has executed.
+    pub(crate) executed_by_quorum: Height,
+    /// Rule H10. Whether a certificate is known for a height near the executed one, or ahead of it.
+    pub(crate) has_certificate_in_reach: bool,
+    /// Rule H10. Whether the subnet may be waiting for this replica's share.
+    pub(crate) may_be_needed: bool,
+    pub(crate) is_downloading: bool,
+    /// Rule J3. Nothing is handed to execution before then, so that a download has the state worker to itself.
+    pub(crate) paused_until: Option<Time>,
+    /// Rule J13. Whether this replica serves, and a peer needs time to catch up.
+    pub(crate) leaves_slack: bool,
+}
+
+/// What waits at the stages that others keep count of.
+pub(crate) struct Backlog {
+    /// Of the batches in the log above the finalized height.
+    pub(crate) unfinalized_bytes: usize,
+    /// Of the batches that were voted for and are not executed, if a download is under way.
+    pub(crate) voted_bytes: Option<usize>,
+    /// How many executed heights wait for a certificate or an endorsement.
+    pub(crate) unsigned_heights: u64,
+}
+
+/// Rule M4. Which payloads this replica takes on.
+#[derive(Clone, Copy)]
+pub(crate) struct PayloadRoom {
+    /// The lowest height that has no room, if any has none.
+    ends_at: Option<Height>,
+    /// Rules J10 and H10. Whether it votes only for empty blocks, whoever else has voted.
+    pub(crate) is_full: bool,
+}
+
+impl PayloadRoom {
+    pub(crate) fn includes(self, height: Height) -> bool {
+        self.ends_at.is_none_or(|end| height < end)
+    }
+}
+
+impl FlowControl {
+    pub(crate) fn new(
+        now: Time,
+        me: NodeIndex,
+        subnet: &Subnet,
+        memory_budget: usize,
+        rigging: Rigging,
+    ) -> Self {
+        let kept_bytes_max = memory_budget.max(KEPT_BYTES_MIN);
+        Self {
+            unwritten_bytes_max: rigging.unwritten_bytes.unwrap_or(memory_budget.max(UNWRITTEN_BYTES_MIN)),
+            voted_bytes_max: rigging.kept_batch_bytes.unwrap_or(kept_bytes_max),
+            uncertified: UncertifiedBlocks::new(rigging.uncertified_bytes.unwrap_or(kept_bytes_max)),
+            payload_finalized_at: now,
+            awaits_certificate: false,
+            hold: Hold::None,
+            slow_checkpoints: SlowCheckpoints::new(me, subnet),
+            executed_at: now,
+            slowed_rest: Duration::ZERO,
+            slack: Duration::ZERO,
+            rests_until: Time::NEVER,
+            is_paused: false,
+            block_gas: 0,
+            progress_at: now,
+            waited: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn finalized(&mut self, now: Time, block: &Block) {
+        if !block.payload.is_empty() {
+            self.payload_finalized_at = now;
+        }
+    }
+
+    pub(crate) fn handed_over(&mut self, finalized: &FinalizedBlock) {
+        self.uncertified.add(finalized);
+    }
+
+    /// A block that was handed over at that time has taken the state `period` further. Returns how long it took, not
+    /// counting its wait behind others.
+    pub(crate) fn executed(
+        &mut self,
+        now: Time,
+        handed_over_at: Time,
+        period: Duration,
+        gas: u64,
+    ) -> Duration {
+        let started = handed_over_at.max(self.progress_at);
+        self.slack = (now.since(started) / SLACK_DIVISOR).min(SLACK_MAX);
+        self.slowed_rest = Duration::from_micros(gas / (SLOWED_GAS_PER_S / 1_000_000));
+        self.block_gas = (7 * self.block_gas + gas) / 8;
+        // A slowed node has not waited for the block, but for its turn.
+        let starved =
+            if self.hold == Hold::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
+        self.waited = (self.waited + starved).saturating_sub(period / WORTHWHILE_SPEED).min(WAITED_MAX);
+        (self.executed_at, self.progress_at) = (now, now);
+        now.since(started)
+    }
+
+    /// The state worker holds a certified state of this height.
+    pub(crate) fn certified(&mut self, held: Height) {
+        self.uncertified.forget_through(held);
+    }
+
+    /// Rule H6. What the checkpoint that is under way needs of execution.
+    pub(crate) fn hold(&mut self, now: Time, hold: Hold) {
+        probe!("flow: execution waits for a checkpoint", hold == Hold::Stopped);
+        probe!("flow: execution is slowed for a checkpoint", hold == Hold::Slowed);
+        (self.hold, self.progress_at) = (hold, now);
+    }
+
+    /// Rule H9. The gas a second to which this replica's own replay needs calls held.
+    pub(crate) fn set_own_call_rate(&mut self, gas_per_s: Option<u64>) {
+        self.slow_checkpoints.set_own(gas_per_s);
+    }
+
+    pub(crate) fn receive_call_rate(&mut self, now: Time, from: NodeIndex, gas_per_s: Option<u64>) {
+        self.slow_checkpoints.receive(now, from, gas_per_s);
+    }
+
+    /// The replica goes on from a state that it did not reach by executing the last block.
+    pub(crate) fn restart(&mut self, now: Time) {
+        (self.progress_at, self.waited) = (now, Duration::ZERO);
+        self.uncertified.clear();
+    }
+
+    pub(crate) fn caught_up(&mut self) {
+        self.waited = Duration::ZERO;
+    }
+
+    /// Rule H11. Whether so much waits for the log that the replica must take on no more.
+    pub(crate) fn is_log_full(&self, unwritten_bytes: usize) -> bool {
+        unwritten_bytes > self.unwritten_bytes_max
+    }
+
+    /// Rule H10. Whether the replica should take on no more, since only a certificate lets it free what it has.
+    pub(crate) fn is_far_past_certificate(&self, has_certificate_in_reach: bool) -> bool {
+        self.uncertified.is_over_limit() && !has_certificate_in_reach
+    }
+
+    pub(crate) fn room(
+        &self,
+        store: &BlockStore,
+        backlog: Backlog,
+        has_certificate_in_reach: bool,
+    ) -> PayloadRoom {
+        let is_backed_up = backlog.unsigned_heights > UNSIGNED_HEIGHTS_MAX
+            || backlog.unfinalized_bytes > UNFINALIZED_BYTES_MAX;
+        PayloadRoom {
+            ends_at: match is_backed_up {
+                true => Some(Height::GENESIS),
+                false => store.next_payload().map(|height| height.plus(EXECUTION_WINDOW)),
+            },
+            // Rule J10. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
+            is_full: self.is_far_past_certificate(has_certificate_in_reach)
+                || backlog.voted_bytes.is_some_and(|bytes| bytes > self.voted_bytes_max),
+        }
+    }
+
+    /// Rule H9. The gas a second to which admission must hold calls, if there is a limit. It also tells the peers.
+    pub(crate) fn poll_call_rate(&mut self, now: Time, is_serving: bool, out: &mut Outbox) -> Option<u64> {
+        self.slow_checkpoints.poll(now, is_serving, out)
+    }
+
+    /// To be called in each poll that may execute, before [`Self::may_hand_over`].
+    pub(crate) fn review(&mut self, now: Time, store: &BlockStore, conditions: Conditions) {
+        // Rule H10. Nodes sign no height twice, so after restarts the only certificate to be had may be of the newest block.
+        let must_go_on = conditions.may_be_needed && now.since(self.payload_finalized_at) >= NO_PAYLOADS_FOR;
+        self.awaits_certificate =
+            self.is_far_past_certificate(conditions.has_certificate_in_reach) && !must_go_on;
+        probe!("flow: execution waits for a certificate", self.awaits_certificate);
+        // A pause does not count as a wait for blocks.
+        if self.is_paused && store.executing() == 0 {
+            self.progress_at = now;
+        }
+        self.is_paused = conditions.paused_until.is_some_and(|until| now < until);
+        probe!("catch-up: a replay pauses for a download", self.is_paused);
+    }
+
+    /// Whether execution may have another block now. It takes more at once of a `run_of_empty_blocks`.
+    pub(crate) fn may_hand_over(
+        &mut self,
+        now: Time,
+        store: &BlockStore,
+        conditions: Conditions,
+        run_of_empty_blocks: bool,
+    ) -> bool {
+        let is_excused = self.hold == Hold::Slowed && is_left_behind(store, conditions);
+        let hold = if is_excused { Hold::None } else { self.hold };
+        let rests_until = match hold {
+            _ if self.is_paused => conditions.paused_until,
+            Hold::Slowed => Some(self.executed_at + self.slowed_rest),
+            Hold::None if conditions.leaves_slack && self.block_gas > FILLING_GAS => {
+                Some(self.executed_at + self.slack)
+            }
+            _ => None,
+        };
+        self.rests_until = rests_until.filter(|until| now < *until).unwrap_or(Time::NEVER);
+        let is_costly = self.block_gas > BLOCK_GAS_MAX / 2;
+        let executing_max = match run_of_empty_blocks {
+            _ if self.awaits_certificate || hold == Hold::Stopped || self.rests_until != Time::NEVER => 0,
+            _ if rests_until.is_some() => 1,
+            // Rule J3. Each round of pieces waits for the blocks that the worker has.
+            _ if is_costly && conditions.is_downloading => 1,
+            _ if is_costly => EXECUTING_COSTLY_MAX,
+            true => EXECUTING_EMPTY_MAX,
+            false => EXECUTING_MAX,
+        };
+        store.executing() < executing_max
+    }
+
+    /// When to poll again. The end of a rest matters only to a replica that `may_execute`.
+    pub(crate) fn deadline(&self, may_execute: bool) -> Time {
+        self.slow_checkpoints.deadline().min(if may_execute { self.rests_until } else { Time::NEVER })
+    }
+
+    pub(crate) fn is_held(&self) -> bool {
+        self.hold != Hold::None
+    }
+
+    pub(crate) fn awaits_certificate(&self) -> bool {
+        self.awaits_certificate
+    }
+
+    /// Rule J3. How long execution has waited for blocks since the replica was last current, less a little for each block
+    /// that came. The waits add up, because a liar that hands over one old block at a time keeps each of them short.
+    pub(crate) fn starved_for(&self, now: Time, store: &BlockStore) -> Duration {
+        let is_idle = store.executing() == 0 && self.hold == Hold::None;
+        self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
+    }
+
+    /// Rule J3. What executing up to `height` will cost, if the blocks are like the last few.
+    pub(crate) fn gas_to_reach(&self, height: Height, store: &BlockStore) -> u64 {
+        self.block_gas.saturating_mul(height.above(store.executed_height()))
+    }
+}
+
+/// Rule H6. Slowing is meant to slow the subnet. If that has gone on without this node, the blocks must be executed
+/// anyway, and putting them off for long would only keep the subnet waiting when it next needs this node.
+fn is_left_behind(store: &BlockStore, conditions: Conditions) -> bool {
+    // Rule M4. A node that votes for a payload has no more than the window's to execute once that is final.
+    let is_late = store.unexecuted_payloads().nth(EXECUTION_WINDOW as usize).is_some()
+        && store
+            .unexecuted_payloads()
+            .next()
+            .is_some_and(|it| conditions.subnet_time.since(it.time) >= SLOWED_LAG_MAX);
+    is_late || conditions.executed_by_quorum.above(store.handed_over()) > SLOWED_HEIGHTS_MAX
+}
