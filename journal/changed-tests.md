@@ -681,3 +681,7 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 
 The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
 probes, whose names now begin with `flow:`.
+## The stated memory
+
+A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
+keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.

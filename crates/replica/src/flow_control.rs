@@ -4,12 +4,12 @@
 //!
 //! | Gap | Bound | What waits | Rule |
 //! |---|---|---|---|
-//! | taken in, not logged | the memory budget, or 64 MiB | all that peers send but questions | H11 |
+//! | taken in, not logged | a quarter of the memory budget, or 64 MiB | all that peers send but questions | H11 |
 //! | logged, not finalized | 64 MiB of batches | payloads | M4 |
 //! | finalized, not executed | two heights | payloads | M4 |
-//! | the same, during a download | the memory budget, or 256 MiB | every vote for a payload | J10 |
+//! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | J10 |
 //! | executed, not certified | four heights | payloads | M4 |
-//! | the same | the memory budget, or 256 MiB | every vote for a payload, and execution | H10 |
+//! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | H10 |
 //! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | H6, H9 |
 
 mod slow_checkpoints;
@@ -29,7 +29,8 @@ use crate::block_store::BlockStore;
 use crate::job::Hold;
 use crate::outbox::Outbox;
 
-/// Rule H11. This much may wait for the log, or the memory budget if that is more. Rule M4 lets a node vote for as much.
+/// Rule H11. This much may wait for the log, or a quarter of the memory budget if that is more. Rule M4 lets a node
+/// vote for as much.
 const UNWRITTEN_BYTES_MIN: usize = 64 << 20;
 /// Rule M4. M3 bounds the payloads of one chain, but a vote's batches are kept even if its block loses.
 const UNFINALIZED_BYTES_MAX: usize = 2 * UNFINALIZED_PAYLOADS_MAX * BLOCK_BYTES_MAX;
@@ -39,7 +40,7 @@ const EXECUTION_WINDOW: u64 = 2;
 /// Rule M4. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
 const UNSIGNED_HEIGHTS_MAX: u64 = 4;
 /// Rules J10 and H10. A replica votes for this much of batches while it is catching up, and executes this much without a
-/// certificate, or its memory budget if that is more.
+/// certificate, or a quarter of its memory budget if that is more.
 const KEPT_BYTES_MIN: usize = 256 << 20;
 /// Rule H10. A subnet that has finalized no payload for this long may be waiting for a certificate (M4).
 const NO_PAYLOADS_FOR: Duration = Duration::from_secs(2);
@@ -147,9 +148,11 @@ impl FlowControl {
         memory_budget: usize,
         rigging: Rigging,
     ) -> Self {
-        let kept_bytes_max = memory_budget.max(KEPT_BYTES_MIN);
+        let kept_bytes_max = (memory_budget / 4).max(KEPT_BYTES_MIN);
         Self {
-            unwritten_bytes_max: rigging.unwritten_bytes.unwrap_or(memory_budget.max(UNWRITTEN_BYTES_MIN)),
+            unwritten_bytes_max: rigging
+                .unwritten_bytes
+                .unwrap_or((memory_budget / 4).max(UNWRITTEN_BYTES_MIN)),
             voted_bytes_max: rigging.kept_batch_bytes.unwrap_or(kept_bytes_max),
             uncertified: UncertifiedBlocks::new(rigging.uncertified_bytes.unwrap_or(kept_bytes_max)),
             payload_finalized_at: now,

@@ -12,7 +12,7 @@ use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DEPLOY, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
-    SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
+    SET_MEMORY, SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -53,7 +53,7 @@ impl Runner<'_> {
         }
         self.traffic().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
-            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY
+            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -65,6 +65,7 @@ impl Runner<'_> {
                 let LimitModules { id, modules } = arguments(call)?;
                 self.control(id, |controls| controls.modules = modules)
             }
+            SET_MEMORY => self.set_memory(arguments(call)?),
             REALIGN => self.realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),

@@ -11,6 +11,7 @@ pub(crate) mod govern;
 pub(crate) mod keygen;
 pub(crate) mod logs;
 pub(crate) mod manifests;
+pub(crate) mod memory;
 pub(crate) mod new;
 pub(crate) mod passes;
 pub(crate) mod read;
