@@ -681,6 +681,11 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 
 The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
 probes, whose names now begin with `flow:`.
+## Counted versions
+
+Tests that released versions by height now drop handles; the state's own do so through `Keeper`. They demand what they did. The state keeps its
+newest version for itself, so three tests commit once more before they expect one to be gone: `a_version_that_nobody_holds_is_gone_and_cannot_be_finished`,
+`the_deepest_path_that_keys_can_make_fits_a_small_stack` and `each_version_keeps_its_contents_and_a_root_that_owes_nothing_to_history`.
 ## The stated memory
 
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
