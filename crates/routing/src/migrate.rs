@@ -4,7 +4,9 @@
 //! read. Only the working copy changes, and the next block commits it. So the old state stays as it was certified, peers
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
+mod catalog;
 mod first_versions;
+mod outcome_allowance;
 mod timer_counts;
 mod timer_storage;
 mod warm_nodes;
@@ -29,9 +31,11 @@ type Step = fn(&mut Migration<'_>);
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
 const STEPS: &[(u16, Step)] = &[
     (3, first_versions::rewrite_block_and_usage),
+    (10, outcome_allowance::forget),
     (10, |it| timer_storage::count_due_timers(it.state)),
     (10, |it| timer_counts::count(it.state)),
     (10, |it| warm_nodes::drop_lists(it.state)),
+    (10, catalog::build),
 ];
 
 impl Migration<'_> {

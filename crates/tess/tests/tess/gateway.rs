@@ -181,25 +181,25 @@ async fn small_tenant_with(
     (net, front)
 }
 
-/// Sends a script through the gateway from ever new keys, from an address of its own. `seen` is set once one is refused
-/// after 2,000 have been sent. It never returns.
-async fn flood(net: &Net, front: &Front, ops: &[Op], seen: &Cell<bool>) {
+/// Sends a script through the gateway from ever new keys, from an address of its own. `seen` is set once 2,000 have been sent
+/// and one more is answered, or refused if the flood `is_limited`. It never returns.
+async fn flood(net: &Net, front: &Front, ops: &[Op], is_limited: bool, seen: &Cell<bool>) {
     let mut socket = Socket::of_stranger(&front.address).await;
     for first in (1_000..).step_by(200) {
         let sign = |number| user(number).sign(net.id(), net.counter, "run", &script(ops)).unwrap();
         socket.send(&Vec::from_iter((first..first + 200).map(sign).map(Request::Call))).await;
         while let Ok(responses) = tokio::time::timeout(Duration::from_millis(200), socket.receive(1)).await {
             let is_refused = responses.iter().any(|it| matches!(it, Response::NotAccepted(..)));
-            seen.set(seen.get() || (is_refused && first >= 3_000));
+            seen.set(seen.get() || ((is_refused || !is_limited) && first >= 3_000));
         }
     }
 }
 
 /// Has `users` call through the gateway, one after another, once the flood has been going on for a while.
-async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], users: u32) {
+async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], is_limited: bool, users: u32) {
     let seen = Cell::new(false);
     let serve = async {
-        eventually("the flood to be refused", async || seen.get().then_some(())).await;
+        eventually("the flood to be under way", async || seen.get().then_some(())).await;
         // The gateway reads what the tenants are short of every 5 s.
         tokio::time::sleep(Duration::from_secs(6)).await;
         for client in (0..users).map(user) {
@@ -212,24 +212,23 @@ async fn serve_beside_a_flood(net: &Net, front: &Front, ops: &[Op], users: u32) 
         }
     };
     tokio::select! {
-        () = flood(net, front, ops, &seen) => {}
+        () = flood(net, front, ops, is_limited, &seen) => {}
         () = serve => {}
     }
 }
 
-/// Rule V7. Without it, nothing would be free until the first outcomes are pruned, after 90 s.
+/// Bug 48.
 #[tokio::test]
-async fn one_address_behind_a_gateway_cannot_fill_a_tenants_allowance_for_outcomes() {
+async fn a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out() {
     let (net, front) = small_tenant(16 << 20).await;
     let client = user(u32::MAX - 1);
     let put = client.sign(net.id(), net.counter, "run", &script(&[Op::Put(vec![1], vec![0; 16_000])]));
     front.pool.send(&client, put.unwrap()).await.unwrap();
 
-    serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], 10).await;
+    serve_beside_a_flood(&net, &front, &[Op::Get(vec![1])], false, 10).await;
 }
 
-/// Rule V7. The stranger's calls wait for a subnet that is paused, and then all get large replies. It sends enough through the
-/// gateway to pass that one's share, and fills the rest of the allowance directly, which is quicker.
+/// Bug 48. The stranger's calls wait for a subnet that is paused, and then all get large replies, more than the tenant may store.
 /// With `outer` gateways in front of that one, the stranger uses them all, and the users the first.
 async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
     // Of two nodes a gateway uses only one, so it cannot get round a refusal at a node that the stranger's calls have missed.
@@ -252,8 +251,7 @@ async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
         let ask = async || {
             for socket in &mut sockets {
                 let sign = |number| user(number).sign(net.id(), net.counter, "run", &delayed).unwrap();
-                // A gateway must not believe the stranger's aliases.
-                let calls = keys.by_ref().take(16).map(|key| Request::CallFor(sign(key), None, key));
+                let calls = keys.by_ref().take(16).map(sign).map(Request::Call);
                 socket.send(&Vec::from_iter(calls)).await;
                 while tokio::time::timeout(Duration::from_millis(20), socket.receive(1)).await.is_ok() {}
             }
@@ -275,23 +273,22 @@ async fn serve_after_delayed_replies(is_named: bool, outer: usize) {
 }
 
 #[tokio::test]
-async fn nor_can_it_shut_the_gateways_other_users_out_with_replies_that_are_delayed() {
+async fn delayed_replies_do_not_shut_out_the_users_of_a_named_gateway() {
     serve_after_delayed_replies(true, 0).await;
 }
 
 #[tokio::test]
-async fn nor_those_of_a_gateway_that_the_nodes_have_not_named() {
+async fn delayed_replies_do_not_shut_out_the_users_of_an_unnamed_gateway() {
     serve_after_delayed_replies(false, 0).await;
 }
 
 #[tokio::test]
-async fn nor_by_coming_through_three_gateways_that_stand_in_front_of_one() {
+async fn delayed_replies_through_three_outer_gateways_do_not_shut_out_the_inner_ones_users() {
     serve_after_delayed_replies(true, 3).await;
 }
 
-/// Rule V7. Over both nodes the gateway's share comes to about 520 of the largest replies, and one alias's to 220.
 #[tokio::test]
-async fn a_crowd_behind_a_reserved_load_balancer_is_not_held_to_the_share_of_one_alias() {
+async fn a_crowd_behind_a_reserved_load_balancer_gets_all_its_large_replies() {
     let (net, _) = small_tenant_with(16 << 20, (1, 2), true).await;
     let front = Front::start(&net, |config| config.listen.reserved = vec![[127, 0, 0, 1].into()]);
     let (put, get) = (script(&[Op::Put(vec![1], vec![0; 16_000])]), script(&[Op::Get(vec![1])]));
@@ -310,7 +307,7 @@ async fn a_crowd_behind_a_reserved_load_balancer_is_not_held_to_the_share_of_one
 async fn one_address_behind_a_gateway_cannot_take_all_of_a_tenants_places_for_new_keys() {
     let (net, front) = small_tenant(3 * PROBE.len()).await;
 
-    serve_beside_a_flood(&net, &front, &[], 4).await;
+    serve_beside_a_flood(&net, &front, &[], true, 4).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,493 @@
+//! Calls that wait: a client's for room (rule Q6), and another tenant's for its turn to be forwarded (rule Q10).
+//!
+//! Such a call has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::{Caller, CellId, SubnetId, TenantId, Time};
+use tess_state::State;
+
+use crate::bounds::{
+    CELL_WAITING_CALLS_MAX, LOOKUP_GAS, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX,
+    WAITING_MAX, WAITING_RECHECK,
+};
+use crate::layout::{self, Rows, number_of, numbered};
+use crate::queues::held::Kind;
+use crate::{BlockContext, Body, CellHandle, Message, ReturnStack, Router};
+
+/// The room that a handler asked for.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Need {
+    pub subnet: SubnetId,
+    pub calls: u32,
+    /// The tenant that began the chain, if the call is not a client's.
+    pub origin: Option<TenantId>,
+}
+
+/// One row, under the call's number, which is a ticket. The call itself is in another, so that the index loads quickly.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Place {
+    cell: CellId,
+    sender: Caller,
+    /// `None` if it has not run yet, because it came behind another of its sender's.
+    need: Option<Need>,
+    /// The running time at which it began to wait.
+    since: Time,
+    /// Whether it has had its turn towards one subnet, and lost it by waiting for another.
+    has_changed_lines: bool,
+    /// Whether a send for another tenant has taken a place while it was first in its line.
+    is_overtaken: bool,
+    /// Rule Q10. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
+    /// line. So the cells that send such calls take turns, however many each has behind its first.
+    #[borsh(deserialize_with = "crate::layout::added_field")]
+    paced: Rank,
+}
+
+/// The order in a line: first those without the flag, and each kind by its ticket.
+pub(crate) type Rank = (bool, u64);
+
+impl Place {
+    /// Clients come first among those that wait only for gas, since another tenant may have any number there.
+    fn rank(&self, number: u64) -> Rank {
+        // A row of version 7 has only its number.
+        if self.is_paced() { (self.paced.0, self.paced.1.max(number)) } else { (self.is_visitors(), number) }
+    }
+
+    fn is_paced(&self) -> bool {
+        self.need.is_some_and(|need| need.origin.is_some())
+    }
+
+    fn is_visitors(&self) -> bool {
+        matches!(self.sender, Caller::Cell(_))
+    }
+
+    fn waits_for_another_than(&self, subnet: SubnetId) -> bool {
+        self.need.is_some_and(|need| need.subnet != subnet)
+    }
+
+    fn line(&self) -> Line {
+        self.need.map(|need| (need.subnet, need.origin))
+    }
+
+    fn clients_calls(&self) -> u64 {
+        matches!(self.sender, Caller::Client(_)).into()
+    }
+}
+
+/// The subnet and the origin of a [`Need`].
+pub(crate) type Room = (SubnetId, Option<TenantId>);
+/// Those in the line `None` wait only for gas.
+pub(crate) type Line = Option<Room>;
+
+/// An index of the calls that wait.
+#[derive(Default)]
+pub(crate) struct Waiting {
+    cells: BTreeMap<CellId, WaitingCell>,
+    /// Each cell that has calls in a line.
+    turns: BTreeSet<(TenantId, Line, CellId)>,
+    /// Each sender's first call, if it is paced, by the ticket with which it joined its line.
+    paced: BTreeSet<(TenantId, Line, u64, CellId)>,
+    /// How many of each tenant's are from clients.
+    clients_calls: BTreeMap<TenantId, u64>,
+}
+
+#[derive(Default)]
+struct WaitingCell {
+    clients_calls: u64,
+    calls: BTreeMap<(Caller, u64), Place>,
+    /// Each sender's first call, with its number. No line is empty.
+    lines: BTreeMap<Line, BTreeMap<Rank, (u64, Place)>>,
+}
+
+impl WaitingCell {
+    /// The calls in a line that may go next: the first, and in a line that is paced, the first of a late cell's too.
+    fn heads(&self, line: Line) -> impl Iterator<Item = (u64, Place)> {
+        let calls = self.lines.get(&line);
+        let late = calls.and_then(|calls| calls.range((true, 0)..).next()).filter(|(_, it)| it.1.is_paced());
+        calls.and_then(BTreeMap::first_key_value).into_iter().chain(late).map(|(_, call)| *call)
+    }
+
+    fn first_of(&self, sender: Caller) -> Option<(u64, Place)> {
+        let first = self.calls.range((sender, 0)..=(sender, u64::MAX)).next();
+        first.map(|((_, number), place)| (*number, *place))
+    }
+}
+
+impl Waiting {
+    pub(crate) fn load(state: &mut State) -> Self {
+        let mut waiting = Self::default();
+        state.read_all(layout::waiting_places(), |key, place| waiting.insert(number_of(key), place));
+        waiting
+    }
+
+    fn insert(&mut self, number: u64, place: Place) {
+        self.change(place, |cell| {
+            cell.calls.insert((place.sender, number), place);
+            cell.clients_calls += place.clients_calls();
+        });
+        *self.clients_calls.entry(place.cell.tenant).or_default() += place.clients_calls();
+    }
+
+    fn remove(&mut self, number: u64, place: Place) {
+        self.change(place, |cell| {
+            cell.calls.remove(&(place.sender, number));
+            cell.clients_calls -= place.clients_calls();
+        });
+        *self.clients_calls.entry(place.cell.tenant).or_default() -= place.clients_calls();
+    }
+
+    /// Changes the calls of that place's sender, and keeps the first of them in its line.
+    fn change(&mut self, Place { cell: id, sender, .. }: Place, change: impl FnOnce(&mut WaitingCell)) {
+        let cell = self.cells.entry(id).or_default();
+        if let Some((number, first)) = cell.first_of(sender) {
+            let line = cell.lines.entry(first.line()).or_default();
+            line.remove(&first.rank(number));
+            self.paced.remove(&(id.tenant, first.line(), first.rank(number).1, id));
+            if line.is_empty() {
+                cell.lines.remove(&first.line());
+                self.turns.remove(&(id.tenant, first.line(), id));
+            }
+        }
+        change(cell);
+        if let Some((number, first)) = cell.first_of(sender) {
+            cell.lines.entry(first.line()).or_default().insert(first.rank(number), (number, first));
+            self.turns.insert((id.tenant, first.line(), id));
+            if first.is_paced() {
+                self.paced.insert((id.tenant, first.line(), first.rank(number).1, id));
+            }
+        }
+        if cell.calls.is_empty() {
+            self.cells.remove(&id);
+        }
+    }
+
+    /// Whether one of the cell's calls with a lower ticket waits for that room.
+    pub(crate) fn has_earlier(&self, cell: CellId, room: Room, ticket: u64) -> bool {
+        let is_earlier = |(number, place): (u64, Place)| place.rank(number).1 < ticket;
+        self.cells.get(&cell).is_some_and(|cell| cell.heads(Some(room)).any(is_earlier))
+    }
+
+    /// The same for one with a lower rank.
+    pub(crate) fn has_better(&self, cell: CellId, room: Room, rank: Rank) -> bool {
+        self.first_in_line(cell, room).is_some_and(|(number, place)| place.rank(number) < rank)
+    }
+
+    fn first_in_line(&self, cell: CellId, room: Room) -> Option<(u64, Place)> {
+        self.cells.get(&cell)?.heads(Some(room)).next()
+    }
+
+    pub(crate) fn has_calls_for(&self, cell: CellId) -> bool {
+        self.cells.contains_key(&cell)
+    }
+
+    /// Whether a message of that sender's to the cell waits.
+    pub(crate) fn is_behind(&self, cell: CellId, sender: Caller) -> bool {
+        self.cells.get(&cell).is_some_and(|cell| cell.first_of(sender).is_some())
+    }
+
+    /// Each tenant's lines, once.
+    fn lines(&self) -> Vec<(TenantId, Line)> {
+        let after = |&(tenant, line, cell): &(TenantId, Line, CellId)| {
+            self.turns
+                .range((tenant, line, CellId { number: u32::MAX, ..cell })..)
+                .find(|it| (it.0, it.1) != (tenant, line))
+        };
+        std::iter::successors(self.turns.first(), |turn| after(turn)).map(|it| (it.0, it.1)).collect()
+    }
+}
+
+impl Router {
+    /// When a block is next wanted for the calls that wait and the messages that are deferred. Time alone can show that a
+    /// subnet is in trouble, or bring a retry.
+    pub fn next_recheck(&self) -> Option<Time> {
+        let has_deferred = self.released().any(|(_, kind)| kind != Kind::Step);
+        (has_deferred || !self.waiting.cells.is_empty()).then(|| self.counters.time + WAITING_RECHECK)
+    }
+
+    /// The cells that have calls in the line, going round from the one that last had a turn.
+    fn turns(&self, tenant: TenantId, line: Line) -> impl Iterator<Item = CellId> {
+        let turn = |number| (tenant, line, CellId { subnet: self.here, tenant, number });
+        let last = self.counters.last_turns.get(&(tenant, line)).copied().unwrap_or(u32::MAX);
+        let later = self.waiting.turns.range((Excluded(turn(last)), Included(turn(u32::MAX))));
+        later.chain(self.waiting.turns.range(turn(0)..=turn(last))).map(|(_, _, cell)| *cell)
+    }
+
+    /// The cell that has the call which has stood longest in the line, if the line is paced.
+    fn longest_paced(&self, tenant: TenantId, line: Line) -> Option<CellId> {
+        let call = |ticket| (tenant, line, ticket, CellId { subnet: self.here, tenant, number: 0 });
+        self.waiting.paced.range(call(0)..call(u64::MAX)).next().map(|(.., cell)| *cell)
+    }
+}
+
+/// `None` for a message from the cell's own tenant, which never waits.
+fn sender(message: &Message) -> Option<Caller> {
+    match &message.body {
+        Body::Client(call) => Some(Caller::Client(call.sender())),
+        Body::Call { from, .. } | Body::Answer { from, .. } => {
+            (from.tenant != message.to.tenant).then_some(Caller::Cell(*from))
+        }
+        Body::Timer { .. } => None,
+    }
+}
+
+/// Where the message that was last taken came from.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Inbox {
+        /// Rule I8.
+        has_overtaken: bool,
+    },
+    /// With its number, which it keeps if it must wait again.
+    Waiting(u64, Place),
+    Held {
+        kind: Kind,
+        ticket: u64,
+    },
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self::Inbox { has_overtaken: false }
+    }
+}
+
+impl Source {
+    fn place(self) -> Option<(u64, Place)> {
+        if let Self::Waiting(number, place) = self { Some((number, place)) } else { None }
+    }
+
+    /// The ticket with which the message stood in a line that is paced, or else one above all others.
+    pub(crate) fn turn(self) -> u64 {
+        self.place().filter(|(_, it)| it.is_paced()).map_or(u64::MAX, |(number, it)| it.rank(number).1)
+    }
+}
+
+impl BlockContext {
+    /// Rule Q7. Whether so many calls wait that a new one to this cell is accepted only if it need not.
+    pub(crate) fn has_many_waiting(&self, cell: CellId) -> bool {
+        let waiting = &self.router.waiting;
+        let Some(of_tenant) = waiting.clients_calls.get(&cell.tenant).filter(|_| !cell.is_manager()) else {
+            return false;
+        };
+        let of_cell = waiting.cells.get(&cell).map_or(0, |cell| cell.clients_calls);
+        let bound = |quota: u32, most| u64::from(quota).clamp(WAITING_CALLS_MIN, most);
+        self.router.account(cell.tenant).map(|account| account.terms.quotas).is_some_and(|quotas| {
+            of_cell >= bound(quotas.cell_calls_in_flight, CELL_WAITING_CALLS_MAX)
+                || *of_tenant >= bound(quotas.calls_in_flight, TENANT_WAITING_CALLS_MAX)
+        })
+    }
+
+    /// Keeps a message that has just left the inbox, if an earlier one of its sender's waits. Otherwise gives it back.
+    pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
+        let waiting = &self.router.waiting;
+        let may_be_behind =
+            matches!(self.queues.running.source, Source::Inbox { .. }) && !waiting.cells.is_empty();
+        if !may_be_behind || !sender(&message).is_some_and(|sender| waiting.is_behind(message.to, sender)) {
+            return Some(message);
+        }
+        self.wait(message, None);
+        None
+    }
+
+    /// Rule Q10. What another tenant's call that is running must wait for, if it may not be forwarded to that subnet now.
+    pub fn awaited_turn(
+        &mut self,
+        handle: CellHandle,
+        subnet: SubnetId,
+        return_stack: &ReturnStack,
+    ) -> Option<Need> {
+        let (tenant, subnet) = (self.id(handle).tenant, self.router.destination(subnet));
+        let origin = return_stack.origin_other_than(tenant)?;
+        let rank = (self.is_late(tenant, return_stack, subnet), self.queues.running.source.turn());
+        self.is_paced(handle, origin, subnet, rank).then_some(Need { subnet, calls: 1, origin: Some(origin) })
+    }
+
+    /// Whether the client's call that is running must wait for that room, rather than take it or fail. `counted` of those calls
+    /// have been given to [`BlockContext::occupy`] already.
+    pub fn must_wait(&self, handle: CellHandle, need: Need, counted: u32) -> bool {
+        self.lacks(handle, need, counted, self.queues.running.source.place())
+    }
+
+    /// `waited` is the call's number and place, unless it is new.
+    fn lacks(&self, handle: CellHandle, need: Need, counted: u32, waited: Option<(u64, Place)>) -> bool {
+        let (number, place) = (waited.map_or(u64::MAX, |it| it.0), waited.map(|it| it.1));
+        let subnet = self.router.destination(need.subnet);
+        if let Some((origin, place)) = need.origin.zip(place) {
+            return self.is_paced(handle, origin, subnet, place.rank(number));
+        }
+        let is_long_ago = |time| self.router.counters.running.since(time) >= WAITING_MAX;
+        if place.is_some_and(|it| is_long_ago(it.since)) {
+            // Rule `waiting.outage`. An outage may cost time, but must not fail a call that does not need that subnet.
+            return !is_long_ago(self.account_of(handle).usage.stuck_at)
+                && self.waits_for_room(handle, need, counted, None);
+        }
+        let has_lost_its_turn = place.is_some_and(|it| {
+            if it.waits_for_another_than(subnet) { it.has_changed_lines } else { it.is_overtaken }
+        });
+        self.waits_for_room(handle, need, counted, (!has_lost_its_turn).then_some(number))
+    }
+
+    /// Rule Q6. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
+    /// otherwise never get a place.
+    pub(crate) fn note_overtaking(&mut self, cell: CellId, subnet: SubnetId) {
+        let first = self.router.waiting.first_in_line(cell, (self.router.destination(subnet), None));
+        let Some((number, place)) = first.filter(|(_, place)| !place.is_overtaken) else { return };
+        self.change_place(number, place, Place { is_overtaken: true, ..place });
+    }
+
+    /// Rule Q10. The caller's call that waits at the cell for that room need no longer wait as a late cell's does.
+    pub(crate) fn note_caught_up(&mut self, cell: CellId, caller: CellId, room: Room) {
+        let first = self.router.waiting.cells.get(&cell).and_then(|it| it.first_of(Caller::Cell(caller)));
+        if let Some((number, place)) = first.filter(|(_, place)| place.paced.0 && place.line() == Some(room))
+        {
+            self.change_place(number, place, Place { paced: (false, place.paced.1), ..place });
+        }
+    }
+
+    fn change_place(&mut self, number: u64, old: Place, new: Place) {
+        let bytes = self.state.write(&numbered(layout::waiting_places(), number), &new);
+        self.charge_row(new.cell.tenant, bytes);
+        self.router.waiting.remove(number, old);
+        self.router.waiting.insert(number, new);
+    }
+
+    /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
+    pub fn wait(&mut self, message: Message, need: Option<Need>) {
+        let sender = sender(&message).expect("a tenant's own messages do not wait");
+        let (number, before) = self.queues.running.source.place().unzip();
+        let number = number.unwrap_or_else(|| self.ticket());
+        let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
+        let changes_lines = need.zip(before).is_some_and(|(need, it)| it.waits_for_another_than(need.subnet));
+        let paced = need.filter(|need| need.origin.is_some()).map_or(Rank::default(), |need| {
+            (self.is_late(message.to.tenant, &message.return_stack, need.subnet), self.ticket())
+        });
+        let place = Place {
+            paced,
+            cell: message.to,
+            sender,
+            need,
+            since: before.map_or(self.router.counters.running, |it| it.since),
+            has_changed_lines: changes_lines || before.is_some_and(|it| it.has_changed_lines),
+            is_overtaken: !changes_lines && before.is_some_and(|it| it.is_overtaken),
+        };
+        let bytes = self.state.write(&numbered(layout::waiting_places(), number), &place)
+            + self.state.write(&numbered(layout::waiting_calls(), number), &message);
+        self.charge_row(message.to.tenant, bytes);
+        self.router.waiting.insert(number, place);
+    }
+
+    /// The cell's oldest call that is first in a line, and need wait no longer.
+    fn first_ready(&self, handle: CellHandle, takes_visitors: bool) -> Option<(u64, Place)> {
+        let cell = self.router.waiting.cells.get(&self.id(handle))?;
+        let firsts = cell.lines.keys().flat_map(|line| cell.heads(*line));
+        let is_ready = |(number, place): &(u64, Place)| {
+            (takes_visitors || !place.is_visitors())
+                && (self.is_deleted(handle)
+                    || place.need.is_none_or(|need| !self.lacks(handle, need, 0, Some((*number, *place)))))
+        };
+        firsts.filter(is_ready).min_by_key(|(number, _)| *number)
+    }
+
+    pub(crate) fn has_ready(&self, handle: CellHandle) -> bool {
+        self.first_ready(handle, true).is_some()
+    }
+
+    pub(crate) fn take_ready(&mut self, handle: CellHandle) -> Option<Message> {
+        if self.router.waiting.cells.is_empty() {
+            return None;
+        }
+        let (number, place) = self.first_ready(handle, self.is_visitors_turn(handle))?;
+        self.router.waiting.remove(number, place);
+        self.queues.running.source = Source::Waiting(number, place);
+        let row = self.row_mut(handle);
+        row.taken = row.taken.wrapping_add(1);
+        let key = numbered(layout::waiting_calls(), number);
+        let message = self.state.read(&key);
+        self.state.delete(&key);
+        self.state.delete(&numbered(layout::waiting_places(), number));
+        self.charge_row(place.cell.tenant, 0);
+        message
+    }
+
+    /// Offers the room that the last message freed to the next cell in turn. Otherwise a cell that has calls in flight
+    /// would take back each place that it frees, and one that has none could wait for ever.
+    pub fn pass_room_on(&mut self) -> Option<(CellHandle, Message)> {
+        let (tenant, room) = self.queues.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
+        let cell = self.router.turns(tenant, Some(room)).next()?;
+        self.router.counters.last_turns.insert((tenant, Some(room)), cell.number);
+        // What was held for the cell comes first (rule Q8).
+        let handle = self.open_cell(cell).filter(|handle| self.released_kind(*handle).is_none())?;
+        let message = self.take_ready(handle)?;
+        // Its sender's next call may be behind it.
+        self.wake(handle);
+        Some((handle, message))
+    }
+
+    /// Gives a turn to the cells whose calls need wait no longer. Any other cell that gets a turn takes its own first.
+    ///
+    /// Rule G2. A block may end before that turn comes. Every later block must then offer the same again, or the offers and
+    /// the scheduler's lap could miss each other for ever.
+    pub fn wake_waiting(&mut self) {
+        let lines = self.router.waiting.lines();
+        self.router.counters.last_turns.retain(|line, _| lines.binary_search(line).is_ok());
+        self.router.counters.may_have_room = false;
+        let mut lines_of_tenant = BTreeMap::<_, usize>::new();
+        lines.iter().for_each(|(tenant, _)| *lines_of_tenant.entry(*tenant).or_default() += 1);
+        for (tenant, line) in lines {
+            line.into_iter().for_each(|(subnet, _)| self.probe(subnet));
+            let most = WAITING_CELLS_WOKEN_MAX.div_ceil(lines_of_tenant[&tenant]);
+            let mut cells = Vec::from_iter(self.router.turns(tenant, line).take(most));
+            if let Some(last) = cells.get(most - 1) {
+                self.router.counters.last_turns.insert((tenant, line), last.number);
+                self.queues.partly_woken.push((line, cells.clone()));
+            }
+            // Rule Q10. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
+            if let (Some((subnet, Some(origin))), Some(cell)) =
+                (line, self.router.longest_paced(tenant, line))
+            {
+                self.queues.free_turns.insert((cell, origin, subnet));
+                if !cells.contains(&cell) {
+                    cells.push(cell);
+                }
+            }
+            if cells.iter().any(|cell| self.has_waited_long(*cell, line)) && self.probe_all() {
+                self.usage_mut(tenant).stuck_at = self.router.counters.running;
+            }
+            for cell in cells {
+                self.charge(tenant, LOOKUP_GAS);
+                let Some(handle) = self.open_cell(cell) else { continue };
+                if self.has_ready(handle) {
+                    self.router.counters.may_have_room = true;
+                    self.wake_as_backlog(handle);
+                }
+            }
+        }
+    }
+
+    /// Whether a client's call is half way to the limit on its wait in that line.
+    fn has_waited_long(&self, cell: CellId, line: Line) -> bool {
+        let mut heads = self.router.waiting.cells.get(&cell).into_iter().flat_map(|it| it.heads(line));
+        heads.any(|(_, it)| {
+            !it.is_visitors() && self.router.counters.running.since(it.since) >= WAITING_MAX / 2
+        })
+    }
+
+    /// Asks for another block if this one may have made room that no call has been offered. In a line that is too long to
+    /// be looked at whole, that block begins with the first cell that this one woke and did not run.
+    pub(crate) fn close_waiting(&mut self, messages_run: u64) {
+        for (line, cells) in std::mem::take(&mut self.queues.partly_woken) {
+            let is_left = |cell: &CellId| {
+                self.queues.due.contains(cell)
+                    && self.cells.find(*cell).is_some_and(|it| self.gas_of(it) == 0)
+            };
+            if let Some(cell) = cells.into_iter().find(is_left) {
+                self.router.counters.last_turns.insert((cell.tenant, line), cell.number.wrapping_sub(1));
+            }
+        }
+        let may_have_room = self.router.counters.may_have_room || messages_run > 0;
+        self.router.counters.may_have_room =
+            (may_have_room && !self.router.waiting.cells.is_empty()) || !self.queues.retries.is_empty();
+    }
+}

@@ -1,0 +1,188 @@
+//! Room for new chains of calls. No later step of a chain ever needs it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::{CellId, Failure, SubnetId, TenantId};
+
+use crate::bounds::{CELL_RESERVE_DIVISOR, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR};
+use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
+
+/// How many calls to each subnet await their answer. In order of subnet, and without zeros.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InFlight(Vec<(SubnetId, u32)>);
+
+impl InFlight {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn towards(&self, subnet: SubnetId) -> u64 {
+        self.find(subnet).map_or(0, |index| self.0[index].1.into())
+    }
+
+    /// Rules Q2 and Q4.
+    fn has_room(&self, subnet: SubnetId, calls: u32, quota: u32) -> bool {
+        self.towards(subnet) + u64::from(calls) <= quota.into()
+            && self.overdraft(quota) < OVERDRAFT_QUOTAS_MAX * u64::from(quota)
+    }
+
+    fn overdraft(&self, quota: u32) -> u64 {
+        self.0.iter().map(|(_, count)| u64::from(count.saturating_sub(quota))).sum()
+    }
+
+    /// Which limit leaves no room for one more call, in words that are certified.
+    fn limit_reached(&self, holder: &str, subnet: SubnetId, quota: u32) -> Option<String> {
+        if self.has_room(subnet, 1, quota) {
+            None
+        } else if self.towards(subnet) >= quota.into() {
+            Some(format!("the {holder} has used its quota of {quota} calls in flight to subnet {subnet}"))
+        } else {
+            Some(format!("the {holder} has overdrawn its quota of calls in flight to other subnets"))
+        }
+    }
+
+    fn add(&mut self, subnet: SubnetId) {
+        match self.find(subnet) {
+            Ok(index) => self.0[index].1 = self.0[index].1.saturating_add(1),
+            Err(index) => self.0.insert(index, (subnet, 1)),
+        }
+    }
+
+    fn remove(&mut self, subnet: SubnetId) {
+        match self.find(subnet) {
+            Ok(index) if self.0[index].1 > 1 => self.0[index].1 -= 1,
+            Ok(index) => _ = self.0.remove(index),
+            Err(_) => {}
+        }
+    }
+
+    fn find(&self, subnet: SubnetId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&subnet, |(subnet, _)| *subnet)
+    }
+}
+
+impl ReturnStack {
+    /// Rule Q1. The tenant that began the chain, unless that is `tenant` itself.
+    pub fn origin_other_than(&self, tenant: TenantId) -> Option<TenantId> {
+        self.first_cell_outside(tenant).map(|cell| cell.tenant)
+    }
+
+    /// The cell that began the chain, unless it is one of that tenant's.
+    fn first_cell_outside(&self, tenant: TenantId) -> Option<CellId> {
+        self.steps.first().map(|step| step.cell).filter(|cell| cell.tenant != tenant)
+    }
+}
+
+impl BlockContext {
+    pub(crate) fn account_of(&self, handle: CellHandle) -> &Account {
+        self.router.account(self.id(handle).tenant).expect("only admitted tenants' cells are opened")
+    }
+
+    /// Whether the cell may start a chain with a call to that subnet.
+    pub fn has_room(&self, handle: CellHandle, subnet: SubnetId) -> bool {
+        self.has_room_for(handle, subnet, 1)
+    }
+
+    pub(crate) fn has_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
+        !account.controls.is_suspended
+            && account.can_store_for_new_chain()
+            && self.is_within_quotas(handle, subnet, calls)
+    }
+
+    fn is_within_quotas(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let Account { terms, usage, .. } = self.account_of(handle);
+        self.row(handle).in_flight.has_room(subnet, calls, terms.quotas.cell_calls_in_flight)
+            && usage.in_flight.has_room(subnet, calls, terms.quotas.calls_in_flight)
+    }
+
+    /// Rule Q2. How a handler fails that has found no room, and does not wait for it.
+    pub fn want_of_room(&self, handle: CellHandle, subnet: SubnetId) -> Failure {
+        let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
+        if account.controls.is_suspended {
+            Failure::Invalid("the operator has suspended the tenant".into())
+        } else if !account.can_store_for_new_chain() {
+            Failure::OverQuota("the tenant's storage is full".into())
+        } else if self.router.is_in_trouble(subnet) {
+            Failure::Busy
+        } else {
+            let quotas = account.terms.quotas;
+            let of_cell =
+                self.row(handle).in_flight.limit_reached("cell", subnet, quotas.cell_calls_in_flight);
+            let of_tenant =
+                || account.usage.in_flight.limit_reached("tenant", subnet, quotas.calls_in_flight);
+            Failure::OverQuota(of_cell.or_else(of_tenant).unwrap_or_default())
+        }
+    }
+
+    /// Rule Q6. [`BlockContext::must_wait`] for a client's call, which has that number among those that wait. Without
+    /// one it has had its turn, and keeps only to the quotas themselves.
+    pub(crate) fn waits_for_room(
+        &self,
+        handle: CellHandle,
+        need: Need,
+        counted: u32,
+        number: Option<u64>,
+    ) -> bool {
+        let (subnet, account) = (self.router.destination(need.subnet), self.account_of(handle));
+        let (of_cell, of_tenant) =
+            (account.terms.quotas.cell_calls_in_flight, account.terms.quotas.calls_in_flight);
+        let is_in_vain = account.controls.is_suspended
+            || !account.can_store_for_new_chain()
+            || need.calls > of_cell.min(of_tenant)
+            || self.router.is_in_trouble(subnet);
+        if is_in_vain {
+            return false;
+        }
+        if !self.is_within_quotas(handle, subnet, need.calls - counted) {
+            return true;
+        }
+        let Some(number) = number else { return false };
+
+        let (own, all) = (&self.row(handle).in_flight, &account.usage.in_flight);
+        let before = |calls: &InFlight| calls.towards(subnet).saturating_sub(counted.into());
+        let is_in_reserve = |calls, quota: u32, divisor| before(calls) >= u64::from(quota - quota / divisor);
+        // The tenant's reserve is shared equally, so that cells whose chains are stuck leave the others some room.
+        let share = u64::from((of_tenant / TENANT_RESERVE_DIVISOR / account.usage.cells.max(1)).max(1));
+        // For the same reason the second half of what rule Q4 allows is not for the cells that have used the first.
+        let has_overdrawn = || {
+            all.overdraft(of_tenant) >= OVERDRAFT_QUOTAS_MAX * u64::from(of_tenant) / 2
+                && own
+                    .0
+                    .iter()
+                    .any(|&(to, calls)| u64::from(calls) >= share && all.towards(to) > of_tenant.into())
+        };
+        is_in_reserve(own, of_cell, CELL_RESERVE_DIVISOR)
+            || (is_in_reserve(all, of_tenant, TENANT_RESERVE_DIVISOR) && before(own) >= share)
+            || has_overdrawn()
+            || self.router.waiting.has_earlier(self.id(handle), (subnet, None), number)
+    }
+
+    /// Rule Q1. Counts a call that the cell is about to make with that return stack, whether there is room or not.
+    pub fn occupy(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
+        let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
+        if let Some(first) = return_stack.first_cell_outside(tenant) {
+            self.note_forward(handle, first, subnet);
+            return self.row_mut(handle).in_flight_for_others.add(subnet);
+        }
+        self.usage_mut(tenant).in_flight.add(subnet);
+        self.row_mut(handle).in_flight.add(subnet);
+    }
+
+    /// The call that was made with that return stack has its answer, or was undone.
+    pub fn vacate(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
+        let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
+        if let Some(first) = return_stack.first_cell_outside(tenant) {
+            if self.note_answer(tenant, first, subnet)
+                && let Some(caller) = return_stack.steps.last()
+            {
+                self.note_caught_up(self.id(handle), caller.cell, (subnet, Some(first.tenant)));
+            }
+            // Version 6 counted such a call as the tenant's own.
+            if self.row(handle).in_flight_for_others.towards(subnet) > 0 {
+                return self.row_mut(handle).in_flight_for_others.remove(subnet);
+            }
+        }
+        self.usage_mut(tenant).in_flight.remove(subnet);
+        self.row_mut(handle).in_flight.remove(subnet);
+    }
+}
