@@ -11,4 +11,4 @@ mod signatures;
 pub use admission::{Admission, CheckedCalls, Refusal, SignatureCheck, Taken, TenantTerms};
 pub use batches::{Availability, Pool, Sealer};
 pub use call_map::{CallMap, call_map, fingerprint};
-pub use signatures::all_signed;
+pub use signatures::CallVerifier;

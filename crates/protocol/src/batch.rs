@@ -6,7 +6,7 @@ use tess_crypto::{Hash, SecretKey, Signature, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
-    BatchId, CertifiedSlice, Epoch, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex,
+    BatchId, CertifiedSlice, Epoch, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex, Pass,
     SignedCall, Subnet, SubnetId, decode, encode,
 };
 
@@ -24,8 +24,13 @@ impl Draw {
     }
 }
 
-/// Set in the length before a call if its [`IssuedPass`] follows it.
-const PASS_BIT: usize = 1 << 30;
+// Flags in the length before a call.
+/// Its [`IssuedPass`] follows it, less the parts that the other two flags leave out.
+const HAS_PASS: usize = 1 << 30;
+/// The pass has the issuer of the batch's last pass before it.
+const SAME_ISSUER: usize = 1 << 29;
+/// It has that one's times.
+const SAME_TIMES: usize = 1 << 28;
 
 const AUTHOR_NAMESPACE: &[u8] = b"tess/batch";
 
@@ -56,10 +61,10 @@ impl Batch {
     pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[CertifiedSlice], draws: &[Draw]) -> Self {
         let mut bytes = Vec::with_capacity(calls.iter().map(|call| 4 + call.size()).sum::<usize>() + 32);
         put_len(&mut bytes, calls.len());
+        let mut last_pass = None;
         for call in calls {
-            put_len(&mut bytes, call.bytes().len() | if call.pass().is_some() { PASS_BIT } else { 0 });
-            bytes.extend_from_slice(call.bytes());
-            bytes.extend(call.pass().map(encode).unwrap_or_default());
+            put_call(&mut bytes, call, last_pass);
+            last_pass = call.pass().or(last_pass);
         }
         bytes.extend(encode(&(salt, parcels, draws)));
         let (contents, origin) = (Hash::of(&bytes), Origin { epoch: Epoch::FIRST, author: None });
@@ -85,17 +90,16 @@ impl Batch {
         if bytes.len() > BATCH_BYTES_MAX {
             return Err(Malformed(format!("a batch of {} bytes is too large", bytes.len())));
         }
-        let mut rest = bytes.clone();
-        let mut calls = Vec::new();
-        for _ in 0..take_len(&mut rest)? {
-            let len = take_len(&mut rest)?;
-            let call = SignedCall::parse(take(&mut rest, len & !PASS_BIT)?)?;
-            calls.push(match len & PASS_BIT {
-                0 => call,
-                _ => call.with_pass(decode(&take(&mut rest, IssuedPass::BYTES)?)?),
-            });
+        let mut rest = &bytes[..];
+        let count = take::<u32>(&mut rest)? as usize;
+        let mut calls = Vec::with_capacity(count.min(rest.len() / SignedCall::BYTES_MIN));
+        let mut last_pass = None;
+        for _ in 0..count {
+            let call = take_call(&bytes, &mut rest, last_pass)?;
+            last_pass = call.pass().copied().or(last_pass);
+            calls.push(call);
         }
-        let (_salt, parcels, draws, origin): (u64, Vec<_>, Vec<_>, _) = decode(&rest)?;
+        let (_salt, parcels, draws, origin): (u64, Vec<_>, Vec<_>, _) = decode(rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
         }
@@ -154,19 +158,47 @@ fn without_origin(bytes: &[u8], origin: Origin) -> &[u8] {
     &bytes[..bytes.len() - encode(&origin).len()]
 }
 
-fn take(rest: &mut Bytes, len: usize) -> Result<Bytes, Malformed> {
-    if len > rest.len() {
-        return Err(Malformed("the batch is cut short".into()));
+fn put_call(bytes: &mut Vec<u8>, call: &SignedCall, last: Option<&IssuedPass>) {
+    let Some(IssuedPass { issuer, pass }) = call.pass() else {
+        put_len(bytes, call.bytes().len());
+        return bytes.extend_from_slice(call.bytes());
+    };
+    let times = |pass: &Pass| [pass.valid_from, pass.valid_until];
+    let same_issuer = if last.is_some_and(|last| last.issuer == *issuer) { SAME_ISSUER } else { 0 };
+    let same_times = if last.is_some_and(|last| times(&last.pass) == times(pass)) { SAME_TIMES } else { 0 };
+    put_len(bytes, call.bytes().len() | HAS_PASS | same_issuer | same_times);
+    bytes.extend_from_slice(call.bytes());
+    if same_issuer == 0 {
+        bytes.extend(issuer.0);
     }
-    Ok(rest.split_to(len))
+    if same_times == 0 {
+        times(pass).iter().for_each(|time| bytes.extend(time.0.to_le_bytes()));
+    }
+    bytes.extend(pass.signature.0);
+}
+
+/// `rest` is the end of `batch`, whose bytes the call shares.
+fn take_call(batch: &Bytes, rest: &mut &[u8], last: Option<IssuedPass>) -> Result<SignedCall, Malformed> {
+    let word = take::<u32>(rest)? as usize;
+    let flags = if word & HAS_PASS == 0 { 0 } else { word & (HAS_PASS | SAME_ISSUER | SAME_TIMES) };
+    let bytes = rest.split_off(..word & !flags).ok_or_else(|| Malformed("the batch is cut short".into()))?;
+    let call = SignedCall::parse(batch.slice_ref(bytes))?;
+    if flags == 0 {
+        return Ok(call);
+    }
+    let last = || last.ok_or_else(|| Malformed("the batch's first pass is not whole".into()));
+    let issuer = if flags & SAME_ISSUER == 0 { take(rest)? } else { last()?.issuer };
+    let pass =
+        if flags & SAME_TIMES == 0 { take(rest)? } else { Pass { signature: take(rest)?, ..last()?.pass } };
+    Ok(call.with_pass(IssuedPass { issuer, pass }))
+}
+
+fn take<T: BorshDeserialize>(rest: &mut &[u8]) -> Result<T, Malformed> {
+    T::deserialize(rest).map_err(|error| Malformed(error.to_string()))
 }
 
 fn put_len(bytes: &mut Vec<u8>, len: usize) {
     bytes.extend((len as u32).to_le_bytes());
-}
-
-fn take_len(rest: &mut Bytes) -> Result<usize, Malformed> {
-    bytes::Buf::try_get_u32_le(rest).map(|len| len as usize).map_err(|error| Malformed(error.to_string()))
 }
 
 impl BorshSerialize for Batch {
@@ -184,5 +216,46 @@ impl BorshDeserialize for Batch {
 impl fmt::Debug for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "batch {:?}: {} calls, {} parcels", self.id, self.calls.len(), self.parcels.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Call, CellId, Nonce, TenantId, Time};
+
+    fn call(client: u8, pass: Option<(u8, u64)>) -> SignedCall {
+        let cell = CellId { subnet: SubnetId(0), tenant: TenantId(1), number: 1 };
+        let call = Call { network: NetworkId([0; 8]), cell, nonce: Nonce(0), method: "hold", args: &[0; 12] };
+        let call = call.sign_salted(&SecretKey::from_seed([client; 32]), [0; 8]).unwrap();
+        let Some((issuer, until)) = pass else { return call };
+        let issuer = SecretKey::from_seed([issuer; 32]);
+        let pass = Pass::issue(&issuer, call.pass_subject(), Time(1), Time(until));
+        call.with_pass(IssuedPass { issuer: issuer.public(), pass })
+    }
+
+    #[test]
+    fn passes_come_back_whole_and_a_batch_repeats_neither_their_issuer_nor_their_times() {
+        let passes = [Some((9, 5)), Some((9, 5)), None, Some((9, 6)), Some((8, 6)), Some((9, 5))];
+        let calls = Vec::from_iter((0..).zip(passes).map(|(client, pass)| call(client, pass)));
+        let batches =
+            Vec::from_iter((0..=calls.len()).map(|count| Batch::seal(0, &calls[..count], &[], &[])));
+
+        let added = Vec::from_iter(batches.windows(2).map(|pair| pair[1].size() - pair[0].size()));
+
+        assert_eq!(added, [261, 213, 149, 229, 245, 261]);
+        assert!(batches.iter().all(|batch| decode::<Batch>(&encode(batch)).unwrap() == *batch));
+    }
+
+    #[test]
+    fn a_batch_whose_first_pass_refers_to_an_earlier_one_is_malformed() {
+        let whole = Batch::seal(0, &[call(0, Some((9, 5))), call(1, Some((9, 5)))], &[], &[]).bytes;
+
+        let without_the_first = [&1u32.to_le_bytes(), &whole[4 + 261..]].concat();
+
+        assert_eq!(
+            Batch::parse(without_the_first.into()).unwrap_err().0,
+            "the batch's first pass is not whole"
+        );
     }
 }

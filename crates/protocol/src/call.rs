@@ -107,6 +107,8 @@ pub struct SignedCall {
 impl SignedCall {
     /// A client signs its call's id under this namespace.
     pub const NAMESPACE: &[u8] = b"tess/call";
+    /// The size of a call with no salt, method or arguments.
+    pub const BYTES_MIN: usize = AFTER_NONCE + 1;
 
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         let too_short = || Malformed("the call is cut short".into());
@@ -133,7 +135,7 @@ impl SignedCall {
         PassSubject { network: self.network(), tenant: self.cell().tenant, client: self.sender() }
     }
 
-    /// What it takes of a batch, but for its length.
+    /// The most that it takes of a batch, but for its length.
     pub fn size(&self) -> usize {
         self.bytes.len() + self.pass().map_or(0, |_| IssuedPass::BYTES)
     }

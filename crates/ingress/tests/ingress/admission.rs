@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_ingress::CallVerifier;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
 use tess_protocol::{
@@ -290,7 +291,7 @@ fn a_batch_carries_its_calls_passes() {
 
 #[test]
 fn a_false_pass_makes_its_batch_invalid() {
-    let is_valid = |pass| tess_ingress::all_signed([&call(1, 1, 0, 100).with_pass(issued(pass))]);
+    let is_valid = |pass| CallVerifier::default().all_signed([&call(1, 1, 0, 100).with_pass(issued(pass))]);
     let extended = Pass { valid_until: START + HOUR, ..pass(ISSUER, 1, 1, START) };
     let false_passes = [pass(1, 1, 1, START), pass(ISSUER, 2, 1, START), pass(ISSUER, 1, 2, START), extended];
 
@@ -389,6 +390,31 @@ fn a_call_from_a_key_of_zeros_is_refused_and_makes_a_liars_batch_invalid() {
     assert_eq!(node.round(usize::MAX).len(), 0);
     assert_eq!(node.refusals(), [("nobody", Rejection::BadSignature)]);
     for others in [0, 100] {
-        assert!(!tess_ingress::all_signed(std::iter::repeat_n(&honest, others).chain([&of_zeros])));
+        assert!(!CallVerifier::default().all_signed(std::iter::repeat_n(&honest, others).chain([&of_zeros])));
     }
+}
+
+/// Rule `passes.remembered`. Every false pass has the good one's signature, and so its place.
+#[test]
+fn a_remembered_pass_saves_its_check_and_vouches_for_no_other() {
+    let (holder, verifier) = (call(1, 1, 0, 100), CallVerifier::default());
+    let pass = Pass::issue(&key(ISSUER), holder.pass_subject(), START, Time::NEVER);
+    let good = IssuedPass { issuer: key(ISSUER).public(), pass };
+    let checks = |call: SignedCall| {
+        tess_crypto::meter::take().for_each(drop);
+        let is_signed = verifier.all_signed([&call]);
+        (is_signed, tess_crypto::meter::take().map(|(_, count)| count).sum::<u64>())
+    };
+    assert_eq!(checks(holder.clone().with_pass(good)), (true, 2));
+    assert_eq!(checks(call(1, 1, 1, 100).with_pass(good)), (true, 1));
+
+    let false_ones = [
+        call(2, 1, 0, 100).with_pass(good),
+        call(1, 2, 0, 100).with_pass(good),
+        holder.clone().with_pass(IssuedPass { issuer: key(OWNER).public(), ..good }),
+        holder.clone().with_pass(IssuedPass { pass: Pass { valid_from: Time(0), ..pass }, ..good }),
+        forged(&holder).with_pass(good),
+    ];
+    assert!(false_ones.iter().cycle().take(10).all(|call| !checks(call.clone()).0));
+    assert_eq!(checks(holder.with_pass(good)), (true, 1));
 }

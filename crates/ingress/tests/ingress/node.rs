@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_crypto::SecretKey;
 use tess_fair::{ConnectionId, Origin};
-use tess_ingress::{Admission, TenantTerms};
+use tess_ingress::{Admission, CallVerifier, TenantTerms};
 use tess_protocol::api::Rejection;
 use tess_protocol::{Call, CellId, NetworkId, Nonce, SignedCall, SubnetId, TenantId, Time};
 
@@ -21,6 +21,7 @@ pub(crate) type Name = &'static str;
 
 pub(crate) struct Node {
     pub(crate) admission: Admission,
+    verifier: CallVerifier,
     /// By the numbers of their connections.
     names: Vec<Name>,
     pub(crate) now: Time,
@@ -69,7 +70,13 @@ impl Node {
         adjust(&mut terms[1]);
         let mut admission = Admission::new(NODES, 0);
         admission.follow(START, START, (0..).map(TenantId).zip(terms).collect());
-        Self { admission, names: Vec::new(), now: START, refused_at_once: Vec::new() }
+        Self {
+            admission,
+            verifier: CallVerifier::default(),
+            names: Vec::new(),
+            now: START,
+            refused_at_once: Vec::new(),
+        }
     }
 
     pub(crate) fn connection(&mut self, name: Name) -> ConnectionId {
@@ -107,7 +114,7 @@ impl Node {
         }
         self.now = self.now.max(due);
         let check = self.admission.start_check(self.now, self.now).unwrap();
-        self.admission.finish_check(self.now, check.run());
+        self.admission.finish_check(self.now, check.run(&self.verifier));
         true
     }
 
