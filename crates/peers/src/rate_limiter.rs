@@ -29,6 +29,11 @@ impl RateLimiter {
         self.per_second = per_second;
     }
 
+    /// For how long what goes unspent is saved up, from now on.
+    pub fn set_burst(&mut self, burst: Duration) {
+        self.burst = burst;
+    }
+
     /// The rate that was last set.
     pub fn per_second(&self) -> u64 {
         self.per_second

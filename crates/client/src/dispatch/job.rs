@@ -182,6 +182,11 @@ impl Pending {
         if let Work::Read { at: ReadAt::Exactly(height), .. } = self.work { Some(height) } else { None }
     }
 
+    /// Whether it is a read that any source can answer.
+    pub(super) fn is_plain_read(&self) -> bool {
+        matches!(self.work, Work::Read { .. }) && self.exact_height().is_none()
+    }
+
     /// Doubles for each copy after the first f + 1: an honest replica has had it by then, so haste will not help.
     pub(super) fn backed_off(&self, wait: Duration, faults: usize) -> Duration {
         wait * (1 << self.copies.saturating_sub(faults + 1).min(3))

@@ -126,7 +126,8 @@ impl Dispatcher {
         let Some(pending) = self.unless_following(now, tag, pending) else { return };
         let is_stranded = self.is_stranded(&pending);
         let copies = match pending.work {
-            Work::Call { .. } if pending.waiting_on.is_empty() => return self.queue_retry(tag, pending),
+            Work::Call { .. } if pending.waiting_on.is_empty() => return self.queue(tag, pending),
+            _ if pending.waiting_on.is_empty() && pending.is_plain_read() => return self.queue(tag, pending),
             _ if pending.waiting_on.is_empty() => 1,
             Work::Call { accepted: Some(_), .. } if is_stranded => {
                 if now.since(pending.sent) >= VERDICT_PATIENCE { self.copies_wanted(&pending) } else { 0 }
@@ -179,11 +180,18 @@ impl Dispatcher {
         // Only one gateway is in use, so no answer from another can show that the subnet works.
         let can_compare =
             !self.sources.are_gateways && self.pending.len() > self.subscriptions + FEW_REQUESTS;
-        if can_compare && !is_overtaken {
-            return (waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into();
-        }
-        pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
-        self.copies_wanted(pending)
+        // One that has waited as long as any may gets a copy even without the budget, since it may have been lost.
+        let affordable = self.retries.affordable(&pending.work).max((waited >= PATIENCE_MAX).into());
+        let copies = if can_compare && !is_overtaken {
+            affordable.min((waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into())
+        } else if affordable > 0 {
+            pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
+            affordable.min(self.copies_wanted(pending))
+        } else {
+            0
+        };
+        self.retries.spend(&pending.work, copies);
+        copies
     }
 
     /// Enough that an honest replica has it, if the budget allows.

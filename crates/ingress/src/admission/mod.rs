@@ -9,9 +9,11 @@
 //! connection that it came by, and that connection's origin.
 
 mod check;
+mod gas_limits;
 mod new_keys;
 mod overload;
 mod queue;
+mod spans;
 mod unverified;
 mod usage;
 
@@ -20,6 +22,7 @@ use std::time::Duration;
 
 pub use check::{CheckedCalls, SignatureCheck};
 use check::{Unverified, Verified};
+pub use gas_limits::Shortage;
 use new_keys::NewKeys;
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
@@ -32,7 +35,7 @@ use tess_protocol::{
 };
 use unverified::UnverifiedCalls;
 
-/// A call that has waited this long at one stage is refused, because another replica may have room for it.
+/// A call that has waited this long for its check is refused, because another replica may have room for it.
 const WAIT_MAX: Duration = Duration::from_millis(400);
 /// The most that may wait at one stage. It holds several of the largest calls.
 const BYTES_MAX: usize = 8 << 20;
@@ -125,6 +128,11 @@ impl Admission {
     /// Takes the time between this node's batches.
     pub fn set_period(&mut self, period: Duration) {
         self.queue.set_period(period);
+    }
+
+    /// The delay of this node's sealed calls that is no sign of overload.
+    pub fn delay_target(&self) -> Duration {
+        self.queue.delay_target()
     }
 
     /// Rule H9. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
@@ -296,6 +304,11 @@ impl Admission {
         self.queue.executed(now, delay, took, loads);
     }
 
+    /// Takes a block that had a payload, with the tenants whose calls from this node it turned away for want of gas.
+    pub fn note_shortages(&mut self, now: Time, shortages: &BTreeMap<TenantId, Shortage>) {
+        self.queue.note_shortages(now, shortages);
+    }
+
     /// The calls that have been given up since the last time.
     pub fn take_refusals(&mut self, now: Time) -> Vec<Refusal> {
         if now >= self.next_expiry() {
@@ -309,7 +322,7 @@ impl Admission {
         self.queue.next_expiry()
     }
 
-    /// Whether rule V3 limits the rate of calls.
+    /// Whether rule V3 or `admission.gas` limits the rate of calls.
     pub fn is_overloaded(&self) -> bool {
         self.queue.is_overloaded()
     }

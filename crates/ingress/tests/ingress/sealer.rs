@@ -12,12 +12,12 @@ use crate::START;
 fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
     let ms = Duration::from_millis;
     let round_trip = RoundTrip { mean: ms(round_trip_ms), deviation: ms(1) };
-    let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0)), Vec::new());
+    let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0), 13), Vec::new());
     for tick in round_trip_ms..40 * period_ms {
         let (now, last_block) = (START + ms(tick), (tick - round_trip_ms / 2) / period_ms * period_ms);
         sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), round_trip);
         if now >= sealer.next_at() {
-            sealer.begin(now, 0);
+            sealer.begin(now, 0, false);
             margins.push(period_ms - (tick + round_trip_ms / 2) % period_ms);
         }
     }
