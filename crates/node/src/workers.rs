@@ -1,6 +1,7 @@
 //! A thread for each of the replica's workers.
 
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
@@ -21,6 +22,8 @@ pub(crate) struct Workers {
 struct WorkerThread {
     lane: Lane,
     assigned: Vec<Job>,
+    /// How many jobs it has been given and has not finished.
+    unfinished: Arc<AtomicUsize>,
     jobs: mpsc::Sender<Vec<Job>>,
     thread: JoinHandle<()>,
 }
@@ -29,6 +32,7 @@ struct WorkerThread {
 struct WorkerContext {
     worker: Box<dyn Worker>,
     inbox: mpsc::Receiver<Vec<Job>>,
+    unfinished: Arc<AtomicUsize>,
     reports: UnboundedSender<Vec<Done>>,
 }
 
@@ -39,18 +43,24 @@ impl Workers {
     ) -> io::Result<Self> {
         let start = |(lane, worker)| {
             let (jobs, inbox) = mpsc::channel();
-            let context = WorkerContext { worker, inbox, reports: reports.clone() };
+            let unfinished = Arc::<AtomicUsize>::default();
+            let context =
+                WorkerContext { worker, inbox, unfinished: unfinished.clone(), reports: reports.clone() };
             let thread =
                 thread::Builder::new().name(format!("{lane:?}").to_lowercase()).stack_size(STACK_BYTES);
             let thread = thread.spawn(move || context.work(lane))?;
-            Ok(WorkerThread { lane, assigned: Vec::new(), jobs, thread })
+            Ok(WorkerThread { lane, assigned: Vec::new(), unfinished, jobs, thread })
         };
         Ok(Self { threads: workers.into_iter().map(start).collect::<io::Result<_>>()? })
     }
 
+    /// Of a lane's workers, the first that has least to do gets the job. So under a light load the others never wake.
     pub(crate) fn assign(&mut self, job: Job) {
-        let worker = self.threads.iter_mut().find(|worker| worker.lane == job.lane());
-        worker.expect("the replica gave us a worker for each lane").assigned.push(job);
+        let of_lane = self.threads.iter_mut().filter(|worker| worker.lane == job.lane());
+        let worker = of_lane.min_by_key(|worker| worker.unfinished.load(Ordering::Relaxed));
+        let worker = worker.expect("the replica gave us a worker for each lane");
+        worker.unfinished.fetch_add(1, Ordering::Relaxed);
+        worker.assigned.push(job);
     }
 
     /// Hands over all that was assigned, with one wake-up for each worker.
@@ -78,7 +88,9 @@ impl WorkerContext {
         }
         while let Ok(mut jobs) = self.inbox.recv() {
             jobs.extend(self.inbox.try_iter().flatten());
+            let count = jobs.len();
             let done = self.worker.run(jobs);
+            self.unfinished.fetch_sub(count, Ordering::Relaxed);
             if !done.is_empty() && self.reports.send(done).is_err() {
                 return;
             }

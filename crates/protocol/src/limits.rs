@@ -32,7 +32,8 @@ pub const BATCH_DRAWS_MAX: usize = 1;
 pub const BLOCK_BYTES_MAX: usize = 2 * MIB;
 pub const BLOCK_BATCHES_MAX: usize = 256;
 /// A small call costs far more to check and to route than to send, so bytes alone do not bound what a block costs.
-pub const BLOCK_CALLS_MAX: usize = 6_000;
+/// This is about as many calls with passes as fill a block.
+pub const BLOCK_CALLS_MAX: usize = 9_600;
 
 /// One unit of gas stands for about a nanosecond.
 pub const MESSAGE_GAS_MAX: u64 = 20_000_000;

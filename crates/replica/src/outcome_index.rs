@@ -1,17 +1,23 @@
-use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
 use tess_ingress::{CallMap, call_map, fingerprint};
 use tess_protocol::{CallId, Height};
 
-/// Small enough that the table being filled stays in cache, and large enough that there are few to search.
-const GENERATION_CALLS_MAX: usize = 56_000;
+/// At 150,000 calls a second each has about 50,000, and so takes about a millisecond to grow or to sweep.
+const PARTS: usize = 256;
+/// Each new outcome pays for looking at so many old ones. Those that have left the state are then an eighth of all.
+const SWEPT_FOR_EACH: usize = 4;
 
 /// Where in the state each recent call's outcome is. Not replicated: it is rebuilt from the state.
 pub(crate) struct OutcomeIndex {
     seed: u64,
-    /// Each with the newest height in it, oldest first. They are dropped whole, so no call is ever removed.
-    generations: VecDeque<(Height, CallMap<PackedPlace>)>,
+    /// A call is in one table, which its id decides. So a search costs the same however many there are.
+    parts: Vec<CallMap<PackedPlace>>,
+    newest: Height,
     pruned_below: Height,
+    /// The part to sweep next, and how many entries have been paid for.
+    next_swept: usize,
+    sweep_credit: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -22,7 +28,7 @@ pub(crate) struct Place {
     pub(crate) last: bool,
 }
 
-/// Half the size of a [`Place`]. A generation spans far fewer than 2^32 heights, and a block has far fewer than 2^31 chunks.
+/// Half the size of a [`Place`]. The index spans far fewer than 2^32 heights, and a block has far fewer than 2^31 chunks.
 #[derive(Clone, Copy)]
 struct PackedPlace {
     low_height: u32,
@@ -42,34 +48,51 @@ impl PackedPlace {
 
 impl OutcomeIndex {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { seed, generations: VecDeque::new(), pruned_below: Height::GENESIS }
+        let (newest, pruned_below, next_swept, sweep_credit) = Default::default();
+        Self { seed, parts: vec![call_map(seed); PARTS], newest, pruned_below, next_swept, sweep_credit }
     }
 
     pub(crate) fn clear(&mut self) {
         *self = Self::new(self.seed);
     }
 
+    /// The last part gets twice as many calls as the first. Parts of one size would all have to grow in the same few blocks.
+    fn part_of(&self, call: CallId) -> usize {
+        let drawn = u64::from((self.parts[0].hasher().hash_one(fingerprint(call)) >> 32) as u16);
+        ((drawn * ((4 << 16) - drawn) / 3 * PARTS as u64) >> 32) as usize
+    }
+
     pub(crate) fn insert(&mut self, call: CallId, place: Place) {
-        if self.generations.back().is_none_or(|(_, calls)| calls.len() >= GENERATION_CALLS_MAX) {
-            let mut calls = call_map(self.seed);
-            calls.reserve(self.generations.back().map_or(0, |(_, full)| full.len()));
-            self.generations.push_back((place.height, calls));
-        }
-        let (newest, calls) = self.generations.back_mut().expect("there is one now");
-        *newest = place.height;
-        calls.insert(fingerprint(call), PackedPlace::of(place));
+        let part = self.part_of(call);
+        self.parts[part].insert(fingerprint(call), PackedPlace::of(place));
+        self.newest = self.newest.max(place.height);
+        self.sweep_credit += SWEPT_FOR_EACH;
     }
 
     pub(crate) fn find(&self, call: CallId) -> Option<Place> {
-        let mut newest_first = self.generations.iter().rev();
-        let place =
-            newest_first.find_map(|(newest, calls)| Some(calls.get(&fingerprint(call))?.unpack(*newest)))?;
+        let place = self.parts[self.part_of(call)].get(&fingerprint(call))?.unpack(self.newest);
         (place.height >= self.pruned_below).then_some(place)
     }
 
+    /// Sweeps as many parts as have been paid for, but at least one and at most a 16th.
     pub(crate) fn prune_below(&mut self, height: Height) {
-        self.pruned_below = height;
-        while self.generations.pop_front_if(|(newest, _)| *newest < height).is_some() {}
+        if std::mem::replace(&mut self.pruned_below, height) == height {
+            return;
+        }
+        for _ in 0..PARTS / 16 {
+            let part = &mut self.parts[self.next_swept];
+            self.sweep_credit = self.sweep_credit.saturating_sub(part.len());
+            part.retain(|_, place| place.unpack(self.newest).height >= height);
+            part.shrink_to(4 * part.len());
+            self.next_swept = (self.next_swept + 1) % PARTS;
+            if self.sweep_credit == 0 {
+                break;
+            }
+        }
+        self.sweep_credit = 0;
+        if height > self.newest {
+            self.parts.fill(call_map(self.seed));
+        }
     }
 }
 
@@ -91,5 +114,26 @@ mod tests {
             let Place { height, chunk, last } = index.find(CallId(Hash([call; 32]))).unwrap();
             assert_eq!((call, height.0, chunk, last), expected);
         }
+    }
+
+    #[test]
+    fn a_steady_load_keeps_every_live_outcome_and_few_others_and_an_idle_index_empties() {
+        let (mut index, call) = (OutcomeIndex::new(7), |number: u64| CallId(Hash::of(&number.to_le_bytes())));
+        let held = |index: &OutcomeIndex| index.parts.iter().map(|part| part.len()).sum::<usize>();
+        for height in (1..=1_500).map(Height) {
+            (0..100).for_each(|it| {
+                index.insert(call(height.0 * 100 + it), Place { height, chunk: 0, last: true })
+            });
+            index.prune_below(height.minus(360));
+        }
+
+        assert!(
+            (100..150_100)
+                .all(|it| index.find(call(it)).map(|it| it.height.0)
+                    == Some(it / 100).filter(|it| *it >= 1_140))
+        );
+        assert!(held(&index) < 36_100 * 5 / 4, "{}", held(&index));
+        index.prune_below(Height(1_501));
+        assert_eq!(held(&index), 0);
     }
 }

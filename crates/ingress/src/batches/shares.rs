@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};
+use tess_protocol::limits::{BLOCK_BATCHES_MAX, BLOCK_BYTES_MAX};
 use tess_protocol::{Batch, Block, Height, NodeIndex};
 
 use super::pool::Pool;
 
 /// The [`weight`] of a whole block.
 pub(super) const BLOCK_WEIGHT: u64 = 1 << 20;
+/// So many calls weigh a whole block, which can hold more. Only a share that busy honest authors have raised reaches the rest.
+pub(super) const WEIGHT_CALLS: usize = 6_000;
 
 /// The largest part that a batch takes of any of a block's limits, as in dominant resource fairness.
 pub(super) fn weight(batch: &Batch) -> u64 {
     let parts =
-        [(batch.size(), BLOCK_BYTES_MAX), (batch.calls().len(), BLOCK_CALLS_MAX), (1, BLOCK_BATCHES_MAX)];
+        [(batch.size(), BLOCK_BYTES_MAX), (batch.calls().len(), WEIGHT_CALLS), (1, BLOCK_BATCHES_MAX)];
     parts.into_iter().map(|(part, limit)| part as u64 * BLOCK_WEIGHT / limit as u64).fold(0, u64::max)
 }
 
