@@ -28,7 +28,7 @@ fn offer(pool: &mut Pool, author: NodeIndex, batch: Arc<Batch>) -> BatchId {
 #[test]
 fn a_lone_author_gets_a_quarter_of_the_places_the_calls_and_the_bytes() {
     // The calls in each batch, the size of each call, and how many such batches make a quarter of a block.
-    for (calls, bytes, quarter) in [(1, 0, 64.0), (BLOCK_CALLS_MAX / 3, 0, 0.75), (13, 16_000, 2.5)] {
+    for (calls, bytes, quarter) in [(1, 0, 64.0), (2_000, 0, 0.75), (13, 16_000, 2.5)] {
         let (mut pool, calls) = (node().0, vec![call(1, 1, 0, bytes); calls]);
         (0..(4.0 * quarter) as u64).for_each(|salt| _ = offer(&mut pool, LIAR, signed(LIAR, salt, &calls)));
 
