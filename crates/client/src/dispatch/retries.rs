@@ -134,7 +134,7 @@ impl Retries {
 
     pub(super) fn spend(&mut self, work: &Work, copies: usize) {
         let queue = self.queues.entry(Class::of(work)).or_default();
-        queue.spent = BUDGET_MAX.min(queue.spent + copies as f64);
+        queue.spent = (queue.spent + copies as f64).min(BUDGET_MAX + 1.0);
     }
 
     /// Pays for one more copy, if that can be afforded.

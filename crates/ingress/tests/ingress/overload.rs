@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tess_ingress::Shortage;
 use tess_protocol::{SignedCall, TenantId, TenantLoad, Time};
 
 use crate::call;
@@ -177,4 +178,64 @@ fn a_pause_of_execution_holds_back_no_call_of_a_modest_load() {
     subnet.busy_until = subnet.node.now + Duration::from_millis(600);
 
     assert!((0..60).all(|_| subnet.round(&[("person", &person(), 8)]).len() == 8));
+}
+
+/// Rule `admission.gas`. Blocks are quick, and come two rounds after their batches. Each has gas for so many of this node's calls.
+/// Returns how many were accepted and how many turned away in the last 100 blocks.
+fn play_short_of_gas(node: &mut Node, gas_for: usize, offered: usize) -> (usize, usize) {
+    let (mut on_their_way, mut counts, person) = (VecDeque::from([0, 0]), (0, 0), person());
+    for round in 0..120 {
+        node.offer("person", &person, offered);
+        node.offer("neighbour", &call(2, 2, 0, 100), 5);
+        let batch = node.round(usize::MAX);
+        assert_eq!(count(&batch, "neighbour"), 5);
+        on_their_way.push_back(count(&batch, "person"));
+        let ordered = on_their_way.pop_front().unwrap();
+        let (accepted, turned_away) = (ordered.min(gas_for), ordered.saturating_sub(gas_for));
+        let shortage = (turned_away > 0).then_some((TenantId(1), Shortage { accepted, turned_away }));
+        node.admission.note_shortages(node.now, &shortage.into_iter().collect());
+        if round >= 20 {
+            counts = (counts.0 + accepted, counts.1 + turned_away);
+        }
+    }
+    counts
+}
+
+#[test]
+fn a_tenant_that_is_short_of_gas_has_little_more_ordered_than_can_run_until_the_shortage_ends() {
+    let mut node = Node::new();
+
+    let (accepted, turned_away) = play_short_of_gas(&mut node, 100, 300);
+
+    assert!(accepted >= 9_700 && turned_away <= 600, "{accepted} accepted, {turned_away} turned away");
+    assert_eq!(play_short_of_gas(&mut node, 100, 50), (5_000, 0));
+    assert!(!node.admission.is_overloaded());
+}
+
+#[test]
+fn calls_that_blocks_always_turn_away_do_not_close_a_tenant() {
+    let (_, ordered) = play_short_of_gas(&mut Node::new(), 0, 100);
+
+    assert!((5_500..6_000).contains(&ordered), "{ordered}");
+}
+
+/// Rule `admission.spans`. Execution is a third busy, and every other batch misses a block.
+#[test]
+fn long_rounds_are_not_taken_for_overload() {
+    let (mut node, round) = (Node::new(), Duration::from_millis(370));
+    node.admission.set_period(Duration::from_millis(300));
+    let load = TenantLoad { gas: 1_000, calls: 50 * NODES as u64, ..TenantLoad::default() };
+
+    for number in 0..40 {
+        node.offer("person", &person(), 50);
+        node.check();
+        node.now = node.now + round;
+        let batch = Vec::from_iter(node.take(usize::MAX).into_iter().map(|(call, _)| call));
+        assert_eq!((batch.len(), node.refusals()), (50, vec![]), "in round {number}");
+        (1..NODES).for_each(|_| node.admission.observe(&batch));
+        // One long pause turns the limit on.
+        let delay = if number == 20 { 4 * round } else { round * (number % 2) };
+        node.admission.executed(node.now, delay, round / 3, &[(TenantId(1), load)].into());
+        assert!(number >= 20 || !node.admission.is_overloaded());
+    }
 }

@@ -32,3 +32,13 @@ fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
         assert!(margins.iter().all(|margin| (5..=16).contains(margin)), "{round_trip_ms} ms: {margins:?}");
     }
 }
+
+#[test]
+fn a_node_seals_up_to_its_part_of_a_block_each_round_and_stops_early_once_its_batches_are_late() {
+    let room = |nodes, backlog_kib: usize, is_late| {
+        Sealer::new(NodeIndex(0), nodes).begin(START, backlog_kib << 10, is_late) >> 10
+    };
+
+    assert_eq!([room(13, 900, false), room(4, 3_000, false), room(40, 0, false)], [236, 768, 192]);
+    assert_eq!([room(13, 300, true), room(4, 384, true), room(13, 1_200, false)], [84, 0, 0]);
+}

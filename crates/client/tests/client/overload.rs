@@ -1,0 +1,81 @@
+//! What a pool sends to a subnet that has no room for all of it. Waits are on the model's clock.
+
+use tess_client::Receipt;
+use tess_protocol::api::Rejection;
+use tess_protocol::{CellId, TenantId};
+
+use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, Slot, ms, user};
+
+fn call_to(model: &mut Model, cell: CellId, number: u32) -> Slot<Receipt> {
+    let client = user(number);
+    let call = client.sign(model.chain.verifier.network().id, cell, "add", &[]).unwrap();
+    model.send(&client, call)
+}
+
+/// Six calls a millisecond for four seconds, to a subnet that admits two.
+#[test]
+fn at_three_times_the_capacity_calls_are_answered_in_turn_and_few_are_sent_in_vain() {
+    let (mut model, mut calls) = (Model::new(), Vec::new());
+    for tick in 0..1_400 {
+        model.room = Some((model.room.unwrap_or(0) + 20).min(400));
+        for number in (tick * 60..).take(if tick < 400 { 60 } else { 0 }) {
+            calls.push(call_to(&mut model, CellId { number: 1 + number % 5_000, ..CELL }, number));
+        }
+        model.run(ms(10));
+    }
+
+    // First come, first served would answer call n after n / 3 ms.
+    let late = calls.iter().zip(0..).filter(|(call, number)| call.wait() > ms(number / 3 + 1_500)).count();
+    println!("{late} late, {} copies", model.sent.len());
+    assert!(late < calls.len() / 100, "{late} were late");
+    assert!(model.sent.len() < 2 * calls.len(), "{} copies", model.sent.len());
+}
+
+#[test]
+fn a_backlog_for_one_cell_holds_up_neither_the_tenants_other_cells_nor_another_tenant() {
+    let mut model = Model::new();
+    model.congested = Some(CELL);
+    (0..10_000).for_each(|number| _ = call_to(&mut model, CELL, number));
+    model.run(ms(1_000));
+
+    let mut others = Vec::new();
+    for number in (10_000..16_000).step_by(3) {
+        call_to(&mut model, CELL, number);
+        others.push(call_to(&mut model, CellId { number: 2, ..CELL }, number + 1));
+        others.push(call_to(&mut model, CellId { tenant: TenantId(2), ..CELL }, number + 2));
+        model.run(ms(1));
+    }
+    model.run(ms(1_000));
+
+    let longest = others.iter().map(Slot::wait).max().unwrap();
+    assert!(longest < ms(400), "{longest:?}");
+}
+
+#[test]
+fn reads_that_are_refused_or_ignored_are_not_multiplied() {
+    for manner in
+        [Manner::Rejects(Rejection::Overloaded), Manner::Rejects(Rejection::Unavailable), Manner::Paused]
+    {
+        let mut model = Model::new();
+        model.make(ALL, manner.clone());
+        let client = user(1);
+        for _ in 0..3_000 {
+            (0..10).for_each(|_| _ = model.read(&client));
+            model.run(ms(1));
+        }
+
+        assert!(model.sent.len() < 36_000, "{manner:?}: {} copies of 30,000", model.sent.len());
+    }
+}
+
+#[test]
+fn a_gateway_does_not_multiply_the_calls_that_every_replica_refuses() {
+    let mut model = Model::new();
+    model.room = Some(0);
+
+    let calls = Vec::from_iter((0..10_000).map(|number| model.relay(model.sign(&user(number)), GOOD_PASS)));
+    model.run(ms(500));
+
+    assert!(calls.iter().all(|call| call.error().rejection() == Some(&Rejection::Overloaded)));
+    assert!(model.sent.len() < 15_000, "{} copies", model.sent.len());
+}
