@@ -1,13 +1,16 @@
-//! People alone offer one subnet twice what it can carry. It must go on answering at nearly its best rate.
+//! People alone offer one subnet three times what it can carry, and the drill judges the line Overload of the second target.
 //!
 //! That rate, R, is the highest at which the subnet meets the first row. The drill finds it by bisection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use gatehouse_onsale::record::{Call, Entry, Resend};
 use gatehouse_onsale::trace::{Line, Trace};
-use gatehouse_onsale::{Record, Standard};
+use gatehouse_onsale::{Record, Stage, Standard};
+use tess_client::{ConnectionPool, Options, OutcomeLog};
+use tess_protocol::{Height, SubnetId, Time, Verdict};
 
 use crate::drill::MEMORY_MIB_MAX;
 use crate::{Drill, Figures};
@@ -17,16 +20,17 @@ const FIRST_RATE: f64 = 30_000.0;
 const LOWEST_RATE: f64 = 500.0;
 /// The search ends when a rate that passed is within this factor of one that missed.
 const PRECISION: f64 = 1.1;
-const OVERLOAD_FACTOR: f64 = 2.0;
+const OVERLOAD_FACTOR: f64 = 3.0;
 const AFTERWARDS_FACTOR: f64 = 0.25;
 const ANSWERED_PERCENT_MIN: f64 = 90.0;
+const ACCEPTED_WAIT_MAX_S: f64 = 4.0;
 
 /// The drill's lengths, in seconds.
 struct Plan {
     /// Of one step of the search.
     trial_s: u64,
     overload_s: u64,
-    /// From the drop until new calls must meet the first row.
+    /// From the drop until new calls must meet the first row. At R the backlog clears in 80 s, and the target allows 20 more.
     recovery_s: u64,
     /// Answers are counted, and new calls judged, in windows of these lengths.
     window_s: u64,
@@ -35,7 +39,7 @@ struct Plan {
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let plan = drill.pick(
-        Plan { trial_s: 20, overload_s: 20, recovery_s: 40, window_s: 5, judged_s: 10 },
+        Plan { trial_s: 20, overload_s: 30, recovery_s: 93, window_s: 5, judged_s: 10 },
         Plan { trial_s: 1, overload_s: 2, recovery_s: 1, window_s: 1, judged_s: 1 },
     );
     let mut figures = drill.figures();
@@ -45,7 +49,19 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     };
     figures.add("R", rate, "calls/s");
 
-    let report = drill.play(trace(drill, &plan, rate)?, &mut figures)?;
+    let (script, stage) = drill.stage(trace(drill, &plan, rate)?, |_| {})?;
+    let (end_us, mut in_subnet) =
+        ((plan.overload_s + plan.recovery_s + plan.judged_s) * 1_000_000, Duration::ZERO);
+    stage.play(&script, &drill.sale_options(), |clock| {
+        let span = Time(clock.start_unix_us)..Time(clock.start_unix_us + end_us);
+        longest_from_acceptance_to_verdict(&stage, span).map(|longest| in_subnet = longest)
+    })?;
+    let report = drill.conclude(stage, &mut figures)?;
+    let accepted_wait = in_subnet + longest_from_verdict_to_client(&Record::within(&drill.out))?;
+    figures
+        .add("longest wait of an accepted call", accepted_wait.as_secs_f64(), "s")
+        .in_full()
+        .at_most(ACCEPTED_WAIT_MAX_S);
     let (worst, drained_s) = answered_while_behind(&Record::within(&drill.out), &plan, rate)?;
     figures
         .add("answered in the worst window, against R", 100.0 * worst / rate, "%")
@@ -100,6 +116,48 @@ fn trace(drill: &Drill, plan: &Plan, rate: f64) -> Result<Trace> {
         line.as_ref().ok().is_none_or(|it| it.at_us() < drop_us + after_s * 1_000_000)
     };
     Ok(Trace { world, lines: Box::new(stretched.take_while(is_within)) })
+}
+
+/// Follows the subnet's certified outcomes for that span of block time. A call that has not ended by then has waited until then.
+fn longest_from_acceptance_to_verdict(stage: &Stage, span: std::ops::Range<Time>) -> Result<Duration> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+        let pool = ConnectionPool::new(stage.cluster.folder().network().clone(), options)?;
+        let (mut log, mut accepted, mut longest) =
+            (OutcomeLog::new(SubnetId(0), Height::GENESIS), HashMap::new(), Duration::ZERO);
+        while log.read_until() < span.end {
+            // Only the outcomes of laying out the shop may have been pruned.
+            let receipts = if log.read_below() == Height::GENESIS {
+                log.next_with_gap(&pool).await?.0
+            } else {
+                log.next(&pool).await?
+            };
+            for receipt in receipts.into_iter().filter(|receipt| receipt.time >= span.start) {
+                if receipt.verdict == Verdict::Accepted {
+                    accepted.insert(receipt.call, receipt.time);
+                } else if let Some(since) = accepted.remove(&receipt.call) {
+                    longest = longest.max(receipt.time.since(since));
+                }
+            }
+            if log.is_caught_up() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(accepted.into_values().map(|since| span.end.since(since)).fold(longest, Duration::max))
+    })
+}
+
+/// From the time of the block with a call's last step until its client had verified the outcome.
+fn longest_from_verdict_to_client(record: &Record) -> Result<Duration> {
+    let (start_us, mut longest_us) = (record.run()?.start_unix_us, 0);
+    for entry in record.readers()?.into_iter().flatten() {
+        if let Entry::Call(Call { outcome: Some(outcome), .. }) = entry?
+            && let Some(ended_us) = outcome.steps.iter().map(|step| step.time).max()
+        {
+            longest_us = longest_us.max((start_us + outcome.verified_us).saturating_sub(ended_us));
+        }
+    }
+    Ok(Duration::from_micros(longest_us))
 }
 
 /// The lowest rate of answers in any window while there was a backlog, and the second at which there no longer was.
