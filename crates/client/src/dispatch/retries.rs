@@ -73,7 +73,7 @@ struct Queue {
     /// By their serial numbers.
     in_turn: BTreeSet<u64>,
     out_of_turn: VecDeque<Tag>,
-    taken: u32,
+    sent: u32,
     /// How much of [`BUDGET_MAX`] is used up.
     spent: f64,
 }
@@ -92,8 +92,7 @@ impl Queue {
         if self.spent >= BUDGET_MAX {
             return None;
         }
-        self.taken = self.taken.wrapping_add(1);
-        let is_others_turn = self.in_turn.is_empty() || self.taken.is_multiple_of(OUT_OF_TURN_EVERY);
+        let is_others_turn = self.in_turn.is_empty() || self.sent.is_multiple_of(OUT_OF_TURN_EVERY);
         let other = self.out_of_turn.pop_front_if(|_| is_others_turn).map(|tag| (tag, false));
         other.or_else(|| Some((self.in_turn.pop_first()? as Tag, true)))
     }
@@ -134,6 +133,7 @@ impl Retries {
 
     pub(super) fn spend(&mut self, work: &Work, copies: usize) {
         let queue = self.queues.entry(Class::of(work)).or_default();
+        queue.sent = queue.sent.wrapping_add(copies as u32);
         queue.spent = (queue.spent + copies as f64).min(BUDGET_MAX + 1.0);
     }
 
@@ -181,11 +181,17 @@ impl Dispatcher {
 
     /// Has a request wait for the budget. Its only timer is now its deadline.
     pub(super) fn queue(&mut self, tag: Tag, pending: Pending) {
+        let call = if let Work::Call { call, .. } = &pending.work { Some(call) } else { None };
+        let refused = call.filter(|call| self.retries.is_refusing(call.cell()));
+        refused.inspect(|call| self.retries.pause(call, tag));
+        let queue = self.retries.queues.entry(Class::of(&pending.work)).or_default();
         // An owner must reach its manager however long the queue is.
-        if matches!(&pending.work, Work::Call { call, .. } if call.cell().is_manager()) {
-            self.retries.queues.entry(Class::of(&pending.work)).or_default().out_of_turn.push_front(tag);
+        if call.is_some_and(|call| call.cell().is_manager()) {
+            queue.out_of_turn.push_front(tag);
+        } else if refused.is_some() {
+            queue.out_of_turn.push_back(tag);
         } else {
-            self.retries.queues.entry(Class::of(&pending.work)).or_default().in_turn.insert(pending.serial);
+            queue.in_turn.insert(pending.serial);
         }
         self.park(tag, pending, Time::NEVER);
     }

@@ -26,9 +26,9 @@ fn at_three_times_the_capacity_calls_are_answered_in_turn_and_few_are_sent_in_va
 
     // First come, first served would answer call n after n / 3 ms.
     let late = calls.iter().zip(0..).filter(|(call, number)| call.wait() > ms(number / 3 + 1_500)).count();
-    println!("{late} late, {} copies", model.sent.len());
     assert!(late < calls.len() / 100, "{late} were late");
-    assert!(model.sent.len() < 2 * calls.len(), "{} copies", model.sent.len());
+    // Each answer pays for one and a half, each second for 500, and the budget starts with 4,096.
+    assert!(model.sent.len() < 50_000, "{} copies of 24,000", model.sent.len());
 }
 
 #[test]

@@ -195,7 +195,7 @@ fn a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote() {
     let large = spread(&mut pool, PEER, 0..9, 16);
     let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
     let [bad, many] =
-        [Batch::seal(9, &[], &[], &[draw]), Batch::seal(9, &vec![call(1, 1, 0, 0); 6001], &[], &[])].map(
+        [Batch::seal(9, &[], &[], &[draw]), Batch::seal(9, &vec![call(1, 1, 0, 0); 9601], &[], &[])].map(
             |batch| {
                 pool.add(START, MAKER, Arc::new(batch.clone()));
                 batch.id()
