@@ -10,6 +10,7 @@
 
 mod check;
 mod gas_limits;
+mod heavy_callers;
 mod new_keys;
 mod overload;
 mod queue;

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use tess_crypto::PublicKey;
-use tess_protocol::Time;
+use tess_protocol::{SignedCall, Time};
 
 /// At 15,000 calls a second this leaves a typical counter below one.
 const COUNTERS: usize = 1 << 22;
+/// So many calls are remembered as counted. At 15,000 a second, most still are when a copy comes some seconds later.
+const COUNTED: usize = 1 << 18;
 /// Both of a client's counters lie in one cache line.
 const LINE: usize = 64;
 /// A client whose calls are refused unchecked stops being counted. It must not be forgotten so soon that it keeps coming
@@ -18,17 +20,24 @@ const HALF_LIFE: Duration = Duration::from_secs(30);
 /// About how many calls each client has made to this subnet lately, through any replica.
 ///
 /// A count-min sketch: keys are free, so the memory must not grow with their number. It may count too many,
-/// never too few.
+/// and hardly ever too few.
 pub(super) struct Usage {
     /// Empty until the first call, so that an idle node stays small.
     counters: Vec<u8>,
+    /// A part of the hash of each call that was counted lately, in the place that another part names.
+    counted: Vec<u16>,
     hasher: FixedState,
     halved_at: Time,
 }
 
 impl Usage {
     pub(super) fn new(seed: u64) -> Self {
-        Self { counters: Vec::new(), hasher: FixedState::with_seed(seed), halved_at: Time::default() }
+        Self {
+            counters: Vec::new(),
+            counted: Vec::new(),
+            hasher: FixedState::with_seed(seed),
+            halved_at: Time::default(),
+        }
     }
 
     pub(super) fn of(&self, client: &PublicKey) -> u8 {
@@ -39,14 +48,35 @@ impl Usage {
             .unwrap_or(0)
     }
 
-    pub(super) fn count(&mut self, client: &PublicKey) {
+    /// Counts a call that this node has been sent.
+    pub(super) fn count(&mut self, call: &SignedCall) {
+        self.note(call);
+        self.raise(&call.sender());
+    }
+
+    /// Counts a call of a peer's batch, unless it is a copy, and returns its sender's count before it. A person whose
+    /// call is late sends it to several nodes, and must not become a heavy caller for that.
+    pub(super) fn count_once(&mut self, call: &SignedCall) -> Option<u8> {
+        self.note(call).then(|| self.raise(&call.sender()))
+    }
+
+    /// Returns whether the call is new.
+    fn note(&mut self, call: &SignedCall) -> bool {
         if self.counters.is_empty() {
-            self.counters = vec![0; COUNTERS];
+            (self.counters, self.counted) = (vec![0; COUNTERS], vec![0; COUNTED]);
         }
-        let raised = self.of(client).saturating_add(1);
-        for place in self.places(client) {
-            self.counters[place] = self.counters[place].max(raised);
+        let hash = self.hasher.hash_one(crate::fingerprint(call.id()));
+        let mark = (hash >> 48) as u16;
+        std::mem::replace(&mut self.counted[hash as usize % COUNTED], mark) != mark
+    }
+
+    fn raise(&mut self, client: &PublicKey) -> u8 {
+        let places = self.places(client);
+        let before = self.counters[places[0]].min(self.counters[places[1]]);
+        for place in places {
+            self.counters[place] = self.counters[place].max(before.saturating_add(1));
         }
+        before
     }
 
     pub(super) fn age(&mut self, now: Time) {

@@ -10,15 +10,20 @@ use tess_protocol::{NodeIndex, Time};
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// How much a node may seal in a round is one and a half times its part of a block, and at least this.
 const ROUND_BYTES_MIN: usize = 192 << 10;
-/// So many rounds' worth may be sealed and not finalized, which is more than are on their way when nothing is late.
-const BACKLOG_ROUNDS_MAX: usize = 5;
-/// Only this much may once the oldest is late. Other calls wait at admission, where the order is fair.
-const LATE_BACKLOG_BYTES_MAX: usize = 384 << 10;
+/// The window of an idle node, and the widest, in rounds of that size. Under five are on their way when nothing is late.
+const USUAL_WINDOW_ROUNDS: usize = 2;
+const WINDOW_ROUNDS_MAX: usize = 5;
+/// Batches may be late for a reason that fewer calls would not mend, so the window stays at least this wide.
+const WINDOW_BYTES_MIN: usize = 128 << 10;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
     round_bytes_max: usize,
+    /// How much may be sealed and not finalized. Other calls wait at admission, where the order is fair.
+    window: usize,
+    /// How much was, when the last round began.
+    backlog: usize,
     /// When the block was due that the last batch was in time for.
     sealed_for: Time,
     /// When the next block after that is due.
@@ -34,7 +39,17 @@ impl Sealer {
     pub fn new(author: NodeIndex, nodes: usize) -> Self {
         let (sealed_for, due, lead, last_salted) = Default::default();
         let round_bytes_max = (BLOCK_BYTES_MAX * 3 / 2 / nodes).clamp(ROUND_BYTES_MIN, BLOCK_BYTES_MAX / 2);
-        Self { author, round_bytes_max, sealed_for, due, period: INTERVAL_MIN, lead, last_salted }
+        Self {
+            author,
+            round_bytes_max,
+            window: USUAL_WINDOW_ROUNDS * round_bytes_max,
+            backlog: 0,
+            sealed_for,
+            due,
+            period: INTERVAL_MIN,
+            lead,
+            last_salted,
+        }
     }
 
     /// Takes consensus's forecast that blocks will be made at `due`, and every `period` from then on.
@@ -54,13 +69,21 @@ impl Sealer {
     }
 
     /// Starts a round's batches, and returns how many bytes of calls they may have beside an unfinalized `backlog`.
-    pub fn begin(&mut self, now: Time, backlog: usize, is_late: bool) -> usize {
+    pub fn begin(&mut self, now: Time, backlog: usize) -> usize {
         let missed = now.since(self.next_at()).div_duration_f64(self.period).floor();
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
-        let backlog_max =
-            if is_late { LATE_BACKLOG_BYTES_MAX } else { BACKLOG_ROUNDS_MAX * self.round_bytes_max };
-        backlog_max.saturating_sub(backlog).min(self.round_bytes_max)
+        self.backlog = backlog;
+        self.window.saturating_sub(backlog).min(self.round_bytes_max)
+    }
+
+    /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
+    /// whatever is short. Otherwise it widens, as far as it is used.
+    pub fn executed(&mut self, is_late: bool) {
+        let widest = (3 * self.backlog)
+            .clamp(USUAL_WINDOW_ROUNDS * self.round_bytes_max, WINDOW_ROUNDS_MAX * self.round_bytes_max);
+        self.window =
+            if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(WINDOW_BYTES_MIN, widest);
     }
 
     /// A number that no other batch of this subnet has.

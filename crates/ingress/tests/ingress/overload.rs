@@ -239,3 +239,32 @@ fn long_rounds_are_not_taken_for_overload() {
         assert!(number >= 20 || !node.admission.is_overloaded());
     }
 }
+
+/// Rule `admission.people-first`. Execution is nearly idle, and something else carries only 30 of this node's calls a round.
+/// Every person's call is also in five of the peers' batches.
+#[test]
+fn bots_do_not_keep_a_crowd_waiting_when_something_other_than_execution_is_short() {
+    let (mut node, mut backlog, bot) = (Node::new(), 0.0, call(255, 1, 0, 100));
+    let person = |number: u32| {
+        let key = tess_crypto::SecretKey::from_seed(tess_crypto::Hash::of(&number.to_le_bytes()).0);
+        let (network, cell) = (bot.network(), bot.cell());
+        tess_protocol::Call { network, cell, nonce: bot.nonce(), method: "", args: &[] }.sign(&key).unwrap()
+    };
+    let (mut people, mut bots, mut longest) = (0, 0, Duration::ZERO);
+    for round in 0..160 {
+        let calls = Vec::from_iter((round * 40..).take(40).map(person));
+        (0..5).for_each(|_| node.admission.observe(&calls));
+        calls[..20].iter().for_each(|call| node.offer("person", call, 1));
+        node.offer("bot", &bot, 40);
+        let batch = node.round(usize::MAX);
+        backlog = (backlog + batch.len() as f64 / 30.0 - 1.0).max(0.0);
+        node.admission.executed(node.now, ROUND.mul_f64(backlog), Duration::ZERO, &BTreeMap::new());
+        if round >= 80 {
+            (people, bots) = (people + count(&batch, "person"), bots + count(&batch, "bot"));
+            longest = longest.max(ROUND.mul_f64(backlog));
+        }
+    }
+
+    assert!(people == 1_600 && (600..900).contains(&bots), "{people} people, {bots} bots");
+    assert!(longest < Duration::from_millis(150), "{longest:?}");
+}

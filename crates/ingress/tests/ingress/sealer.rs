@@ -17,7 +17,7 @@ fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
         let (now, last_block) = (START + ms(tick), (tick - round_trip_ms / 2) / period_ms * period_ms);
         sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), round_trip);
         if now >= sealer.next_at() {
-            sealer.begin(now, 0, false);
+            sealer.begin(now, 0);
             margins.push(period_ms - (tick + round_trip_ms / 2) % period_ms);
         }
     }
@@ -34,11 +34,15 @@ fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
 }
 
 #[test]
-fn a_node_seals_up_to_its_part_of_a_block_each_round_and_stops_early_once_its_batches_are_late() {
-    let room = |nodes, backlog_kib: usize, is_late| {
-        Sealer::new(NodeIndex(0), nodes).begin(START, backlog_kib << 10, is_late) >> 10
+fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
+    let mut sealer = Sealer::new(NodeIndex(0), 13);
+    let mut room_after = |blocks, is_late, backlog_kib: usize| {
+        sealer.begin(START, backlog_kib << 10);
+        (0..blocks).for_each(|_| sealer.executed(is_late));
+        sealer.begin(START, backlog_kib << 10) >> 10
     };
 
-    assert_eq!([room(13, 900, false), room(4, 3_000, false), room(40, 0, false)], [236, 768, 192]);
-    assert_eq!([room(13, 300, true), room(4, 384, true), room(13, 1_200, false)], [84, 0, 0]);
+    assert_eq!([room_after(0, false, 0), room_after(0, false, 400)], [236, 72]);
+    assert_eq!([room_after(9, false, 900), room_after(9, false, 1_100)], [236, 81]);
+    assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 100]);
 }
