@@ -5,8 +5,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
-use tess_replica::{Done, Job, Lane, Worker};
-use tokio::sync::mpsc::UnboundedSender;
+use tess_replica::{Job, Lane, Worker};
+
+use crate::mailbox::{Mail, ShellHandle};
 
 /// A third of the usual share of a contended core: out of the way of calls, but never starved.
 const CHECKPOINT_NICENESS: i32 = 5;
@@ -33,14 +34,11 @@ struct WorkerContext {
     worker: Box<dyn Worker>,
     inbox: mpsc::Receiver<Vec<Job>>,
     unfinished: Arc<AtomicUsize>,
-    reports: UnboundedSender<Vec<Done>>,
+    reports: ShellHandle,
 }
 
 impl Workers {
-    pub(crate) fn start(
-        workers: Vec<(Lane, Box<dyn Worker>)>,
-        reports: &UnboundedSender<Vec<Done>>,
-    ) -> io::Result<Self> {
+    pub(crate) fn start(workers: Vec<(Lane, Box<dyn Worker>)>, reports: &ShellHandle) -> io::Result<Self> {
         let start = |(lane, worker)| {
             let (jobs, inbox) = mpsc::channel();
             let unfinished = Arc::<AtomicUsize>::default();
@@ -91,7 +89,7 @@ impl WorkerContext {
             let count = jobs.len();
             let done = self.worker.run(jobs);
             self.unfinished.fetch_sub(count, Ordering::Relaxed);
-            if !done.is_empty() && self.reports.send(done).is_err() {
+            if !done.is_empty() && !self.reports.post(Mail::Done(done)) {
                 return;
             }
         }

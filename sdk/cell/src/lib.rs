@@ -51,10 +51,12 @@ mod data;
 mod describe;
 mod ending;
 mod entry;
+mod family;
 #[cfg(any(target_arch = "wasm32", test))]
 mod heap;
 mod ids;
 mod key;
+mod outbox;
 pub mod store;
 mod stored;
 
@@ -67,8 +69,10 @@ pub use calls::{Answer, Busy, Call, Failure, Then, random};
 pub use data::{Data, Raw, decode, encode};
 pub use describe::{Describe, Type};
 pub use ending::{Ends, Forward, Never, Step, Stop};
+pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
 pub use key::Key;
+pub use outbox::Outbox;
 pub use stored::{Map, Value};
 pub use tess_macros::{answer, call, convert, data, init, replaces, stored, timer, upgrade};
 
@@ -81,8 +85,8 @@ pub mod prelude {
     pub use tess_macros::{answer, call, convert, data, init, stored, timer, upgrade};
 
     pub use crate::{
-        Answer, Busy, Call, Caller, CellId, Failure, Map, Never, PublicKey, Raw, Step, Stop, Value, cell,
-        store,
+        Answer, Busy, Call, Caller, CellId, Created, Failure, Family, Map, Never, Outbox, PublicKey, Raw,
+        Step, Stop, Value, cell, delete_self, store,
     };
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_peers::RoundTrip;
 use tess_protocol::limits::BLOCK_BYTES_MAX;
-use tess_protocol::{NodeIndex, Time};
+use tess_protocol::{NodeIndex, SignedCall, Time};
 
 /// Even with unpaced rounds, a batch is not worth its messages more often than this.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
@@ -13,8 +13,9 @@ const ROUND_BYTES_MIN: usize = 192 << 10;
 /// The window of an idle node, and the widest, in rounds of that size. Under five are on their way when nothing is late.
 const USUAL_WINDOW_ROUNDS: usize = 2;
 const WINDOW_ROUNDS_MAX: usize = 5;
-/// Batches may be late for a reason that fewer calls would not mend, so the window stays at least this wide.
-const WINDOW_BYTES_MIN: usize = 128 << 10;
+/// Batches may be late for a reason that fewer calls would not mend, so the window always holds so many calls like the last,
+/// up to its usual width. Rule V3 limits the bytes of large ones.
+const WINDOW_CALLS_MIN: usize = 500;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
@@ -24,6 +25,8 @@ pub struct Sealer {
     window: usize,
     /// How much was, when the last round began.
     backlog: usize,
+    /// The mean size of the calls in the last batch.
+    call_bytes: usize,
     /// When the block was due that the last batch was in time for.
     sealed_for: Time,
     /// When the next block after that is due.
@@ -44,6 +47,7 @@ impl Sealer {
             round_bytes_max,
             window: USUAL_WINDOW_ROUNDS * round_bytes_max,
             backlog: 0,
+            call_bytes: SignedCall::BYTES_MIN,
             sealed_for,
             due,
             period: INTERVAL_MIN,
@@ -77,13 +81,21 @@ impl Sealer {
         self.window.saturating_sub(backlog).min(self.round_bytes_max)
     }
 
+    /// Takes the calls of a batch, and returns what they take of the room that [`Sealer::begin`] gave.
+    pub fn note_sealed(&mut self, calls: &[SignedCall]) -> usize {
+        let bytes: usize = calls.iter().map(SignedCall::size).sum();
+        self.call_bytes = bytes / calls.len().max(1);
+        bytes
+    }
+
     /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
     /// whatever is short. Otherwise it widens, as far as it is used.
     pub fn executed(&mut self, is_late: bool) {
+        let narrowest = (WINDOW_CALLS_MIN * self.call_bytes).min(USUAL_WINDOW_ROUNDS * self.round_bytes_max);
         let widest = (3 * self.backlog)
             .clamp(USUAL_WINDOW_ROUNDS * self.round_bytes_max, WINDOW_ROUNDS_MAX * self.round_bytes_max);
         self.window =
-            if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(WINDOW_BYTES_MIN, widest);
+            if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
     }
 
     /// A number that no other batch of this subnet has.

@@ -44,5 +44,5 @@ fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
 
     assert_eq!([room_after(0, false, 0), room_after(0, false, 400)], [236, 72]);
     assert_eq!([room_after(9, false, 900), room_after(9, false, 1_100)], [236, 81]);
-    assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 100]);
+    assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 31]);
 }
