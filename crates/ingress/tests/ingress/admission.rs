@@ -14,6 +14,11 @@ use crate::{START, call};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
+/// So many different calls of one client.
+fn calls_of(client: u8, count: u64) -> Vec<SignedCall> {
+    (100..100 + count).map(|nonce| call(client, 1, nonce, 100)).collect()
+}
+
 #[test]
 fn forgeries_in_the_owners_name_take_no_room_from_real_calls_on_the_same_socket() {
     let mut node = Node::new();
@@ -33,7 +38,7 @@ fn forgeries_do_not_count_against_the_client_that_they_name() {
     let mut node = Node::new();
     node.offer("forger", &forged(&call(1, 1, 0, 100)), 200);
     node.round(usize::MAX);
-    node.admission.observe(&vec![call(2, 1, 0, 100); 8]);
+    node.admission.observe(&calls_of(2, 8));
 
     node.offer("has called eight times", &call(2, 1, 1, 100), 1);
     node.offer("victim", &call(1, 1, 0, 100), 1);
@@ -264,7 +269,7 @@ fn only_the_issuers_current_pass_for_this_key_and_tenant_lets_a_call_in() {
 fn guests_share_their_allowance_and_go_behind_the_holders() {
     let mut node = Node::with(|terms| terms.pass_policy = Some(policy(130)));
     let holder = call(1, 1, 0, 100);
-    node.admission.observe(&vec![holder.clone(); 200]);
+    node.admission.observe(&calls_of(1, 200));
     let mut guests = 0;
 
     for round in 0..200 {
@@ -325,7 +330,7 @@ fn room_that_one_tenant_leaves_goes_to_another() {
 fn a_person_goes_ahead_of_a_bot_that_came_first() {
     let mut node = Node::new();
     let bot = call(66, 1, 0, 100);
-    node.admission.observe(&vec![bot.clone(); 200]);
+    node.admission.observe(&calls_of(66, 200));
     node.offer("bot", &bot, 500);
     node.offer("person", &call(1, 1, 0, 100), 1);
 
