@@ -717,3 +717,10 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
 - `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
   makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+
+## Admission's windows and limits
+
+- `forgeries_do_not_count_against_the_client_that_they_name`, `guests_share_their_allowance…` and `a_person_goes_ahead_of_a_bot_that_came_first` made a client heavy with copies of one call in peers' batches.
+  [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
+- `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
+- `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
