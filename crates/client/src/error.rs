@@ -85,7 +85,8 @@ pub enum Trouble {
     #[error("replica {0} cannot be reached")]
     Unreachable(NodeId),
     #[error(
-        "no replica of subnet {0} can be reached and believed; is it running, and is this its network file?"
+        "no replica of subnet {0} can be reached and believed; is it running, has it been upgraded to this client's protocol version, {version}, and is this its network file?",
+        version = tess_protocol::PROTOCOL_VERSION
     )]
     NoReplica(SubnetId),
     #[error(

@@ -215,7 +215,12 @@ impl<'a> Runner<'a> {
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Failed(failure) => Answer::Failed(failure),
         };
-        if let (Answer::Failed(failure), true) = (&answer, return_stack.is_empty()) {
+        // A cell is told only the kind of a failure, so a panic's line would otherwise reach nobody.
+        if let Answer::Failed(failure) = &answer
+            && (return_stack.is_empty()
+                || return_stack.answers_a_cell()
+                    && matches!(failure, Failure::Trapped(_) | Failure::OutOfGas))
+        {
             logs::report(&mut host.ctx, handle, entry, failure);
         }
         // After a failure the module may not even be loaded.

@@ -136,7 +136,7 @@ pub enum Rejection {
     #[error("there is no capacity just now, so it was not accepted; send it again later")]
     Overloaded,
     #[error(
-        "this replica is catching up, or its subnet is very slow or has no quorum; send it again later or elsewhere"
+        "this replica is catching up, or its subnet is very slow, has no quorum or has stopped for an upgrade; send it again later or elsewhere"
     )]
     Unavailable,
     #[error("this replica is at height {at}, but you have seen {seen}; nothing was read; try another")]

@@ -136,6 +136,11 @@ impl ReturnStack {
         self.steps.is_empty() && self.client.is_none()
     }
 
+    /// Whether the next answer goes to a cell.
+    pub fn answers_a_cell(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
     /// Rule I7. Whether the next answer goes to a client whose call is typed.
     pub fn ends_a_typed_call(&self) -> bool {
         self.steps.is_empty() && self.client.is_some_and(|receipt| receipt.packed & IS_TYPED != 0)

@@ -128,3 +128,18 @@ fn the_way_back_is_only_so_long() {
         assert!(net.records(callee).iter().any(|record| matches!(record.event, Event::Failed(_))));
     });
 }
+
+/// Bug 316.
+#[test]
+fn a_panic_that_is_answered_to_a_cell_is_in_the_log_of_the_cell_that_panicked() {
+    let mut net = Net::of(2);
+    let [front, back] = net.probes([0, 1]);
+
+    net.run(front, &[probe::Op::Forward(ask(back, &[probe::Op::Panic("no such lot".into())], 1))]);
+
+    let lines = net.values::<tess_protocol::keys::LogLine>(1, tess_protocol::keys::cell_logs(back));
+    assert!(
+        matches!(&lines[..], [line] if line.text.contains("no such lot") && line.text.contains("lib.rs")),
+        "{lines:?}"
+    );
+}

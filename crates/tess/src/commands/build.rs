@@ -22,6 +22,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit> {
     let module = module(&source, globals.output())?;
+    tess_execution::sandbox::validate(&module).context("no subnet would take this module")?;
     let out = out.unwrap_or(source.join(format!("{}.wasm", name_of(&source)?)));
     conversions_lock::record(&source, &module)?;
     fs::write(&out, &module).with_context(|| format!("cannot write {}", out.display()))?;

@@ -98,3 +98,14 @@ async fn a_wrong_key_and_a_call_to_a_manager_are_named_as_such() {
     }
     site.expect("call 0.1.0", 1, "is tenant 1's manager");
 }
+
+/// Bug 317.
+#[test]
+fn tess_build_refuses_a_module_that_replicas_would() {
+    let desk = crate::desk::Desk::new();
+    std::fs::write(desk.path("empty.wasm"), b"\0asm\x01\0\0\0").unwrap();
+
+    desk.expect("build empty.wasm --out built.wasm", 1, "no subnet would take this module");
+
+    assert!(!desk.path("built.wasm").exists());
+}

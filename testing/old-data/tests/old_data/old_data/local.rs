@@ -54,6 +54,29 @@ async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
 }
 
 #[test]
+fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module() {
+    for version in [1, 3, 5, 9] {
+        let files = Unpacked::new(&format!("local-{version}"));
+        let _up = Up::start(&mut files.tess("up")).unwrap();
+        let tess = |words: &str| run(&mut files.tess(words)).unwrap();
+        files.assert_count_becomes(42);
+
+        let cells = tess("cells");
+        let line = cells.lines().find(|line| line.ends_with("  counter")).expect(&cells);
+        let [id, module, _] = Vec::from_iter(line.split_whitespace())[..] else { panic!("{line}") };
+        assert!(!tess("delete --unused-modules").contains(module));
+
+        let runners = cells.lines().filter(|line| line.contains(module));
+        for id in runners.filter_map(|line| line.split(' ').next()) {
+            tess(&format!("delete {id} --confirm {id}"));
+        }
+        assert!(tess("delete --unused-modules").contains(module));
+        assert!(!tess("cells").contains(&format!("{id} ")));
+        assert!(files.tess("call counter add 1").output().is_ok_and(|it| it.status.code() == Some(1)));
+    }
+}
+
+#[test]
 fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
     // Version 9's `tess deploy` makes one more call, a barrier.
     for (version, calls) in [(1, 5), (3, 5), (5, 5), (9, 6)] {
