@@ -677,6 +677,10 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
 
+## The pacemaker and flow control
+
+The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
+probes, whose names now begin with `flow:`.
 ## The allowance for outcomes is gone
 
 [Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
@@ -704,5 +708,13 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`one_command_upgrades_all_cells_that_share_a_module`** demanded that a stranger's deployment end as "unknown", which is [bug 314](bug-314-the-wrong-key.md). It now demands an error that names the tenant, and still that no cell was changed.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
+
+## After the attempts on bugs 190 and 235
+
+- `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
+  `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
+  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
