@@ -61,12 +61,12 @@ From `drill lots`, with subnets of 13 at a 30 ms round trip and the quick profil
 
 `churn` passed in its one full run: 10,170 lots in 63 s under a quota of 100 cells on each of two subnets, with 160 nodes killed. Sellers were told 3,708 times that a name was taken and 4,284 times that the quota was full. No answer was wrong, and no row was left.
 
-| `rates`, one run | 10,000 lots | 100,000 lots |
+| `rates`, all three runs | 10,000 lots | 100,000 lots |
 |---|---|---|
-| opened, each by a signed call to the house | 4,366 /s | 6,377 /s |
-| listed | 53,466 /s | 54,003 /s |
-| closed, each by a signed call to the lot | 6,524 /s | 5,146 /s |
-| all rows freed, after the last close | 0.45 s | 0.17 s |
+| opened, each by a signed call to the house | 4,366; 7,022; 6,693 /s | 6,377; 9,934; 9,734 /s |
+| listed | 53,466; 59,588; 61,539 /s | 54,003; 59,863; 64,063 /s |
+| closed, each by a signed call to the lot | 6,524; 6,762; 7,866 /s | 5,146; 8,925; 7,704 /s |
+| all rows freed, after the last close | 0.45; 1.66; 0.38 s | 0.17; 0.57; 2.40 s |
 
-**The aim of 10,000 a second was missed,** and has yet to be tried on a quiet machine. Nothing got much slower at ten times the size. The drill has 5,000 sellers with one call each under way, so 10,000 a second needs waits under 0.5 s.
+**The aim of 10,000 a second was missed in 3 of the 3 runs,** and has yet to be tried on a quiet machine. Nothing got steadily slower at ten times the size. The drill has 5,000 sellers with one call each under way, so 10,000 a second needs waits under 0.5 s.
 If a quiet run misses too, look first at the manager's inbox: past 32, cells' requests queue in rows of the state (rule I5), which costs each a write, a read and a delete.
