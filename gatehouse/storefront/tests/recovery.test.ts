@@ -150,3 +150,14 @@ test("two browsers whose orders take one nonce are told the truth, and both go o
   await purchase(other, "5C", "£850");
   await purchase(buyer, "5D", "£800");
 });
+
+test("a page goes on buying after the browser has closed its databases", async () => {
+  const buyer = await festival.buyer(0);
+  await purchase(buyer, "9A", "£950");
+
+  const browser = await buyer.page.context().newCDPSession(buyer.page);
+  const origin = new URL(buyer.page.url()).origin;
+  await browser.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+
+  await purchase(buyer, "9B", "£900");
+});

@@ -97,7 +97,7 @@ class Databases {
 
   /** The clients' items. The commit frees the lock without waiting for this page to take the results. */
   async read(name: string): Promise<Map<string, string>> {
-    const transaction = (await this.#open(name)).transaction(ITEMS);
+    const transaction = await this.#use(name, (database) => database.transaction(ITEMS));
     const [items, range] = [transaction.objectStore(ITEMS), IDBKeyRange.bound(PREFIX, `${PREFIX}~`)];
     const results = Promise.all([resultOf(items.getAllKeys(range)), resultOf(items.getAll(range))]);
     transaction.commit();
@@ -146,10 +146,22 @@ class Databases {
       };
       const ask = ([name, ...others]: string[]) => {
         if (others.length > 0) timer = setTimeout(() => ask(others), LOCKED_AFTER_MS);
-        this.#open(name).then(tryIn).catch(fail);
+        this.#use(name, tryIn).catch(fail);
       };
       ask(names);
     });
+  }
+
+  /** A browser may close a connection at any time, as iOS does in a background tab. It is then opened again. */
+  async #use<T>(name: string, begin: (database: IDBDatabase) => T): Promise<T> {
+    const opened = this.#open(name);
+    try {
+      return begin(await opened);
+    } catch (error) {
+      if (!(error instanceof DOMException && error.name === "InvalidStateError")) throw error;
+      if (this.#opened.get(name) === opened) this.#opened.delete(name);
+      return begin(await this.#open(name));
+    }
   }
 
   #open(name: string): Promise<IDBDatabase> {
