@@ -714,6 +714,7 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`one_command_upgrades_all_cells_that_share_a_module`** demanded that a stranger's deployment end as "unknown", which is [bug 314](bug-314-the-wrong-key.md). It now demands an error that names the tenant, and still that no cell was changed.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
 
@@ -723,3 +724,10 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
 - `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
   makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+
+## Admission's windows and limits
+
+- `forgeries_do_not_count_against_the_client_that_they_name`, `guests_share_their_allowance…` and `a_person_goes_ahead_of_a_bot_that_came_first` made a client heavy with copies of one call in peers' batches.
+  [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
+- `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
+- `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
