@@ -716,8 +716,9 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 
 - `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
-- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
-  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
+  only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
+  answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
 
 ## Admission's windows and limits
 
