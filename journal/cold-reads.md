@@ -18,7 +18,7 @@ the disk gives one at a time. Sixteen at a time it gives 74,000. Execution and p
 A dry run doubles a call's CPU time, and nobody pays for it. So it is done only while one message in four needs a record from the disk, eight calls share 800,000 gas, it never compiles a module, and its
 threads have a low priority. It starts when the block's batches are logged for the vote. It is on after a start, which is all the warming that a restarted node turned out to need.
 
-A client's read is first tried in memory, on the sockets' thread. If it meets a cold node, a second pool makes the whole proof.
+A client's read or subscription is first tried in memory, on the sockets' thread. If it meets a cold node, a second pool makes the whole proof.
 
 Both pools are tokio's blocking pools, whose threads exist only while there is work. We did not try io_uring: each lookup is a chain of dependent reads with hashing between them, which is simplest as a thread.
 
@@ -51,4 +51,4 @@ The two pools were measured only together. Reads alone use only the pool for pro
 
 - **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bug-79-one-message-waits-for-the-disk.md) stays open.
 - Timers, and messages from other subnets, are not dry-run. Nor is a row that a call finds only through what an earlier call of its block wrote.
-- A subscription's first look at cold rows, and the proof of an old outcome, still wait for the disk on the sockets' thread.
+- The proof of an old outcome, for a call that is sent again, still waits for the disk on the sockets' thread.

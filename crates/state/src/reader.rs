@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use crate::version::Mode;
+use crate::version::Keep;
 use crate::view::View;
 use crate::walk::Walk;
 use crate::{Entry, Error, Version};
@@ -61,6 +61,6 @@ impl Reader {
             self.records_read.update(|count| count + view.loads.len() as u64);
             found
         };
-        self.found = self.version.read(Mode::Wait, counted).and_then(Result::ok).flatten();
+        self.found = self.version.read(Keep::All, counted).and_then(Result::ok).flatten();
     }
 }

@@ -23,7 +23,14 @@ use crate::{Error, Foresight, PageLimits, SnapshotRequest, SnapshotResponse, Ver
 /// A read gives the contents under [`Version::root`] or an error, and nothing else. One that finds the disk damaged fails the
 /// whole state, as one of the working copy does. What a read takes from the disk is kept in memory for the next.
 #[derive(Clone)]
-pub struct Version(Arc<Handle>);
+pub struct Version(Arc<Handle>, Waiting);
+
+/// Whether reads through a handle wait for the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Waiting {
+    Allowed,
+    Refused,
+}
 
 pub(crate) struct Handle {
     table: Arc<Table>,
@@ -49,7 +56,10 @@ impl Version {
     /// Takes over the caller's hold on `top`.
     pub(crate) fn new(trie: &Trie, mailbox: Arc<Mailbox>, height: VersionNumber, top: Root) -> Self {
         let (table, root) = (trie.nodes.slots.table().clone(), trie.hash(top));
-        Self(Arc::new(Handle { table, mailbox, height, top, root, is_current: AtomicBool::new(true) }))
+        Self(
+            Arc::new(Handle { table, mailbox, height, top, root, is_current: AtomicBool::new(true) }),
+            Waiting::Allowed,
+        )
     }
 
     pub fn height(&self) -> VersionNumber {
@@ -66,10 +76,15 @@ impl Version {
         self.0.is_current.load(Relaxed)
     }
 
+    /// Another handle, whose reads return [`Error::NotInMemory`] where they would wait for the disk.
+    pub fn without_waiting(&self) -> Self {
+        Self(self.0.clone(), Waiting::Refused)
+    }
+
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let get =
             |view: &mut View| view.descend(View::ROOT, key).map(|id| view.leaf(id).get(key).map(Vec::from));
-        self.read(Mode::Wait, get).unwrap_or(Ok(None))
+        self.read(Keep::All, get).unwrap_or(Ok(None))
     }
 
     /// Proves the whole contents of each `start..end`, taking the ranges in the order given, within [`PageLimits::bytes_max`].
@@ -79,12 +94,7 @@ impl Version {
 
     /// A [`Self::witness`] with more limits.
     pub fn page(&self, ranges: &[(&[u8], &[u8])], limits: PageLimits) -> Result<Vec<u8>, Error> {
-        self.read(Mode::Wait, |view| view.witness(ranges, limits)).unwrap_or_else(|| Ok(vec![tag::EMPTY]))
-    }
-
-    /// The same, but it returns [`Error::NotInMemory`] where that would wait for the disk.
-    pub fn page_from_memory(&self, ranges: &[(&[u8], &[u8])], limits: PageLimits) -> Result<Vec<u8>, Error> {
-        self.read(Mode::NoWait, |view| view.witness(ranges, limits)).unwrap_or_else(|| Ok(vec![tag::EMPTY]))
+        self.read(Keep::All, |view| view.witness(ranges, limits)).unwrap_or_else(|| Ok(vec![tag::EMPTY]))
     }
 
     /// The hash of the smallest subtree that must hold all of the range, and its depth.
@@ -101,14 +111,14 @@ impl Version {
             }
             Ok((view.hash(id), depth))
         };
-        self.read(Mode::Wait, cover).unwrap_or(Ok((self.root(), 0)))
+        self.read(Keep::All, cover).unwrap_or(Ok((self.root(), 0)))
     }
 
     /// Answers as many of the request's wants as fit in about [`crate::SNAPSHOT_RESPONSE_BYTES`], and returns how many records
     /// that took from the disk.
     pub fn piece(&self, request: &SnapshotRequest) -> (SnapshotResponse, u64) {
         let serve = |view: &mut View| Ok((view.pieces(request)?, view.loads.len() as u64));
-        let served = self.read(Mode::KeepBranches, serve).and_then(Result::ok);
+        let served = self.read(Keep::Branches, serve).and_then(Result::ok);
         let (pieces, reads) = served.unwrap_or_default();
         (request.response(pieces), reads)
     }
@@ -124,17 +134,17 @@ impl Version {
     /// Returns `None` if the version is empty.
     pub(crate) fn read<T>(
         &self,
-        mode: Mode,
+        keep: Keep,
         work: impl Fn(&mut View) -> Result<T, Error>,
     ) -> Option<Result<T, Error>> {
         let Handle { table, mailbox, top, .. } = &*self.0;
         loop {
             let pin = table.pin();
-            let mut view = View::new(&pin, (*top)?, mode != Mode::NoWait);
+            let mut view = View::new(&pin, (*top)?, self.1 == Waiting::Allowed);
             let result = work(&mut view);
             let mut loads = view.loads;
             mailbox.count_reads(loads.len());
-            if mode == Mode::KeepBranches {
+            if keep == Keep::Branches {
                 loads.iter_mut().for_each(|load| _ = load.record.take_if(|it| matches!(it, Record::Leaf(_))));
             }
             mailbox.offer(loads);
@@ -157,7 +167,7 @@ impl Version {
     }
 
     pub(crate) fn upgrade(handle: &Weak<Handle>) -> Option<Self> {
-        handle.upgrade().map(Self)
+        handle.upgrade().map(|handle| Self(handle, Waiting::Allowed))
     }
 
     pub(crate) fn withdraw(&self) {
@@ -169,13 +179,12 @@ impl Version {
     }
 }
 
-/// How a read treats the disk.
+/// What a read keeps in memory of the records that it loads.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Mode {
-    Wait,
+pub(crate) enum Keep {
+    All,
     /// A snapshot reads each leaf once, so its leaves would only push others out of memory.
-    KeepBranches,
-    NoWait,
+    Branches,
 }
 
 impl fmt::Debug for Version {

@@ -1,64 +1,80 @@
 //! Rule `proofs.cold`. A proof that needs the disk is made on a pool of threads, so that it holds up neither the clients'
 //! sockets nor other proofs.
 
+use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use tess_protocol::Proof;
 use tess_protocol::api::Tag;
-use tess_protocol::keys::KeyRange;
-use tess_protocol::limits::READ_BYTES_MAX;
-use tess_state::Version;
+use tess_state::Error;
 
-use super::prover::prove_with;
+use super::prover::Prover;
+use super::subscriptions::{LoadId, Look};
 use crate::workers::{CertifiedVersion, lock};
 use crate::{ConnectionId, ThreadPool};
 
 /// Enough to keep the pool busy between two polls. The pool has no accounts, so whatever is beyond this waits in the fair queue.
 const UNDER_WAY_MAX: usize = 128;
 
-/// The reads that are with the pool.
+/// The proofs that are with the pool.
 pub(super) struct ColdProofs {
-    pool: Arc<dyn ThreadPool>,
+    /// Without one, every proof is made in place.
+    pool: Option<Arc<dyn ThreadPool>>,
+    /// It is woken when a proof is made.
+    waker: Waker,
     under_way: usize,
     finished: Arc<Mutex<Vec<Finished>>>,
-    /// The connections whose next read has found no room.
-    stalled: Vec<ConnectionId>,
+    /// The connections that have a read which found no room.
+    pub(super) stalled: Vec<ConnectionId>,
 }
 
 pub(super) struct Finished {
     pub(super) connection: ConnectionId,
-    pub(super) tag: Tag,
-    /// Absent if the state is damaged.
-    pub(super) proof: Option<Proof>,
+    pub(super) proved: Proved,
+    pub(super) cost_bytes: usize,
+}
+
+pub(super) enum Proved {
+    Read(Tag, Result<Proof, Error>),
+    Subscription(LoadId, Result<Look, Error>),
 }
 
 impl ColdProofs {
-    pub(super) fn new(pool: Arc<dyn ThreadPool>) -> Self {
-        Self { pool, under_way: 0, finished: Arc::default(), stalled: Vec::new() }
+    pub(super) fn new(pool: Option<Arc<dyn ThreadPool>>) -> Self {
+        Self {
+            pool,
+            waker: Waker::noop().clone(),
+            under_way: 0,
+            finished: Arc::default(),
+            stalled: Vec::new(),
+        }
     }
 
-    /// Whether another read can be started. If not, [`Self::take_stalled`] will name the connection when one can.
-    pub(super) fn reserve(&mut self, connection: ConnectionId) -> bool {
-        let has_room = self.under_way < UNDER_WAY_MAX;
-        self.stalled.extend((!has_room).then_some(connection));
-        has_room
+    /// The handle to try a proof with first. If that ends in [`Error::NotInMemory`], the proof is for [`Self::start`].
+    pub(super) fn in_place<'a>(&self, at: &'a CertifiedVersion) -> Cow<'a, CertifiedVersion> {
+        match self.pool {
+            Some(_) => Cow::Owned(CertifiedVersion { version: at.version.without_waiting(), ..*at }),
+            None => Cow::Borrowed(at),
+        }
     }
 
-    /// Wakes `waker` when the proof is made.
+    pub(super) fn has_room(&self) -> bool {
+        self.under_way < UNDER_WAY_MAX
+    }
+
     pub(super) fn start(
         &mut self,
-        (connection, tag): (ConnectionId, Tag),
-        at: CertifiedVersion,
-        ranges: Vec<KeyRange>,
-        waker: Waker,
+        connection: ConnectionId,
+        prove: impl FnOnce(&mut Prover) -> Proved + Send + 'static,
     ) {
         self.under_way += 1;
-        let finished = self.finished.clone();
-        self.pool.spawn(Box::new(move || {
-            let proof = prove_with(Version::page, &at, &ranges, READ_BYTES_MAX).ok();
+        let (finished, waker) = (self.finished.clone(), self.waker.clone());
+        self.pool.as_ref().expect("without a pool, every proof may wait").spawn(Box::new(move || {
+            let mut prover = Prover::default();
+            let proved = prove(&mut prover);
             let mut finished = lock(&finished);
-            finished.push(Finished { connection, tag, proof });
+            finished.push(Finished { connection, proved, cost_bytes: prover.cost_bytes });
             let is_first = finished.len() == 1;
             drop(finished);
             if is_first {
@@ -67,7 +83,8 @@ impl ColdProofs {
         }));
     }
 
-    pub(super) fn take_finished(&mut self) -> Vec<Finished> {
+    pub(super) fn take_finished(&mut self, waker: &Waker) -> Vec<Finished> {
+        self.waker.clone_from(waker);
         let finished = std::mem::take(&mut *lock(&self.finished));
         self.under_way -= finished.len();
         finished

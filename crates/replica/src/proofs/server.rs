@@ -10,12 +10,14 @@ use tess_protocol::api::{self, Query, ReadAt, Rejection, Request, Response, Tag}
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
+use tess_state::Error;
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
-use super::cold_proofs::{ColdProofs, Finished};
+use super::cold_proofs::{ColdProofs, Finished, Proved};
 use super::metrics::{Counts, ProofMetrics};
-use super::prover::{Prover, WALK_COST_BYTES};
+use super::prover::Prover;
 use super::retained::{Reader, RetainedHeights};
+use super::subscriptions::{Look, Visited};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
@@ -35,9 +37,8 @@ const QUANTUM_BYTES: usize = 32 << 10;
 /// What a turn is charged before it begins, besides the bytes that it proves.
 const TURN_COST: Cost = Cost { work: 1 << 10, bytes: 0 };
 
-/// A read of cold rows is charged this much when it is tried, and this many times its proof's bytes once that is made.
-const COLD_READ_COST_BYTES: usize = 2 << 10;
-const COLD_BYTE_COST: u64 = 8;
+/// A proof that needed the disk is charged so many times its usual cost.
+const COLD_COST_FACTOR: u64 = 8;
 
 const OUTCOMES_LOST: &str = "this node cannot send the outcomes of your calls; send the same bytes again";
 
@@ -63,7 +64,7 @@ pub(crate) struct ProofServer {
     waiting: BTreeMap<ConnectionId, Time>,
     timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
-    cold: Option<ColdProofs>,
+    cold: ColdProofs,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
     /// Connections whose outcomes have been dropped, which the next poll closes.
@@ -102,14 +103,10 @@ impl Proofs for ProofServer {
             self.update(connection, |backlog| backlog.on_timer(now));
         }
         self.retained.expire(now);
-        self.send_cold_proofs(clients);
+        self.send_cold_proofs(now, waker, clients);
         if !self.queue.is_empty() {
             let newest = self.state.newest_certified(self.progress.certificate);
-            self.take_turn(
-                now,
-                Prover { newest, cost_bytes: 0, waker: waker.clone(), foresight: Default::default() },
-                clients,
-            );
+            self.take_turn(now, Prover { newest, ..Prover::default() }, clients);
         }
         self.counts.records_read = *lock(&self.state.records_read);
         self.metrics.publish(&self.counts);
@@ -129,7 +126,7 @@ impl ProofServer {
     pub(crate) fn new(subnet: SubnetId, state: SharedState, metrics: ProofMetrics) -> Self {
         Self {
             subnet,
-            cold: state.proof_pool.clone().map(ColdProofs::new),
+            cold: ColdProofs::new(state.proof_pool.clone()),
             state,
             progress: Progress::default(),
             backlogs: BTreeMap::new(),
@@ -308,19 +305,22 @@ impl ProofServer {
         }
     }
 
-    fn send_cold_proofs(&mut self, clients: &mut dyn Clients) {
-        let Some(cold) = &mut self.cold else { return };
-        let (finished, stalled) = (cold.take_finished(), cold.take_stalled());
-        for Finished { connection, tag, proof } in finished {
-            let bytes = proof.as_ref().map_or(0, |proof| proof.witness.len() as u64);
-            self.queue.charge(&connection.path(), COLD_BYTE_COST * bytes);
-            if self.backlogs.contains_key(&connection) {
-                let response = Response::Read(tag, proof.ok_or(Rejection::Unavailable));
+    fn send_cold_proofs(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients) {
+        for Finished { connection, proved, cost_bytes } in self.cold.take_finished(waker) {
+            self.queue.charge(&connection.path(), COLD_COST_FACTOR * cost_bytes as u64);
+            let response = match proved {
+                _ if !self.backlogs.contains_key(&connection) => None,
+                Proved::Read(tag, proof) => Some(Response::Read(tag, proof.or(Err(Rejection::Unavailable)))),
+                Proved::Subscription(load, look) => {
+                    self.update(connection, |it| it.subscriptions.loaded(now, load, look))
+                }
+            };
+            if let Some(response) = response {
                 self.count(&response);
                 clients.respond(connection, response);
             }
         }
-        for connection in stalled {
+        for connection in self.cold.take_stalled() {
             if self.backlogs.contains_key(&connection) {
                 self.update(connection, Backlog::resume);
             }
@@ -365,15 +365,27 @@ impl ProofServer {
             return proof.map(Response::Outcomes);
         }
         let serving = self.current(prover).filter(|_| now < self.progress.fresh_until);
-        let (read, update) = self.update(connection, |backlog| {
+        let in_place = serving.as_ref().map(|serving| self.cold.in_place(serving));
+        let may_load = self.cold.has_room();
+        let (read, visited) = self.update(connection, |backlog| {
             let prefers_sweep = backlog.last_served_read && backlog.subscriptions.is_sweeping();
             let read = if prefers_sweep { None } else { backlog.pop_read() };
             backlog.last_served_read = read.is_some();
-            let update =
-                if read.is_some() { None } else { backlog.subscriptions.step(now, serving.as_ref(), prover) };
-            (read, update.map(|(tag, update)| Response::Update(tag, update)))
+            let step = || backlog.subscriptions.step(now, in_place.as_deref(), may_load, prover);
+            let visited = read.is_none().then(step).flatten();
+            (read, visited)
         });
-        update.or_else(|| self.answer(now, connection, read?, prover))
+        match visited {
+            Some(Visited::Update(tag, update)) => Some(Response::Update(tag, update)),
+            Some(Visited::Cold(load, ranges)) => {
+                let at = serving?;
+                self.cold.start(connection, move |prover| {
+                    Proved::Subscription(load, Look::take(&at, &ranges, None, prover))
+                });
+                None
+            }
+            None => self.answer(now, connection, read?, prover),
+        }
     }
 
     /// The version that reads are answered from. If the newest certificate's has been freed (rule H7), an older one is held,
@@ -427,22 +439,17 @@ impl ProofServer {
         certified: CertifiedVersion,
         prover: &mut Prover,
     ) -> Option<Response> {
-        let proof = match &mut self.cold {
-            None => prover.prove(&certified, &read.ranges, READ_BYTES_MAX),
-            Some(cold) => match prover.prove_from_memory(&certified, &read.ranges) {
-                Err(tess_state::Error::NotInMemory) => {
-                    prover.cost_bytes += COLD_READ_COST_BYTES + WALK_COST_BYTES * read.ranges.len();
-                    if cold.reserve(connection) {
-                        cold.start((connection, read.tag), certified, read.ranges, prover.waker.clone());
-                    } else {
-                        self.update(connection, |backlog| backlog.stall(read));
-                    }
-                    return None;
-                }
-                proof => proof.ok(),
-            },
-        };
-        Some(Response::Read(read.tag, proof.ok_or(Rejection::Unavailable)))
+        match prover.prove(&self.cold.in_place(&certified), &read.ranges, READ_BYTES_MAX) {
+            Err(Error::NotInMemory) if self.cold.has_room() => self.cold.start(connection, move |prover| {
+                Proved::Read(read.tag, prover.prove(&certified, &read.ranges, READ_BYTES_MAX))
+            }),
+            Err(Error::NotInMemory) => {
+                self.cold.stalled.push(connection);
+                self.update(connection, |backlog| backlog.stall(read));
+            }
+            proof => return Some(Response::Read(read.tag, proof.or(Err(Rejection::Unavailable)))),
+        }
+        None
     }
 }
 
@@ -455,5 +462,5 @@ fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let ranges =
         Vec::from_iter(chunks.iter().map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))));
     prover.prefetch(ranges.iter());
-    prover.prove(&certified, &ranges, FRAME_BYTES_MAX * 3 / 4)
+    prover.prove(&certified, &ranges, FRAME_BYTES_MAX * 3 / 4).ok()
 }

@@ -881,3 +881,46 @@ fn a_flood_of_cold_reads_is_bounded_at_the_pool_shared_fairly_and_answered_in_fu
     tags.sort_unstable();
     assert!(tags.into_iter().eq((0..1_000).chain([2_000])));
 }
+
+fn subscribe_to_row(tag: u32, row: u32) -> Request {
+    let ranges = vec![KeyRange::only(format!("row{row:04}"))];
+    Request::Subscribe(tag, Subscription { subnet: SUBNET, height_min: Height(0), interval_ms: 0, ranges })
+}
+
+impl Fixture {
+    /// Runs the server and the pool for so many times 10 ms, and returns the proofs that were sent.
+    fn run_with(&mut self, pool: &HeldPool, steps: usize) -> Vec<Proof> {
+        let step = |_| {
+            assert!(pool.run_all() <= 128);
+            self.server.poll(self.now, Waker::noop(), &mut self.clients);
+            self.results(10)
+        };
+        (0..steps).flat_map(step).map(Result::unwrap).collect()
+    }
+}
+
+#[test]
+fn a_subscription_to_a_cold_row_is_proved_on_the_pool_and_then_follows_its_changes() {
+    let (mut it, pool) = cold_fixture();
+    it.ask(A, subscribe_to_row(1, 7));
+    assert!(it.run(500).is_empty());
+    // The first proof is under way when its tag gets another row, and the second when that row changes.
+    it.ask(A, subscribe_to_row(1, 2_000));
+    assert!(it.run(0).is_empty());
+    it.block(|state| state.put(b"row2000", b"new"));
+
+    let proofs = it.run_with(&pool, 5);
+
+    let values = Vec::from_iter(proofs.iter().map(|it| shown(it).get(b"row2000").unwrap().unwrap().to_vec()));
+    assert_eq!(values, [&[0; 100][..], b"new"]);
+}
+
+#[test]
+fn more_cold_subscriptions_than_the_pool_takes_each_get_one_first_update() {
+    let (mut it, pool) = cold_fixture();
+    for number in 0..300 {
+        it.ask(ConnectionId::local(number), subscribe_to_row(0, 10 * number as u32));
+    }
+
+    assert_eq!(it.run_with(&pool, 10).len(), 300);
+}

@@ -85,7 +85,7 @@ fn the_owner_does_not_wait_for_the_disk_where_a_reader_has() {
     let (mut state, _) = open(&disk, usize::MAX);
     let (version, waited_for) = (state.at(1), state.records_waited_for());
     let limits = PageLimits { bytes_max: usize::MAX, entry_bytes_min: 0, is_enough: &|_, _, _| false };
-    assert_eq!(version.page_from_memory(&[(&[], END)], limits), Err(Error::NotInMemory));
+    assert_eq!(version.without_waiting().page(&[(&[], END)], limits), Err(Error::NotInMemory));
 
     thread::scope(|scope| {
         for first in 0..4 {
@@ -98,7 +98,7 @@ fn the_owner_does_not_wait_for_the_disk_where_a_reader_has() {
 
     model.iter().for_each(|(key, value)| assert_eq!(state.get(key), Some(&value[..])));
     assert_eq!(state.records_waited_for(), waited_for);
-    assert_eq!(version.page_from_memory(&[(&[], END)], limits), version.page(&[(&[], END)], limits));
+    assert_eq!(version.without_waiting().page(&[(&[], END)], limits), version.page(&[(&[], END)], limits));
 }
 
 #[test]
