@@ -141,12 +141,12 @@ impl Arena {
 
     #[inline]
     pub(crate) fn body(&self, id: NodeId) -> Body<'_> {
-        self.slots.nodes().body(id)
+        self.slots.body(id)
     }
 
     #[inline]
     pub(crate) fn hash(&self, id: NodeId) -> Hash {
-        self.slots.nodes().hash(id)
+        self.slots.hash(id)
     }
 
     /// `None` unless it is a branch in memory.
@@ -189,7 +189,7 @@ impl Arena {
 
     #[inline]
     pub(crate) fn prefetch(&self, id: NodeId) {
-        self.slots.nodes().prefetch(id);
+        self.slots.prefetch(id);
     }
 
     pub(crate) fn prefetch_with_place(&self, id: NodeId) {
@@ -207,13 +207,13 @@ impl Arena {
 
     #[inline]
     pub(crate) fn set_status(&mut self, id: NodeId, status: Status) {
-        let bytes = self.memory_bytes(id);
-        if std::mem::replace(&mut self[id].status, status) == Status::Saved {
-            self.unsaved_bytes += bytes;
-        }
-        if status == Status::Saved {
-            self.unsaved_bytes -= bytes;
-            self.unswept_bytes += bytes;
+        match [std::mem::replace(&mut self[id].status, status), status].map(|it| it == Status::Saved) {
+            [true, false] => self.unsaved_bytes += self.memory_bytes(id),
+            [false, true] => {
+                self.unsaved_bytes -= self.memory_bytes(id);
+                self.unswept_bytes += self.memory_bytes(id);
+            }
+            _ => {}
         }
     }
 
@@ -277,15 +277,18 @@ impl Arena {
                 continue;
             }
             let (saved, mut bytes) = (accounts.status == Status::Saved, NODE_BYTES);
-            if let Some(Branch { children: [left, right], .. }) = self.branch(id) {
-                for child in [left, right] {
-                    self.prefetch(child);
-                    self.releasing.push_back(child);
+            match self.slots.vacate(id) {
+                Some(Content::Branch(Branch { children: [left, right], .. })) => {
+                    for child in [left, right] {
+                        self.prefetch(child);
+                        self.releasing.push_back(child);
+                    }
                 }
-            }
-            if let Some(leaf) = self.slots.vacate(id) {
-                bytes += leaf.as_leaf().memory_bytes();
-                self.spares.keep(leaf);
+                Some(Content::Leaf(leaf)) => {
+                    bytes += leaf.as_leaf().memory_bytes();
+                    self.spares.keep(leaf);
+                }
+                None => {}
             }
             self.resident_bytes -= bytes;
             self.unsaved_bytes -= if saved { 0 } else { bytes };

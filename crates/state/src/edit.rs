@@ -150,8 +150,10 @@ impl Trie {
             if self.nodes[step.id].holders > 1 {
                 let children = step.branch.children.map(|child| self.nodes.hold(child));
                 let copy = self.nodes.add(Content::Branch(Branch { children, ..step.branch }));
-                let hash = self.nodes.hash(step.id);
-                self.nodes.slots.set_hash(copy, hash);
+                if status != Status::Fresh {
+                    let hash = self.nodes.hash(step.id);
+                    self.nodes.slots.set_hash(copy, hash);
+                }
                 self.path[depth].id = copy;
                 self.link(root, depth, copy);
                 self.nodes[step.id].holders -= 1;
@@ -165,6 +167,7 @@ impl Trie {
     }
 
     /// Hangs `new` below the first `depth` steps of `path`, and returns what hung there.
+    #[inline(always)]
     fn link(&mut self, root: &mut Root, depth: usize, new: NodeId) -> Root {
         let Some(above) = self.path[..depth].last_mut() else { return root.replace(new) };
         let old = std::mem::replace(&mut above.branch.children[above.side], new);

@@ -17,7 +17,7 @@ use std::alloc::{self, Layout};
 use std::cell::UnsafeCell;
 use std::collections::VecDeque;
 use std::ptr;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
@@ -118,14 +118,31 @@ struct Slot {
 const _: () = assert!(size_of::<Slot>() == 64);
 
 impl Slot {
-    /// The bytes of the slot's leaf, if it has one in memory.
+    /// Only the owner stores links, so its own loads need no `order`.
+    #[inline(always)]
+    fn body(&self, order: Ordering) -> Body<'_> {
+        let (link, shape) = (self.link.load(order), self.shape.load(Relaxed));
+        match shape & KIND {
+            BRANCH if link != 0 => Body::Branch(Branch {
+                position: Position::from_stored(shape as u16),
+                children: [NodeId(link as u32), NodeId((link >> 32) as u32)],
+            }),
+            // SAFETY: by rule 1 the bytes do not change while they are borrowed, and by rule 2 they are not freed.
+            LEAF if link != 0 => Body::Leaf(Leaf::new(unsafe { &*leaf_bytes(link, shape) })),
+            BRANCH | LEAF => Body::Cold,
+            MISSING => Body::Missing,
+            _ => Body::Vacant,
+        }
+    }
+
+    /// For the owner, the bytes of the slot's leaf, if it has one in memory.
     #[inline]
     fn leaf_bytes(&self) -> Option<*mut [u8]> {
-        let (link, shape) = (self.link.load(Acquire), self.shape.load(Relaxed));
+        let (link, shape) = (self.link.load(Relaxed), self.shape.load(Relaxed));
         (link != 0 && shape & KIND == LEAF).then(|| leaf_bytes(link, shape))
     }
 
-    #[inline]
+    #[inline(always)]
     fn store(&self, content: Content) {
         let (shape, link) = match content {
             // A branch's children differ, so they are not both zero.
@@ -215,19 +232,7 @@ pub(crate) struct Nodes<'a>(&'a Table);
 impl<'a> Nodes<'a> {
     #[inline]
     pub(crate) fn body(self, id: NodeId) -> Body<'a> {
-        let slot = self.0.slot(id);
-        let (link, shape) = (slot.link.load(Acquire), slot.shape.load(Relaxed));
-        match shape & KIND {
-            BRANCH if link != 0 => Body::Branch(Branch {
-                position: Position::from_stored(shape as u16),
-                children: [NodeId(link as u32), NodeId((link >> 32) as u32)],
-            }),
-            // SAFETY: by rule 1 the bytes do not change while they are borrowed, and by rule 2 they are not freed.
-            LEAF if link != 0 => Body::Leaf(Leaf::new(unsafe { &*leaf_bytes(link, shape) })),
-            BRANCH | LEAF => Body::Cold,
-            MISSING => Body::Missing,
-            _ => Body::Vacant,
-        }
+        self.0.slot(id).body(Acquire)
     }
 
     #[inline]
@@ -289,16 +294,49 @@ struct Retired {
     bytes: usize,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Chunk(*const Slot);
+
+// SAFETY: it points into the table that its `Slots` holds. Only that uses `accounts`, rule 1 covers `hash`, and the rest is atomic.
+unsafe impl Send for Chunk {}
+// SAFETY: as above.
+unsafe impl Sync for Chunk {}
+
 /// The owner's side of a table.
 #[derive(Default)]
 pub(crate) struct Slots {
     table: Arc<Table>,
+    /// A plain copy of the table's, which the compiler need not load again for each use of a node.
+    chunks: [Chunk; CHUNKS],
     retired: Retired,
     /// The eras that still had readers when they were last looked at, oldest first.
     ended: VecDeque<(Arc<Era>, Retired)>,
 }
 
 impl Slots {
+    #[inline(always)]
+    fn slot(&self, id: NodeId) -> &Slot {
+        debug_assert!(id.0 < self.table.end.load(Relaxed));
+        // SAFETY: as in `Table::slot`.
+        unsafe { &*self.chunks[id.chunk()].0.add(id.offset()) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn body(&self, id: NodeId) -> Body<'_> {
+        self.slot(id).body(Relaxed)
+    }
+
+    #[inline(always)]
+    pub(crate) fn hash(&self, id: NodeId) -> Hash {
+        // SAFETY: only `self` writes it.
+        unsafe { *self.slot(id).hash.get() }
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch(&self, id: NodeId) {
+        prefetch_index(std::slice::from_ref(self.slot(id)), 0);
+    }
+
     pub(crate) fn table(&self) -> &Arc<Table> {
         &self.table
     }
@@ -329,6 +367,7 @@ impl Slots {
                 alloc::handle_alloc_error(layout);
             }
             chunk.store(slots.cast(), Relaxed);
+            self.chunks[first.chunk()] = Chunk(slots.cast());
         }
         for offset in first.offset()..first.offset() + GROWTH_NODES as usize {
             // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
@@ -341,38 +380,38 @@ impl Slots {
     #[inline]
     pub(crate) fn accounts(&self, id: NodeId) -> &Accounts {
         // SAFETY: only `self` reaches them, so its borrows decide.
-        unsafe { &*self.table.slot(id).accounts.get() }
+        unsafe { &*self.slot(id).accounts.get() }
     }
 
     #[inline]
     pub(crate) fn accounts_mut(&mut self, id: NodeId) -> &mut Accounts {
         // SAFETY: as above.
-        unsafe { &mut *self.table.slot(id).accounts.get() }
+        unsafe { &mut *self.slot(id).accounts.get() }
     }
 
     /// Of a node that is not shared.
     #[inline]
     pub(crate) fn set_hash(&mut self, id: NodeId, hash: Hash) {
         // SAFETY: rule 1.
-        unsafe { *self.table.slot(id).hash.get() = hash }
+        unsafe { *self.slot(id).hash.get() = hash }
     }
 
     /// Of a node that is not shared.
     #[inline]
     pub(crate) fn leaf_mut(&mut self, id: NodeId) -> Option<LeafMut<'_>> {
         // SAFETY: by rule 1 no reader has the bytes, and the owner's other borrows have ended.
-        self.table.slot(id).leaf_bytes().map(|bytes| LeafMut::new(unsafe { &mut *bytes }))
+        self.slot(id).leaf_bytes().map(|bytes| LeafMut::new(unsafe { &mut *bytes }))
     }
 
     /// Fills a vacant slot, relinks a branch that is not shared, or gives a cold node the content that its hash stands for.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn store(&mut self, id: NodeId, content: Content) {
-        self.table.slot(id).store(content);
+        self.slot(id).store(content);
     }
 
     /// Fills a vacant slot with a node that is on disk, or missing.
     pub(crate) fn store_cold(&mut self, id: NodeId, place: Place) {
-        let slot = self.table.slot(id);
+        let slot = self.slot(id);
         let shape = match place {
             Place::MISSING => MISSING,
             _ if place.is_leaf() => LEAF,
@@ -384,28 +423,33 @@ impl Slots {
 
     #[inline]
     pub(crate) fn take_used(&mut self, id: NodeId) -> bool {
-        let used = &self.table.slot(id).used;
+        let used = &self.slot(id).used;
         let was_used = used.load(Relaxed);
         used.store(false, Relaxed);
         was_used
     }
 
-    /// Empties the slot of a node that is not shared, and returns its leaf.
-    #[inline]
-    pub(crate) fn vacate(&mut self, id: NodeId) -> Option<OwnedLeaf> {
-        let slot = self.table.slot(id);
-        let leaf = slot.leaf_bytes();
+    /// Empties the slot of a node that is not shared, and returns what it had in memory.
+    #[inline(always)]
+    pub(crate) fn vacate(&mut self, id: NodeId) -> Option<Content> {
+        let slot = self.slot(id);
+        let content = match slot.body(Relaxed) {
+            Body::Branch(branch) => Some(Content::Branch(branch)),
+            // SAFETY: the bytes came from `Box::into_raw`, and by rule 1 no reader has them.
+            _ => slot
+                .leaf_bytes()
+                .map(|bytes| Content::Leaf(OwnedLeaf::from_bytes(unsafe { Box::from_raw(bytes) }))),
+        };
         slot.link.store(0, Relaxed);
         slot.shape.store(VACANT, Relaxed);
         slot.used.store(false, Relaxed);
-        // SAFETY: the bytes came from `Box::into_raw`, and by rule 1 no reader has them.
-        leaf.map(|bytes| OwnedLeaf::from_bytes(unsafe { Box::from_raw(bytes) }))
+        content
     }
 
     /// Makes a node cold, and retires its leaf or its children. Those must be cold too, and have no other holder.
     pub(crate) fn evict(&mut self, id: NodeId, place: Place) {
         let slot = self.table.slot(id);
-        match Nodes(&self.table).body(id) {
+        match slot.body(Relaxed) {
             Body::Branch(branch) => {
                 self.retired.ids.extend(branch.children);
                 self.retired.bytes += 2 * size_of::<Slot>();

@@ -65,7 +65,7 @@ pub(crate) fn run(rarity: u64) {
         || disk.list().unwrap().iter().map(|name| disk.open(name).unwrap().size().unwrap()).sum::<u64>();
     let (live_bytes, changes) = (size(), CELLS * ROWS_A_CELL / rarity);
     let checkpoints = 250_000 / changes;
-    for _ in 0..4 {
+    for _ in 0..3 {
         let (before, mut peak_bytes, mut largest) = (written.load(Relaxed), 0, 0);
         for _ in 0..checkpoints {
             (0..changes).for_each(|_| world.write(&key(rng.u64(..CELLS), rng.u64(..ROWS_A_CELL))));

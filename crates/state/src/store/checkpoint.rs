@@ -48,6 +48,8 @@ pub(super) struct Job {
     moved_bytes: usize,
     /// Cleaning stops at this, and the next checkpoint goes on with it.
     moved_bytes_max: usize,
+    /// It does not stop if the disk has twice the live data already.
+    is_urgent: bool,
 }
 
 /// It holds its roots until the job ends.
@@ -180,7 +182,14 @@ impl State {
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
         // No other goal cleans, so the last choice stands.
         if matches!(job.goal, Goal::Version { .. }) {
-            (store.victims, store.cleaning_bytes) = (victims, job.moved_bytes_max);
+            // Cleaning goes by keys, so with ever new victims it would never reach the end of the old ones.
+            let unfinished = if job.moved_bytes >= job.moved_bytes_max {
+                job.victims & store.saved_place().segments()
+            } else {
+                0
+            };
+            store.victims = if unfinished == 0 { victims } else { unfinished };
+            store.cleaning_bytes = job.moved_bytes_max;
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         self.close_retired_segments();
@@ -229,6 +238,7 @@ impl State {
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let moved_bytes_max = cleaning::bytes_to_move(self.changed_bytes());
+        let is_urgent = 2 * self.idle_store()?.saved_place().subtree_bytes <= self.trie.segments.bytes();
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
         probe!("checkpoint: segments are cleaned", victims != 0);
@@ -236,7 +246,7 @@ impl State {
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
         let (runs, in_part, moved_bytes) = Default::default();
-        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
+        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max, is_urgent })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -269,9 +279,10 @@ impl State {
         let unrecorded = store.repair.as_mut().filter(|repair| !repair.is_recorded);
         let first_repair_record = unrecorded.map(|repair| Box::new(repair.advance(&store.manifest)));
         let ending = job.pending.is_empty().then(|| Box::new(store.end(&job.goal, &mut self.trie)));
+        let moved_bytes_max = job.moved_bytes_max;
         (store.job, store.writing) = (Some(job), true);
         let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
-        Ok(Checkpoint { disk, first_repair_record, segments, appends, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, appends, moved_bytes_max, ending })
     }
 }
 
@@ -321,7 +332,11 @@ impl Job {
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
-            Status::Saved if self.victims == 0 || self.moved_bytes >= self.moved_bytes_max => return Ok(()),
+            Status::Saved
+                if self.victims == 0 || (self.moved_bytes >= self.moved_bytes_max && !self.is_urgent) =>
+            {
+                return Ok(());
+            }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
             Status::Saved => self.moved_bytes += trie.nodes.place(id).length(),
             _ => {}
@@ -340,6 +355,11 @@ impl Job {
 }
 
 impl Store {
+    /// That of the last checkpoint's root.
+    fn saved_place(&self) -> Place {
+        self.manifest.saved.as_ref().and_then(|saved| saved.root).unwrap_or_default().1
+    }
+
     pub(super) fn is_saving_a_version(&self) -> bool {
         self.job.as_ref().is_some_and(|job| matches!(job.goal, Goal::Version { .. }))
     }

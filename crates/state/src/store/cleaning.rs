@@ -5,12 +5,13 @@
 //! evenly spaced bytes of the saved trie shows which segments it lives in. A poor estimate costs
 //! only work: a segment is removed when the root's own record says that nothing is left in it.
 
+use std::ops::RangeInclusive;
+
 use super::record::{Place, Record, SLOTS};
 use super::segments::Segments;
 
-/// Cleaning begins when the segments come to this much of the live data. The rest of twice that is for what is written until it
-/// has emptied one.
-const DISK_PERCENT: u64 = 185;
+/// Cleaning begins when the segments come to so much of the live data, as near to the top as the checkpoints' size allows.
+const DISK_PERCENT: RangeInclusive<u64> = 150..=190;
 /// A checkpoint moves at most so many times as much as has changed, so that cleaning does not make one take much longer.
 /// In the steady state it needs to move about as much.
 const MOVED_PER_CHANGED: usize = 2;
@@ -32,14 +33,15 @@ pub(super) fn choose_victims_at_open(segments: &Segments, root: Place) -> u64 {
     // The others hold drafts, which would pass for garbage.
     let mut own = segments.clone();
     own.retire(root.segments(), 0);
-    choose_by(SAMPLES_AT_OPEN, &own, root)
+    choose_by(SAMPLES_AT_OPEN, &own, root, MOVED_BYTES_MIN)
 }
 
-pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
-    choose_by(SAMPLES, segments, root)
+/// The last checkpoint was allowed to move `moved_bytes_max`.
+pub(super) fn choose_victims(segments: &Segments, root: Place, moved_bytes_max: usize) -> u64 {
+    choose_by(SAMPLES, segments, root, moved_bytes_max)
 }
 
-fn choose_by(samples: u64, segments: &Segments, root: Place) -> u64 {
+fn choose_by(samples: u64, segments: &Segments, root: Place, moved_bytes_max: usize) -> u64 {
     let disk_bytes = segments.bytes();
     let mut sealed: Vec<_> =
         segments.live().filter(|(slot, _)| !segments.active.contains(&Some(*slot))).collect();
@@ -49,16 +51,29 @@ fn choose_by(samples: u64, segments: &Segments, root: Place) -> u64 {
         victims = tiny.fold(0, |set, (slot, _)| set | 1 << slot);
     }
 
-    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * DISK_PERCENT / 100);
+    // The disk should stay under twice the live data through two more checkpoints like the last.
+    let [least, most] =
+        [150, std::env::var("TOP").map_or(190, |it| it.parse().unwrap())].map(|percent| root.subtree_bytes * percent / 100);
+    let allowed_bytes =
+        (2 * root.subtree_bytes).saturating_sub(3 * moved_bytes_max as u64).clamp(least, most);
+    let mut excess_bytes = disk_bytes.saturating_sub(allowed_bytes);
     if excess_bytes == 0 {
         return victims;
     }
+    excess_bytes += root.subtree_bytes * std::env::var("HYST").map_or(0, |it| it.parse().unwrap()) / 100;
     let live_bytes = estimate_live_bytes(samples, segments, root);
     sealed.sort_by_key(|(slot, segment)| live_bytes[*slot] * 1024 / segment.bytes.max(1));
+    if std::env::var("AGE").is_ok() {
+        let newest = sealed.iter().map(|(_, segment)| segment.number).max().unwrap_or(0);
+        sealed.sort_by_key(|(slot, segment)| {
+            let live = live_bytes[*slot].min(segment.bytes);
+            std::cmp::Reverse(1024 * (segment.bytes - live) * (newest + 4 - segment.number) / (2 * live + 1))
+        });
+    }
     for (slot, segment) in sealed {
         let garbage_bytes = segment.bytes.saturating_sub(live_bytes[slot]);
         if excess_bytes == 0 || garbage_bytes < segment.bytes / 4 {
-            break;
+            continue;
         }
         victims |= 1 << slot;
         excess_bytes = excess_bytes.saturating_sub(garbage_bytes);

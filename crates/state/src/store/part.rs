@@ -18,6 +18,7 @@ pub struct Checkpoint {
     pub(super) first_repair_record: Option<Box<RepairRecord>>,
     pub(super) segments: Segments,
     pub(super) appends: Vec<Append>,
+    pub(super) moved_bytes_max: usize,
     pub(super) ending: Option<Box<Ending>>,
 }
 
@@ -78,7 +79,8 @@ impl Checkpoint {
         // What a download has spilled would pass for garbage.
         let alone = ending.manifest.filter(|manifest| manifest.drafts.is_empty());
         let root = alone.and_then(|manifest| manifest.saved?.root);
-        let victims = root.map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place));
+        let victims = root
+            .map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place, self.moved_bytes_max));
         Ok(Written { files, victims: Some(victims) })
     }
 }
