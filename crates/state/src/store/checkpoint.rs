@@ -48,8 +48,6 @@ pub(super) struct Job {
     moved_bytes: usize,
     /// Cleaning stops at this, and the next checkpoint goes on with it.
     moved_bytes_max: usize,
-    /// It does not stop if the disk has twice the live data already.
-    is_urgent: bool,
 }
 
 /// It holds its roots until the job ends.
@@ -237,8 +235,8 @@ impl State {
     }
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
-        let moved_bytes_max = cleaning::bytes_to_move(self.changed_bytes());
-        let is_urgent = 2 * self.idle_store()?.saved_place().subtree_bytes <= self.trie.segments.bytes();
+        let saved = self.idle_store()?.saved_place();
+        let moved_bytes_max = cleaning::bytes_to_move(self.changed_bytes(), &self.trie.segments, saved);
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
         probe!("checkpoint: segments are cleaned", victims != 0);
@@ -246,7 +244,7 @@ impl State {
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
         let (runs, in_part, moved_bytes) = Default::default();
-        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max, is_urgent })
+        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -332,9 +330,7 @@ impl Job {
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
-            Status::Saved
-                if self.victims == 0 || (self.moved_bytes >= self.moved_bytes_max && !self.is_urgent) =>
-            {
+            Status::Saved if self.victims == 0 || self.moved_bytes >= self.moved_bytes_max => {
                 return Ok(());
             }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),

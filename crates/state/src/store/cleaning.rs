@@ -11,11 +11,15 @@ use super::record::{Place, Record, SLOTS};
 use super::segments::Segments;
 
 /// Cleaning begins when the segments come to so much of the live data, as near to the top as the checkpoints' size allows.
-const DISK_PERCENT: RangeInclusive<u64> = 150..=190;
+const DISK_PERCENT: RangeInclusive<u64> = 150..=180;
 /// A checkpoint moves at most so many times as much as has changed, so that cleaning does not make one take much longer.
 /// In the steady state it needs to move about as much.
 const MOVED_PER_CHANGED: usize = 2;
-const MOVED_BYTES_MIN: usize = 4 << 20;
+pub(super) const MOVED_BYTES_MIN: usize = 4 << 20;
+/// It may move so many times more once the disk has twice the live data.
+const URGENCY: usize = 8;
+/// What the disk grows by for each live byte of a segment before that is gone: the byte, its path, and the changes meanwhile.
+const WRITTEN_PER_MOVED: u64 = 2;
 const SAMPLES: u64 = 1024;
 /// Each takes a few reads, one after another, and a node that starts answers nobody meanwhile.
 const SAMPLES_AT_OPEN: u64 = 32;
@@ -23,8 +27,9 @@ const SAMPLES_AT_OPEN: u64 = 32;
 const CROWDED: usize = SLOTS / 2;
 
 /// How much a checkpoint may move, if what has changed since the last takes so much memory.
-pub(super) fn bytes_to_move(changed_bytes: usize) -> usize {
-    MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes)
+pub(super) fn bytes_to_move(changed_bytes: usize, segments: &Segments, root: Place) -> usize {
+    let is_urgent = segments.bytes() >= 2 * root.subtree_bytes;
+    MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes) * if is_urgent { URGENCY } else { 1 }
 }
 
 /// Chooses for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
@@ -62,9 +67,12 @@ fn choose_by(samples: u64, segments: &Segments, root: Place, moved_bytes_max: us
     }
     let live_bytes = estimate_live_bytes(samples, segments, root);
     sealed.sort_by_key(|(slot, segment)| live_bytes[*slot] * 1024 / segment.bytes.max(1));
+    // Leaves that move together share the branches above them, so it takes as many segments as there is room to move.
+    let mut room_bytes = (2 * root.subtree_bytes).saturating_sub(disk_bytes + moved_bytes_max as u64);
     for (slot, segment) in sealed {
         let garbage_bytes = segment.bytes.saturating_sub(live_bytes[slot]);
-        if excess_bytes == 0 || garbage_bytes < segment.bytes / 4 {
+        room_bytes = room_bytes.saturating_sub(WRITTEN_PER_MOVED * live_bytes[slot]);
+        if (excess_bytes == 0 && room_bytes == 0) || garbage_bytes < segment.bytes / 4 {
             break;
         }
         victims |= 1 << slot;

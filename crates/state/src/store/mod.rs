@@ -68,7 +68,7 @@ impl Store {
             floor: 0,
             newest_at_spill: 0,
             victims: 0,
-            cleaning_bytes: cleaning::bytes_to_move(0),
+            cleaning_bytes: cleaning::MOVED_BYTES_MIN,
             unsaved_bytes_before: 0,
             job: None,
             writing: false,
