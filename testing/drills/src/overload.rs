@@ -57,6 +57,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         longest_from_acceptance_to_verdict(&stage, span).map(|longest| in_subnet = longest)
     })?;
     let report = drill.conclude(stage, &mut figures)?;
+    figures.add("longest from `Accepted` to the last verdict", in_subnet.as_secs_f64(), "s");
     let accepted_wait = in_subnet + longest_from_verdict_to_client(&Record::within(&drill.out))?;
     figures
         .add("longest wait of an accepted call", accepted_wait.as_secs_f64(), "s")

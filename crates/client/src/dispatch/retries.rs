@@ -213,6 +213,9 @@ impl Dispatcher {
                     self.take_turn(now, tag, pending, is_in_turn);
                 }
             }
+            if class != Class::Reads && !self.retries.queues[&class].is_empty() {
+                self.health.note_backlog(now);
+            }
         }
     }
 

@@ -1,8 +1,9 @@
 //! What a pool sends to a subnet that has no room for all of it. Waits are on the model's clock.
 
 use tess_client::Receipt;
+use tess_client::dispatch::Sources;
 use tess_protocol::api::Rejection;
-use tess_protocol::{CellId, TenantId};
+use tess_protocol::{CellId, NodeSet, TenantId};
 
 use crate::model::{ALL, CELL, GOOD_PASS, Manner, Model, Slot, ms, user};
 
@@ -78,4 +79,21 @@ fn a_gateway_does_not_multiply_the_calls_that_every_replica_refuses() {
 
     assert!(calls.iter().all(|call| call.error().rejection() == Some(&Rejection::Overloaded)));
     assert!(model.sent.len() < 15_000, "{} copies", model.sent.len());
+}
+
+#[test]
+fn a_pool_with_a_backlog_sends_its_new_calls_to_every_replica() {
+    let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+    let call = |model: &mut Model, number| _ = call_to(model, CellId { number: 1 + number, ..CELL }, number);
+    model.room = Some(0);
+    (0..4_500).for_each(|number| call(&mut model, number));
+    model.run(ms(1_000));
+    model.room = None;
+
+    (10_000..10_200).for_each(|number| call(&mut model, number));
+    model.run(ms(4_000));
+
+    let of_new_calls =
+        model.sent.iter().filter(|(_, it)| it.call().is_some_and(|it| it.cell().number > 10_000));
+    assert_eq!(of_new_calls.map(|(to, _)| *to).collect::<NodeSet>().len(), 13);
 }
