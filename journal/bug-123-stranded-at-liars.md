@@ -11,7 +11,7 @@ if it waited for its last verdict. Sending it again on the same socket has no ef
 **Fix.** The dispatcher remembers which replicas have been sent the call and have not since said `Unavailable` or lost their link. While copies have been lost, those are f or fewer, and there is another to ask, the call has its first patience,
 and its next hedge goes to enough replicas to make f + 1. `Overloaded` still counts as a copy, so an overloaded subnet is asked no more often.
 
-**Tests.** `after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s` and `and_so_does_one_that_waits_for_its_last_verdict_within_5_s`, each over 78 lengths of outage.
+**Tests.** `after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s` and `after_an_outage_a_last_verdict_gets_past_four_silent_replicas_within_5_s`, each over 78 lengths of outage.
 
 **Cost.** A call that has lost a copy, and is then slow, goes to up to f more replicas at once, within the budget for wide hedges.
 

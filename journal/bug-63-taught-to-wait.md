@@ -9,7 +9,7 @@ lately, or 250 ms if that is more. A pool that uses fewer replicas goes to f + 1
 time, so one can still teach it for the 10 s until the next takes over. The TypeScript client and the driver's buyers lengthen a limit only on the evidence of two
 sources (rule T3).
 
-**Tests.** `four_replicas_cannot_teach_a_gateway_to_wait_for_them` and `nor_can_they_teach_a_pool_that_uses_one_replica`.
+**Tests.** `four_replicas_cannot_teach_a_gateway_to_wait_for_them` and `liars_cannot_teach_long_waits_to_a_pool_that_uses_one_replica`.
 
 **Cost.** An honest replica that takes over 250 ms, and over twice as long as another, is hedged and used less. A subnet that slows down gets frames at more replicas for 2 s.
 

@@ -319,7 +319,7 @@ fn after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s() {
 }
 
 #[test]
-fn and_so_does_one_that_waits_for_its_last_verdict_within_5_s() {
+fn after_an_outage_a_last_verdict_gets_past_four_silent_replicas_within_5_s() {
     for (number, outage_ms) in (0..).zip((500..20_000).step_by(250)) {
         let (mut model, client) = (Model::with_sources(Sources::few_replicas), user(number));
         model.forwards = true;
