@@ -1,4 +1,4 @@
-//! Takes requests for proofs, and shares the state's spare time, and memory, between their accounts.
+//! Takes requests for proofs, and shares time and memory between their accounts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
@@ -12,13 +12,14 @@ use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
+use super::cold_proofs::{ColdProofs, Finished};
 use super::metrics::{Counts, ProofMetrics};
-use super::prover::Prover;
+use super::prover::{Prover, WALK_COST_BYTES};
 use super::retained::{Reader, RetainedHeights};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
-use crate::workers::{CertifiedVersion, SharedState};
+use crate::workers::{CertifiedVersion, SharedState, lock};
 
 /// Replicas certify a height within moments of each other, so a read that is just ahead waits this long for it.
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(120);
@@ -33,6 +34,10 @@ const MEMORY_STEP_BYTES: usize = 8 << 10;
 const QUANTUM_BYTES: usize = 32 << 10;
 /// What a turn is charged before it begins, besides the bytes that it proves.
 const TURN_COST: Cost = Cost { work: 1 << 10, bytes: 0 };
+
+/// A read of cold rows is charged this much when it is tried, and this many times its proof's bytes once that is made.
+const COLD_READ_COST_BYTES: usize = 2 << 10;
+const COLD_BYTE_COST: u64 = 8;
 
 const OUTCOMES_LOST: &str = "this node cannot send the outcomes of your calls; send the same bytes again";
 
@@ -54,12 +59,11 @@ pub(crate) struct ProofServer {
     holders: FairQueue<ConnectionId>,
     /// Those that `holders` has dropped, and that have yet to do so.
     overdrawn: Vec<ConnectionId>,
-    /// Whether the last poll found the state in use.
-    waits_for_state: bool,
     /// The connections that wait for a new height or for a time.
     waiting: BTreeMap<ConnectionId, Time>,
     timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
+    cold: Option<ColdProofs>,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
     /// Connections whose outcomes have been dropped, which the next poll closes.
@@ -97,16 +101,17 @@ impl Proofs for ProofServer {
         while let Some(&(_, connection)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.update(connection, |backlog| backlog.on_timer(now));
         }
-        self.waits_for_state = false;
-        if !self.queue.is_empty() || self.retained.next_expiry() <= now {
-            match self.state.clone().try_turn(waker) {
-                Some(turn) => {
-                    let newest = turn.newest_certified(self.progress.certificate);
-                    self.take_turn(now, Prover { turn, newest, cost_bytes: 0 }, clients);
-                }
-                None => self.waits_for_state = true,
-            }
+        self.retained.expire(now);
+        self.send_cold_proofs(clients);
+        if !self.queue.is_empty() {
+            let newest = self.state.newest_certified(self.progress.certificate);
+            self.take_turn(
+                now,
+                Prover { newest, cost_bytes: 0, waker: waker.clone(), foresight: Default::default() },
+                clients,
+            );
         }
+        self.counts.records_read = *lock(&self.state.records_read);
         self.metrics.publish(&self.counts);
     }
 
@@ -116,7 +121,7 @@ impl Proofs for ProofServer {
         }
         let needs_state = if self.queue.is_empty() { self.retained.next_expiry() } else { Time(0) };
         let timer = self.timers.first().map_or(Time::NEVER, |(at, _)| *at);
-        if self.waits_for_state { timer } else { timer.min(needs_state) }
+        timer.min(needs_state)
     }
 }
 
@@ -124,13 +129,13 @@ impl ProofServer {
     pub(crate) fn new(subnet: SubnetId, state: SharedState, metrics: ProofMetrics) -> Self {
         Self {
             subnet,
+            cold: state.proof_pool.clone().map(ColdProofs::new),
             state,
             progress: Progress::default(),
             backlogs: BTreeMap::new(),
             queue: FairQueue::new(usize::MAX),
             holders: FairQueue::new(MEMORY_BYTES),
             overdrawn: Vec::new(),
-            waits_for_state: false,
             waiting: BTreeMap::new(),
             timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
@@ -303,8 +308,26 @@ impl ProofServer {
         }
     }
 
+    fn send_cold_proofs(&mut self, clients: &mut dyn Clients) {
+        let Some(cold) = &mut self.cold else { return };
+        let (finished, stalled) = (cold.take_finished(), cold.take_stalled());
+        for Finished { connection, tag, proof } in finished {
+            let bytes = proof.as_ref().map_or(0, |proof| proof.witness.len() as u64);
+            self.queue.charge(&connection.path(), COLD_BYTE_COST * bytes);
+            if self.backlogs.contains_key(&connection) {
+                let response = Response::Read(tag, proof.ok_or(Rejection::Unavailable));
+                self.count(&response);
+                clients.respond(connection, response);
+            }
+        }
+        for connection in stalled {
+            if self.backlogs.contains_key(&connection) {
+                self.update(connection, Backlog::resume);
+            }
+        }
+    }
+
     fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
-        self.retained.expire(now);
         while !prover.is_turn_over()
             && let Some(connection) = self.queue.pop()
         {
@@ -380,7 +403,7 @@ impl ProofServer {
                     height,
                     Reader { origin: connection.origin, digest: read.reader },
                 ));
-                found.filter(|it| it.version.is_held()).ok_or(Rejection::HeightNotRetained(height))
+                found.ok_or(Rejection::HeightNotRetained(height))
             }
             (Some(newest), ReadAt::Retained { min }) => match self.retained.at_least(now, min, newest) {
                 Ok(retained) => Ok(retained),
@@ -390,9 +413,36 @@ impl ProofServer {
                 }
             },
         };
-        let prove =
-            |certified| prover.prove(&certified, &read.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable);
-        Some(Response::Read(read.tag, certified.and_then(prove)))
+        match certified {
+            Ok(certified) => self.prove_read(connection, read, certified, prover),
+            Err(why) => Some(Response::Read(read.tag, Err(why))),
+        }
+    }
+
+    /// Returns nothing if the read has to wait for the disk.
+    fn prove_read(
+        &mut self,
+        connection: ConnectionId,
+        read: PendingRead,
+        certified: CertifiedVersion,
+        prover: &mut Prover,
+    ) -> Option<Response> {
+        let proof = match &mut self.cold {
+            None => prover.prove(&certified, &read.ranges, READ_BYTES_MAX),
+            Some(cold) => match prover.prove_from_memory(&certified, &read.ranges) {
+                Err(tess_state::Error::NotInMemory) => {
+                    prover.cost_bytes += COLD_READ_COST_BYTES + WALK_COST_BYTES * read.ranges.len();
+                    if cold.reserve(connection) {
+                        cold.start((connection, read.tag), certified, read.ranges, prover.waker.clone());
+                    } else {
+                        self.update(connection, |backlog| backlog.stall(read));
+                    }
+                    return None;
+                }
+                proof => proof.ok(),
+            },
+        };
+        Some(Response::Read(read.tag, proof.ok_or(Rejection::Unavailable)))
     }
 }
 
