@@ -26,7 +26,7 @@ A parent names its children by place, so moving a node rewrites its ancestors. T
 
 Counting live bytes as nodes die goes wrong when a cold subtree dies unread, and the error would stay. Instead the writer
 samples 1,024 evenly spaced bytes of the saved trie. Nothing is stored, and a bad estimate cannot lose data: a segment
-goes only when the root's set says that nothing is left in it. Garbage is allowed half the size of the live data.
+goes only when the root's set says that nothing is left in it. Garbage was allowed half the size of the live data, and [now nearly all of it](write-amplification.md).
 
 With 294 MB live and 280,000 scattered writes between checkpoints, disk use after each was 415, 567, 562, 567, 555, 576,
 555, 575, 561, 572 and 555 MB.

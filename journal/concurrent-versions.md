@@ -23,6 +23,21 @@ that it could serve pieces, and J3 pauses a replay for a download. One cold read
 - Evicted memory is freed by eras. A reader clones one `Arc` under a lock, which also gives it the open files. The owner swaps that `Arc` after every 64 KiB of evictions, and frees them once the old one is unique. With one thread that is at once.
 - A record can move to a file that a reader's era lacks. A read that fails is therefore repeated if the files have changed meanwhile, and only otherwise counts as damage.
 
+## Testing it
+
+Loom would need a second build of `slots.rs`, and Miri was not at hand, so it ran under ThreadSanitizer, with the standard library's source:
+
+    RUSTFLAGS=-Zsanitizer=thread cargo +nightly test -Zbuild-std --target x86_64-unknown-linux-gnu -p tess-state --test state versions::
+
+We used 1.95 with `RUSTC_BOOTSTRAP=1`. Four threads prove, scan and serve pieces of old versions there, while the owner writes, saves and evicts under a budget of 64 KiB. It reports nothing.
+As a control we freed retired nodes without waiting for their era, and it reported 13 races. CI does not run it.
+
+## What it cost
+
+The first version made one thread slower. In three runs each of `figures blocks` on a quiet machine, a write took 1.68 to 2.12 µs against 1.26 to 1.79. The owner found each node through the table's atomic
+pointers, which the compiler must load again at every use. With a plain copy of those, `perf` gave the same samples as before for descending (10,539 against 10,664), freeing (1,138 and 1,140), copying paths (947 and 897)
+and hashing (1,048 and 1,053), side by side on a busy machine. A witness of one row still costs more, about 2.3 µs against 1.7, since the reader copies its path.
+
 ## What it gained
 
 - K5's lock and its 100 lines of handing over are gone, and so is J13's rest for pieces. Slices and pieces have a worker each.

@@ -86,7 +86,7 @@ impl Prefetcher {
     }
 
     /// Loads the nodes that the next checkpoint will move.
-    pub(super) fn read_for_cleaning(&self, state: &State) {
+    pub(super) fn read_for_cleaning(&self, state: &mut State) {
         let reads = state.reads_for_cleaning();
         let mut cleaning = lock(&self.0.cleaning);
         let more_threads = reads.len().min(CLEANING_THREADS).saturating_sub(cleaning.threads);

@@ -187,7 +187,6 @@ impl State {
                 0
             };
             store.victims = if unfinished == 0 { victims } else { unfinished };
-            store.cleaning_bytes = job.moved_bytes_max;
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         self.close_retired_segments();
@@ -235,8 +234,10 @@ impl State {
     }
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
-        let saved = self.idle_store()?.saved_place();
-        let moved_bytes_max = cleaning::bytes_to_move(self.changed_bytes(), &self.trie.segments, saved);
+        let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
+        store.last_changed_bytes = changed_bytes;
+        let saved = store.saved_place();
+        let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
         probe!("checkpoint: segments are cleaned", victims != 0);
@@ -352,7 +353,7 @@ impl Job {
 
 impl Store {
     /// That of the last checkpoint's root.
-    fn saved_place(&self) -> Place {
+    pub(super) fn saved_place(&self) -> Place {
         self.manifest.saved.as_ref().and_then(|saved| saved.root).unwrap_or_default().1
     }
 

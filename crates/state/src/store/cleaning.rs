@@ -15,7 +15,7 @@ const DISK_PERCENT: RangeInclusive<u64> = 150..=180;
 /// A checkpoint moves at most so many times as much as has changed, so that cleaning does not make one take much longer.
 /// In the steady state it needs to move about as much.
 const MOVED_PER_CHANGED: usize = 2;
-pub(super) const MOVED_BYTES_MIN: usize = 4 << 20;
+const MOVED_BYTES_MIN: usize = 4 << 20;
 /// It may move so many times more once the disk has twice the live data.
 const URGENCY: usize = 8;
 /// What the disk grows by for each live byte of a segment before that is gone: the byte, its path, and the changes meanwhile.

@@ -46,8 +46,8 @@ pub(crate) struct Store {
     newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,
-    /// About how much it will move of them.
-    cleaning_bytes: usize,
+    /// What had changed when the last checkpoint began.
+    last_changed_bytes: usize,
     /// What the last checkpoint left unsaved.
     unsaved_bytes_before: usize,
     job: Option<Job>,
@@ -68,7 +68,7 @@ impl Store {
             floor: 0,
             newest_at_spill: 0,
             victims: 0,
-            cleaning_bytes: cleaning::MOVED_BYTES_MIN,
+            last_changed_bytes: 0,
             unsaved_bytes_before: 0,
             job: None,
             writing: false,

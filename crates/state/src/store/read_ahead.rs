@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tess_crypto::Hash;
 
+use super::cleaning;
 use super::record::{Place, Record};
 use super::segments::{LastRun, Segments};
 use crate::State;
@@ -37,11 +38,14 @@ struct Shared {
 
 impl State {
     /// The reads for the cleaning of the next checkpoint, in the order in which that will need them. Ask after each checkpoint.
-    pub fn reads_for_cleaning(&self) -> Vec<ReadAhead> {
+    pub fn reads_for_cleaning(&mut self) -> Vec<ReadAhead> {
+        let changed_bytes = self.changed_bytes();
         let Some(store) = self.store.as_ref().filter(|store| store.victims != 0) else { return Vec::new() };
+        let changed_bytes = changed_bytes.max(store.last_changed_bytes);
+        let bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, store.saved_place());
         let (nodes, mut bytes) = (&self.trie.nodes, 0);
         let (mut pending, mut subtrees) = (Vec::from_iter(self.working), Vec::new());
-        while let Some(id) = pending.pop().filter(|_| bytes < store.cleaning_bytes) {
+        while let Some(id) = pending.pop().filter(|_| bytes < bytes_max) {
             let place = (nodes[id].status == Status::Saved).then(|| nodes.place(id));
             if place.is_some_and(|place| place.segments() & store.victims == 0) {
                 continue;
@@ -61,7 +65,7 @@ impl State {
             }
         }
         let (segments, mailbox) = (self.trie.segments.clone(), self.mailbox.clone());
-        let bytes_left = AtomicUsize::new(store.cleaning_bytes);
+        let bytes_left = AtomicUsize::new(bytes_max);
         let shared = Arc::new(Shared { segments, victims: store.victims, mailbox, bytes_left });
         subtrees
             .chunks(SUBTREES)

@@ -1,0 +1,64 @@
+# What a small change writes
+
+## The problem
+
+A change to a row of 64 bytes wrote 8 KB once cleaning ran, which is 5 TB a day at 7,500 calls a second. The target was 1.5 KB, with at most twice the live data on disk.
+**It is missed: a change now writes 3.3 KB.**
+
+The figures are counts from `cargo run --release -p tess-state --example figures -- churn 5000`: two million rows, of which one in 5,000 changes between two checkpoints. That is the ratio of 100 million rows
+with a checkpoint every 20,000 calls. Each is the last quarter of a million changes in one run.
+
+A change rewrites its bucket and about twelve branches of 121 bytes, which is 2.3 KB before any cleaning. Cleaning then moves live leaves out of old segments, and **each moved leaf rewrites its path too.**
+
+## More garbage
+
+| Each row adds to the one above | Bytes a change | Peak on disk, times the live data |
+|---|---|---|
+| Before: clean from 1.5 times the live data | 9,311 (its first quarter of a million, so at least that) | 1.51 |
+| Clean from 1.9 times | 5,247 | 1.90 |
+| Branches in segments of their own | 4,316 | 1.90 |
+| Move a bounded amount in each checkpoint | 4,292 | 1.97 |
+| **Clean from 1.8 times, and as many segments at once as there is room to move** | **3,243** | **1.96** |
+
+Branches die much sooner than leaves, so their segments are nearly empty when they are cleaned. That costs a second sync in each part of a checkpoint.
+
+The last row was a surprise. We tried smaller segments to waste less room, and the cost *rose*, to 5,632. One segment's live leaves are spread thinly over the keys, so each needs six branches of its own.
+Many segments' leaves share their paths. These were tried on top of the fourth row (commits b5f7462d and a21796b1):
+
+| | Bytes a change | Peak |
+|---|---|---|
+| segments twice as large; four times | 3,448; 3,087 | 2.00; 2.03 |
+| free a further 15% of the live data each time; 30% | 3,202; 2,960 | 2.03 |
+| choose by age as well as emptiness, as LFS does | 3,484 | 1.97 |
+| both of those, from 1.8 times | 3,217 | 2.03 |
+
+Age adds nothing once many segments go together. A fixed further share overshoots twice the live data, which is why the rule goes by the room that is left.
+
+## Cleaning a large, cold state
+
+Cleaning moves what has not changed for longest, so it reads from the disk. It did so on the executing thread, one record at a time, and emptied whole segments in one checkpoint. In 9 GB that would be about a million reads.
+Now a checkpoint moves at most twice what has changed, and eight threads read that beforehand.
+
+The first version let the disk grow to 2.35 times the live data. Cleaning goes through the keys in order, and each checkpoint chose new segments and so began again at the left. A checkpoint that stops early now hands
+its segments on to the next, and may move eight times as much while the disk is over the limit.
+
+## Appending changes, and merging later
+
+Checkpoints could append only the changed rows, at about 70 bytes each, and write the trie more rarely. We did not build that, but its merges are today's checkpoints at a longer interval, which we measured:
+
+| One row in so many changes between merges | Bytes a change, without the 70 | With 100 million rows, a restart must apply |
+|---|---|---|
+| 5,000 | 3,243 | 20,000 changes |
+| 500 | 2,551 | 200,000 |
+| 50 | 1,311 | 2 million |
+
+Each of those changes needs two or three cold reads. So by calculation the target would cost a restart over a minute, where 5 s are promised, and 3 GB of memory that cannot be evicted. Within 5 s it would save a fifth.
+
+## What could reach the target
+
+Both of these change the format of records, and by calculation only both together come to about 1.5 KB.
+
+- A run of branches could leave out the hash and place of each child that lies just before its parent, which halves a path. Scrubbing and salvaging would then have to check runs instead of records.
+- A leaf could be written as its changed rows and the place of an older record, for one more read.
+
+The records and manifests are unchanged so far, so old checkpoints open as they are.
